@@ -1,0 +1,5 @@
+file(GLOB sources CONFIGURE_DEPENDS */*.cpp)
+foreach(source ${sources})
+  get_filename_component(name ${source} NAME_WE)
+  halo_add_model(${name} ${source} ${PROJECT_BINARY_DIR}/lib/halo/models)
+endforeach()

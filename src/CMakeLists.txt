@@ -1,0 +1,28 @@
+# The layers, lowest first. Each uses only those above it in this list.
+halo_add_layer(base halo_api fmt::fmt spdlog::spdlog PkgConfig::xxhash TBB::tbb)
+
+halo_add_layer(space halo_base)
+
+halo_add_layer(agents halo_space)
+
+halo_add_layer(model halo_agents ${CMAKE_DL_LIBS})
+
+halo_add_layer(grid halo_agents)
+
+halo_add_layer(step halo_grid PkgConfig::hwy)
+
+halo_add_layer(reference halo_agents)
+
+halo_add_layer(platform halo_base OpenSSL::SSL Threads::Threads nlohmann_json::nlohmann_json)
+
+halo_add_layer(keeper halo_platform)
+
+halo_add_layer(exchange halo_step halo_platform)
+
+halo_add_layer(balance halo_space)
+
+halo_add_layer(checkpoint halo_agents halo_platform)
+
+halo_add_layer(cluster halo_model halo_exchange halo_balance halo_checkpoint halo_keeper)
+
+halo_add_layer(output halo_cluster)

@@ -1,0 +1,58 @@
+// A node's clock and its one thread of control.
+//
+// All protocol code runs in callbacks of one Loop, so it needs no locks. No interface in this folder
+// calls back from inside the call that was given the callback.
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <memory>
+#include <utility>
+
+namespace halo {
+
+using Duration = std::chrono::nanoseconds;
+
+inline double seconds_of(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+class Loop {
+ public:
+  using Task = std::function<void()>;
+  virtual ~Loop() = default;
+
+  /// Time since some moment of this process's own. It never goes back. Any thread may ask.
+  virtual Duration now() const = 0;
+
+  /// Runs `task` on the loop, after `delay`. Tasks with no delay run in the order given.
+  virtual void after(Duration delay, Task task) = 0;
+
+  /// Runs `work` on the compute thread, one at a time and in order, then `done` on the loop.
+  /// `work` must not throw.
+  virtual void compute(Task work, Task done) = 0;
+
+  /// The same on a second thread, for work that no step waits for, such as a save's digest.
+  virtual void background(Task work, Task done) = 0;
+};
+
+/// Keep one as a member, and wrap callbacks with it: they do nothing once their owner is gone.
+class Lifetime {
+ public:
+  Lifetime() = default;
+  Lifetime(const Lifetime&) = delete;
+  Lifetime& operator=(const Lifetime&) = delete;
+
+  template <class Callback>
+  auto guard(Callback callback) const {
+    return [alive = std::weak_ptr(token_), callback = std::move(callback)](auto&&... arguments) mutable {
+      if (!alive.expired()) callback(std::forward<decltype(arguments)>(arguments)...);
+    };
+  }
+
+  /// Disarms every callback wrapped so far.
+  void cancel() { token_ = std::make_shared<char>(); }
+
+ private:
+  std::shared_ptr<char> token_ = std::make_shared<char>();
+};
+
+}  // namespace halo

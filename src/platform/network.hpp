@@ -1,0 +1,57 @@
+// Messages between processes that hold the cluster's keys.
+//
+// Between two processes, the messages of one lane arrive whole, in order and at most once. Messages
+// are lost only when a connection fails or cannot be made, and then the sender hears `broken`, sooner
+// or later. The next send makes a new connection, so a receiver can see a gap, but never disorder.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "base/bytes.hpp"
+
+namespace halo {
+
+/// "host:port", as a node advertises it. A client does not listen: it is known by a name that the
+/// network makes up, and can be answered for as long as its connection lasts.
+using Address = std::string;
+
+/// Each lane has its own connection, so that a save never delays a halo, nor a halo a heartbeat.
+enum class Lane : uint8_t {
+  control,  ///< epochs, reports, clients; always encrypted
+  halo,     ///< the frames of a step
+  bulk,     ///< checkpoints, models, imports
+  keeper,   ///< looking after the agreed store; always encrypted
+};
+
+/// A longer message is refused by the receiver. Senders cut what may be longer.
+constexpr size_t max_message_bytes = size_t{64} << 20;
+
+class Network {
+ public:
+  struct Listener {
+    std::function<void(const Address& from, Bytes message)> received;
+    std::function<void(const Address& peer)> broken;
+  };
+  virtual ~Network() = default;
+
+  virtual const Address& address() const = 0;
+
+  /// Replaces the lane's listener. What arrives on a lane that has none is dropped.
+  virtual void listen(Lane lane, Listener listener) = 0;
+
+  /// Never blocks. The protocols bound what they queue. A node may send to itself.
+  virtual void send(const Address& to, Lane lane, Bytes message) = 0;
+
+  /// Bytes given to `send` that the operating system has not yet taken.
+  virtual size_t queued_bytes(const Address& to, Lane lane) const = 0;
+
+  /// Closes the connection and drops its queue. This side does not hear `broken`.
+  virtual void disconnect(const Address& peer, Lane lane) = 0;
+
+  /// Bytes written to the lane's sockets so far, with all framing.
+  virtual uint64_t sent_bytes(Lane lane) const = 0;
+};
+
+}  // namespace halo

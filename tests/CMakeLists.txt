@@ -1,0 +1,21 @@
+find_package(GTest REQUIRED)
+
+# Models that exist only to be tested.
+file(GLOB sources CONFIGURE_DEPENDS models/*.cpp)
+foreach(source ${sources})
+  get_filename_component(name ${source} NAME_WE)
+  halo_add_model(${name} ${source} ${PROJECT_BINARY_DIR}/lib/halo/test_models)
+endforeach()
+
+# tests/unit/<layer> mirrors src/<layer>, and becomes the program <layer>_test.
+file(GLOB folders CONFIGURE_DEPENDS LIST_DIRECTORIES true RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)
+foreach(layer ${folders})
+  file(GLOB sources CONFIGURE_DEPENDS unit/${layer}/*.cpp)
+  if(sources)
+    add_executable(${layer}_test ${sources})
+    target_include_directories(${layer}_test PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+    target_compile_definitions(${layer}_test PRIVATE HALO_BUILD_DIR="${PROJECT_BINARY_DIR}")
+    target_link_libraries(${layer}_test PRIVATE halo_${layer} halo_model halo_reference GTest::gmock_main)
+    add_test(NAME ${layer} COMMAND ${layer}_test)
+  endif()
+endforeach()
