@@ -1,0 +1,33 @@
+// The Keepers that real nodes run, and what the commands do to their folders from outside.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "keeper/cluster_file.hpp"
+#include "keeper/keeper.hpp"
+#include "platform/disk.hpp"
+
+namespace halo {
+
+/// For a run on one node: a store in memory, and the anchor on the node's own disk.
+/// Every start is a new generation.
+std::unique_ptr<Keeper> make_solo_keeper(Loop& loop, Disk& disk);
+
+/// The anchor that a cluster would carry on from, read from the data folders of its nodes, which may
+/// be running. Nothing if no anchor was ever synced there.
+std::optional<Anchor> newest_anchor(std::span<const std::filesystem::path> data_folders);
+
+/// Founds a cluster on this machine only, with one etcd member, which starts in a fraction of a
+/// second. Replaces the file at `path` and its keys. The cluster carries on from the newest anchor in
+/// `data_folders`, which must name the folder of every node, old or new; none may be running.
+/// Node `i` of `nodes` must then be started on `data_folders[i]`.
+ClusterFile found_local_cluster(const std::filesystem::path& path, const std::vector<Address>& nodes,
+                                std::span<const std::filesystem::path> data_folders);
+
+/// The same for a solo keeper, which must then be started on `data_folders[0]`.
+void found_solo(std::span<const std::filesystem::path> data_folders);
+
+}  // namespace halo
