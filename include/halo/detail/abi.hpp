@@ -1,0 +1,169 @@
+// The boundary between a model's plug-in and whoever runs it: the engine or the reference.
+// Nothing here is for a model's author.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "halo/geometry.hpp"
+#include "halo/id.hpp"
+#include "halo/random.hpp"
+
+namespace halo {
+
+class Parameters;
+struct World;
+
+namespace detail {
+
+/// Changes with any change to the headers that a plug-in and the engine share.
+inline constexpr uint32_t abi_version = 1;
+
+/// The instructions that a kernel may use. Every level gives the same bits.
+enum class Simd : uint8_t { scalar, avx2, avx512 };
+
+/// What can be seen of some agents of one kind, as the step found them.
+struct Crowd {
+  const Id* ids = nullptr;
+  const double *x = nullptr, *y = nullptr, *z = nullptr;
+  const std::byte* visible = nullptr;  ///< Schema::visible_bytes for each
+};
+
+/// One neighbour of the agent that is being stepped.
+struct Sighting {
+  Vec3 offset;  ///< from the agent to the neighbour's nearest image
+  double distance_squared = 0;
+  uint32_t index = 0;  ///< in the crowd of the neighbour's kind
+};
+
+/// Pairs of agents for one term of a pair sum, and room for the results.
+struct PairBatch {
+  size_t count = 0;
+  Crowd selves, others;
+  const uint32_t *self = nullptr, *other = nullptr;          ///< indices in the two crowds
+  const double *dx = nullptr, *dy = nullptr, *dz = nullptr;  ///< from self to other
+  double quanta_per_unit = 0;
+  /// In quanta. `x` is bad_term if any component is not a number or is out of range.
+  int32_t *x = nullptr, *y = nullptr, *z = nullptr;
+};
+inline constexpr int32_t bad_term = INT32_MIN;
+
+/// An agent's pair sum, in quanta. `terms` is negative if one of them was bad.
+struct ExactSum {
+  int64_t x = 0, y = 0, z = 0, terms = 0;
+};
+
+/// Pair sums of a batch: that of agent i is sums[places[i]].
+struct SumTable {
+  const ExactSum* sums = nullptr;
+  const uint32_t* places = nullptr;
+};
+inline constexpr size_t max_pair_sums = 8;
+
+/// A message. World::letter_bytes() apart, each is followed by its fields. Letters are delivered in
+/// the order of (from, sequence).
+struct Letter {
+  Id to, from;
+  Vec3 place;             ///< where the recipient is, or was last seen
+  uint32_t sequence = 0;  ///< how many messages the sender had already sent in the step
+  uint32_t type = 0;
+};
+
+/// Answers the questions of the agents in a Batch, and takes what they do to others.
+/// `agent` is an index in the batch. All that is returned stays valid until that agent's rule ends.
+class Host {
+ public:
+  /// The agents of `kind` nearer than `range`, which is at most the radius, in order of id.
+  virtual std::span<const Sighting> neighbours(size_t agent, uint32_t kind, double range) = 0;
+  /// False unless an agent of `kind` with this id is a neighbour.
+  virtual bool find(size_t agent, uint32_t kind, Id id, Sighting& found) = 0;
+  virtual const Crowd& crowd(uint32_t kind) = 0;
+  /// Valid for the whole batch.
+  virtual SumTable pair_sums(uint32_t sum) = 0;
+  /// The agent's letters, in order, World::letter_bytes() each.
+  virtual std::span<const std::byte> inbox(size_t agent) = 0;
+
+  virtual void send(const Letter& letter, std::span<const std::byte> fields) = 0;
+  /// `target` is where the child is to be, before the walls have acted.
+  virtual void give_birth(size_t agent, uint32_t kind, Id child, Vec3 target, const void* record) = 0;
+
+  virtual double concentration(uint32_t grid, Vec3 position) = 0;
+  virtual Vec3 gradient(uint32_t grid, Vec3 position) = 0;
+  virtual void deposit(uint32_t grid, Vec3 position, double amount, double uptake) = 0;
+  virtual void observe(uint32_t observable, double value) = 0;
+
+ protected:
+  ~Host() = default;
+};
+
+/// Agents of one kind whose rule is to run. Nothing that the rules write is read through `host`.
+struct Batch {
+  Host* host = nullptr;
+  uint32_t kind = 0;
+  size_t count = 0;
+  uint64_t step = 0;  ///< the state that is read
+  uint64_t key = 0;   ///< step_key(seed, step + 1)
+  const Id* ids = nullptr;
+  const double *x = nullptr, *y = nullptr, *z = nullptr;
+  const RandomWords* random = nullptr;  ///< philox(id, key) of each
+
+  std::byte* records = nullptr;                              ///< changed in place
+  std::byte* visible = nullptr;                              ///< receives the new visible fields
+  double *to_x = nullptr, *to_y = nullptr, *to_z = nullptr;  ///< receive targets, before the walls act
+  uint8_t* dead = nullptr;                                   ///< receives 0 or 1
+  size_t current = 0;                                        ///< the agent whose rule threw, if one did
+
+  SumTable sums[max_pair_sums];  ///< must start empty; filled from the host when first needed
+};
+
+/// Takes the agents of the first state as a model makes them.
+class Nursery {
+ public:
+  virtual void add(uint32_t kind, Id id, Vec3 position, const void* record) = 0;
+
+ protected:
+  ~Nursery() = default;
+};
+
+/// One instance of a model. Call parameters, assign their values, then setup. The rest is then const,
+/// and may be called from many threads. Rules throw whatever the model throws.
+class Plugin {
+ public:
+  virtual ~Plugin() = default;
+  virtual const char* name() const = 0;
+  virtual void parameters(Parameters& parameters) = 0;
+  virtual void setup(World& world) = 0;
+  /// `index` is below World::plot_count().
+  virtual void populate(const World& world, uint64_t seed, uint64_t index, Nursery& nursery) const = 0;
+  virtual void step(const World& world, Batch& batch, Simd simd) const = 0;
+  /// Copies the visible fields of `count` records.
+  virtual void show(uint32_t kind, const std::byte* records, size_t count, std::byte* visible) const = 0;
+  /// Writes a record with every field at its default.
+  virtual void make_default(uint32_t kind, std::byte* record) const = 0;
+};
+
+// Runs `work`, and all that it calls, compiled for the given instructions.
+#if defined(__x86_64__)
+template <class Work>
+[[gnu::target("avx512f,avx512vl,avx512dq,avx512bw,bmi,bmi2"), gnu::flatten]] void with_avx512(
+    const Work& work) {
+  work();
+}
+template <class Work>
+[[gnu::target("avx2,bmi,bmi2"), gnu::flatten]] void with_avx2(const Work& work) {
+  work();
+}
+#endif
+
+template <class Work>
+void with_simd([[maybe_unused]] Simd simd, const Work& work) {
+#if defined(__x86_64__)
+  if (simd == Simd::avx512) return with_avx512(work);
+  if (simd == Simd::avx2) return with_avx2(work);
+#endif
+  work();
+}
+
+}  // namespace detail
+}  // namespace halo

@@ -1,0 +1,108 @@
+// Turns a model into a plug-in. The loop over a batch is compiled here, with the rule inlined into it.
+#pragma once
+
+#include <cstring>
+#include <string>
+#include <vector>
+
+#include "halo/detail/abi.hpp"
+#include "halo/parameters.hpp"
+#include "halo/plot.hpp"
+#include "halo/self.hpp"
+#include "halo/world.hpp"
+
+/// Names the model and its kinds of agent. Write it once, at the end of the file.
+#define HALO_MODEL(Model, ...)                                                           \
+  extern "C" [[gnu::visibility("default")]] uint32_t halo_abi_version() {                \
+    return ::halo::detail::abi_version;                                                  \
+  }                                                                                      \
+  extern "C" [[gnu::visibility("default")]] ::halo::detail::Plugin* halo_make_plugin() { \
+    return new ::halo::detail::PluginOf<Model, __VA_ARGS__>(                             \
+        #Model, {HALO_DETAIL_EACH(HALO_DETAIL_NAME, __VA_ARGS__)});                      \
+  }
+#define HALO_DETAIL_NAME(kind) #kind,
+
+namespace halo::detail {
+
+template <class Kind>
+void show_one(const Kind& record, std::byte* visible, size_t index) {
+  if constexpr (visible_bytes<Kind> != 0) {
+    auto* shown = reinterpret_cast<Visible<Kind>*>(visible) + index;
+    std::memset(static_cast<void*>(shown), 0, sizeof *shown);  // padding must not look like a change
+    record.halo_show(*shown);
+  }
+}
+
+template <class Model, class Kind>
+void step_batch(const Model& model, const World& world, Batch& batch) {
+  const size_t count = batch.count;
+  for (size_t i = 0; i < count; ++i) {
+    batch.current = i;
+    Agent<Kind> self(world, batch, i);
+    model.step(self);
+    batch.to_x[i] = self.target().x;
+    batch.to_y[i] = self.target().y;
+    batch.to_z[i] = self.target().z;
+    batch.dead[i] = self.dead() ? 1 : 0;
+    show_one(*self, batch.visible, i);
+  }
+}
+
+template <class Model, class... Kinds>
+class PluginOf final : public Plugin {
+ public:
+  PluginOf(const char* name, std::vector<std::string> kind_names)
+      : name_(name), kind_names_(std::move(kind_names)) {
+    uint32_t next = 0;
+    ((index_of<Kinds> = next++), ...);
+  }
+
+  const char* name() const override { return name_; }
+
+  void parameters(Parameters& parameters) override {
+    if constexpr (requires { &Model::parameters; }) model_.parameters(parameters);
+  }
+
+  void setup(World& world) override {
+    world.kinds = {schema_of<Kinds>(kind_names_[index_of<Kinds>])...};
+    model_.setup(world);
+    if (world.populated == Box{}) world.populated.high = world.size;
+    if (world.plot_side == 0) world.plot_side = 16 * world.radius;
+  }
+
+  void populate(const World& world, uint64_t seed, uint64_t index, Nursery& nursery) const override {
+    if constexpr (requires { &Model::populate; }) {
+      Plot plot(world, seed, index, nursery);
+      model_.populate(plot);
+    }
+  }
+
+  void step(const World& world, Batch& batch, Simd simd) const override {
+    with_kind(batch.kind,
+              [&]<class Kind>() { with_simd(simd, [&] { step_batch<Model, Kind>(model_, world, batch); }); });
+  }
+
+  void show(uint32_t kind, const std::byte* records, size_t count, std::byte* visible) const override {
+    with_kind(kind, [&]<class Kind>() {
+      for (size_t i = 0; i < count; ++i) show_one(reinterpret_cast<const Kind*>(records)[i], visible, i);
+    });
+  }
+
+  void make_default(uint32_t kind, std::byte* record) const override {
+    with_kind(kind, [&]<class Kind>() {
+      const Kind fresh{};
+      std::memcpy(record, &fresh, sizeof fresh);
+    });
+  }
+
+ private:
+  static void with_kind(uint32_t kind, auto action) {
+    ((kind == index_of<Kinds> ? action.template operator()<Kinds>() : void()), ...);
+  }
+
+  Model model_{};
+  const char* name_;
+  std::vector<std::string> kind_names_;
+};
+
+}  // namespace halo::detail

@@ -1,0 +1,199 @@
+// How a plain struct becomes a kind of agent or a message: it lists its fields.
+//
+//   struct Cell {
+//     float diameter = 10;
+//     halo::Id mother;
+//     std::array<float, 8> genes{};
+//     HALO_VISIBLE(diameter)        // what neighbours may read
+//     HALO_PRIVATE(mother, genes)   // all the rest
+//   };
+//
+// A field is a number, a bool, an enum, an Id, a Vec3, a Vec3f or a std::array of these.
+// Every agent also has an id and a position, which the engine keeps and neighbours can read.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <string>
+#include <type_traits>
+#include <vector>
+
+#include "halo/geometry.hpp"
+#include "halo/id.hpp"
+
+#define HALO_VISIBLE(...)                                                                                   \
+  HALO_DETAIL_EACH(HALO_DETAIL_ALIAS, __VA_ARGS__)                                                          \
+  struct Visible {                                                                                          \
+    HALO_DETAIL_EACH(HALO_DETAIL_MEMBER, __VA_ARGS__)                                                       \
+  };                                                                                                        \
+  void halo_show([[maybe_unused]] Visible& shown) const { HALO_DETAIL_EACH(HALO_DETAIL_SHOW, __VA_ARGS__) } \
+  constexpr void halo_visible([[maybe_unused]] auto visit) const {                                          \
+    HALO_DETAIL_EACH(HALO_DETAIL_VISIT, __VA_ARGS__)                                                        \
+  }
+
+#define HALO_PRIVATE(...)                                          \
+  constexpr void halo_private([[maybe_unused]] auto visit) const { \
+    HALO_DETAIL_EACH(HALO_DETAIL_VISIT, __VA_ARGS__)               \
+  }
+
+/// Lists the fields of a message.
+#define HALO_FIELDS(...) HALO_PRIVATE(__VA_ARGS__)
+
+#define HALO_DETAIL_ALIAS(field) using halo_type_of_##field = decltype(field);
+#define HALO_DETAIL_MEMBER(field) halo_type_of_##field field;
+#define HALO_DETAIL_SHOW(field) shown.field = this->field;
+#define HALO_DETAIL_VISIT(field) visit(#field, this->field);
+
+// Applies a macro to each of up to 64 arguments.
+#define HALO_DETAIL_EACH(macro, ...) __VA_OPT__(HALO_DETAIL_SCAN64(HALO_DETAIL_NEXT(macro, __VA_ARGS__)))
+#define HALO_DETAIL_NEXT(macro, first, ...) \
+  macro(first) __VA_OPT__(HALO_DETAIL_LATER HALO_DETAIL_CALL(macro, __VA_ARGS__))
+#define HALO_DETAIL_LATER() HALO_DETAIL_NEXT
+#define HALO_DETAIL_CALL ()
+#define HALO_DETAIL_SCAN1(...) __VA_ARGS__
+#define HALO_DETAIL_SCAN4(...) \
+  HALO_DETAIL_SCAN1(HALO_DETAIL_SCAN1(HALO_DETAIL_SCAN1(HALO_DETAIL_SCAN1(__VA_ARGS__))))
+#define HALO_DETAIL_SCAN16(...) \
+  HALO_DETAIL_SCAN4(HALO_DETAIL_SCAN4(HALO_DETAIL_SCAN4(HALO_DETAIL_SCAN4(__VA_ARGS__))))
+#define HALO_DETAIL_SCAN64(...) \
+  HALO_DETAIL_SCAN16(HALO_DETAIL_SCAN16(HALO_DETAIL_SCAN16(HALO_DETAIL_SCAN16(__VA_ARGS__))))
+
+namespace halo {
+namespace detail {
+
+enum class Scalar : uint8_t { boolean, i8, i16, i32, i64, u8, u16, u32, u64, f32, f64, id };
+
+/// `count` scalars side by side. An enum is its underlying integer.
+struct Field {
+  std::string name;
+  Scalar scalar = Scalar::u8;
+  uint32_t offset = 0;
+  uint32_t bytes = 0;
+  uint32_t count = 1;
+  bool vector = false;  ///< the scalars are x, y, z, x, y, z, ...
+  bool visible = false;
+};
+
+/// A kind of agent or a type of message, as the engine sees it. Visible fields are listed first.
+struct Schema {
+  std::string name;
+  uint32_t bytes = 0;          ///< of the whole struct, with its padding
+  uint32_t visible_bytes = 0;  ///< of the struct that neighbours read
+  std::vector<Field> fields;
+};
+
+template <class T>
+void describe_type(Field& field, const T&) {
+  if constexpr (std::is_enum_v<T>) {
+    describe_type(field, std::underlying_type_t<T>{});
+  } else if constexpr (std::is_same_v<T, Id>) {
+    field.scalar = Scalar::id;
+  } else if constexpr (std::is_same_v<T, bool>) {
+    field.scalar = Scalar::boolean;
+  } else if constexpr (std::is_same_v<T, float> || std::is_same_v<T, double>) {
+    field.scalar = sizeof(T) == 4 ? Scalar::f32 : Scalar::f64;
+  } else {
+    static_assert(std::is_integral_v<T> && sizeof(T) <= 8,
+                  "a field must be a number, bool, enum, halo::Id, halo::Vec3, halo::Vec3f or std::array");
+    const auto narrowest = static_cast<int>(std::is_signed_v<T> ? Scalar::i8 : Scalar::u8);
+    field.scalar = static_cast<Scalar>(narrowest + __builtin_ctz(sizeof(T)));
+  }
+}
+
+template <class Real>
+void describe_type(Field& field, const Vector<Real>&) {
+  field.count *= 3;
+  field.vector = true;
+  describe_type(field, Real{});
+}
+
+template <class T, size_t count>
+void describe_type(Field& field, const std::array<T, count>& items) {
+  field.count *= count;
+  describe_type(field, items[0]);
+}
+
+struct Nothing {};
+
+template <class Kind>
+concept HasVisible = requires {
+  typename Kind::Visible;
+};
+
+template <class Kind>
+struct VisiblePart {
+  using type = Nothing;
+};
+template <HasVisible Kind>
+struct VisiblePart<Kind> {
+  using type = typename Kind::Visible;
+};
+
+template <class Kind>
+constexpr size_t visible_bytes = std::is_empty_v<typename VisiblePart<Kind>::type>
+                                     ? 0
+                                     : sizeof(typename VisiblePart<Kind>::type);
+
+/// Calls visit(name, field, visible) for each listed field.
+template <class Record>
+constexpr void for_each_field(const Record& record, auto visit) {
+  const auto shown = [&](const char* name, const auto& field) { visit(name, field, true); };
+  const auto hidden = [&](const char* name, const auto& field) { visit(name, field, false); };
+  if constexpr (HasVisible<Record>) record.halo_visible(shown);
+  if constexpr (requires { record.halo_private(hidden); }) record.halo_private(hidden);
+}
+
+struct AnyField {
+  template <class T>
+  operator T() const;  // NOLINT(google-explicit-constructor): stands for a field of any type
+};
+
+template <class Record, class... Fields>
+constexpr size_t declared_fields() {
+  if constexpr (requires { Record{Fields{}..., AnyField{}}; }) {
+    return declared_fields<Record, Fields..., AnyField>();
+  } else {
+    return sizeof...(Fields);
+  }
+}
+
+template <class Record>
+constexpr size_t listed_fields() {
+  size_t count = 0;
+  for_each_field(Record{}, [&](auto&&...) { ++count; });
+  return count;
+}
+
+template <class Record>
+Schema schema_of(std::string name) {
+  static_assert(std::is_aggregate_v<Record> && std::is_trivially_copyable_v<Record> && alignof(Record) <= 8,
+                "an agent or a message must be a plain struct: no constructors, pointers or containers");
+  static_assert(listed_fields<Record>() == declared_fields<Record>(),
+                "list every field once in HALO_VISIBLE or HALO_PRIVATE (for a message, HALO_FIELDS), "
+                "and use std::array instead of a C array");
+  Schema schema{std::move(name), sizeof(Record), visible_bytes<Record>, {}};
+  const Record record{};
+  for_each_field(record, [&](const char* field_name, const auto& value, bool visible) {
+    const auto offset = reinterpret_cast<const char*>(&value) - reinterpret_cast<const char*>(&record);
+    Field field{.name = field_name, .offset = static_cast<uint32_t>(offset), .bytes = sizeof value};
+    field.visible = visible;
+    describe_type(field, value);
+    schema.fields.push_back(field);
+  });
+  return schema;
+}
+
+/// A kind's or a message's place in the world's list. Set when the model is loaded.
+inline constexpr uint32_t unlisted = ~uint32_t{0};
+template <class Record>
+inline uint32_t index_of = unlisted;
+
+}  // namespace detail
+
+/// The fields of a kind that its neighbours may read.
+template <class Kind>
+using Visible = typename detail::VisiblePart<Kind>::type;
+
+}  // namespace halo

@@ -1,0 +1,79 @@
+// Vectors and boxes.
+#pragma once
+
+#include <cmath>
+#include <cstddef>
+#include <type_traits>
+
+namespace halo {
+
+template <class Real>
+struct Vector {
+  Real x = 0, y = 0, z = 0;
+
+  constexpr Real& operator[](size_t axis) { return axis == 0 ? x : axis == 1 ? y : z; }
+  constexpr Real operator[](size_t axis) const { return axis == 0 ? x : axis == 1 ? y : z; }
+
+  friend constexpr Vector operator+(Vector a, Vector b) { return {a.x + b.x, a.y + b.y, a.z + b.z}; }
+  friend constexpr Vector operator-(Vector a, Vector b) { return {a.x - b.x, a.y - b.y, a.z - b.z}; }
+  friend constexpr Vector operator-(Vector a) { return {-a.x, -a.y, -a.z}; }
+  friend constexpr Vector operator*(Real s, Vector a) { return {s * a.x, s * a.y, s * a.z}; }
+  friend constexpr Vector operator*(Vector a, Real s) { return s * a; }
+  friend constexpr Vector operator/(Vector a, Real s) { return {a.x / s, a.y / s, a.z / s}; }
+  constexpr Vector& operator+=(Vector b) { return *this = *this + b; }
+  constexpr Vector& operator-=(Vector b) { return *this = *this - b; }
+  constexpr Vector& operator*=(Real s) { return *this = *this * s; }
+  friend constexpr bool operator==(const Vector&, const Vector&) = default;
+};
+
+using Vec3 = Vector<double>;
+using Vec3f = Vector<float>;
+
+constexpr Vec3 widen(Vec3f a) { return {a.x, a.y, a.z}; }
+constexpr Vec3f narrow(Vec3 a) {
+  return {static_cast<float>(a.x), static_cast<float>(a.y), static_cast<float>(a.z)};
+}
+
+template <class Real>
+constexpr Real dot(Vector<Real> a, Vector<Real> b) {
+  return a.x * b.x + a.y * b.y + a.z * b.z;
+}
+
+template <class Real>
+constexpr Vector<Real> cross(Vector<Real> a, Vector<Real> b) {
+  return {a.y * b.z - a.z * b.y, a.z * b.x - a.x * b.z, a.x * b.y - a.y * b.x};
+}
+
+template <class Real>
+Real length(Vector<Real> a) {
+  return std::sqrt(dot(a, a));
+}
+
+/// The same direction with length 1, or zero for zero.
+template <class Real>
+Vector<Real> unit(Vector<Real> a) {
+  const Real size = length(a);
+  return size > 0 ? a / size : Vector<Real>{};
+}
+
+/// `a`, shortened if need be to the length `longest`.
+template <class Real>
+Vector<Real> at_most(Vector<Real> a, std::type_identity_t<Real> longest) {
+  const Real size = length(a);
+  return size > longest ? a * (longest / size) : a;
+}
+
+/// The points with low <= p < high on every axis.
+struct Box {
+  Vec3 low, high;
+
+  constexpr Vec3 size() const { return high - low; }
+  constexpr Vec3 centre() const { return 0.5 * (low + high); }
+  constexpr bool empty() const { return !(low.x < high.x && low.y < high.y && low.z < high.z); }
+  constexpr bool contains(Vec3 p) const {
+    return low.x <= p.x && p.x < high.x && low.y <= p.y && p.y < high.y && low.z <= p.z && p.z < high.z;
+  }
+  friend constexpr bool operator==(const Box&, const Box&) = default;
+};
+
+}  // namespace halo

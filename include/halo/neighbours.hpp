@@ -1,0 +1,117 @@
+// What an agent sees of others: its neighbours and its messages. None of it outlives the rule.
+#pragma once
+
+#include <cmath>
+#include <cstddef>
+#include <cstring>
+#include <span>
+
+#include "halo/detail/abi.hpp"
+#include "halo/fields.hpp"
+
+namespace halo {
+
+/// Another agent, as it was when the step began. `->` reaches its visible fields.
+template <class Kind>
+class Neighbour {
+ public:
+  Neighbour(const detail::Crowd& crowd, const detail::Sighting& sighting) : crowd_(&crowd), seen_(sighting) {}
+
+  const Visible<Kind>* operator->() const {
+    return reinterpret_cast<const Visible<Kind>*>(crowd_->visible) + seen_.index;
+  }
+  Id id() const { return crowd_->ids[seen_.index]; }
+  Vec3 position() const { return {crowd_->x[seen_.index], crowd_->y[seen_.index], crowd_->z[seen_.index]}; }
+  /// From the agent to this neighbour, by the shortest way round periodic walls.
+  Vec3 offset() const { return seen_.offset; }
+  double distance() const { return std::sqrt(seen_.distance_squared); }
+
+ private:
+  const detail::Crowd* crowd_;
+  detail::Sighting seen_;
+};
+
+/// All neighbours of one kind, in order of id.
+template <class Kind>
+class Neighbours {
+ public:
+  struct Iterator {
+    const detail::Crowd* crowd;
+    const detail::Sighting* at;
+
+    Neighbour<Kind> operator*() const { return {*crowd, *at}; }
+    void operator++() { ++at; }
+    bool operator==(const Iterator&) const = default;
+  };
+
+  Neighbours(const detail::Crowd& crowd, std::span<const detail::Sighting> all) : crowd_(&crowd), all_(all) {}
+
+  Iterator begin() const { return {crowd_, all_.data()}; }
+  Iterator end() const { return {crowd_, all_.data() + all_.size()}; }
+  size_t size() const { return all_.size(); }
+  bool empty() const { return all_.empty(); }
+  Neighbour<Kind> operator[](size_t index) const { return {*crowd_, all_[index]}; }
+
+  bool any(auto test) const {
+    for (const Neighbour<Kind> other : *this) {
+      if (test(other)) return true;
+    }
+    return false;
+  }
+
+  size_t count(auto test) const {
+    size_t found = 0;
+    for (const Neighbour<Kind> other : *this) found += test(other) ? 1 : 0;
+    return found;
+  }
+
+ private:
+  const detail::Crowd* crowd_;
+  std::span<const detail::Sighting> all_;
+};
+
+/// A message that has arrived. `->` reaches its fields.
+template <class Message>
+class Received {
+ public:
+  explicit Received(const std::byte* letter) : letter_(reinterpret_cast<const detail::Letter*>(letter)) {}
+
+  const Message* operator->() const { return reinterpret_cast<const Message*>(letter_ + 1); }
+  Id sender() const { return letter_->from; }
+
+ private:
+  const detail::Letter* letter_;
+};
+
+/// The messages of one type sent to an agent in the last step: in order of sender's id, then as sent.
+template <class Message>
+class Inbox {
+ public:
+  struct Iterator {
+    std::span<const std::byte> rest;
+    size_t stride;
+
+    Received<Message> operator*() const { return Received<Message>(rest.data()); }
+    void operator++() { *this = Inbox(rest.subspan(stride), stride).begin(); }
+    bool operator==(const Iterator& other) const { return rest.size() == other.rest.size(); }
+  };
+
+  Inbox(std::span<const std::byte> letters, size_t stride) : letters_(letters), stride_(stride) {}
+
+  Iterator begin() const {
+    auto rest = letters_;
+    while (!rest.empty() &&
+           reinterpret_cast<const detail::Letter*>(rest.data())->type != detail::index_of<Message>) {
+      rest = rest.subspan(stride_);
+    }
+    return {rest, stride_};
+  }
+  Iterator end() const { return {{}, stride_}; }
+  bool empty() const { return begin() == end(); }
+
+ private:
+  std::span<const std::byte> letters_;
+  size_t stride_;
+};
+
+}  // namespace halo

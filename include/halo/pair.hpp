@@ -1,0 +1,123 @@
+// Sums over neighbours that do not depend on any order, so that the engine can vectorise them.
+//
+// Each term is rounded to a whole number of quanta, and the quanta are added as integers.
+#pragma once
+
+#include <cmath>
+#include <cstdint>
+#include <functional>
+#include <type_traits>
+#include <vector>
+
+#include "halo/detail/abi.hpp"
+#include "halo/fields.hpp"
+
+namespace halo {
+
+/// What a term is given. With Real = float the offset is rounded first, and the term is faster.
+template <class SelfKind, class OtherKind = SelfKind, class Real = double>
+struct Pair {
+  Visible<SelfKind> self;
+  Visible<OtherKind> other;
+  Id self_id, other_id;
+  Vector<Real> offset;  ///< from self to other
+  Real distance;        ///< may be 0
+};
+
+struct PairSumSettings {
+  /// No component of a term may be larger. The quantum is 2^-30 of this, rounded up to a power of two.
+  double largest_term = 1;
+  /// If set, a term is computed for one agent of each pair, and the other gets its negative.
+  bool antisymmetric = false;
+};
+
+/// Names a pair sum. World::pair_sum makes one.
+struct PairSum {
+  uint32_t index = detail::unlisted;
+  double quantum = 0;
+};
+
+/// The value of a pair sum for one agent. It is NaN if a term was NaN or too large.
+struct Sum {
+  Vec3 vector;        ///< of terms that are vectors
+  double number = 0;  ///< of terms that are numbers
+  int64_t count = 0;  ///< how many neighbours gave a term, zero or not
+};
+
+namespace detail {
+
+struct PairTerm {
+  uint32_t self_kind = 0, other_kind = 0;
+  double range = 0;  ///< 0 for the radius
+  std::function<void(const PairBatch&, Simd)> evaluate;
+};
+
+struct PairSumSpec {
+  double quantum = 0;
+  bool antisymmetric = false;
+  std::vector<PairTerm> terms;
+};
+
+template <class Kind>
+Visible<Kind> visible_in(const Crowd& crowd, int32_t index) {
+  if constexpr (visible_bytes<Kind> == 0) {
+    return {};
+  } else {
+    return reinterpret_cast<const Visible<Kind>*>(crowd.visible)[index];
+  }
+}
+
+template <class Real>
+Vector<Real> as_vector(Vector<Real> term) {
+  return term;
+}
+template <std::floating_point Real>
+Vector<Real> as_vector(Real term) {
+  return {term, 0, 0};
+}
+
+/// Rounds to the nearest whole number, and halves away from zero, up to the rounding of one addition.
+template <class Real>
+int32_t to_quanta(Real scaled, bool in_range) {
+  return static_cast<int32_t>(in_range ? scaled + std::copysign(Real{0.5}, scaled) : Real{0});
+}
+
+template <class SelfKind, class OtherKind, class Real, class Function>
+void evaluate_pairs(const Function function, const PairBatch batch) {
+#if defined(__clang__)
+#pragma clang loop vectorize(assume_safety)
+#pragma clang diagnostic ignored "-Wpass-failed"
+#else
+#pragma GCC ivdep
+#endif
+  for (size_t i = 0; i < batch.count; ++i) {
+    const auto self = static_cast<int32_t>(batch.self[i]);
+    const auto other = static_cast<int32_t>(batch.other[i]);
+    const Vector<Real> offset{static_cast<Real>(batch.dx[i]), static_cast<Real>(batch.dy[i]),
+                              static_cast<Real>(batch.dz[i])};
+    const auto term = as_vector(function(Pair<SelfKind, OtherKind, Real>{
+        visible_in<SelfKind>(batch.selves, self), visible_in<OtherKind>(batch.others, other),
+        batch.selves.ids[self], batch.others.ids[other], offset, length(offset)}));
+    using Result = decltype(term.x);
+    const auto scaled = term * static_cast<Result>(batch.quanta_per_unit);
+    constexpr auto most = Result{0x1p30};
+    const bool in_range =
+        int{std::abs(scaled.x) <= most} & int{std::abs(scaled.y) <= most} & int{std::abs(scaled.z) <= most};
+    const int32_t x = to_quanta(scaled.x, in_range);
+    batch.x[i] = in_range ? x : bad_term;
+    batch.y[i] = to_quanta(scaled.y, in_range);
+    batch.z[i] = to_quanta(scaled.z, in_range);
+  }
+}
+
+/// The last argument is the function's call operator, from which the kinds are read.
+template <class Function, class Result, class SelfKind, class OtherKind, class Real>
+PairTerm make_term(Function function, double range,
+                   Result (Function::*)(const Pair<SelfKind, OtherKind, Real>&) const) {
+  return {index_of<SelfKind>, index_of<OtherKind>, range, [function](const PairBatch& batch, Simd simd) {
+            with_simd(simd, [&] { evaluate_pairs<SelfKind, OtherKind, Real>(function, batch); });
+          }};
+}
+
+}  // namespace detail
+}  // namespace halo

@@ -1,0 +1,82 @@
+// The settings of a model that `--set KEY=VALUE` and `--config FILE.toml` may change.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <initializer_list>
+#include <limits>
+#include <string>
+#include <type_traits>
+#include <utility>
+#include <vector>
+
+namespace halo {
+
+/// Both ends are allowed.
+struct Range {
+  double lowest = -std::numeric_limits<double>::max();
+  double highest = std::numeric_limits<double>::max();
+};
+
+namespace detail {
+
+/// Every value travels as a double: a flag as 0 or 1, and a choice as its place in `choices`.
+struct Parameter {
+  enum class Type : uint8_t { real, integer, flag, choice };
+  std::string name;
+  std::string help;
+  Type type = Type::real;
+  Range range;
+  std::vector<std::string> choices;
+  double value = 0;
+  std::function<void(double)> assign;
+};
+
+}  // namespace detail
+
+/// Binds names to members of the model. What a member holds when it is added is its default.
+class Parameters {
+ public:
+  template <class Number>
+  requires std::is_arithmetic_v<Number>
+  void add(std::string name, Number& member, Range range, std::string help) {
+    using Limits = std::numeric_limits<Number>;
+    const auto most = std::is_integral_v<Number> && sizeof(Number) == 8 ? 0x1p53 : double(Limits::max());
+    const double least = Limits::is_signed ? -most : 0;
+    range = {range.lowest < least ? least : range.lowest, range.highest > most ? most : range.highest};
+    bind(std::move(name), member, std::is_integral_v<Number> ? Type::integer : Type::real, range,
+         std::move(help));
+  }
+
+  void add(std::string name, bool& member, std::string help) {
+    bind(std::move(name), member, Type::flag, {0, 1}, std::move(help));
+  }
+
+  /// `choices` names the enum's values 0, 1, 2 and so on.
+  template <class Enum>
+  requires std::is_enum_v<Enum>
+  void add(std::string name, Enum& member, std::initializer_list<const char*> choices, std::string help) {
+    bind(std::move(name), member, Type::choice, {0, static_cast<double>(choices.size() - 1)},
+         std::move(help));
+    list.back().choices.assign(choices.begin(), choices.end());
+  }
+
+  std::vector<detail::Parameter> list;
+
+ private:
+  using Type = detail::Parameter::Type;
+
+  template <class T>
+  void bind(std::string name, T& member, Type type, Range range, std::string help) {
+    using Number = std::conditional_t<std::is_enum_v<T>, int64_t, T>;
+    list.push_back({std::move(name),
+                    std::move(help),
+                    type,
+                    range,
+                    {},
+                    static_cast<double>(static_cast<Number>(member)),
+                    [&member](double value) { member = static_cast<T>(static_cast<Number>(value)); }});
+  }
+};
+
+}  // namespace halo

@@ -1,0 +1,122 @@
+// Random numbers that are a function of the seed, the agent, the step and the draw, and of nothing else.
+#pragma once
+
+#include <Random123/philox.h>
+
+#include <array>
+#include <cstdint>
+
+#include "halo/geometry.hpp"
+#include "halo/id.hpp"
+#include "halo/math.hpp"
+
+namespace halo {
+namespace detail {
+
+using RandomWords = std::array<uint32_t, 4>;
+
+/// Philox4x32-10 of `counter`. The low half of `key` is the generator's first key word.
+inline RandomWords philox(Id counter, uint64_t key) {
+  const r123::Philox4x32::ctr_type in = {
+      {static_cast<uint32_t>(counter.high), static_cast<uint32_t>(counter.high >> 32),
+       static_cast<uint32_t>(counter.low), static_cast<uint32_t>(counter.low >> 32)}};
+  const auto out = r123::Philox4x32()(in, {{static_cast<uint32_t>(key), static_cast<uint32_t>(key >> 32)}});
+  return {out[0], out[1], out[2], out[3]};
+}
+
+inline Id id_from(RandomWords words) {
+  return {uint64_t{words[1]} << 32 | words[0], uint64_t{words[3]} << 32 | words[2]};
+}
+
+/// The key of an agent's first four words in the step that makes state `step`; 0 for the first state.
+/// The next four have the key plus one, and ids of children have keys from `first_child_key` on.
+inline uint64_t step_key(uint64_t seed, uint64_t step) {
+  return id_from(philox({seed, 0}, 0)).high + (step << 32);
+}
+inline constexpr uint64_t first_child_key = uint64_t{1} << 31;
+
+}  // namespace detail
+
+/// The draws of one agent in one step, or of one plot.
+class Random {
+ public:
+  Random(Id owner, uint64_t key, detail::RandomWords first) : owner_(owner), key_(key), words_(first) {}
+  Random(const Random&) = delete;  // a copy would repeat the draws
+
+  /// 64 random bits.
+  uint64_t random_bits() {
+    const uint64_t high = word();
+    return high << 32 | word();
+  }
+
+  /// Uniform, strictly between 0 and 1, in steps of 2^-32.
+  double uniform() { return (word() + 0.5) * 0x1p-32; }
+  double uniform(double low, double high) { return low + (high - low) * uniform(); }
+
+  /// Uniform within +-`half_width` on each axis.
+  Vec3 jitter(double half_width) {
+    return {uniform(-half_width, half_width), uniform(-half_width, half_width),
+            uniform(-half_width, half_width)};
+  }
+
+  bool chance(double probability) { return uniform() < probability; }
+
+  /// One of 0, 1, ..., count - 1.
+  uint64_t pick(uint64_t count) {
+    __extension__ using Wide = unsigned __int128;
+    return static_cast<uint64_t>(Wide{random_bits()} * count >> 64);
+  }
+
+  double normal(double mean = 0, double deviation = 1) {
+    const Disc disc = in_disc();
+    return mean + deviation * disc.u * sqrt(-2 * halo::log(disc.square) / disc.square);
+  }
+
+  double exponential(double mean = 1) { return -mean * halo::log(uniform()); }
+
+  /// A vector of length 1, uniform over the sphere.
+  Vec3 random_direction() {
+    const Disc disc = in_disc();
+    const double scale = 2 * sqrt(1 - disc.square);
+    return {scale * disc.u, scale * disc.v, 1 - 2 * disc.square};
+  }
+
+ protected:
+  Id next_child_id() {
+    return detail::id_from(detail::philox(owner_, key_ + detail::first_child_key + children_++));
+  }
+
+ private:
+  struct Disc {
+    double u, v, square;
+  };
+
+  Disc in_disc() {
+    while (true) {
+      const double u = uniform(-1, 1);
+      const double v = uniform(-1, 1);
+      if (u * u + v * v < 1) return {u, v, u * u + v * v};
+    }
+  }
+
+  // The words move down a place with each draw, which lets the compiler keep them in registers.
+  uint32_t word() {
+    if (drawn_ != 0 && drawn_ % 4 == 0) words_ = later_words(owner_, key_ + drawn_ / 4);
+    ++drawn_;
+    const uint32_t next = words_[0];
+    words_ = {words_[1], words_[2], words_[3], 0};
+    return next;
+  }
+
+  [[gnu::noinline]] static detail::RandomWords later_words(Id owner, uint64_t key) {
+    return detail::philox(owner, key);
+  }
+
+  Id owner_;
+  uint64_t key_;
+  detail::RandomWords words_;
+  uint32_t drawn_ = 0;
+  uint32_t children_ = 0;
+};
+
+}  // namespace halo

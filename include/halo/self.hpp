@@ -1,0 +1,138 @@
+// An agent, as its own rule sees it. It reads the state that the step began with, and writes only itself.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <span>
+#include <stdexcept>
+
+#include "halo/detail/abi.hpp"
+#include "halo/neighbours.hpp"
+#include "halo/plot.hpp"
+#include "halo/random.hpp"
+#include "halo/world.hpp"
+
+namespace halo {
+
+/// Rules take it as Self<Kind>. It also has every member of Random: chance, uniform, normal and so on.
+template <class Kind>
+class Agent : public Random {
+ public:
+  Agent(const World& world, detail::Batch& batch, size_t index)
+      : Random(batch.ids[index], batch.key, batch.random[index]),
+        world_(world),
+        batch_(batch),
+        index_(index),
+        fields_(reinterpret_cast<Kind*>(batch.records)[index]),
+        position_{batch.x[index], batch.y[index], batch.z[index]},
+        target_(position_) {}
+
+  /// The agent's own fields, visible and private. Neighbours see changes in the next step.
+  Kind* operator->() const { return &fields_; }
+  Kind& operator*() const { return fields_; }
+
+  Id id() const { return batch_.ids[index_]; }
+  /// Where the agent was when the step began. Moves do not change it.
+  Vec3 position() const { return position_; }
+  /// The number of the state that is being read: 0 in the first step.
+  uint64_t step() const { return batch_.step; }
+
+  /// The other agents of one kind within the radius, or within a shorter `range`.
+  template <class Other = Kind>
+  Neighbours<Other> neighbours() const {
+    return neighbours<Other>(world_.radius);
+  }
+  template <class Other = Kind>
+  Neighbours<Other> neighbours(double range) const {
+    if (!(range >= 0 && range <= world_.radius))
+      throw std::out_of_range("a range must be within world.radius");
+    const uint32_t kind = detail::listed_index<Other>();
+    return {batch_.host->crowd(kind), batch_.host->neighbours(index_, kind, range)};
+  }
+
+  /// The neighbour with this id, if it is alive, of that kind and within the radius.
+  template <class Other = Kind>
+  std::optional<Neighbour<Other>> find(Id id) const {
+    const uint32_t kind = detail::listed_index<Other>();
+    detail::Sighting found;
+    if (!id || !batch_.host->find(index_, kind, id, found)) return std::nullopt;
+    return Neighbour<Other>(batch_.host->crowd(kind), found);
+  }
+
+  Sum sum(PairSum which) const {
+    detail::SumTable& table = batch_.sums[checked(which.index)];
+    if (table.sums == nullptr) [[unlikely]] {
+      table = batch_.host->pair_sums(which.index);
+    }
+    const detail::ExactSum& exact = table.sums[table.places[index_]];
+    const double quantum = exact.terms < 0 ? std::numeric_limits<double>::quiet_NaN() : which.quantum;
+    const Vec3 total = quantum * Vec3{static_cast<double>(exact.x), static_cast<double>(exact.y),
+                                      static_cast<double>(exact.z)};
+    return {total, total.x, exact.terms & INT32_MAX};
+  }
+
+  /// Moves add up, and take effect when the step ends.
+  void move_by(Vec3 offset) { target_ += offset; }
+  void move_to(Vec3 position) { target_ = position; }
+
+  /// The agent is gone when the step ends. What else its rule does still happens.
+  void die() { dead_ = true; }
+
+  /// Makes an agent at `offset` from position(). It first acts in the next step.
+  template <class Child>
+  Id give_birth(Child child, Vec3 offset = {}) {
+    const Id child_id = next_child_id();
+    batch_.host->give_birth(index_, detail::listed_index<Child>(), child_id, position_ + offset, &child);
+    return child_id;
+  }
+
+  /// The neighbour gets `message` in the next step, wherever it has moved, unless it has died.
+  template <class Other, class Message>
+  void send(const Neighbour<Other>& to, Message message) {
+    batch_.host->send({to.id(), id(), to.position(), sent_++, detail::listed_index<Message>()},
+                      std::as_bytes(std::span(&message, 1)));
+  }
+
+  template <class Message>
+  Inbox<Message> messages() const {
+    return {batch_.host->inbox(index_), world_.letter_bytes()};
+  }
+
+  double concentration(Grid grid) const { return batch_.host->concentration(checked(grid.index), position_); }
+  Vec3 gradient(Grid grid) const { return batch_.host->gradient(checked(grid.index), position_); }
+  /// Raises the concentration of the agent's voxel by `amount`.
+  void secrete(Grid grid, double amount) { batch_.host->deposit(checked(grid.index), position_, amount, 0); }
+  /// The concentration of the agent's voxel is divided by one plus the sum of these rates.
+  void take_up(Grid grid, double rate) { batch_.host->deposit(checked(grid.index), position_, 0, rate); }
+
+  /// Adds a value to this step's entry in a time series. A count needs none.
+  void observe(Observable observable, double value = 1) {
+    batch_.host->observe(checked(observable.index), value);
+  }
+
+  /// For the engine: what the rule has decided so far.
+  Vec3 target() const { return target_; }
+  bool dead() const { return dead_; }
+
+ private:
+  static uint32_t checked(uint32_t index) {
+    if (index == detail::unlisted) [[unlikely]] {
+      throw std::logic_error("a grid, pair sum or observable was used that setup did not make");
+    }
+    return index;
+  }
+
+  const World& world_;
+  detail::Batch& batch_;
+  size_t index_;
+  Kind& fields_;
+  Vec3 position_, target_;
+  uint32_t sent_ = 0;
+  bool dead_ = false;
+};
+
+template <class Kind>
+using Self = Agent<Kind>&;
+
+}  // namespace halo

@@ -1,0 +1,28 @@
+// 128 bits that stand for a whole state. Digests of its parts add up, in any order and however it is cut.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "agents/parcel.hpp"
+
+namespace halo {
+
+struct Digest {
+  uint64_t high = 0, low = 0;
+
+  Digest& operator+=(const Digest& other) {
+    low += other.low;
+    high += other.high + (low < other.low ? 1 : 0);
+    return *this;
+  }
+  friend bool operator==(const Digest&, const Digest&) = default;
+
+  /// 32 hexadecimal digits.
+  std::string hex() const;
+};
+
+/// Covers every field of every agent, letter and voxel. Padding is ignored, and all NaNs are alike.
+Digest digest_of(const World& world, const ParcelView& parcel);
+
+}  // namespace halo

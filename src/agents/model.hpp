@@ -1,0 +1,33 @@
+// A model that is ready to run: its rules, and the world that it has declared.
+#pragma once
+
+#include <halo/detail/abi.hpp>
+#include <halo/parameters.hpp>
+#include <halo/world.hpp>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "space/domain.hpp"
+
+namespace halo {
+
+using detail::Letter;
+using detail::Schema;
+using detail::Simd;
+
+/// Parameter values by name, as a user writes them.
+using Settings = std::map<std::string, std::string>;
+
+struct Model {
+  std::shared_ptr<void> library;  ///< keeps the code below loaded
+  std::unique_ptr<detail::Plugin> rules;
+  std::vector<detail::Parameter> parameters;  ///< with the values in force
+  World world;
+  Domain domain;
+};
+
+using ModelPtr = std::shared_ptr<const Model>;
+
+}  // namespace halo

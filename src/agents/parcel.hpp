@@ -1,0 +1,68 @@
+// A parcel is part of one state, as bytes: some agents, the letters waiting for them, and some voxels.
+// Saves, imports and hand-overs between nodes all carry parcels.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "agents/model.hpp"
+#include "base/bytes.hpp"
+
+namespace halo {
+
+/// Agents of one kind. The memory is someone else's.
+struct AgentColumns {
+  size_t count = 0;
+  const Id* ids = nullptr;
+  const double *x = nullptr, *y = nullptr, *z = nullptr;
+  const std::byte* records = nullptr;  ///< Schema::bytes each; padding may hold anything
+
+  Vec3 position(size_t index) const { return {x[index], y[index], z[index]}; }
+};
+
+/// The voxels with low <= index < high on every axis.
+struct VoxelRange {
+  std::array<int32_t, 3> low{}, high{};
+
+  size_t count() const {
+    size_t product = 1;
+    for (size_t axis = 0; axis < 3; ++axis) product *= high[axis] > low[axis] ? high[axis] - low[axis] : 0;
+    return product;
+  }
+};
+
+struct GridPart {
+  uint32_t grid = 0;
+  VoxelRange range;
+  const double* values = nullptr;  ///< x runs fastest
+};
+
+/// The voxels of a grid whose centres are in `box`. A voxel belongs to the owner of its centre.
+VoxelRange voxels_in(const World& world, uint32_t grid, const Box& box);
+
+struct ParcelView {
+  Box box;                          ///< holds every agent, and every voxel's centre
+  std::vector<AgentColumns> kinds;  ///< one for each of the world's kinds
+  /// World::letter_bytes() each, in any order. Each is for a living agent in `box`, and
+  /// Letter::place is that agent's position. The agent may be in another parcel.
+  ByteView letters;
+  std::vector<GridPart> grids;
+
+  uint64_t agents() const;
+};
+
+/// Whoever makes parcels keeps them below this.
+constexpr size_t max_parcel_bytes = size_t{16} << 20;
+
+Bytes pack(const World& world, const ParcelView& parcel);
+
+/// Points into `bytes`, which must be aligned to eight. Throws Corrupt unless all that ParcelView
+/// promises of sizes, types and places holds, so that the result is safe to use.
+ParcelView unpack(const World& world, ByteView bytes);
+
+/// Packs what lies in `box`. Returns no bytes if that is nothing.
+Bytes clip(const World& world, const ParcelView& parcel, const Box& box);
+
+}  // namespace halo

@@ -1,0 +1,131 @@
+// One node's part of one epoch: holds its region's state, and steps it in time with its neighbours.
+//
+// State s + 1 is reached in these rounds. A round ends when every expected frame has arrived whole.
+//   step        Blocks near other regions are stepped first. Then one frame goes to each peer, even if
+//               empty, with ghosts, migrants, letters and voxels. The other blocks are stepped meanwhile.
+//   tally       Only if the model declares no longest move. Migrants go straight to their new owners,
+//               and counts go up and down a tree to tell each node how many far senders to wait for.
+//   forward     Only if the model has messages, and only where migrants went: their letters follow them.
+//   hand_over   Only if a new layout starts here. Parcels go from old owners to new.
+//   introduce   Only after a hand-over or at the start. Peers send each other their first ghosts.
+// No node can be more than one step ahead of a peer, which bounds every queue. No block is stepped
+// before all frames of the last state are in, so a lost frame can stall a run but not falsify it.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "agents/observations.hpp"
+#include "base/workers.hpp"
+#include "platform/loop.hpp"
+#include "space/layout.hpp"
+
+namespace halo {
+
+enum class HaloCodec : uint8_t { automatic, raw, delta };
+
+/// Where the wall time of one node's step went, in seconds.
+struct StepTimes {
+  double compute = 0;    ///< rules, search, grids and moving agents between blocks
+  double codec = 0;      ///< finding the border, encoding and decoding
+  double waiting = 0;    ///< for frames, or to be allowed on
+  double hand_over = 0;  ///< adopting a new layout
+  double capture = 0;    ///< copying the state for a save
+  double total = 0;      ///< since the last report
+};
+
+/// One node's account of reaching one state. The first state of an epoch has one too, with only `agents`.
+struct StepReport {
+  uint64_t step = 0;
+  uint64_t agents = 0;              ///< counted in the blocks, once all migrants are in
+  uint64_t births = 0, deaths = 0;  ///< counted as the rules ran
+  uint64_t letters_sent = 0, letters_dropped = 0;
+  uint64_t ghosts_sent = 0;
+  uint64_t halo_bytes_sent = 0;  ///< in frames of all rounds but hand_over
+  uint64_t hand_over_bytes_sent = 0;
+  uint64_t memory_bytes = 0;  ///< of the state, without any copy for a save
+  StepTimes times;
+  Observations observations;
+};
+
+/// How far a node may go, and what it must do on the way. Every node gets the same plans in the same
+/// order. What is to happen at a step is in the first plan that reaches that step.
+struct Plan {
+  struct LayoutChange {
+    uint64_t step = 0;
+    std::shared_ptr<const Layout> layout;  ///< for the same nodes
+  };
+  uint64_t through_step = 0;
+  std::vector<uint64_t> captures;     ///< states to copy out for a save
+  std::vector<LayoutChange> layouts;  ///< adopted after that state has been captured and reported
+  std::vector<uint64_t> surveys;      ///< states at which to tell the blocks' loads
+};
+
+struct StepperSettings {
+  uint64_t run = 0;
+  uint64_t epoch = 0;
+  uint64_t seed = 0;
+  NodeIndex self = 0;
+  HaloCodec codec = HaloCodec::automatic;
+  size_t block_agents = 0;   ///< about how many agents a block should hold; 0 for the default
+  Simd simd = Simd::avx512;  ///< the most to use, if the processor has it
+  /// If not 0, compute times are worked out from this and not measured, so that a simulation replays.
+  double modelled_seconds_per_agent = 0;
+};
+
+class Stepper {
+ public:
+  struct Failure {
+    enum class Cause : uint8_t {
+      model,   ///< would happen again: the run has failed
+      frame,   ///< a peer's frame was damaged or missing: a new epoch will do
+      memory,  ///< an allocation failed
+    };
+    Cause cause = Cause::model;
+    std::string text;
+  };
+
+  /// All are called on the loop. They may call the stepper, or destroy it.
+  struct Hooks {
+    std::function<void(NodeIndex to, Bytes frame)> send;
+    std::function<void(StepReport)> stepped;
+    /// All of this node's part of the state, after its report. May be no parcels at all.
+    std::function<void(uint64_t step, std::vector<Bytes> parcels)> captured;
+    /// Means since the last survey or layout, after the step's report.
+    std::function<void(uint64_t step, std::vector<BlockLoad>)> surveyed;
+    /// Nothing is called after this.
+    std::function<void(Failure)> failed;
+  };
+
+  Stepper(Loop& loop, std::shared_ptr<Workers> workers, ModelPtr model, std::shared_ptr<const Layout> layout,
+          const StepperSettings& settings, Hooks hooks);
+  /// May be called at any time. Work under way on the compute thread ends soon, and unseen.
+  ~Stepper();
+
+  /// Makes the region's part of the first state: the grids, and with `agents` the model's own population.
+  void generate(bool agents = true);
+  /// Adds whatever of a parcel lies in the region. `done` tells when its memory is free again.
+  void load(Bytes parcel, std::function<void()> done);
+  /// Says that all is generated or loaded, and is state `step`. To capture that very state, give the plan
+  /// first.
+  void start(uint64_t step);
+
+  void follow(const Plan& plan);
+
+  /// Takes a frame from the halo lane, at any time. One of another run or epoch is ignored.
+  void receive(Bytes frame);
+
+  /// The state that is being made. Safe to read from a signal handler or any thread.
+  uint64_t working_on() const;
+  /// The nodes whose frames are holding this one up.
+  std::vector<NodeIndex> waiting_for() const;
+
+ private:
+  class Machine;
+  std::shared_ptr<Machine> machine_;
+};
+
+}  // namespace halo

@@ -1,0 +1,64 @@
+// The world's box and walls: where a move ends, and how far apart two things are.
+#pragma once
+
+#include <array>
+#include <halo/world.hpp>
+#include <optional>
+
+namespace halo {
+
+/// The common part of two boxes, which may be empty.
+Box intersection(const Box& a, const Box& b);
+
+class Domain {
+ public:
+  explicit Domain(const World& world);
+
+  /// Holds every position. On an axis that is not periodic it reaches a little past the far wall,
+  /// since an agent may stand on that wall.
+  const Box& box() const { return box_; }
+  Vec3 size() const { return size_; }
+  double radius() const { return radius_; }
+  bool periodic(size_t axis) const { return walls_[axis] == Wall::periodic && size_[axis] > 0; }
+  /// The length after which an axis repeats; infinite if it does not.
+  Vec3 period() const { return period_; }
+  /// The spacing of fixed-point positions; 0 for binary64.
+  double resolution() const { return resolution_; }
+
+  /// From `from` to the nearest image of `to`.
+  Vec3 offset(Vec3 from, Vec3 to) const {
+    return {nearest(to.x - from.x, period_.x), nearest(to.y - from.y, period_.y),
+            nearest(to.z - from.z, period_.z)};
+  }
+
+  /// Where an agent with this finite target ends up, or nothing if a wall absorbs it.
+  std::optional<Vec3> place(Vec3 target) const;
+
+  /// Whether a move from `from` to `placed` is within the model's longest move, give or take rounding.
+  bool allows_move(Vec3 from, Vec3 placed) const {
+    const Vec3 move = offset(from, placed);
+    return dot(move, move) <= longest_move_ * longest_move_;
+  }
+  /// The model's longest move, with the allowance for rounding. Infinite if it declares none.
+  double longest_move() const { return longest_move_; }
+
+  /// A length larger than any rounding error in a position. Searches reach this much too far.
+  double slack() const { return slack_; }
+
+  /// Whether the boxes come within `reach` of each other on every axis, also round periodic walls.
+  /// It is symmetric to the last bit. A point is the box {p, p}.
+  bool near(const Box& a, const Box& b, double reach) const;
+
+ private:
+  static double nearest(double difference, double period) {
+    const double half = 0.5 * period;
+    return difference > half ? difference - period : difference < -half ? difference + period : difference;
+  }
+
+  Vec3 size_, period_;
+  Box box_;
+  std::array<Wall, 3> walls_;
+  double radius_, resolution_, slack_, longest_move_;
+};
+
+}  // namespace halo

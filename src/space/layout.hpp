@@ -1,0 +1,42 @@
+// Who owns which part of space. A region is any set of boxes, or none, and cuts may lie anywhere.
+// A layout's size follows the number of nodes: how a node cuts its region into blocks is its own affair.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "space/box_tree.hpp"
+
+namespace halo {
+
+/// A node's place in the list of one epoch's members.
+using NodeIndex = uint32_t;
+
+struct Layout {
+  BoxTree tree;  ///< covers Domain::box(); each leaf's value is its owner
+  uint32_t nodes = 1;
+
+  NodeIndex owner(Vec3 position) const { return tree.leaf_at(position).value; }
+  std::vector<Box> region(NodeIndex node) const;
+
+  /// The nodes that own space within `reach` of any of `boxes`, sorted.
+  std::vector<NodeIndex> owners_near(const Domain& domain, const std::vector<Box>& boxes, double reach) const;
+
+  Bytes serialise() const;
+  /// Throws Corrupt.
+  static Layout parse(ByteView bytes);
+};
+
+/// What one block has cost lately, as the stepper tells the balancer.
+struct BlockLoad {
+  static constexpr size_t slices = 16;
+  Box box;
+  uint64_t agents = 0;
+  uint64_t bytes = 0;  ///< of memory
+  double seconds = 0;  ///< of one thread, for one step
+  /// For each axis, the share of the agents in each of equal slices of the box. Zeros if there are none.
+  std::array<std::array<float, slices>, 3> spread{};
+};
+
+}  // namespace halo
