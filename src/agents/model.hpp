@@ -21,7 +21,6 @@ using detail::Simd;
 using Settings = std::map<std::string, std::string>;
 
 struct Model {
-  std::shared_ptr<void> library;  ///< keeps the code below loaded
   std::unique_ptr<detail::Plugin> rules;
   std::vector<detail::Parameter> parameters;  ///< with the values in force
   World world;

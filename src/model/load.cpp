@@ -1,0 +1,116 @@
+#include "model/load.hpp"
+
+#include <dlfcn.h>
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <cfenv>
+#include <limits>
+#include <map>
+#include <mutex>
+#include <set>
+#include <system_error>
+
+#include "base/checksum.hpp"
+#include "model/files.hpp"
+#include "model/parameters.hpp"
+#include "model/validate.hpp"
+
+namespace halo {
+namespace {
+
+bool flushes_subnormals() {
+  const volatile double smallest = std::numeric_limits<double>::min();
+  return smallest / 2 == 0;
+}
+
+void* open_library(const std::filesystem::path& path) {
+  std::fenv_t before;
+  std::fegetenv(&before);
+  void* library = dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
+  const bool fast_math = flushes_subnormals();
+  std::fesetenv(&before);
+  if (library == nullptr) throw BadInput(fmt::format("the model's plug-in cannot be loaded: {}", dlerror()));
+  if (fast_math) throw BadInput("the model's plug-in was linked with -ffast-math; build it without");
+  return library;
+}
+
+/// The file is never closed: the loader knows a library by its path, so the number must not come again.
+std::filesystem::path file_in_memory(ByteView bytes) {
+  const int file = memfd_create("halo-model", MFD_CLOEXEC);
+  if (file < 0) throw std::system_error(errno, std::generic_category(), "cannot hold the model in memory");
+  std::filesystem::path path = fmt::format("/proc/self/fd/{}", file);
+  write_file(path, bytes);
+  return path;
+}
+
+/// A plug-in keeps its messages' numbers in globals, and those may depend on its settings. So each
+/// choice of settings gets a copy of the code. Copies stay loaded, since exceptions can outlive a model.
+class Libraries {
+ public:
+  /// `origin` may be empty. Using it when possible lets debuggers and profilers find the symbols.
+  void* get(ByteView plugin, const std::filesystem::path& origin, const Settings& settings) {
+    void*& library = copies_[{checksum(plugin), settings}];
+    if (library == nullptr) {
+      const bool first_use = !origin.empty() && origins_.insert(origin).second;
+      library = open_library(first_use ? origin : file_in_memory(plugin));
+    }
+    return library;
+  }
+
+ private:
+  std::map<std::pair<uint64_t, Settings>, void*> copies_;
+  std::set<std::filesystem::path> origins_;
+};
+
+std::unique_ptr<detail::Plugin> make_plugin(void* library) {
+  const auto version = reinterpret_cast<uint32_t (*)()>(dlsym(library, "halo_abi_version"));
+  const auto make = reinterpret_cast<detail::Plugin* (*)()>(dlsym(library, "halo_make_plugin"));
+  if (version == nullptr || make == nullptr) {
+    throw BadInput("the plug-in holds no model: end its source with HALO_MODEL(YourModel, YourKinds...)");
+  }
+  if (version() != detail::abi_version) {
+    throw BadInput(fmt::format("the plug-in is for version {} of the model interface, not {}; build it again",
+                               version(), detail::abi_version));
+  }
+  return std::unique_ptr<detail::Plugin>(make());
+}
+
+ModelPtr instantiate(void* library, const Settings& settings) {
+  std::unique_ptr<detail::Plugin> rules = make_plugin(library);
+  Parameters parameters;
+  World world;
+  try {
+    rules->parameters(parameters);
+    validate_parameters(parameters.list);
+    apply_settings(settings, parameters.list);
+    rules->setup(world);
+    validate_world(world);
+  } catch (const std::exception& error) {
+    throw BadInput(fmt::format("{}: {}", rules->name(), error.what()));
+  }
+  const Domain domain(world);
+  return std::make_shared<const Model>(Model{.rules = std::move(rules),
+                                             .parameters = std::move(parameters.list),
+                                             .world = std::move(world),
+                                             .domain = domain});
+}
+
+ModelPtr load(ByteView plugin, const std::filesystem::path& origin, const Settings& settings) {
+  static std::mutex mutex;
+  static Libraries libraries;
+  const std::lock_guard lock(mutex);
+  return instantiate(libraries.get(plugin, origin, settings), settings);
+}
+
+}  // namespace
+
+ModelPtr load_model(const std::filesystem::path& plugin, const Settings& settings) {
+  const Bytes bytes = read_file(plugin);
+  return load(bytes, std::filesystem::canonical(plugin), settings);
+}
+
+ModelPtr load_model(ByteView plugin, const Settings& settings) { return load(plugin, {}, settings); }
+
+}  // namespace halo

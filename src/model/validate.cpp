@@ -1,0 +1,123 @@
+#include "model/validate.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+#include <string_view>
+
+#include "base/error.hpp"
+
+namespace halo {
+namespace {
+
+constexpr std::string_view axis_names = "xyz";
+constexpr double most_radii_along_a_side = 0x1p30;
+constexpr double most_plots = 0x1p40;
+constexpr int most_bins = 4096;
+
+template <class... Values>
+void require(bool holds, fmt::format_string<Values...> complaint, Values&&... values) {
+  if (!holds) throw BadInput(fmt::format(complaint, std::forward<Values>(values)...));
+}
+
+void require_unique_names(const auto& items, std::string_view what) {
+  std::set<std::string_view> seen;
+  for (const auto& item : items) {
+    require(!item.name.empty(), "every {} needs a name", what);
+    require(seen.insert(item.name).second, "the {} name '{}' is used twice", what, item.name);
+  }
+}
+
+void validate_space(const World& world) {
+  require(std::isfinite(world.radius) && world.radius > 0, "world.radius must be above 0, not {}",
+          world.radius);
+  require(world.longest_move >= 0, "world.longest_move must be 0 or more, not {}", world.longest_move);
+  require(world.size != Vec3{}, "setup must set world.size");
+  for (size_t axis = 0; axis < 3; ++axis) {
+    const double side = world.size[axis];
+    require(std::isfinite(side) && side >= 0, "world.size.{} must be 0 or more, not {}", axis_names[axis],
+            side);
+    require(side <= most_radii_along_a_side * world.radius,
+            "world.size.{} must be at most 2^30 radii, not {}", axis_names[axis], side / world.radius);
+  }
+}
+
+void validate_fixed_point(const World& world) {
+  const int bits = world.fixed_point_bits;
+  if (bits == 0) return;
+  require(bits > 0 && bits <= 64, "world.fixed_point_bits must be from 0 to 64, not {}", bits);
+  for (size_t axis = 0; axis < 3; ++axis) {
+    const double units = std::ldexp(world.size[axis], bits);
+    require(units < 0x1p32, "world.size.{} = {} does not fit 32 bits with world.fixed_point_bits = {}",
+            axis_names[axis], world.size[axis], bits);
+    require(world.walls[axis] != Wall::periodic || units == std::floor(units),
+            "world.size.{} = {} is periodic, so with world.fixed_point_bits = {} it must be a multiple of {}",
+            axis_names[axis], world.size[axis], bits, std::ldexp(1.0, -bits));
+  }
+}
+
+void validate_plots(const World& world) {
+  require(std::isfinite(world.plot_side) && world.plot_side > 0, "world.plot_side must be above 0, not {}",
+          world.plot_side);
+  double plots = 1;
+  for (size_t axis = 0; axis < 3; ++axis) {
+    const double low = world.populated.low[axis];
+    const double high = world.populated.high[axis];
+    require(0 <= low && low <= high && high <= world.size[axis],
+            "world.populated runs from {} to {} along {}, but must lie within 0 to {}", low, high,
+            axis_names[axis], world.size[axis]);
+    plots *= std::max(1.0, std::ceil((high - low) / world.plot_side));
+  }
+  require(plots <= most_plots, "world.plot_side = {} makes {} plots; raise it, or set world.populated",
+          world.plot_side, plots);
+}
+
+void validate_pair_sum(const World& world, size_t index) {
+  const detail::PairSumSpec& sum = world.pair_sums[index];
+  require(std::isnormal(sum.quantum) && sum.quantum > 0, "pair sum {}: largest_term must be above 0", index);
+  std::set<std::pair<uint32_t, uint32_t>> seen;
+  for (const detail::PairTerm& term : sum.terms) {
+    require(term.self_kind < world.kinds.size() && term.other_kind < world.kinds.size(),
+            "pair sum {}: a term uses a kind that HALO_MODEL does not name", index);
+    require(term.range >= 0 && term.range <= world.radius,
+            "pair sum {}: a term's range, {}, must be within world.radius = {}", index, term.range,
+            world.radius);
+    std::pair kinds{term.self_kind, term.other_kind};
+    if (sum.antisymmetric && kinds.first > kinds.second) std::swap(kinds.first, kinds.second);
+    require(seen.insert(kinds).second, "pair sum {} has two terms for {} and {}", index,
+            world.kinds[kinds.first].name, world.kinds[kinds.second].name);
+  }
+}
+
+void validate_observable(const detail::ObservableSpec& spec) {
+  if (spec.type != detail::ObservableSpec::Type::histogram) return;
+  require(spec.bins >= 1 && spec.bins <= most_bins, "histogram '{}' must have 1 to {} bins, not {}",
+          spec.name, most_bins, spec.bins);
+  require(spec.low < spec.high && std::isfinite(spec.high - spec.low),
+          "histogram '{}' must run from a lower to a higher number, not from {} to {}", spec.name, spec.low,
+          spec.high);
+}
+
+}  // namespace
+
+void validate_world(const World& world) {
+  validate_space(world);
+  validate_fixed_point(world);
+  validate_plots(world);
+  require(world.pair_sums.size() <= detail::max_pair_sums, "a model may have {} pair sums, not {}",
+          detail::max_pair_sums, world.pair_sums.size());
+  for (size_t index = 0; index < world.pair_sums.size(); ++index) validate_pair_sum(world, index);
+  std::ranges::for_each(world.observables, validate_observable);
+  require_unique_names(world.kinds, "kind");
+  for (const detail::Schema& kind : world.kinds) require_unique_names(kind.fields, "field");
+  require_unique_names(world.grids, "grid");
+  require_unique_names(world.observables, "observable");
+}
+
+void validate_parameters(const std::vector<detail::Parameter>& parameters) {
+  require_unique_names(parameters, "parameter");
+}
+
+}  // namespace halo

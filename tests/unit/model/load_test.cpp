@@ -1,0 +1,44 @@
+#include "model/load.hpp"
+
+#include <gmock/gmock.h>
+
+#include "model/files.hpp"
+
+namespace halo {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+const std::filesystem::path spheres = HALO_BUILD_DIR "/lib/halo/models/spheres.so";
+
+TEST(Load, InstancesKeepTheirOwnSettings) {
+  const ModelPtr small = load_model(spheres, {{"side", "12"}});
+  const ModelPtr large = load_model(read_file(spheres), {{"side", "24"}, {"precision", "double"}});
+  const ModelPtr again = load_model(spheres, {{"side", "12"}});
+  EXPECT_EQ(small->world.size.x, 12);
+  EXPECT_EQ(again->world.size.x, 12);
+  EXPECT_EQ(large->world.size.x, 24);
+  EXPECT_NE(small->domain.resolution(), 0);
+  EXPECT_EQ(large->domain.resolution(), 0);
+}
+
+TEST(Load, NamesTheKeyOfABadSetting) {
+  const auto refuses = [](const Settings& settings, const char* words) {
+    EXPECT_THAT([&] { load_model(spheres, settings); }, ThrowsMessage<BadInput>(HasSubstr(words)));
+  };
+  refuses({{"sied", "12"}}, "'sied'; did you mean 'side'?");
+  refuses({{"side", "12.5"}}, "'side' must be a whole number");
+  refuses({{"side", "0"}}, "'side' must be a whole number from 6");
+  refuses({{"noise", "nan"}}, "'noise' must be a number");
+  refuses({{"noise", "0.1x"}}, "not '0.1x'");
+  refuses({{"precision", "half"}}, "one of compact, double");
+}
+
+TEST(Load, RefusesWhatIsNoPlugin) {
+  EXPECT_THROW(load_model(view_of("not a library"), {}), BadInput);
+  EXPECT_THROW(load_model(spheres / "missing", {}), BadInput);
+}
+
+}  // namespace
+}  // namespace halo
