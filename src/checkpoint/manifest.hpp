@@ -1,0 +1,71 @@
+// What must be known to find a saved step again: its pieces, and who holds a copy of each.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "agents/digest.hpp"
+#include "base/bytes.hpp"
+
+namespace halo {
+
+/// One attempt to save one step. A run's epochs only ever rise, so no id is used for two contents.
+/// Epoch 0 is for what is stored before the run begins: its model and an imported first state.
+struct SaveId {
+  uint64_t run = 0;
+  uint64_t step = 0;
+  uint64_t epoch = 0;
+
+  friend auto operator<=>(const SaveId&, const SaveId&) = default;
+};
+
+/// The unit of copying: one file, which is the same on all its holders. It holds parcels, or one blob.
+struct Piece {
+  std::string name;                  ///< the file's path in a holder's data folder
+  uint64_t bytes = 0;                ///< of the file
+  uint32_t seal = 0;                 ///< a checksum of the file's index, which has those of all else
+  Box box;                           ///< holds all of its parcels
+  std::vector<std::string> holders;  ///< names of the nodes that have synced a copy
+
+  friend bool operator==(const Piece&, const Piece&) = default;
+};
+
+/// A saved step, or one node's part of it. Its size follows the number of nodes.
+struct Manifest {
+  SaveId id;
+  uint64_t agents = 0;
+  Digest digest;
+  std::vector<Piece> pieces;
+
+  /// Adds another node's part of the same save.
+  void merge(const Manifest& part);
+
+  Bytes serialise() const;
+  /// Throws Corrupt.
+  static Manifest parse(ByteView bytes);
+
+  friend bool operator==(const Manifest&, const Manifest&) = default;
+};
+
+Bytes serialise(const Piece& piece);
+/// Throws Corrupt.
+Piece parse_piece(ByteView bytes);
+
+/// The folder, inside a node's data folder, that has all pieces.
+inline constexpr std::string_view vault_folder = "vault";
+
+std::string run_folder(uint64_t run);
+std::string save_folder(const SaveId& id);
+std::string piece_name(const SaveId& id, uint32_t part, uint32_t index);
+/// Ends in the SHA-256 of `content`.
+std::string blob_name(const SaveId& id, ByteView content);
+
+/// The id that a piece or blob was named with. Nothing for any other text, so a name that passes is a
+/// safe path.
+std::optional<SaveId> id_in_name(std::string_view name);
+
+}  // namespace halo

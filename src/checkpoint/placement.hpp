@@ -1,0 +1,55 @@
+// Where copies go: to different machines, to different racks if there are any, and evenly.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "checkpoint/manifest.hpp"
+#include "platform/network.hpp"
+
+namespace halo {
+
+/// A node, as a place for copies.
+struct Holder {
+  std::string name;  ///< stays with the node's data folder for life; manifests have only this
+  Address address;
+  std::string machine;
+  std::string rack;  ///< may be empty
+  uint64_t free_bytes = std::numeric_limits<uint64_t>::max();
+  bool leaving = false;  ///< is still read from, but gets no new copies and its own do not count
+};
+
+/// The nodes that can be reached at present. Every node should get them in the same order.
+using Holders = std::vector<Holder>;
+using HoldersPtr = std::shared_ptr<const Holders>;
+
+const Holder* find_holder(const Holders& holders, const std::string& name);
+
+/// How many copies there must be of each piece.
+struct Redundancy {
+  uint32_t copies = 2;
+  /// Lets copies share a machine, though never a node, when too few machines can take one.
+  bool share_machines = false;
+};
+
+/// The least that any of some pieces has, counting only holders that are listed and not leaving.
+/// With no pieces both are the largest number.
+struct CopyCount {
+  uint32_t copies = 0;
+  uint32_t machines = 0;
+
+  bool meets(const Redundancy& wanted) const {
+    return (wanted.share_machines ? copies : machines) >= wanted.copies;
+  }
+};
+CopyCount count_copies(const std::vector<Piece>& pieces, const Holders& holders);
+
+/// The best place for one more copy of `piece`, or null if none would add to its safety.
+/// Pieces with the same holders and consecutive `turn`s go to different places.
+const Holder* place_copy(const Piece& piece, const Holders& holders, const Redundancy& wanted, uint32_t turn,
+                         const std::vector<std::string>& refused = {});
+
+}  // namespace halo

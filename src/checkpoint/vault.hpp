@@ -1,0 +1,168 @@
+// Keeps saved steps and blobs on the disks of several nodes, and brings them back.
+//
+// Every node runs one vault, which both answers other vaults and carries out its own node's orders.
+// A client runs one with no disk. The vault agrees on nothing: it reports who has synced what, and the
+// cluster decides what counts as saved.
+//   save      Cuts a node's parcels into a few pieces, and streams each to this node and to other
+//             holders at once. A holder is listed only after it has synced the whole piece. If one
+//             fails, another copies the piece from one that did not.
+//   restore   Reads the index of each piece that touches the region, then the parcels that do, each
+//             from whichever copy is sound. No parcel is delivered twice.
+//   repair    Has new holders copy the pieces that have too few copies.
+// Every order is answered on the loop, never from inside the call, and a silent holder delays it by
+// VaultSettings::patience at most. Callbacks may give new orders, drop jobs or destroy the vault.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "checkpoint/manifest.hpp"
+#include "checkpoint/placement.hpp"
+#include "platform/disk.hpp"
+#include "platform/loop.hpp"
+#include "platform/network.hpp"
+
+namespace halo {
+
+struct VaultSettings {
+  std::string name;  ///< this node's Holder::name; empty in a client
+  /// A holder that answers nothing for this long is passed over.
+  Duration patience = std::chrono::seconds(8);
+  /// The pace of a save or a repair that is not hurried, so that steps go on beside it. 0: no limit.
+  double bytes_per_second = 48e6;
+  /// Pieces are refused that would leave less than this on the disk, which the agreed store needs too.
+  uint64_t reserve_bytes = uint64_t{128} << 20;
+  size_t chunk_bytes = size_t{1} << 20;       ///< of one write or read; a multiple of 4,096
+  uint64_t piece_bytes = uint64_t{32} << 20;  ///< a node's part is not cut into pieces smaller than this
+};
+
+/// One copy that is not as it should be.
+struct CopyFault {
+  enum class Kind : uint8_t {
+    damaged,
+    missing,
+    silent,  ///< its holder is not listed or did not answer: the copy may well be sound
+  };
+  std::string piece;
+  std::string holder;
+  Kind kind = Kind::damaged;
+
+  std::string text() const;
+};
+
+/// Takes the holders of damaged and missing copies off the pieces' lists, for `repair` to make new ones.
+void strike_off(std::vector<Piece>& pieces, const std::vector<CopyFault>& faults);
+
+struct SaveOrder {
+  SaveId id;
+  uint32_t part = 0;  ///< differs between all who save under this id, such as a node's index
+  ModelPtr model;
+  std::vector<Bytes> parcels;  ///< may be none; each is freed once it is on its way
+  HoldersPtr holders;
+  Redundancy redundancy;
+};
+
+struct SaveResult {
+  /// Empty if every piece is synced as the redundancy asks. Otherwise why not, for the operator.
+  std::string failure;
+  Manifest part;
+};
+
+struct RestoreOrder {
+  std::vector<Piece> pieces;
+  std::vector<Box> region;
+  HoldersPtr holders;
+  /// Gets, once, each parcel that touches the region. It may still hold things outside the region.
+  /// Reading stops while a few are not yet `freed`. This fits Stepper::load.
+  std::function<void(Bytes parcel, std::function<void()> freed)> deliver;
+};
+
+struct RestoreResult {
+  /// Empty if all was delivered and freed. Otherwise names a piece that no holder could give.
+  std::string failure;
+  /// With a failure: every copy of that piece was found damaged or missing, so waiting cannot help.
+  bool lost = false;
+  std::vector<CopyFault> faults;  ///< met on the way, also if another copy served
+};
+
+struct RepairResult {
+  std::string failure;        ///< empty if all pieces now have the redundancy
+  std::vector<Piece> pieces;  ///< as ordered, with new holders added; see Vault::repair
+};
+
+struct CheckResult {
+  std::vector<CopyFault> faults;
+  std::vector<std::string> unreadable;  ///< pieces that not even all their copies together could give
+  uint64_t agents = 0;                  ///< counted by `verify`
+  Digest digest;                        ///< recomputed by `verify`
+};
+
+/// What a run still needs, as its coordinator knew at one moment. The order deletes only what was begun
+/// before that moment, so it does no harm however late it comes.
+struct KeepOrder {
+  /// Spared: other runs, later epochs, later steps of this epoch, and all of epoch 0.
+  SaveId moment;
+  std::vector<SaveId> saves;
+  std::vector<std::string> blobs;  ///< by name
+};
+
+class Vault {
+ public:
+  /// An order under way. Dropping it cancels the order, and nothing of it is called afterwards.
+  struct Job {
+    virtual ~Job() = default;
+    /// Ends the pacing, for when no step would be slowed or steps are waiting.
+    virtual void hurry() {}
+  };
+  using JobPtr = std::unique_ptr<Job>;
+  template <class Result>
+  using Done = std::function<void(Result)>;
+
+  /// Listens on Lane::bulk. `disk` is null in a client.
+  Vault(Loop& loop, Network& network, Disk* disk, VaultSettings settings);
+  ~Vault();
+
+  /// Lets this vault clip and digest the run's parcels for others. Without, it sends them whole.
+  void set_model(uint64_t run, ModelPtr model);
+
+  /// A client imports a first state with this too, in as many parts as it likes.
+  [[nodiscard]] JobPtr save(SaveOrder order, Done<SaveResult> done);
+  [[nodiscard]] JobPtr restore(RestoreOrder order, Done<RestoreResult> done);
+
+  /// Stores at most max_blob_bytes, unpaced. The result has one piece, named by the content.
+  /// `id` tells only when the blob was made, for KeepOrder.
+  [[nodiscard]] JobPtr store_blob(const SaveId& id, Bytes content, HoldersPtr holders, Redundancy redundancy,
+                                  Done<SaveResult> done);
+  /// The content is there unless the result has a failure.
+  [[nodiscard]] JobPtr fetch_blob(Piece blob, HoldersPtr holders,
+                                  std::function<void(RestoreResult, Bytes content)> done);
+
+  /// Copies pieces from holder to holder until each has the redundancy. Any vault can lead this, and no
+  /// data passes through it. A piece that reaches it no longer lists holders that are leaving or gone.
+  [[nodiscard]] JobPtr repair(std::vector<Piece> pieces, HoldersPtr holders, Redundancy redundancy,
+                              Done<RepairResult> done);
+
+  /// Asks every listed holder whether it really has its copies, whole and with the right index. Quick.
+  [[nodiscard]] JobPtr audit(std::vector<Piece> pieces, HoldersPtr holders, Done<CheckResult> done);
+  /// Has every byte of every copy read, and the digest recomputed. `model` is null for blobs.
+  [[nodiscard]] JobPtr verify(std::vector<Piece> pieces, ModelPtr model, HoldersPtr holders,
+                              Done<CheckResult> done);
+
+  /// The whole pieces on this node's disk, synced, with this node as their only holder.
+  void inventory(Done<std::vector<Piece>> done);
+  /// Deletes from this node's disk what the run no longer needs.
+  void keep_only(KeepOrder order, std::function<void()> done);
+  /// Deletes all of a run from this node's disk.
+  void forget(uint64_t run, std::function<void()> done);
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+constexpr size_t max_blob_bytes = size_t{48} << 20;
+
+}  // namespace halo
