@@ -1,0 +1,20 @@
+// What one node brings to a run.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+
+namespace halo {
+
+struct Capacity {
+  uint32_t threads = 1;
+  /// Of one thread, relative to the others. Only a first guess: what counts later is measured time.
+  double speed = 1;
+  /// The most that its blocks may hold, as BlockLoad::bytes counts it, hand-overs included.
+  /// Room for the program and for a save's copy has been taken off already.
+  uint64_t memory_bytes = std::numeric_limits<uint64_t>::max();
+
+  double power() const { return threads * speed; }
+};
+
+}  // namespace halo

@@ -1,0 +1,124 @@
+#include "balance/first_layout.hpp"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <numeric>
+#include <random>
+#include <vector>
+
+namespace halo {
+namespace {
+
+double weight_of(std::span<const Share> shares) {
+  return std::accumulate(shares.begin(), shares.end(), 0.0,
+                         [](double sum, const Share& share) { return sum + share.weight; });
+}
+
+/// Cuts a box into slabs across its longest axis, those into columns, and those into boxes.
+class SlabCutter {
+ public:
+  SlabCutter(BoxTree& tree, const Box& populated) : tree_(tree), populated_(populated) {
+    const Vec3 size = populated.size();
+    std::ranges::stable_sort(axes_, [&](size_t a, size_t b) { return size[a] > size[b]; });
+  }
+
+  void cut(BoxTree::Index leaf, std::span<const Share> shares, size_t level = 0) {
+    if (shares.size() == 1) return tree_.set(leaf, shares.front().node);
+    const Slabs slabs{shares, slab_count(level, shares.size()), level};
+    cut_between(leaf, slabs, 0, slabs.count);
+  }
+
+ private:
+  struct Slabs {
+    std::span<const Share> shares;
+    size_t count;
+    size_t level;
+
+    std::span<const Share> in(size_t first, size_t end) const {
+      const size_t from = first * shares.size() / count;
+      return shares.subspan(from, end * shares.size() / count - from);
+    }
+  };
+
+  /// How many slabs make the boxes most like cubes, leaving out sides that are shorter than such a cube's.
+  size_t slab_count(size_t level, size_t boxes) const {
+    const Vec3 size = populated_.size();
+    for (size_t last = 2; last > level; --last) {
+      double volume = 1;
+      for (size_t at = level; at <= last; ++at) volume *= size[axes_[at]];
+      const double side = std::pow(volume / boxes, 1.0 / (last - level + 1));
+      if (side > 0 && side <= size[axes_[last]]) {
+        return std::clamp<size_t>(std::lround(size[axes_[level]] / side), 1, boxes);
+      }
+    }
+    return boxes;
+  }
+
+  void cut_between(BoxTree::Index leaf, const Slabs& slabs, size_t first, size_t end) {
+    if (end - first == 1) return cut(leaf, slabs.in(first, end), slabs.level + 1);
+    const size_t axis = axes_[slabs.level];
+    const size_t middle = (first + end) / 2;
+    const double at = populated_.low[axis] +
+                      populated_.size()[axis] * weight_of(slabs.in(0, middle)) / weight_of(slabs.shares);
+    if (at <= tree_[leaf].box.low[axis]) return cut_between(leaf, slabs, middle, end);
+    if (at >= tree_[leaf].box.high[axis]) return cut_between(leaf, slabs, first, middle);
+    const BoxTree::Index lower = tree_.split(leaf, axis, at);
+    cut_between(lower, slabs, first, middle);
+    cut_between(lower + 1, slabs, middle, end);
+  }
+
+  BoxTree& tree_;
+  Box populated_;
+  std::array<size_t, 3> axes_{0, 1, 2};
+};
+
+/// `populated`, or the whole world if the former is too small to be worth cutting among `nodes`.
+Box worth_cutting(const Domain& domain, const Box& populated, size_t nodes) {
+  const Vec3 size = populated.size();
+  double cells = 1;
+  for (size_t axis = 0; axis < 3; ++axis) cells *= std::max(1.0, size[axis] / domain.radius());
+  return cells >= static_cast<double>(nodes) ? populated : Box{{}, domain.size()};
+}
+
+}  // namespace
+
+void share_out(BoxTree& tree, BoxTree::Index leaf, const Box& populated, std::span<const Share> shares) {
+  HALO_CHECK(!shares.empty());
+  SlabCutter(tree, populated).cut(leaf, shares);
+}
+
+Layout equal_boxes(const Domain& domain, uint32_t nodes) {
+  return first_layout(domain, {{}, domain.size()}, std::vector<Capacity>(nodes));
+}
+
+Layout first_layout(const Domain& domain, const Box& populated, std::span<const Capacity> nodes) {
+  std::vector<Share> shares;
+  for (NodeIndex node = 0; node < nodes.size(); ++node) shares.push_back({node, nodes[node].power()});
+  Layout layout{BoxTree(domain.box()), static_cast<uint32_t>(nodes.size())};
+  share_out(layout.tree, BoxTree::root, worth_cutting(domain, populated, nodes.size()), shares);
+  return layout;
+}
+
+Layout random_layout(const Domain& domain, uint32_t nodes, uint64_t seed) {
+  std::mt19937_64 random(seed);
+  const auto uniform = [&] { return static_cast<double>(random() >> 11) * 0x1p-53; };
+  Layout layout{BoxTree(domain.box()), nodes};
+  std::vector<BoxTree::Index> leaves{BoxTree::root};
+  for (uint64_t cuts = nodes * (1 + random() % 4) + 2; cuts > 0; --cuts) {
+    BoxTree::Index& leaf = leaves[random() % leaves.size()];
+    const Box box = layout.tree[leaf].box;
+    const size_t axis = random() % 3;
+    double at = box.low[axis] + box.size()[axis] * uniform();
+    const uint64_t style = random() % 6;
+    if (style == 0) at = box.low[axis] + domain.radius() * uniform();
+    if (style == 1) at = std::round(at / domain.radius()) * domain.radius();
+    if (at <= box.low[axis] || at >= box.high[axis]) continue;
+    leaf = layout.tree.split(leaf, axis, at);
+    leaves.push_back(leaf + 1);
+  }
+  for (const BoxTree::Index leaf : leaves) layout.tree.set(leaf, random() % nodes);
+  return layout;
+}
+
+}  // namespace halo

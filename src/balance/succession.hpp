@@ -1,0 +1,31 @@
+// The layout for a new set of nodes, after a loss, a join, a drain or a resume.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "balance/capacity.hpp"
+#include "space/layout.hpp"
+
+namespace halo {
+
+struct Successor {
+  Capacity capacity;
+  std::optional<NodeIndex> was;  ///< its place in the old layout, if it had one; no two are the same
+};
+
+struct Succession {
+  Layout layout;  ///< its nodes are the successors, in their order
+  /// If not 0, the state does not fit, and the sum of Capacity::memory_bytes would have to be this.
+  uint64_t bytes_needed = 0;
+};
+
+/// Survivors keep their space, which they can read from their own disks. A newcomer takes the region of
+/// a node that has gone or, if there is none, part of the fullest region. Other regions that have lost
+/// their owner are cut up among the nodes around them, or among more if those lack the memory.
+/// `old_bytes` is the memory that each old region needs.
+Succession succeed(const Domain& domain, const Layout& old, std::span<const uint64_t> old_bytes,
+                   std::span<const Successor> successors);
+
+}  // namespace halo
