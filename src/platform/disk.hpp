@@ -43,7 +43,8 @@ class Disk {
   virtual void list(const std::string& folder,
                     std::function<void(std::error_code, std::vector<Entry>)> done) = 0;
 
-  /// Removes a file or a whole folder. One that is missing is no error.
+  /// Removes a file or a whole folder, durably; a crash may leave part of a folder. One that is missing is no
+  /// error.
   virtual void remove(const std::string& path, Done done) = 0;
 
   virtual uint64_t free_bytes() const = 0;

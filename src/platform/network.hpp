@@ -25,6 +25,8 @@ enum class Lane : uint8_t {
   keeper,   ///< looking after the agreed store; always encrypted
 };
 
+constexpr size_t lane_count = 4;
+
 /// A longer message is refused by the receiver. Senders cut what may be longer.
 constexpr size_t max_message_bytes = size_t{64} << 20;
 

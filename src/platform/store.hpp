@@ -47,8 +47,8 @@ class Store {
     std::vector<std::string> removals;
   };
   struct Outcome {
-    bool applied = false;  ///< false if a condition did not hold or a lease has expired
-    Revision revision = 0;
+    bool applied = false;   ///< false if a condition did not hold or a lease has expired
+    Revision revision = 0;  ///< of the whole store; 0 if a lease has expired
   };
   /// A watch lasts until this is destroyed.
   struct Watch {

@@ -1,0 +1,43 @@
+// The Loop of a real process: Asio on the thread that calls run(), and two threads for work.
+#pragma once
+
+#include <memory>
+
+#include "platform/loop.hpp"
+
+namespace boost::asio {
+class io_context;
+}
+
+namespace halo {
+
+/// Make it before, and destroy it after, whatever uses it.
+class RealLoop final : public Loop {
+ public:
+  RealLoop();
+  ~RealLoop() override;
+
+  Duration now() const override;
+  void after(Duration delay, Task task) override;
+  void compute(Task work, Task done) override;
+  void background(Task work, Task done) override;
+
+  /// Runs callbacks until stop(); an exception from one leaves through here. May be called again.
+  /// No `work` is running once it has returned, so whatever work refers to may then be destroyed.
+  void run();
+
+  /// Any thread may call these two.
+  void stop();
+  void post(Task task);
+
+  /// Calls `handler` on the loop each time the process gets the signal.
+  void on_signal(int signal, Task handler);
+
+  boost::asio::io_context& context();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace halo

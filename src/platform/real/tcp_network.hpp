@@ -1,0 +1,41 @@
+// The Network over TCP: one connection for each peer and lane, made on demand and used both ways.
+#pragma once
+
+#include <memory>
+
+#include "platform/network.hpp"
+#include "platform/real/keys.hpp"
+#include "platform/real/real_loop.hpp"
+
+namespace halo {
+
+class TcpNetwork final : public Network {
+ public:
+  struct Options {
+    Keys keys;
+    Address listen;     ///< "host:port" to bind; port 0 takes a free one; empty for a client
+    Address advertise;  ///< how peers reach this process; by default, what was bound
+    /// If false at both ends, the halo and bulk lanes go on in the clear once TLS has authenticated them.
+    bool encrypt_bulk = true;
+    Duration connect_timeout = std::chrono::seconds(10);  ///< includes the handshake
+    /// A connection breaks when the peer's kernel has acknowledged nothing for this long.
+    Duration link_timeout = std::chrono::seconds(15);
+  };
+
+  /// Throws BadInput if the keys cannot be read or the address cannot be bound.
+  TcpNetwork(RealLoop& loop, Options options);
+  ~TcpNetwork() override;
+
+  const Address& address() const override;
+  void listen(Lane lane, Listener listener) override;
+  void send(const Address& to, Lane lane, Bytes message) override;
+  size_t queued_bytes(const Address& to, Lane lane) const override;
+  void disconnect(const Address& peer, Lane lane) override;
+  uint64_t sent_bytes(Lane lane) const override;
+
+ private:
+  class Links;
+  std::unique_ptr<Links> links_;
+};
+
+}  // namespace halo

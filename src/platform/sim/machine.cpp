@@ -1,0 +1,72 @@
+#include "platform/sim/machine.hpp"
+
+#include "platform/sim/world.hpp"
+
+namespace halo::sim {
+
+Process::Process(Machine& machine)
+    : machine_(machine),
+      loop_(*this),
+      network_(*this),
+      disk_(*this),
+      store_(world().store().connect(*this)) {}
+
+World& Process::world() const { return machine_.world(); }
+
+void Process::run(Loop::Task task) {
+  if (!alive_) return;
+  overdue_.push_back(std::move(task));
+  while (alive_ && !paused_ && !overdue_.empty()) {
+    const Loop::Task next = std::move(overdue_.front());
+    overdue_.pop_front();
+    next();
+  }
+  if (!alive_) destroy_objects();
+}
+
+void Process::resume() {
+  paused_ = false;
+  world().schedule(world().now(), this, [] {});
+}
+
+void Process::end(bool closes_connections) {
+  if (!alive_) return;
+  alive_ = false;
+  network_.shut_down(closes_connections);
+  if (world().current() != this) destroy_objects();
+}
+
+void Process::destroy_objects() {
+  while (!objects_.empty()) objects_.pop_back();
+  overdue_.clear();
+}
+
+Machine::Machine(World& world, Address address, size_t index, bool listens)
+    : world_(world), address_(std::move(address)), index_(index), listens_(listens) {
+  start();
+}
+
+void Machine::install(Program program) {
+  program_ = std::move(program);
+  if (running()) program_(process());
+}
+
+void Machine::start() {
+  if (!processes_.empty() && running()) return;
+  powered_ = true;
+  processes_.emplace_back(*this);
+  if (program_) program_(process());
+}
+
+void Machine::crash() { process().end(true); }
+
+void Machine::cut_power() {
+  process().end(false);
+  powered_ = false;
+  drive_.lose_power(world_.random());
+}
+
+void Machine::pause() { process().paused_ = true; }
+void Machine::resume() { process().resume(); }
+
+}  // namespace halo::sim

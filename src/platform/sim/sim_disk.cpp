@@ -1,0 +1,70 @@
+#include "platform/sim/sim_disk.hpp"
+
+#include "platform/sim/world.hpp"
+
+namespace halo::sim {
+
+SimDisk::SimDisk(Process& process) : process_(process), drive_(process.machine().drive()) {}
+
+void SimDisk::write(const std::string& path, uint64_t offset, std::shared_ptr<const Bytes> bytes, Done done) {
+  enqueue_change(
+      bytes->size(), [=, this] { return drive_.write(path, offset, bytes); }, std::move(done));
+}
+
+void SimDisk::sync(const std::string& path, Done done) {
+  enqueue_change(
+      0, [this, path] { return drive_.sync(path); }, std::move(done));
+}
+
+void SimDisk::replace(const std::string& path, Bytes bytes, Done done) {
+  enqueue_change(
+      bytes.size(), [this, path, bytes] { return drive_.replace(path, bytes); }, std::move(done));
+}
+
+void SimDisk::read(const std::string& path, uint64_t offset, uint64_t count,
+                   std::function<void(std::error_code, Bytes)> done) {
+  enqueue(0, [=, this, done = std::move(done)] {
+    const Bytes* file = drive_.find(path);
+    if (file == nullptr) return done(make_error_code(std::errc::no_such_file_or_directory), {});
+    const ByteView rest = ByteView(*file).subspan(std::min(offset, file->size()));
+    done({}, Bytes(rest.first(std::min(count, rest.size()))));
+  });
+}
+
+void SimDisk::list(const std::string& folder, std::function<void(std::error_code, std::vector<Entry>)> done) {
+  enqueue(0, [this, folder, done = std::move(done)] { done({}, drive_.list(folder)); });
+}
+
+void SimDisk::remove(const std::string& path, Done done) {
+  // In two goes, so that a crash can leave half a folder.
+  const auto remove_files = [this, path](double share) {
+    for (const Entry& entry : drive_.list(path)) {
+      if (process_.world().random().chance(share)) drive_.remove(entry.path);
+    }
+    drive_.remove(path);
+  };
+  enqueue(0, [remove_files] { remove_files(0.5); });
+  enqueue(0, [remove_files, done = std::move(done)] {
+    remove_files(1);
+    done({});
+  });
+}
+
+uint64_t SimDisk::free_bytes() const { return drive_.free_bytes(); }
+
+void SimDisk::enqueue(uint64_t bytes, Loop::Task task) {
+  World& world = process_.world();
+  const Duration usual = world.random().within(world.conditions().disk) +
+                         world.conditions().per_byte * static_cast<int64_t>(bytes);
+  busy_until_ = std::max(busy_until_, world.now()) +
+                std::chrono::floor<Duration>(usual * process_.machine().faults.disk_slowdown);
+  world.schedule(busy_until_, &process_, std::move(task));
+}
+
+void SimDisk::enqueue_change(uint64_t bytes, std::function<std::error_code()> change, Done done) {
+  const auto error = std::make_shared<std::error_code>();
+  enqueue(bytes, [error, change = std::move(change)] { *error = change(); });
+  enqueue(0, [error, done = std::move(done)] { done(*error); });
+}
+
+}  // namespace halo::sim
