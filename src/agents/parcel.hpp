@@ -22,6 +22,19 @@ struct AgentColumns {
   Vec3 position(size_t index) const { return {x[index], y[index], z[index]}; }
 };
 
+/// Collects agents of one kind, one at a time.
+class AgentRows {
+ public:
+  void add(Id id, Vec3 position, ByteView record);
+  /// Valid until the next `add`.
+  AgentColumns columns() const;
+
+ private:
+  Array<Id> ids_;
+  Array<double> x_, y_, z_;
+  Bytes records_;
+};
+
 /// The voxels with low <= index < high on every axis.
 struct VoxelRange {
   std::array<int32_t, 3> low{}, high{};
@@ -32,6 +45,9 @@ struct VoxelRange {
     return product;
   }
 };
+
+/// The common part of two ranges, which may be empty.
+VoxelRange intersection(const VoxelRange& a, const VoxelRange& b);
 
 struct GridPart {
   uint32_t grid = 0;
@@ -57,6 +73,9 @@ struct ParcelView {
 constexpr size_t max_parcel_bytes = size_t{16} << 20;
 
 Bytes pack(const World& world, const ParcelView& parcel);
+
+/// A parcel's box, without a look at the rest. Throws Corrupt.
+Box box_of(ByteView parcel);
 
 /// Points into `bytes`, which must be aligned to eight. Throws Corrupt unless all that ParcelView
 /// promises of sizes, types and places holds, so that the result is safe to use.

@@ -1,0 +1,255 @@
+#include "agents/parcel.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace halo {
+namespace {
+
+// A parcel is: Header, a KindHeader for each kind, a GridHeader for each part of a grid, then for each
+// kind its ids, x, y, z and records, then the letters, then the voxels. Each is padded to eight bytes.
+struct Header {
+  uint32_t kinds = 0, grid_parts = 0;
+  uint32_t letters = 0, letter_bytes = 0;
+  Box box;
+};
+
+struct KindHeader {
+  uint32_t count = 0, record_bytes = 0;
+};
+
+struct GridHeader {
+  uint64_t grid = 0;
+  VoxelRange range;
+};
+
+constexpr size_t id_and_position_bytes = sizeof(Id) + sizeof(Vec3);
+
+template <class T>
+void put_column(Bytes& out, const T* items, size_t count) {
+  out.append(std::as_bytes(std::span(items, count)));
+  pad_to_word(out);
+}
+
+template <class T>
+const T* take_column(Reader& in, size_t count, size_t item_bytes = sizeof(T)) {
+  const auto* items = reinterpret_cast<const T*>(in.take(count, item_bytes).data());
+  in.skip_padding();
+  return items;
+}
+
+size_t packed_bytes(const World& world, const ParcelView& parcel) {
+  size_t bytes = sizeof(Header) + parcel.letters.size();
+  for (size_t kind = 0; kind < parcel.kinds.size(); ++kind) {
+    bytes += sizeof(KindHeader) +
+             round_up(parcel.kinds[kind].count * (id_and_position_bytes + world.kinds[kind].bytes), 8);
+  }
+  for (const GridPart& part : parcel.grids) bytes += sizeof(GridHeader) + part.range.count() * sizeof(double);
+  return bytes;
+}
+
+/// Reading a bool that is neither 0 nor 1 is undefined, so a rule must never meet one.
+void check_bools(const Schema& schema, const std::byte* records, size_t count) {
+  for (const detail::Field& field : schema.fields) {
+    if (field.scalar != detail::Scalar::boolean) continue;
+    std::byte all{};
+    for (size_t index = 0; index < count; ++index) {
+      const std::byte* flags = records + index * schema.bytes + field.offset;
+      for (size_t flag = 0; flag < field.count; ++flag) all |= flags[flag];
+    }
+    if (all > std::byte{1}) throw Corrupt("a parcel has a bool that is neither true nor false");
+  }
+}
+
+AgentColumns take_agents(Reader& in, const Schema& schema, KindHeader header, const Box& box) {
+  if (header.record_bytes != schema.bytes) throw Corrupt("a parcel has another model's agents");
+  AgentColumns agents{.count = header.count};
+  agents.ids = take_column<Id>(in, agents.count);
+  agents.x = take_column<double>(in, agents.count);
+  agents.y = take_column<double>(in, agents.count);
+  agents.z = take_column<double>(in, agents.count);
+  agents.records = take_column<std::byte>(in, agents.count, schema.bytes);
+  for (size_t index = 0; index < agents.count; ++index) {
+    if (!agents.ids[index]) throw Corrupt("a parcel has an agent with no id");
+    if (!box.contains(agents.position(index))) throw Corrupt("a parcel has an agent outside its box");
+  }
+  check_bools(schema, agents.records, agents.count);
+  return agents;
+}
+
+ByteView take_letters(Reader& in, const World& world, const Header& header) {
+  const ByteView letters = in.take(header.letters, header.letter_bytes);
+  for (size_t at = 0; at < letters.size(); at += header.letter_bytes) {
+    const auto letter = load<Letter>(&letters[at]);
+    if (letter.type >= world.messages.size()) throw Corrupt("a parcel has a letter of an unknown type");
+    if (!header.box.contains(letter.place)) throw Corrupt("a parcel has a letter outside its box");
+    check_bools(world.messages[letter.type], &letters[at] + sizeof(Letter), 1);
+  }
+  return letters;
+}
+
+GridPart take_voxels(Reader& in, const World& world, const GridHeader& header, const Box& box) {
+  if (header.grid >= world.grids.size()) throw Corrupt("a parcel has an unknown grid");
+  const auto grid = static_cast<uint32_t>(header.grid);
+  const VoxelRange allowed = voxels_in(world, grid, box);
+  for (size_t axis = 0; axis < 3; ++axis) {
+    const int32_t low = header.range.low[axis], high = header.range.high[axis];
+    if (low < allowed.low[axis] || low >= high || high > allowed.high[axis]) {
+      throw Corrupt("a parcel has voxels outside its box");
+    }
+  }
+  return {grid, header.range, take_column<double>(in, header.range.count())};
+}
+
+/// The first voxel whose centre is at or past `place`, or the number of voxels.
+int32_t first_voxel_from(double place, double side, int32_t voxels) {
+  int32_t low = 0;
+  for (int32_t high = voxels; low < high;) {
+    const int32_t middle = low + (high - low) / 2;
+    if ((middle + 0.5) * (side / voxels) >= place) {
+      high = middle;
+    } else {
+      low = middle + 1;
+    }
+  }
+  return low;
+}
+
+Array<double> voxels_of(const GridPart& part, const VoxelRange& range) {
+  const auto [low, high] = part.range;
+  const size_t width = high[0] - low[0], depth = high[1] - low[1];
+  Array<double> values;
+  for (int32_t z = range.low[2]; z < range.high[2]; ++z) {
+    for (int32_t y = range.low[1]; y < range.high[1]; ++y) {
+      const double* row = part.values + ((z - low[2]) * depth + (y - low[1])) * width;
+      values.append({row + (range.low[0] - low[0]), row + (range.high[0] - low[0])});
+    }
+  }
+  return values;
+}
+
+}  // namespace
+
+VoxelRange voxels_in(const World& world, uint32_t grid, const Box& box) {
+  VoxelRange range;
+  for (size_t axis = 0; axis < 3; ++axis) {
+    const int32_t voxels = world.grids[grid].voxels[axis];
+    range.low[axis] = first_voxel_from(box.low[axis], world.size[axis], voxels);
+    range.high[axis] = first_voxel_from(box.high[axis], world.size[axis], voxels);
+  }
+  return range;
+}
+
+VoxelRange intersection(const VoxelRange& a, const VoxelRange& b) {
+  VoxelRange both;
+  for (size_t axis = 0; axis < 3; ++axis) {
+    both.low[axis] = std::max(a.low[axis], b.low[axis]);
+    both.high[axis] = std::min(a.high[axis], b.high[axis]);
+  }
+  return both;
+}
+
+uint64_t ParcelView::agents() const {
+  uint64_t count = 0;
+  for (const AgentColumns& kind : kinds) count += kind.count;
+  return count;
+}
+
+void AgentRows::add(Id id, Vec3 position, ByteView record) {
+  ids_.push_back(id);
+  x_.push_back(position.x);
+  y_.push_back(position.y);
+  z_.push_back(position.z);
+  records_.append(record);
+}
+
+AgentColumns AgentRows::columns() const {
+  return {ids_.size(), ids_.data(), x_.data(), y_.data(), z_.data(), records_.data()};
+}
+
+Bytes pack(const World& world, const ParcelView& parcel) {
+  HALO_CHECK(parcel.kinds.size() == world.kinds.size());
+  std::vector<GridPart> grids = parcel.grids;
+  std::erase_if(grids, [](const GridPart& part) { return part.range.count() == 0; });
+  Bytes out;
+  out.reserve(packed_bytes(world, parcel));
+  put(out, Header{static_cast<uint32_t>(parcel.kinds.size()), static_cast<uint32_t>(grids.size()),
+                  static_cast<uint32_t>(parcel.letters.size() / world.letter_bytes()),
+                  static_cast<uint32_t>(world.letter_bytes()), parcel.box});
+  for (size_t kind = 0; kind < parcel.kinds.size(); ++kind) {
+    put(out, KindHeader{static_cast<uint32_t>(parcel.kinds[kind].count), world.kinds[kind].bytes});
+  }
+  for (const GridPart& part : grids) put(out, GridHeader{part.grid, part.range});
+  for (size_t kind = 0; kind < parcel.kinds.size(); ++kind) {
+    const AgentColumns& agents = parcel.kinds[kind];
+    put_column(out, agents.ids, agents.count);
+    for (const double* axis : {agents.x, agents.y, agents.z}) put_column(out, axis, agents.count);
+    put_column(out, agents.records, agents.count * world.kinds[kind].bytes);
+  }
+  out.append(parcel.letters);
+  for (const GridPart& part : grids) put_column(out, part.values, part.range.count());
+  return out;
+}
+
+Box box_of(ByteView parcel) { return Reader(parcel).get<Header>().box; }
+
+ParcelView unpack(const World& world, ByteView bytes) {
+  HALO_CHECK(reinterpret_cast<uintptr_t>(bytes.data()) % 8 == 0);
+  Reader in(bytes);
+  const auto header = in.get<Header>();
+  if (header.kinds != world.kinds.size() || header.letter_bytes != world.letter_bytes()) {
+    throw Corrupt("a parcel is of another model");
+  }
+  if (std::isnan(dot(header.box.low, header.box.low) + dot(header.box.high, header.box.high))) {
+    throw Corrupt("a parcel's box is not a number");
+  }
+  Reader kinds(in.take(header.kinds, sizeof(KindHeader)));
+  Reader grids(in.take(header.grid_parts, sizeof(GridHeader)));
+  ParcelView parcel{.box = header.box};
+  for (const Schema& schema : world.kinds) {
+    parcel.kinds.push_back(take_agents(in, schema, kinds.get<KindHeader>(), header.box));
+  }
+  parcel.letters = take_letters(in, world, header);
+  while (grids.left() != 0)
+    parcel.grids.push_back(take_voxels(in, world, grids.get<GridHeader>(), header.box));
+  if (in.left() != 0) throw Corrupt("a parcel is followed by stray bytes");
+  return parcel;
+}
+
+Bytes clip(const World& world, const ParcelView& parcel, const Box& box) {
+  ParcelView inside{.box = intersection(parcel.box, box)};
+  if (inside.box.empty()) return {};
+
+  std::vector<AgentRows> rows(parcel.kinds.size());
+  for (size_t kind = 0; kind < rows.size(); ++kind) {
+    const AgentColumns& agents = parcel.kinds[kind];
+    const size_t record_bytes = world.kinds[kind].bytes;
+    for (size_t index = 0; index < agents.count; ++index) {
+      if (!box.contains(agents.position(index))) continue;
+      rows[kind].add(agents.ids[index], agents.position(index),
+                     {agents.records + index * record_bytes, record_bytes});
+    }
+    inside.kinds.push_back(rows[kind].columns());
+  }
+
+  Bytes letters;
+  const size_t letter_bytes = world.letter_bytes();
+  for (size_t at = 0; at < parcel.letters.size(); at += letter_bytes) {
+    const ByteView letter = parcel.letters.subspan(at, letter_bytes);
+    if (box.contains(load<Letter>(letter.data()).place)) letters.append(letter);
+  }
+  inside.letters = letters;
+
+  std::vector<Array<double>> voxels;
+  voxels.reserve(parcel.grids.size());
+  for (const GridPart& part : parcel.grids) {
+    const VoxelRange range = intersection(part.range, voxels_in(world, part.grid, box));
+    if (range.count() == 0) continue;
+    inside.grids.push_back({part.grid, range, voxels.emplace_back(voxels_of(part, range)).data()});
+  }
+
+  if (inside.agents() == 0 && letters.empty() && inside.grids.empty()) return {};
+  return pack(world, inside);
+}
+
+}  // namespace halo
