@@ -19,5 +19,6 @@ include(cmake/Targets.cmake)
 
 add_subdirectory(src)
 add_subdirectory(models)
+add_subdirectory(bench/models)
 enable_testing()
 add_subdirectory(tests)

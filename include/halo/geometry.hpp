@@ -59,8 +59,7 @@ Vector<Real> unit(Vector<Real> a) {
 /// `a`, shortened if need be to the length `longest`.
 template <class Real>
 Vector<Real> at_most(Vector<Real> a, std::type_identity_t<Real> longest) {
-  const Real size = length(a);
-  return size > longest ? a * (longest / size) : a;
+  return dot(a, a) > longest * longest ? a * (longest / length(a)) : a;
 }
 
 /// The points with low <= p < high on every axis.
