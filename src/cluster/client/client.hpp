@@ -1,0 +1,103 @@
+// Talks to a cluster through any of its nodes.
+//
+// Every request is safe to repeat, and is repeated until the coordinator of the day answers it. Many may
+// be under way at once. Callbacks run on the loop, and may make requests or destroy the client.
+// Wherever a run is named, 0 means the latest.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "checkpoint/vault.hpp"
+#include "cluster/record.hpp"
+
+namespace halo {
+
+struct Refusal {
+  bool bad_input = false;  ///< as opposed to a cluster that cannot be reached or cannot do it
+  std::string text;
+};
+
+template <class Value>
+struct Answer {
+  std::optional<Refusal> refusal;
+  Value value{};  ///< unless there is a refusal
+};
+
+struct Submission {
+  RunDefinition definition;
+  Bytes plugin;
+  /// With an import_hash: the model, and a source of the first state's parcels, which ends with no bytes.
+  /// Voxels that no parcel has are generated. The source may throw BadInput or Corrupt.
+  ModelPtr model;
+  std::function<Bytes()> next_parcel;
+  bool forget_earlier_runs = false;  ///< deletes their saved steps
+};
+
+struct WatchOrder {
+  uint64_t run = 0;
+  uint64_t from_step = 0;          ///< leaves out announcements of earlier steps
+  uint64_t from_announcement = 0;  ///< leaves out this many; see RunStatus::announcements
+
+  /// Each announcement once, in order.
+  std::function<void(const SavedStep&)> saved;
+  std::function<void(const Recovery&)> recovery;
+  /// A few times a second at most.
+  std::function<void(uint64_t step)> progress;
+  /// After all announcements, once the run is no longer active.
+  std::function<void(Answer<RunStatus>)> ended;
+};
+
+/// A run, and the nodes from which Client::vault() can read its files.
+struct RunCatalogue {
+  RunRecord run;
+  HoldersPtr holders;
+};
+
+struct ClientOptions {
+  std::vector<Address> nodes;  ///< any nodes of the cluster
+  /// A request fails when no coordinator has answered for this long. A watch never does.
+  Duration patience = std::chrono::seconds(60);
+  /// Tells, when it changes, why a request or the watched run is being held up.
+  std::function<void(const std::string& reason)> waiting;
+};
+
+class Client {
+ public:
+  template <class Value>
+  using Done = std::function<void(Answer<Value>)>;
+
+  /// Listens on the control and bulk lanes.
+  Client(Loop& loop, Network& network, ClientOptions options);
+  ~Client();
+
+  /// Succeeds once the definition, the model and any import are stored with the run's redundancy.
+  /// If the cluster already has this very run, that one is the answer, whatever its phase.
+  void submit(Submission submission, Done<RunStatus> done);
+  void watch(WatchOrder order);
+  void status(Done<ClusterStatus> done);
+
+  /// Answers once the run has saved the step that it had reached, and stopped.
+  void stop(uint64_t run, Done<RunStatus> done);
+  /// Goes on from the last saved step, to `steps` unless that is 0.
+  void resume(uint64_t run, uint64_t steps, Done<RunStatus> done);
+  /// Deletes a run that is not active, with its saved steps.
+  void forget(uint64_t run, Done<ClusterStatus> done);
+  /// Answers once the node with this name or address has no region, and no copy that is needed.
+  void drain(const std::string& node, Done<ClusterStatus> done);
+
+  /// The saves that are listed are not deleted while this client lives and can be heard.
+  void catalogue(uint64_t run, Done<RunCatalogue> done);
+  /// Has the copies replaced that reading has found damaged or missing.
+  void report(const std::vector<CopyFault>& faults, Done<ClusterStatus> done);
+  Vault& vault();
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace halo

@@ -1,0 +1,56 @@
+// One node of a cluster: what `halo node` runs, and what the simulator runs by the thousand.
+//
+// A node keeps copies in its vault, steps its region in each epoch that names it, and follows one
+// coordinator. If there is none it stands for that role itself. It remembers nothing across a restart
+// but its vault, which the coordinator trusts only as far as the node's inventory goes.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "agents/model.hpp"
+#include "checkpoint/vault.hpp"
+#include "keeper/keeper.hpp"
+#include "platform/disk.hpp"
+#include "platform/loop.hpp"
+#include "platform/network.hpp"
+
+namespace halo {
+
+/// Throws BadInput or Corrupt.
+using ModelLoader = std::function<ModelPtr(ByteView plugin, const Settings& settings)>;
+
+struct NodeOptions {
+  std::string name;     ///< unique in the cluster; by default the address
+  std::string machine;  ///< by default the name
+  std::string rack;
+  size_t threads = 1;
+  uint64_t memory_limit_bytes = 0;  ///< for the whole process; 0 if there is none
+  /// If not 0, the cluster is known to start with this many nodes, and waits neither less nor longer.
+  size_t expected_nodes = 0;
+  uint64_t incarnation = 0;  ///< differs each time that the node starts: give a random number
+
+  VaultSettings vault;                    ///< the name is filled in
+  ModelLoader load_model;                 ///< by default, load_model
+  double modelled_seconds_per_agent = 0;  ///< see StepperSettings
+};
+
+class Node {
+ public:
+  /// Starts at once, and starts `keeper`. Listens on every lane but the keeper's.
+  Node(Loop& loop, Network& network, Disk& disk, Keeper& keeper, NodeOptions options);
+  ~Node();
+
+  /// For a signal handler on a thread that computes: the model has crashed. Give the loop two seconds to
+  /// tell the coordinator before the process ends, so that a run fails instead of crashing every node.
+  void note_crash() noexcept;
+
+  bool is_coordinator() const;
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace halo

@@ -1,0 +1,119 @@
+#include "cluster/record.hpp"
+
+#include <zstd.h>
+
+#include <algorithm>
+
+#include "cluster/costs.hpp"
+
+namespace halo {
+namespace {
+
+constexpr char format_version = 1;
+constexpr size_t max_plain_bytes = size_t{64} << 20;
+
+std::string string_of(const Bytes& bytes) { return std::string(text_of(bytes)); }
+
+}  // namespace
+
+std::string encode_record(const Record& record) {
+  const std::string plain = record.SerializeAsString();
+  std::string value(1 + ZSTD_compressBound(plain.size()), format_version);
+  const size_t size = ZSTD_compress(value.data() + 1, value.size() - 1, plain.data(), plain.size(), 3);
+  HALO_CHECK(!ZSTD_isError(size));
+  value.resize(1 + size);
+  return value;
+}
+
+Record decode_record(const std::string& value) {
+  Record record;
+  if (value.empty()) return record;
+  if (value[0] != format_version) throw Corrupt("the cluster's record was written by another version");
+  const auto size = ZSTD_getFrameContentSize(value.data() + 1, value.size() - 1);
+  if (size > max_plain_bytes) throw Corrupt("the cluster's record has no sound size");
+  std::string plain(size, '\0');
+  if (ZSTD_decompress(plain.data(), plain.size(), value.data() + 1, value.size() - 1) != size ||
+      !record.ParseFromString(plain)) {
+    throw Corrupt("the cluster's record is damaged");
+  }
+  return record;
+}
+
+const RunRecord* find_run(const Record& record, uint64_t id) {
+  const auto& runs = record.runs();
+  const auto found =
+      std::find_if(runs.rbegin(), runs.rend(), [&](const RunRecord& run) { return id == 0 || run.id() == id; });
+  return found == runs.rend() ? nullptr : &*found;
+}
+
+RunFiles RunFiles::of(const RunRecord& run) {
+  RunFiles files;
+  files.model = parse_piece(view_of(run.model()));
+  if (!run.imported().empty()) files.imported = Manifest::parse(view_of(run.imported()));
+  for (const std::string& save : run.saves()) files.saves.push_back(Manifest::parse(view_of(save)));
+  for (const auto& chapter : run.history().chapters()) {
+    files.chapters.push_back(parse_piece(view_of(chapter.blob())));
+  }
+  return files;
+}
+
+void RunFiles::write_to(RunRecord& run) const {
+  run.set_model(string_of(serialise(model)));
+  if (imported) run.set_imported(string_of(imported->serialise()));
+  run.clear_saves();
+  for (const Manifest& save : saves) run.add_saves(string_of(save.serialise()));
+  int index = 0;
+  for (const Piece& chapter : chapters) {
+    run.mutable_history()->mutable_chapters(index++)->set_blob(string_of(serialise(chapter)));
+  }
+}
+
+std::vector<Piece*> RunFiles::pieces() {
+  std::vector<Piece*> all{&model};
+  const auto add = [&](std::vector<Piece>& pieces) {
+    for (Piece& piece : pieces) all.push_back(&piece);
+  };
+  if (imported) add(imported->pieces);
+  add(chapters);
+  for (Manifest& save : saves) add(save.pieces);
+  return all;
+}
+
+Settings settings_of(const RunDefinition& definition) {
+  return {definition.settings().begin(), definition.settings().end()};
+}
+
+Redundancy redundancy_of(const RunDefinition& definition, size_t nodes) {
+  const uint32_t wanted = definition.copies() == 0 ? 2 : definition.copies();
+  if (!definition.share_machines()) return {wanted, false};
+  return {static_cast<uint32_t>(std::clamp<size_t>(nodes, 1, wanted)), true};
+}
+
+bool keeps(const RunDefinition& definition, uint64_t step) {
+  return (definition.keep_every() != 0 && step % definition.keep_every() == 0) ||
+         std::ranges::find(definition.keep_steps(), step) != definition.keep_steps().end();
+}
+
+RunStatus status_of(const RunRecord& run) {
+  RunStatus status;
+  status.set_run(run.id());
+  *status.mutable_definition() = run.definition();
+  status.set_phase(run.phase());
+  status.set_reason(run.reason());
+  status.set_step(run.definition().first_step());
+  for (const std::string& bytes : run.saves()) {
+    const Manifest save = Manifest::parse(view_of(bytes));
+    status.add_kept_steps(save.id.step);
+    status.set_step(save.id.step);
+    status.set_saved_step(save.id.step);
+    status.set_agents(save.agents);
+    status.set_digest(save.digest.hex());
+  }
+  *status.mutable_figures() = figures_of(run.costs());
+  const History& history = run.history();
+  status.set_announcements((history.chapters().empty() ? 0 : history.chapters().rbegin()->end()) +
+                           history.recent_size());
+  return status;
+}
+
+}  // namespace halo

@@ -1,0 +1,47 @@
+// Reads what a cluster has agreed: from the store, from an anchor on disk, or from a client's reply.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "agents/model.hpp"
+#include "checkpoint/placement.hpp"
+#include "cluster/record.pb.h"
+
+namespace halo {
+
+/// The keepers take no larger anchor.
+constexpr size_t max_record_bytes = 1000 * 1000;
+
+std::string encode_record(const Record& record);
+/// An empty value is a new cluster's record. Throws Corrupt.
+Record decode_record(const std::string& value);
+
+/// The run with this id, or the latest if `id` is 0. Null if there is none.
+const RunRecord* find_run(const Record& record, uint64_t id = 0);
+
+/// All that a run has in the vault.
+struct RunFiles {
+  Piece model;
+  std::optional<Manifest> imported;
+  std::vector<Manifest> saves;  ///< by rising step
+  std::vector<Piece> chapters;  ///< each holds Announcements; History::recent follows the last
+
+  /// Throws Corrupt.
+  static RunFiles of(const RunRecord& run);
+  void write_to(RunRecord& run) const;
+
+  /// Every piece of all the above.
+  std::vector<Piece*> pieces();
+};
+
+Settings settings_of(const RunDefinition& definition);
+/// What the run asks for when `nodes` nodes can hold copies.
+Redundancy redundancy_of(const RunDefinition& definition, size_t nodes);
+bool keeps(const RunDefinition& definition, uint64_t step);
+
+/// All that the record alone can tell. Throws Corrupt.
+RunStatus status_of(const RunRecord& run);
+
+}  // namespace halo
