@@ -23,6 +23,6 @@ halo_add_layer(balance halo_space)
 
 halo_add_layer(checkpoint halo_agents halo_platform)
 
-halo_add_layer(cluster halo_model halo_exchange halo_balance halo_checkpoint halo_keeper)
+halo_add_layer(cluster halo_model halo_exchange halo_balance halo_checkpoint halo_keeper PkgConfig::zstd)
 
 halo_add_layer(output halo_cluster)

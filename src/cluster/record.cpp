@@ -41,8 +41,8 @@ Record decode_record(const std::string& value) {
 
 const RunRecord* find_run(const Record& record, uint64_t id) {
   const auto& runs = record.runs();
-  const auto found =
-      std::find_if(runs.rbegin(), runs.rend(), [&](const RunRecord& run) { return id == 0 || run.id() == id; });
+  const auto found = std::find_if(runs.rbegin(), runs.rend(),
+                                  [&](const RunRecord& run) { return id == 0 || run.id() == id; });
   return found == runs.rend() ? nullptr : &*found;
 }
 

@@ -44,7 +44,7 @@ struct WatchOrder {
 
   /// Each announcement once, in order.
   std::function<void(const SavedStep&)> saved;
-  std::function<void(const Recovery&)> recovery;
+  std::function<void(const Rollback&)> recovery;
   /// A few times a second at most.
   std::function<void(uint64_t step)> progress;
   /// After all announcements, once the run is no longer active.
