@@ -37,7 +37,8 @@ class Estate {
     const size_t pairs = std::min(newcomers_.size(), orphans_.size());
     for (size_t at = 0; at < pairs; ++at) bequeath(orphans_[at], newcomers_[at]);
     for (const NodeIndex node : std::span(newcomers_).subspan(pairs)) join_fullest(node);
-    for (const NodeIndex region : std::span(orphans_).subspan(pairs)) cut_up(region);
+    orphans_.erase(orphans_.begin(), orphans_.begin() + static_cast<ptrdiff_t>(pairs));
+    for (const NodeIndex region : orphans_) cut_up(region);
     for (NodeIndex region = 0; region < old_.nodes; ++region) {
       const auto overfull = [&](const Share& heir) { return held_[heir.node] > memory(heir.node); };
       if (std::ranges::any_of(heirs_[region], overfull)) cut_up(region);
