@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "agents/exact_total.hpp"
 #include "agents/model.hpp"
 #include "base/bytes.hpp"
 
@@ -12,7 +13,7 @@ namespace halo {
 class Observations {
  public:
   /// One observable's entry for the step: one number, or a histogram's bins.
-  /// The least or greatest of no values is NaN.
+  /// The least or greatest of no values, or of any NaN, is NaN. -0 is less than +0. No bin counts a NaN.
   struct Value {
     std::string name;
     std::vector<double> numbers;
@@ -23,6 +24,7 @@ class Observations {
   explicit Observations(const World& world);
 
   void record(uint32_t observable, double value);
+  /// Either side may have been made without a world, and is then empty.
   void merge(const Observations& other);
   void clear();
 
@@ -33,8 +35,18 @@ class Observations {
   static Observations read(const World& world, Reader& in);
 
  private:
+  /// An observable uses the one member that suits its type.
+  struct Entry {
+    uint64_t count = 0;  ///< of values; the rest is untouched while it is 0
+    double extreme = 0;
+    std::vector<uint64_t> bins;
+    ExactTotal total;
+  };
+
+  Entry& entry(uint32_t observable);
+
   const World* world_ = nullptr;
-  std::vector<int64_t> words_;
+  std::vector<Entry> entries_;  ///< empty until something is observed
 };
 
 }  // namespace halo

@@ -7,6 +7,7 @@
 #include <set>
 #include <string_view>
 
+#include "agents/grid_rule.hpp"
 #include "base/error.hpp"
 
 namespace halo {
@@ -113,6 +114,7 @@ void validate_world(const World& world) {
   require_unique_names(world.kinds, "kind");
   for (const detail::Schema& kind : world.kinds) require_unique_names(kind.fields, "field");
   require_unique_names(world.grids, "grid");
+  for (uint32_t grid = 0; grid < world.grids.size(); ++grid) grid_rule(world, grid);
   require_unique_names(world.observables, "observable");
 }
 

@@ -1,0 +1,157 @@
+#include "reference/plain_grid.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "agents/exact_total.hpp"
+
+namespace halo {
+namespace {
+
+Voxel moved(Voxel voxel, size_t axis, int32_t by) {
+  voxel[axis] += by;
+  return voxel;
+}
+
+double blend(double from, double to, double weight) { return from + weight * (to - from); }
+
+double exact_sum(const std::vector<double>& terms) {
+  ExactTotal total;
+  for (const double term : terms) total.add(term);
+  return total.rounded();
+}
+
+}  // namespace
+
+PlainGrid::PlainGrid(const World& world, uint32_t index, const std::vector<Box>& part)
+    : settings_(&world.grids[index]), index_(index), rule_(grid_rule(world, index)) {
+  for (size_t axis = 0; axis < 3; ++axis) {
+    for (int32_t i = 0; i < rule_.voxels[axis]; ++i) {
+      const double centre = rule_.centre({i, i, i})[axis];
+      const bool held = std::ranges::any_of(
+          part, [&](const Box& box) { return box.low[axis] <= centre && centre <= box.high[axis]; });
+      ranks_[axis].push_back(held ? held_[axis].size() : not_held);
+      if (held) held_[axis].push_back(i);
+    }
+  }
+  for_each_voxel([&](Voxel voxel) { sources_.push_back(source_value(*settings_, rule_, voxel)); });
+  values_.resize(sources_.size());
+}
+
+template <class Visit>
+void PlainGrid::for_each_voxel(Visit visit) const {
+  for (const int32_t z : held_[2]) {
+    for (const int32_t y : held_[1]) {
+      for (const int32_t x : held_[0]) visit(Voxel{x, y, z});
+    }
+  }
+}
+
+size_t PlainGrid::slot(Voxel voxel) const {
+  const size_t x = ranks_[0][voxel[0]], y = ranks_[1][voxel[1]], z = ranks_[2][voxel[2]];
+  if (x == not_held || y == not_held || z == not_held) return not_held;
+  return x + held_[0].size() * (y + held_[1].size() * z);
+}
+
+void PlainGrid::generate() {
+  for_each_voxel([&](Voxel voxel) { values_[slot(voxel)] = initial_value(*settings_, rule_, voxel); });
+}
+
+void PlainGrid::load(const GridPart& part) {
+  const double* next = part.values;
+  for (int32_t z = part.range.low[2]; z < part.range.high[2]; ++z) {
+    for (int32_t y = part.range.low[1]; y < part.range.high[1]; ++y) {
+      for (int32_t x = part.range.low[0]; x < part.range.high[0]; ++x, ++next) {
+        if (const size_t at = slot({x, y, z}); at != not_held) values_[at] = *next;
+      }
+    }
+  }
+}
+
+double PlainGrid::value(Voxel voxel) const {
+  int fixed_walls = 0;
+  for (size_t axis = 0; axis < 3; ++axis) {
+    const int32_t last = rule_.voxels[axis] - 1;
+    if (voxel[axis] >= 0 && voxel[axis] <= last) continue;
+    const bool periodic = rule_.walls[axis] == GridWall::periodic;
+    voxel[axis] = (voxel[axis] < 0) == periodic ? last : 0;
+    if (rule_.walls[axis] == GridWall::fixed) ++fixed_walls;
+  }
+  const size_t at = slot(voxel);
+  double result = at == not_held ? 0 : values_[at];
+  for (; fixed_walls > 0; --fixed_walls) result = 2 * rule_.wall_value - result;
+  return result;
+}
+
+PlainGrid::Location PlainGrid::locate(Vec3 position) const {
+  Location at;
+  for (size_t axis = 0; axis < 3; ++axis) {
+    const double place = rule_.spacing[axis] == 0 ? 0.5 : position[axis] / rule_.spacing[axis];
+    at.voxel[axis] = std::min(static_cast<int32_t>(place), rule_.voxels[axis] - 1);
+    at.fraction[axis] = place - at.voxel[axis];
+  }
+  return at;
+}
+
+/// Blends what `read` gives for `from`, and for the next voxel on the side where the position lies.
+template <class Read>
+double PlainGrid::blend_along(size_t axis, const Location& at, Voxel from, Read read) const {
+  const double off_centre = at.fraction[axis] - 0.5;
+  return blend(read(from), read(moved(from, axis, off_centre < 0 ? -1 : 1)), std::abs(off_centre));
+}
+
+double PlainGrid::concentration(Vec3 position) const {
+  const Location at = locate(position);
+  const auto on_point = [&](Voxel voxel) { return value(voxel); };
+  const auto on_line = [&](Voxel voxel) { return blend_along(0, at, voxel, on_point); };
+  const auto on_plane = [&](Voxel voxel) { return blend_along(1, at, voxel, on_line); };
+  return blend_along(2, at, at.voxel, on_plane);
+}
+
+Vec3 PlainGrid::gradient(Vec3 position) const {
+  const Location at = locate(position);
+  Vec3 gradient;
+  for (size_t axis = 0; axis < 3; ++axis) {
+    if (rule_.spacing[axis] == 0) continue;
+    const auto on_line = [&](Voxel voxel) {
+      const double own = value(voxel);
+      return blend(own - value(moved(voxel, axis, -1)), value(moved(voxel, axis, 1)) - own,
+                   at.fraction[axis]);
+    };
+    const auto on_plane = [&](Voxel voxel) { return blend_along(axis == 0 ? 1 : 0, at, voxel, on_line); };
+    gradient[axis] = blend_along(axis == 2 ? 1 : 2, at, at.voxel, on_plane) / rule_.spacing[axis];
+  }
+  return gradient;
+}
+
+void PlainGrid::deposit(Vec3 position, double amount, double uptake) {
+  check_deposit(amount, uptake);
+  const size_t at = slot(locate(position).voxel);
+  if (at == not_held) return;
+  deposits_[at].amounts.push_back(amount);
+  deposits_[at].uptakes.push_back(uptake);
+}
+
+double PlainGrid::sub_step(Voxel voxel) const {
+  const double own = value(voxel);
+  const auto inflow = [&](size_t axis) {
+    return rule_.coupling[axis] * ((value(moved(voxel, axis, -1)) + value(moved(voxel, axis, 1))) - 2 * own);
+  };
+  const double next = (rule_.kept * own + ((inflow(0) + inflow(1)) + inflow(2))) + sources_[slot(voxel)];
+  return std::abs(next) < GridRule::negligible ? 0 : next;
+}
+
+void PlainGrid::step() {
+  std::vector<double> next;
+  for (int i = 0; i < rule_.sub_steps; ++i) {
+    next.clear();
+    for_each_voxel([&](Voxel voxel) { next.push_back(sub_step(voxel)); });
+    values_.swap(next);
+  }
+  for (const auto& [at, deposits] : deposits_) {
+    values_[at] = (values_[at] + exact_sum(deposits.amounts)) / (1 + exact_sum(deposits.uptakes));
+  }
+  deposits_.clear();
+}
+
+}  // namespace halo

@@ -1,0 +1,60 @@
+// One grid, a voxel at a time, as docs/semantics.md defines it.
+#pragma once
+
+#include <array>
+#include <map>
+#include <vector>
+
+#include "agents/grid_rule.hpp"
+#include "agents/parcel.hpp"
+
+namespace halo {
+
+class PlainGrid {
+ public:
+  /// Holds at least the voxels whose centres are in `part`. Any other reads as 0. `world` must outlive this.
+  PlainGrid(const World& world, uint32_t index, const std::vector<Box>& part);
+
+  void generate();
+  void load(const GridPart& part);
+
+  /// `voxel` may lie one beyond a wall.
+  double value(Voxel voxel) const;
+  double concentration(Vec3 position) const;
+  Vec3 gradient(Vec3 position) const;
+
+  /// Takes effect at the end of step().
+  void deposit(Vec3 position, double amount, double uptake);
+  void step();
+
+  /// Only if all of it is held.
+  GridPart whole() const { return {index_, {{}, rule_.voxels}, values_.data()}; }
+
+ private:
+  struct Location {
+    Voxel voxel;
+    Vec3 fraction;  ///< of the way through the voxel
+  };
+  struct Deposits {
+    std::vector<double> amounts, uptakes;
+  };
+  static constexpr size_t not_held = ~size_t{0};
+
+  Location locate(Vec3 position) const;
+  size_t slot(Voxel voxel) const;
+  template <class Visit>
+  void for_each_voxel(Visit visit) const;
+  template <class Read>
+  double blend_along(size_t axis, const Location& at, Voxel from, Read read) const;
+  double sub_step(Voxel voxel) const;
+
+  const GridSettings* settings_;
+  uint32_t index_;
+  GridRule rule_;
+  std::array<std::vector<int32_t>, 3> held_;  ///< the coordinates held on each axis, rising
+  std::array<std::vector<size_t>, 3> ranks_;  ///< each coordinate's place in `held_`
+  std::vector<double> values_, sources_;
+  std::map<size_t, Deposits> deposits_;
+};
+
+}  // namespace halo

@@ -1,0 +1,68 @@
+// The oracle: docs/semantics.md as a plain program, on one thread. It has none of the engine's search,
+// blocks, vector code or scheduling, so a bug in those cannot hide in both.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "agents/digest.hpp"
+#include "agents/observations.hpp"
+#include "agents/parcel.hpp"
+#include "reference/plain_grid.hpp"
+#include "reference/population.hpp"
+#include "reference/search.hpp"
+
+namespace halo {
+
+class Reference {
+ public:
+  /// The count in state `step`, and what happened in the step that made it.
+  struct Ledger {
+    uint64_t step = 0;
+    uint64_t agents = 0;
+    uint64_t births = 0, deaths = 0;
+    uint64_t letters_sent = 0, letters_dropped = 0;
+  };
+
+  /// Starts at step 0, with no agents and with grids of zeros.
+  Reference(ModelPtr model, uint64_t seed, Search search = Search::cells);
+  /// Holds only what starts in `part`, which are boxes that do not overlap. What happens within reach of
+  /// their edges is then wrong, and it is for the caller to look no farther out than is right.
+  Reference(ModelPtr model, uint64_t seed, std::vector<Box> part);
+
+  /// Makes the first state: the grids, and with `agents` the model's own population. Throws ModelFailure.
+  void generate(bool agents = true);
+  /// Adds a parcel to the state, which is thereby said to be state `step`.
+  void load(const ParcelView& parcel, uint64_t step = 0);
+
+  /// Makes the next state. Throws ModelFailure, after which the state is of no use.
+  void step();
+
+  const Ledger& ledger() const { return ledger_; }
+  /// What was observed in the step that made this state.
+  const Observations& observations() const { return observations_; }
+  /// Valid until the state changes. If only a part is held, it has no voxels: ask grid() for them.
+  ParcelView state() const;
+  const PlainGrid& grid(uint32_t index) const { return grids_[index]; }
+  Digest digest() const { return digest_of(model_->world, state()); }
+
+ private:
+  class Turn;
+  class Founders;
+
+  bool holds(Vec3 position) const;
+  void sort_letters();
+  void drop_letters_to_the_dead();
+
+  ModelPtr model_;
+  uint64_t seed_;
+  Search search_ = Search::cells;
+  std::vector<Box> part_;
+  std::vector<Population> kinds_;
+  Bytes letters_;
+  std::vector<PlainGrid> grids_;
+  Ledger ledger_;
+  Observations observations_;
+};
+
+}  // namespace halo

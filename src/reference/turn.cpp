@@ -1,0 +1,217 @@
+#include "reference/turn.hpp"
+
+#include <algorithm>
+#include <tuple>
+
+namespace halo {
+namespace {
+
+using detail::Sighting;
+
+/// Whether the term of an antisymmetric pair of one kind is evaluated for `self`, and not for `other`.
+bool evaluated_for(Id self, Id other, Vec3 offset) {
+  if (offset == Vec3{}) return self < other;
+  return std::tuple(offset.z, offset.y, offset.x) > std::tuple(0.0, 0.0, 0.0);
+}
+
+struct Member {
+  const detail::Crowd& crowd;
+  uint32_t index;
+
+  Vec3 position() const { return {crowd.x[index], crowd.y[index], crowd.z[index]}; }
+};
+
+std::array<int32_t, 3> evaluate(const Domain& domain, const detail::PairTerm& term, double quantum,
+                                Member self, Member other) {
+  const Vec3 offset = domain.offset(self.position(), other.position());
+  int32_t x = 0, y = 0, z = 0;
+  term.evaluate({1, self.crowd, other.crowd, &self.index, &other.index, &offset.x, &offset.y, &offset.z,
+                 1 / quantum, &x, &y, &z},
+                Simd::scalar);
+  return {x, y, z};
+}
+
+}  // namespace
+
+std::span<std::byte> letters_to(Id recipient, std::span<std::byte> letters, size_t letter_bytes) {
+  const auto to = [&](size_t index) { return halo::load<Letter>(&letters[index * letter_bytes]).to; };
+  const size_t count = letters.size() / letter_bytes;
+  size_t first = 0;
+  for (size_t end = count; first < end;) {
+    const size_t middle = (first + end) / 2;
+    if (to(middle) < recipient) {
+      first = middle + 1;
+    } else {
+      end = middle;
+    }
+  }
+  size_t end = first;
+  while (end < count && to(end) == recipient) ++end;
+  return letters.subspan(first * letter_bytes, (end - first) * letter_bytes);
+}
+
+Reference::Turn::Turn(Reference& reference)
+    : reference_(reference),
+      model_(*reference.model_),
+      key_(detail::step_key(reference.seed_, reference.ledger_.step)),
+      kinds_(reference.kinds_.size()) {
+  for (uint32_t index = 0; index < kinds_.size(); ++index) {
+    const Population& agents = reference.kinds_[index];
+    const size_t visible_bytes = model_.world.kinds[index].visible_bytes;
+    Kind& kind = kinds_[index];
+    kind.visible.resize(agents.size() * visible_bytes);
+    model_.rules->show(index, agents.records.data(), agents.size(), kind.visible.data());
+    kind.crowd = {agents.ids.data(), agents.x.data(), agents.y.data(), agents.z.data(), kind.visible.data()};
+    kind.arrival.resize(agents.size());
+    kind.children.record_bytes = agents.record_bytes;
+    shown_.resize(std::max(shown_.size(), visible_bytes));
+  }
+}
+
+void Reference::Turn::run_rule(uint32_t kind, uint32_t agent) {
+  Population& agents = reference_.kinds_[kind];
+  self_ = {kind, agents.ids[agent], reference_.ledger_.step};
+  index_ = agent;
+  position_ = agents.position(agent);
+  answers_.clear();
+
+  const detail::RandomWords random = detail::philox(self_.id, key_);
+  Vec3 target;
+  uint8_t dead = 0;
+  detail::Batch batch{.host = this,
+                      .kind = kind,
+                      .count = 1,
+                      .step = self_.step - 1,
+                      .key = key_,
+                      .ids = &self_.id,
+                      .x = &position_.x,
+                      .y = &position_.y,
+                      .z = &position_.z,
+                      .random = &random,
+                      .records = agents.record(agent),
+                      .visible = shown_.data(),
+                      .to_x = &target.x,
+                      .to_y = &target.y,
+                      .to_z = &target.z,
+                      .dead = &dead};
+  try {
+    model_.rules->step(model_.world, batch, Simd::scalar);
+  } catch (...) {
+    throw rule_threw(model_, self_);
+  }
+  std::optional<Vec3>& arrival = kinds_[kind].arrival[agent];
+  if (dead == 0) arrival = end_of_move(model_, self_, position_, target);
+  if (!arrival) ++reference_.ledger_.deaths;
+}
+
+void Reference::Turn::finish() {
+  for (size_t index = 0; index < kinds_.size(); ++index) {
+    Population& agents = reference_.kinds_[index];
+    Kind& kind = kinds_[index];
+    size_t alive = 0;
+    for (size_t i = 0; i < agents.size(); ++i) {
+      if (kind.arrival[i]) agents.set(alive++, agents.ids[i], *kind.arrival[i], agents.record(i));
+    }
+    agents.resize(alive);
+    for (size_t i = 0; i < kind.children.size(); ++i) {
+      agents.add(kind.children.ids[i], kind.children.position(i), kind.children.record(i));
+    }
+  }
+  reference_.letters_ = std::move(sent_);
+}
+
+const std::vector<Sighting>& Reference::Turn::within_radius(uint32_t kind) {
+  Kind& others = kinds_[kind];
+  if (!others.cells) others.cells.emplace(model_.domain, reference_.kinds_[kind], reference_.search_);
+  if (others.searched_for != self_.id) others.cells->neighbours(self_.id, position_, others.near);
+  others.searched_for = self_.id;
+  return others.near;
+}
+
+std::span<const Sighting> Reference::Turn::neighbours(size_t /*agent*/, uint32_t kind, double range) {
+  std::vector<Sighting>& answer = answers_.emplace_back(within_radius(kind));
+  std::erase_if(answer, [&](const Sighting& seen) { return !(seen.distance_squared < range * range); });
+  return answer;
+}
+
+bool Reference::Turn::find(size_t /*agent*/, uint32_t kind, Id id, Sighting& found) {
+  for (const Sighting& seen : within_radius(kind)) {
+    if (crowd(kind).ids[seen.index] != id) continue;
+    found = seen;
+    return true;
+  }
+  return false;
+}
+
+detail::SumTable Reference::Turn::pair_sums(uint32_t sum) {
+  static constexpr uint32_t first_place = 0;
+  const detail::PairSumSpec& spec = model_.world.pair_sums[sum];
+  sums_[sum] = {};
+  for (const detail::PairTerm& term : spec.terms) {
+    if (term.self_kind == self_.kind) {
+      add_terms(spec, term, term.other_kind, sums_[sum]);
+    } else if (term.other_kind == self_.kind && spec.antisymmetric) {
+      add_terms(spec, term, term.self_kind, sums_[sum]);
+    }
+  }
+  return {&sums_[sum], &first_place};
+}
+
+void Reference::Turn::add_terms(const detail::PairSumSpec& spec, const detail::PairTerm& term,
+                                uint32_t other_kind, detail::ExactSum& total) {
+  const double range = term.range == 0 ? model_.world.radius : term.range;
+  const Member self{crowd(self_.kind), index_};
+  for (const Sighting& seen : within_radius(other_kind)) {
+    if (!(seen.distance_squared < range * range)) continue;
+    const Member other{crowd(other_kind), seen.index};
+    const bool forward = spec.antisymmetric && other_kind == self_.kind
+                             ? evaluated_for(self_.id, other.crowd.ids[other.index], seen.offset)
+                             : term.self_kind == self_.kind;
+    const auto [x, y, z] = forward ? evaluate(model_.domain, term, spec.quantum, self, other)
+                                   : evaluate(model_.domain, term, spec.quantum, other, self);
+    const int64_t sign = forward ? 1 : -1;
+    total.x += sign * x;
+    total.y += sign * y;
+    total.z += sign * z;
+    total.terms += x == detail::bad_term ? 1 - (int64_t{1} << 40) : 1;
+  }
+}
+
+std::span<const std::byte> Reference::Turn::inbox(size_t /*agent*/) {
+  return letters_to(self_.id, reference_.letters_, model_.world.letter_bytes());
+}
+
+void Reference::Turn::send(const Letter& letter, std::span<const std::byte> fields) {
+  const size_t end = sent_.size() + model_.world.letter_bytes();
+  put(sent_, letter);
+  sent_.append(fields);
+  sent_.resize(end, std::byte{});
+  ++reference_.ledger_.letters_sent;
+}
+
+void Reference::Turn::give_birth(size_t /*agent*/, uint32_t kind, Id child, Vec3 target, const void* record) {
+  ++reference_.ledger_.births;
+  if (const std::optional<Vec3> placed = end_of_move(model_, self_, position_, target)) {
+    kinds_[kind].children.add(child, *placed, record);
+  } else {
+    ++reference_.ledger_.deaths;
+  }
+}
+
+double Reference::Turn::concentration(uint32_t grid, Vec3 position) {
+  return reference_.grids_[grid].concentration(position);
+}
+
+Vec3 Reference::Turn::gradient(uint32_t grid, Vec3 position) {
+  return reference_.grids_[grid].gradient(position);
+}
+
+void Reference::Turn::deposit(uint32_t grid, Vec3 position, double amount, double uptake) {
+  reference_.grids_[grid].deposit(position, amount, uptake);
+}
+
+void Reference::Turn::observe(uint32_t observable, double value) {
+  reference_.observations_.record(observable, value);
+}
+
+}  // namespace halo

@@ -1,0 +1,67 @@
+// One step of the reference: runs each agent's rule in turn, and answers its questions.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "agents/moves.hpp"
+#include "reference/reference.hpp"
+
+namespace halo {
+
+class Reference::Turn final : public detail::Host {
+ public:
+  explicit Turn(Reference& reference);
+
+  /// Changes the agent's fields in place, which no other agent can see, and keeps all else for finish().
+  void run_rule(uint32_t kind, uint32_t agent);
+  /// Moves, removes and adds agents, and replaces the letters.
+  void finish();
+
+  std::span<const detail::Sighting> neighbours(size_t agent, uint32_t kind, double range) override;
+  bool find(size_t agent, uint32_t kind, Id id, detail::Sighting& found) override;
+  const detail::Crowd& crowd(uint32_t kind) override { return kinds_[kind].crowd; }
+  detail::SumTable pair_sums(uint32_t sum) override;
+  std::span<const std::byte> inbox(size_t agent) override;
+  void send(const Letter& letter, std::span<const std::byte> fields) override;
+  void give_birth(size_t agent, uint32_t kind, Id child, Vec3 target, const void* record) override;
+  double concentration(uint32_t grid, Vec3 position) override;
+  Vec3 gradient(uint32_t grid, Vec3 position) override;
+  void deposit(uint32_t grid, Vec3 position, double amount, double uptake) override;
+  void observe(uint32_t observable, double value) override;
+
+ private:
+  struct Kind {
+    Bytes visible;  ///< as the step found it
+    detail::Crowd crowd;
+    std::optional<CellList> cells;             ///< made when first needed
+    std::optional<Id> searched_for;            ///< whose neighbours `near` holds
+    std::vector<detail::Sighting> near;        ///< within the radius
+    std::vector<std::optional<Vec3>> arrival;  ///< of each agent; nothing if it has died
+    Population children;
+  };
+
+  const std::vector<detail::Sighting>& within_radius(uint32_t kind);
+  void add_terms(const detail::PairSumSpec& spec, const detail::PairTerm& term, uint32_t other_kind,
+                 detail::ExactSum& total);
+
+  Reference& reference_;
+  const Model& model_;
+  uint64_t key_;
+  std::vector<Kind> kinds_;
+  Bytes sent_;
+
+  // Of the agent whose rule is running.
+  Culprit self_;
+  uint32_t index_ = 0;
+  Vec3 position_;
+  std::deque<std::vector<detail::Sighting>> answers_;
+  std::array<detail::ExactSum, detail::max_pair_sums> sums_;
+  Bytes shown_;  ///< takes its new visible fields, which the next step works out afresh
+};
+
+/// The letters to `recipient` among `letters`, which are sorted by recipient.
+std::span<std::byte> letters_to(Id recipient, std::span<std::byte> letters, size_t letter_bytes);
+
+}  // namespace halo
