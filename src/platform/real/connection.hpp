@@ -1,0 +1,92 @@
+// One TCP connection between two processes, for one lane. Its stages:
+//
+//   1. TLS, in which each end proves that it holds the cluster's key.
+//   2. The caller's greeting and the answer, inside TLS. A declined caller starts again a little later.
+//   3. If both agreed to go on in the clear, one bare byte from the caller. Until it comes the other end
+//      is silent, so that neither end's TLS layer can have read ahead into the messages.
+//   4. Messages, both ways.
+#pragma once
+
+#include "platform/real/asio.hpp"
+#include "platform/real/wire.hpp"
+
+namespace halo {
+
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  /// Never called once the connection is closed.
+  struct Owner {
+    virtual Greeting greet(Lane lane) = 0;
+    /// A caller has greeted; returns whether this connection is to be used.
+    virtual bool admit(Connection& connection, const Greeting& greeting) = 0;
+    virtual void received(Connection& connection, Bytes message) = 0;
+    virtual void wrote(Lane lane, size_t bytes) = 0;
+    /// `misdeed` is empty unless the peer did something that the operator should hear of.
+    virtual void failed(Connection& connection, const std::string& misdeed) = 0;
+
+   protected:
+    ~Owner() = default;
+  };
+  struct Timeouts {
+    Duration connect;
+    Duration link;
+  };
+
+  Connection(Owner& owner, Tcp::socket socket, asio::ssl::context& tls, Timeouts timeouts);
+
+  void call(const Address& peer, Lane lane);
+  void answer();
+  void close();
+
+  /// Queues the message until stage 4.
+  void send(Bytes message);
+  size_t queued_bytes() const { return outbox_.bytes(); }
+  /// Takes over the queue of a call that has not been answered.
+  void inherit_queue(Connection& call) { outbox_ = std::exchange(call.outbox_, {}); }
+
+  /// Until a caller has greeted, its socket's address.
+  const Address& peer() const { return peer_; }
+  Lane lane() const { return lane_; }
+  /// The peer's greeting, once both ends have settled on this connection.
+  const std::optional<Greeting>& agreed() const { return agreed_; }
+  bool awaits_answer() const { return awaits_answer_; }
+
+ private:
+  /// A handler that goes on to `next` unless the operation failed or the connection has been closed.
+  template <class Next>
+  auto then(Next next);
+  void fail(const std::string& misdeed);
+  void set_deadline();
+  void dial();
+  void shake_hands(TlsStream::handshake_type role, void (Connection::*next)());
+  void write_greeting(const Greeting& greeting, std::function<void()> next);
+  void read_greeting(void (Connection::*next)(const Greeting&));
+  void greet();
+  void await_greeting();
+  void on_greeting(const Greeting& greeting);
+  void on_answer(const Greeting& answer);
+  void open(bool in_clear);
+  void read();
+  void write();
+
+  Owner& owner_;
+  asio::ssl::context& tls_context_;
+  Timeouts timeouts_;
+  Tcp::socket socket_;
+  std::optional<TlsStream> tls_;  ///< none once in the clear
+  asio::steady_timer deadline_;
+  asio::steady_timer redial_;
+  Address peer_;
+  Lane lane_ = Lane::control;
+  Bytes greeting_;
+  std::optional<Greeting> agreed_;
+  Outbox outbox_;
+  Inbox inbox_;
+  uint64_t tls_bytes_counted_ = 0;
+  bool awaits_answer_ = false;
+  bool open_ = false;
+  bool writing_ = false;
+  bool closed_ = false;
+};
+
+}  // namespace halo

@@ -1,0 +1,30 @@
+// Blocking work on files, with care for what is durable. All of it throws std::system_error.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string_view>
+
+#include "base/bytes.hpp"
+
+namespace halo {
+
+constexpr mode_t only_owner = 0600;
+constexpr mode_t as_umask_allows = 0666;
+/// Ends the name of the file that replace_file writes first. A crash may leave one behind.
+constexpr std::string_view draft_suffix = ".replacing";
+
+/// Makes the file and its folders if need be. A large, aligned write goes past the page cache.
+void write_at(const std::filesystem::path& path, uint64_t offset, ByteView bytes);
+
+/// Up to `count` bytes; fewer if the file ends.
+Bytes read_at(const std::filesystem::path& path, uint64_t offset, uint64_t count);
+
+/// Syncs a file, or a folder's list of names.
+void sync_path(const std::filesystem::path& path);
+
+/// Replaces a file in one step, and syncs it and its folder.
+void replace_file(const std::filesystem::path& path, ByteView bytes, mode_t mode = as_umask_allows);
+
+}  // namespace halo

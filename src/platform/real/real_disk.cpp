@@ -1,0 +1,155 @@
+#include "platform/real/real_disk.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "platform/real/files.hpp"
+#include "platform/real/work_thread.hpp"
+
+namespace halo {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::error_code error_of(const Loop::Task& operation) {
+  try {
+    operation();
+    return {};
+  } catch (const std::system_error& error) {
+    return error.code();
+  }
+}
+
+/// Makes the folder, and syncs each folder that gained a name.
+void make_durably(const fs::path& folder) {
+  if (fs::exists(folder)) return;
+  make_durably(folder.parent_path());
+  fs::create_directory(folder);
+  sync_path(folder.parent_path());
+}
+
+}  // namespace
+
+struct RealDisk::State {
+  RealLoop& loop;
+  fs::path root;
+  /// Files with a failed write or sync. The kernel reports such a failure once, and then forgets it.
+  std::set<std::string> spoilt{};
+  Lifetime lifetime{};
+  WorkThread thread{"halo-disk"};
+
+  void run(Loop::Task operation, Done done) {
+    thread.push([this, operation = std::move(operation), done = lifetime.guard(std::move(done))]() mutable {
+      const std::error_code error = error_of(operation);
+      operation = nullptr;
+      loop.post([error, done = std::move(done)]() mutable { done(error); });
+    });
+  }
+
+  template <class Result>
+  void fetch(std::function<Result()> operation, std::function<void(std::error_code, Result)> done) {
+    const auto result = std::make_shared<Result>();
+    run([result, operation = std::move(operation)] { *result = operation(); },
+        [result, done = std::move(done)](std::error_code error) { done(error, std::move(*result)); });
+  }
+
+  fs::path locate(const fs::path& path) const {
+    if (path.is_absolute() || std::find(path.begin(), path.end(), "..") != path.end()) {
+      throw std::system_error(make_error_code(std::errc::invalid_argument));
+    }
+    return root / path;
+  }
+
+  void spoil_on_failure(const std::string& path, const Loop::Task& operation) {
+    const std::error_code error = error_of(operation);
+    if (!error) return;
+    if (error != std::errc::no_such_file_or_directory) spoilt.insert(path);
+    throw std::system_error(error);
+  }
+
+  void sync_folders_above(fs::path path) const {
+    while (path.has_relative_path()) {
+      path = path.parent_path();
+      sync_path(root / path);
+    }
+  }
+};
+
+RealDisk::RealDisk(RealLoop& loop, const fs::path& folder) : state_(new State{loop, fs::absolute(folder)}) {
+  if (const std::error_code error = error_of([this] { make_durably(state_->root); })) {
+    throw BadInput("cannot make the data folder " + folder.string() + ": " + error.message());
+  }
+}
+
+RealDisk::~RealDisk() = default;
+
+void RealDisk::write(const std::string& path, uint64_t offset, std::shared_ptr<const Bytes> bytes,
+                     Done done) {
+  state_->run(
+      [&disk = *state_, path, offset, bytes = std::move(bytes)] {
+        disk.spoil_on_failure(path, [&] { write_at(disk.locate(path), offset, *bytes); });
+      },
+      std::move(done));
+}
+
+void RealDisk::sync(const std::string& path, Done done) {
+  state_->run(
+      [&disk = *state_, path] {
+        if (disk.spoilt.contains(path)) throw std::system_error(make_error_code(std::errc::io_error));
+        disk.spoil_on_failure(path, [&] { sync_path(disk.locate(path)); });
+        disk.sync_folders_above(path);
+      },
+      std::move(done));
+}
+
+void RealDisk::replace(const std::string& path, Bytes bytes, Done done) {
+  state_->run(
+      [&disk = *state_, path, bytes = std::move(bytes)] {
+        replace_file(disk.locate(path), bytes);
+        disk.spoilt.erase(path);
+        disk.sync_folders_above(fs::path(path).parent_path());
+      },
+      std::move(done));
+}
+
+void RealDisk::read(const std::string& path, uint64_t offset, uint64_t count,
+                    std::function<void(std::error_code, Bytes)> done) {
+  state_->fetch<Bytes>([=, &disk = *state_] { return read_at(disk.locate(path), offset, count); },
+                       std::move(done));
+}
+
+void RealDisk::list(const std::string& folder,
+                    std::function<void(std::error_code, std::vector<Entry>)> done) {
+  state_->fetch<std::vector<Entry>>(
+      [&disk = *state_, folder] {
+        std::vector<Entry> entries;
+        if (!fs::is_directory(disk.locate(folder))) return entries;
+        for (const auto& file : fs::recursive_directory_iterator(disk.locate(folder))) {
+          if (!file.is_regular_file() || file.path().native().ends_with(draft_suffix)) continue;
+          entries.push_back({file.path().lexically_relative(disk.root), file.file_size()});
+        }
+        std::ranges::sort(entries, {}, &Entry::path);
+        return entries;
+      },
+      std::move(done));
+}
+
+void RealDisk::remove(const std::string& path, Done done) {
+  state_->run(
+      [&disk = *state_, path] {
+        const fs::path full = disk.locate(path.ends_with('/') ? path.substr(0, path.size() - 1) : path);
+        const std::string below = fs::path(path) / "";
+        if (fs::remove_all(full) > 0) sync_path(full.parent_path());
+        std::erase_if(disk.spoilt,
+                      [&](const std::string& file) { return file == path || file.starts_with(below); });
+      },
+      std::move(done));
+}
+
+uint64_t RealDisk::free_bytes() const {
+  std::error_code error;
+  const fs::space_info space = fs::space(state_->root, error);
+  return error ? 0 : space.available;
+}
+
+}  // namespace halo

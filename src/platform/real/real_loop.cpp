@@ -1,0 +1,81 @@
+#include "platform/real/real_loop.hpp"
+
+#include <list>
+
+#include "platform/real/asio.hpp"
+#include "platform/real/work_thread.hpp"
+
+namespace halo {
+namespace {
+
+void await_signal(asio::signal_set& signals, Loop::Task handler) {
+  signals.async_wait([&signals, handler = std::move(handler)](SocketError error, int /*signal*/) {
+    if (error) return;
+    await_signal(signals, handler);
+    handler();
+  });
+}
+
+}  // namespace
+
+struct RealLoop::State {
+  asio::io_context context{1};
+  std::chrono::steady_clock::time_point origin = std::chrono::steady_clock::now();
+  std::list<asio::signal_set> signals;
+  WorkThread compute{"halo-compute"};
+  WorkThread background{"halo-background"};
+
+  void hand_over(WorkThread& thread, Task work, Task done) {
+    thread.push([this, work = std::move(work), done = std::move(done)]() mutable {
+      work();
+      // `work` goes along, so that what it holds is destroyed on the loop.
+      asio::post(context, [work = std::move(work), done = std::move(done)] { done(); });
+    });
+  }
+};
+
+RealLoop::RealLoop() : state_(std::make_unique<State>()) {}
+RealLoop::~RealLoop() = default;
+
+Duration RealLoop::now() const { return std::chrono::steady_clock::now() - state_->origin; }
+
+void RealLoop::after(Duration delay, Task task) {
+  if (delay <= Duration{}) return post(std::move(task));
+  auto timer = std::make_unique<asio::steady_timer>(state_->context, delay);
+  asio::steady_timer& armed = *timer;
+  armed.async_wait([timer = std::move(timer), task = std::move(task)](SocketError) { task(); });
+}
+
+void RealLoop::compute(Task work, Task done) {
+  state_->hand_over(state_->compute, std::move(work), std::move(done));
+}
+
+void RealLoop::background(Task work, Task done) {
+  state_->hand_over(state_->background, std::move(work), std::move(done));
+}
+
+void RealLoop::run() {
+  struct Running {
+    State& state;
+    ~Running() {
+      state.compute.hold();
+      state.background.hold();
+      state.context.restart();
+    }
+  } const running{*state_};
+  state_->compute.release();
+  state_->background.release();
+  const auto even_when_idle = asio::make_work_guard(state_->context);
+  state_->context.run();
+}
+
+void RealLoop::stop() { state_->context.stop(); }
+void RealLoop::post(Task task) { asio::post(state_->context, std::move(task)); }
+
+void RealLoop::on_signal(int signal, Task handler) {
+  await_signal(state_->signals.emplace_back(state_->context, signal), std::move(handler));
+}
+
+asio::io_context& RealLoop::context() { return state_->context; }
+
+}  // namespace halo

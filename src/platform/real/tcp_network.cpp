@@ -1,0 +1,208 @@
+// There is at most one connection for each peer and lane, and a message is written only to one that both
+// ends have settled on. Taking a new one closes the old one first, which is why order is never lost.
+// When two processes call each other at once, the call of the lower address is kept.
+#include "platform/real/tcp_network.hpp"
+
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <map>
+#include <random>
+#include <set>
+
+#include "platform/real/connection.hpp"
+
+namespace halo {
+namespace {
+
+using ConnectionPtr = std::shared_ptr<Connection>;
+
+constexpr Duration accept_retry_delay = std::chrono::milliseconds(100);
+constexpr uint64_t refusals_always_logged = 32;
+
+/// The usual soft limit of 1,024 files is too few for a coordinator.
+void allow_many_sockets() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+uint64_t draw_process_id() {
+  std::random_device device;
+  return uint64_t{device()} << 32 | device();
+}
+
+}  // namespace
+
+class TcpNetwork::Links final : Connection::Owner {
+ public:
+  Links(RealLoop& loop, Options options)
+      : loop_(loop),
+        options_(std::move(options)),
+        tls_(make_tls_context(options_.keys)),
+        acceptor_(loop.context()) {
+    allow_many_sockets();
+    address = options_.listen.empty() ? fmt::format("client-{:016x}", process_) : bind();
+    if (!options_.advertise.empty()) address = options_.advertise;
+    if (address.size() > max_address_bytes) throw BadInput("the address " + address + " is too long");
+    if (acceptor_.is_open()) accept();
+  }
+
+  ~Links() {
+    for (const auto& [key, connection] : links_) connection->close();
+    for (const auto& connection : strangers_) connection->close();
+  }
+
+  void send(const Address& to, Lane lane, Bytes message) {
+    if (to == address) {
+      return loop_.post(lifetime_.guard([this, lane, message = std::move(message)]() mutable {
+        deliver(address, lane, std::move(message));
+      }));
+    }
+    ConnectionPtr& connection = links_[{lane, to}];
+    if (!connection) {
+      connection = make_connection(Tcp::socket(loop_.context()));
+      connection->call(to, lane);
+    }
+    connection->send(std::move(message));
+  }
+
+  Connection* find(const Address& peer, Lane lane) const {
+    const auto found = links_.find({lane, peer});
+    return found == links_.end() ? nullptr : found->second.get();
+  }
+
+  void disconnect(const Address& peer, Lane lane) {
+    if (const auto link = links_.extract({lane, peer})) link.mapped()->close();
+  }
+
+  Address address;
+  std::array<Listener, lane_count> listeners;
+  std::array<uint64_t, lane_count> sent_bytes{};
+
+ private:
+  Address bind() {
+    const std::optional<HostAndPort> parts = split_address(options_.listen);
+    if (!parts) throw BadInput("cannot listen on '" + options_.listen + "': write it as HOST:PORT");
+    try {
+      SocketError not_numeric;
+      Tcp::endpoint endpoint(asio::ip::make_address(parts->host, not_numeric), parts->port);
+      if (not_numeric) {
+        endpoint =
+            *Tcp::resolver(loop_.context()).resolve(Tcp::v4(), parts->host, std::to_string(parts->port));
+      }
+      acceptor_ = Tcp::acceptor(loop_.context(), endpoint);
+    } catch (const boost::system::system_error& error) {
+      throw BadInput(fmt::format("cannot listen on {}: {}; choose another address or port", options_.listen,
+                                 error.code().message()));
+    }
+    close_on_exec(acceptor_.native_handle());
+    return options_.listen.substr(0, options_.listen.rfind(':') + 1) +
+           std::to_string(acceptor_.local_endpoint().port());
+  }
+
+  void accept() {
+    acceptor_.async_accept(lifetime_.guard([this](SocketError error, Tcp::socket socket) {
+      if (error) return loop_.after(accept_retry_delay, lifetime_.guard([this] { accept(); }));
+      (*strangers_.insert(make_connection(std::move(socket))).first)->answer();
+      accept();
+    }));
+  }
+
+  ConnectionPtr make_connection(Tcp::socket socket) {
+    return std::make_shared<Connection>(
+        static_cast<Owner&>(*this), std::move(socket), tls_,
+        Connection::Timeouts{options_.connect_timeout, options_.link_timeout});
+  }
+
+  Greeting greet(Lane lane) override {
+    const bool in_clear = !options_.encrypt_bulk && (lane == Lane::halo || lane == Lane::bulk);
+    return {
+        .lane = lane, .in_clear = in_clear, .process = process_, .serial = ++greetings_, .address = address};
+  }
+
+  /// Whether a peer's call should be declined in favour of the connection that there is.
+  bool outranks(const Connection& present, const Greeting& call) const {
+    const std::optional<Greeting>& agreed = present.agreed();
+    if (agreed) return agreed->process == call.process && agreed->serial > call.serial;
+    return present.awaits_answer() && address < call.address;
+  }
+
+  bool admit(Connection& connection, const Greeting& greeting) override {
+    ConnectionPtr& link = links_[{greeting.lane, greeting.address}];
+    if (link && outranks(*link, greeting)) return false;
+    const ConnectionPtr old = std::exchange(link, connection.shared_from_this());
+    strangers_.erase(link);
+    if (!old) return true;
+    old->close();
+    if (old->agreed()) {
+      report_broken(*old);
+    } else {
+      connection.inherit_queue(*old);
+    }
+    return true;
+  }
+
+  void received(Connection& connection, Bytes message) override {
+    deliver(connection.peer(), connection.lane(), std::move(message));
+  }
+
+  void wrote(Lane lane, size_t bytes) override { sent_bytes[static_cast<size_t>(lane)] += bytes; }
+
+  void failed(Connection& connection, const std::string& misdeed) override {
+    // A flood of them must not fill the disk with log.
+    if (!misdeed.empty() && (++refusals_ <= refusals_always_logged || std::has_single_bit(refusals_))) {
+      spdlog::warn("refused a connection with {} ({} so far): {}", connection.peer(), refusals_, misdeed);
+    }
+    if (strangers_.erase(connection.shared_from_this()) > 0) return;
+    links_.erase({connection.lane(), connection.peer()});
+    report_broken(connection);
+  }
+
+  // Both call a copy, since a listener may replace itself.
+  void deliver(const Address& from, Lane lane, Bytes message) {
+    if (const auto received = listeners[static_cast<size_t>(lane)].received)
+      received(from, std::move(message));
+  }
+  void report_broken(const Connection& connection) {
+    if (const auto broken = listeners[static_cast<size_t>(connection.lane())].broken)
+      broken(connection.peer());
+  }
+
+  RealLoop& loop_;
+  Options options_;
+  asio::ssl::context tls_;
+  Tcp::acceptor acceptor_;
+  uint64_t process_ = draw_process_id();
+  uint64_t greetings_ = 0;
+  uint64_t refusals_ = 0;
+  std::map<std::pair<Lane, Address>, ConnectionPtr> links_;
+  std::set<ConnectionPtr> strangers_;  ///< accepted, but not admitted
+  Lifetime lifetime_;
+};
+
+TcpNetwork::TcpNetwork(RealLoop& loop, Options options)
+    : links_(std::make_unique<Links>(loop, std::move(options))) {}
+TcpNetwork::~TcpNetwork() = default;
+
+const Address& TcpNetwork::address() const { return links_->address; }
+
+void TcpNetwork::listen(Lane lane, Listener listener) {
+  links_->listeners[static_cast<size_t>(lane)] = std::move(listener);
+}
+
+void TcpNetwork::send(const Address& to, Lane lane, Bytes message) {
+  links_->send(to, lane, std::move(message));
+}
+
+size_t TcpNetwork::queued_bytes(const Address& to, Lane lane) const {
+  const Connection* connection = links_->find(to, lane);
+  return connection != nullptr ? connection->queued_bytes() : 0;
+}
+
+void TcpNetwork::disconnect(const Address& peer, Lane lane) { links_->disconnect(peer, lane); }
+
+uint64_t TcpNetwork::sent_bytes(Lane lane) const { return links_->sent_bytes[static_cast<size_t>(lane)]; }
+
+}  // namespace halo

@@ -1,0 +1,101 @@
+#include "platform/real/wire.hpp"
+
+#include <algorithm>
+
+namespace halo {
+namespace {
+
+constexpr std::string_view magic = "halo";
+
+}  // namespace
+
+Bytes encode(const Greeting& greeting) {
+  HALO_CHECK(greeting.address.size() <= max_address_bytes);
+  Bytes bytes = bytes_of(magic);
+  put(bytes, greeting.version);
+  put(bytes, greeting.process);
+  put(bytes, greeting.serial);
+  put(bytes, greeting.lane);
+  put<uint8_t>(bytes, greeting.in_clear);
+  put<uint8_t>(bytes, greeting.declined);
+  put(bytes, static_cast<uint8_t>(greeting.address.size()));
+  bytes.append(view_of(greeting.address));
+  bytes.resize(greeting_bytes, std::byte{});
+  return bytes;
+}
+
+Greeting decode_greeting(ByteView bytes) {
+  Reader reader(bytes);
+  if (text_of(reader.take(magic.size())) != magic) throw Corrupt("it does not speak halo's protocol");
+  Greeting greeting{.version = reader.get<uint32_t>()};
+  if (greeting.version != wire_version) return greeting;
+  greeting.process = reader.get<uint64_t>();
+  greeting.serial = reader.get<uint64_t>();
+  greeting.lane = reader.get<Lane>();
+  greeting.in_clear = reader.get<uint8_t>() != 0;
+  greeting.declined = reader.get<uint8_t>() != 0;
+  greeting.address = text_of(reader.take(reader.get<uint8_t>()));
+  if (static_cast<size_t>(greeting.lane) >= lane_count) throw Corrupt("it names an unknown lane");
+  if (greeting.address.empty() || greeting.address.size() > max_address_bytes) {
+    throw Corrupt("it gives no usable address");
+  }
+  return greeting;
+}
+
+void Outbox::push(Bytes message) {
+  HALO_CHECK(message.size() <= max_message_bytes);
+  bytes_ += sizeof(Item::length) + message.size();
+  items_.push_back({static_cast<uint32_t>(message.size()), std::move(message)});
+}
+
+std::vector<ByteView> Outbox::front(size_t max_views) const {
+  std::vector<ByteView> views;
+  size_t to_skip = front_taken_;
+  for (const Item& item : items_) {
+    for (const ByteView part :
+         {ByteView(std::as_bytes(std::span(&item.length, 1))), ByteView(item.message)}) {
+      if (views.size() == max_views) return views;
+      const size_t skipped = std::min(to_skip, part.size());
+      to_skip -= skipped;
+      if (skipped < part.size()) views.push_back(part.subspan(skipped));
+    }
+  }
+  return views;
+}
+
+void Outbox::taken(size_t count) {
+  bytes_ -= count;
+  front_taken_ += count;
+  while (!items_.empty() && front_taken_ >= sizeof(Item::length) + items_.front().length) {
+    front_taken_ -= sizeof(Item::length) + items_.front().length;
+    items_.pop_front();
+  }
+}
+
+std::array<std::span<std::byte>, 2> Inbox::space() {
+  return {message_ ? std::span(*message_).subspan(message_filled_) : std::span<std::byte>(),
+          std::span(staging_).subspan(staged_)};
+}
+
+std::vector<Bytes> Inbox::filled(size_t count) {
+  const size_t direct = std::min(count, space()[0].size());
+  message_filled_ += direct;
+  Reader staged(ByteView(staging_).first(staged_ + count - direct));
+  std::vector<Bytes> whole;
+  while (true) {
+    if (message_) {
+      if (message_filled_ < message_->size()) break;
+      whole.push_back(*std::exchange(message_, std::nullopt));
+    }
+    if (staged.left() < sizeof(uint32_t)) break;
+    const size_t length = staged.get<uint32_t>();
+    if (length > max_message_bytes) throw Corrupt("it announced a message that is too long");
+    message_filled_ = std::min(length, staged.left());
+    std::ranges::copy(staged.take(message_filled_), message_.emplace(length).begin());
+  }
+  staged_ = staged.left();
+  std::memmove(staging_.data(), staged.take(staged_).data(), staged_);
+  return whole;
+}
+
+}  // namespace halo

@@ -1,0 +1,68 @@
+// What travels on a connection, with no I/O: one greeting each way, then messages, each after its length.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "platform/network.hpp"
+
+namespace halo {
+
+/// Raise it whenever processes of two builds could misunderstand each other, on any lane.
+constexpr uint32_t wire_version = 1;
+constexpr size_t greeting_bytes = 280;  ///< in every version, so that a mismatch can be named
+constexpr size_t max_address_bytes = 252;
+
+struct Greeting {
+  uint32_t version = wire_version;
+  Lane lane = Lane::control;
+  bool in_clear = false;  ///< a wish from the caller, and the decision in the answer
+  bool declined = false;  ///< in the answer: call again later, unless I have called you by then
+  uint64_t process = 0;   ///< drawn when the sender started
+  uint64_t serial = 0;    ///< counts the sender's greetings
+  Address address;
+};
+
+Bytes encode(const Greeting& greeting);
+/// Throws Corrupt. Of another version, only the version is read.
+Greeting decode_greeting(ByteView bytes);
+
+/// Messages waiting to be written. They are never copied.
+class Outbox {
+ public:
+  void push(Bytes message);
+  size_t bytes() const { return bytes_; }
+
+  /// What to write next. The views stay valid until `taken`, whatever is pushed meanwhile.
+  std::vector<ByteView> front(size_t max_views) const;
+  void taken(size_t count);
+
+ private:
+  struct Item {
+    uint32_t length;
+    Bytes message;
+  };
+  std::deque<Item> items_;
+  size_t bytes_ = 0;
+  size_t front_taken_ = 0;
+};
+
+/// Cuts a stream into messages. Past its first few KiB, a message is read straight into its own memory.
+class Inbox {
+ public:
+  /// Where the next bytes belong: first the one, then the other. The first may be empty.
+  std::array<std::span<std::byte>, 2> space();
+
+  /// Says how much of space() was filled. Returns the messages now whole. Throws Corrupt.
+  std::vector<Bytes> filled(size_t count);
+
+ private:
+  std::optional<Bytes> message_;
+  size_t message_filled_ = 0;
+  std::array<std::byte, 4096> staging_;
+  size_t staged_ = 0;  ///< between calls, only part of a length
+};
+
+}  // namespace halo
