@@ -1,0 +1,144 @@
+// What strangers and damaged peers can do to a TcpNetwork: nothing.
+#include <gmock/gmock.h>
+#include <spdlog/sinks/ostream_sink.h>
+#include <spdlog/spdlog.h>
+
+#include <future>
+
+#include "platform/real/asio.hpp"
+#include "platform/real/wire.hpp"
+#include "rigs.hpp"
+
+namespace halo {
+namespace {
+
+using testing::HasSubstr;
+
+/// A caller that writes whatever it likes. It blocks, so it runs beside the loop.
+struct RawCaller {
+  RawCaller(const Keys& keys, const Address& to) : tls_context(make_tls_context(keys)) {
+    socket.connect({asio::ip::address_v4::loopback(), split_address(to).value().port});
+  }
+  Greeting greet(const Greeting& greeting) {
+    tls.handshake(TlsStream::client);
+    Bytes bytes = encode(greeting);
+    asio::write(tls, asio::buffer(bytes.data(), bytes.size()));
+    asio::read(tls, asio::buffer(bytes.data(), bytes.size()));
+    return decode_greeting(bytes);
+  }
+  void await_close() {
+    std::string rest;
+    SocketError ended;
+    asio::read(socket, asio::dynamic_buffer(rest), ended);
+  }
+
+  asio::io_context context;
+  asio::ssl::context tls_context;
+  Tcp::socket socket{context};
+  TlsStream tls{socket, tls_context};
+};
+
+struct TcpNetworkTest : testing::Test, RealRig {
+  TcpNetworkTest() {
+    spdlog::default_logger()->sinks().push_back(std::make_shared<spdlog::sinks::ostream_sink_mt>(log));
+  }
+
+  void TearDown() override {
+    spdlog::default_logger()->sinks().pop_back();
+    TcpNetwork client(loop(), {keys});
+    client.send(node.address(), Lane::control, bytes_of("still served"));
+    run_until([&] { return !at_node.texts.empty(); });
+    EXPECT_EQ(at_node.texts, std::vector<std::string>{"still served"});
+  }
+
+  void call(const Keys& with, const std::function<void(RawCaller&)>& script) {
+    auto finished = std::async(std::launch::async, [&] {
+      RawCaller caller(with, node.address());
+      script(caller);
+    });
+    run_until([&] { return finished.wait_for(0s) == std::future_status::ready; });
+    finished.get();
+  }
+
+  std::ostringstream log;
+  TcpNetwork node{loop(), {.keys = keys, .listen = "127.0.0.1:0", .encrypt_bulk = false}};
+  Recorder at_node{node, Lane::control};
+};
+
+TEST_F(TcpNetworkTest, RefusesGarbage) {
+  call(keys, [](RawCaller& caller) {
+    asio::write(caller.socket, asio::buffer("GET / HTTP/1.1\r\n\r\n"));
+    caller.await_close();
+  });
+  EXPECT_THAT(log.str(), HasSubstr("does not speak TLS"));
+}
+
+TEST_F(TcpNetworkTest, RefusesAnotherClustersKey) {
+  Keys intruder = generate_keys(folder / "intruder");
+  intruder.authority = keys.authority;
+  call(intruder, [](RawCaller& caller) { EXPECT_ANY_THROW(caller.greet({.address = "x:1"})); });
+  run_until([&] { return !log.str().empty(); });
+  EXPECT_THAT(log.str(), HasSubstr("certificate verify failed"));
+}
+
+TEST_F(TcpNetworkTest, SendsNothingToAnImpostor) {
+  Keys forged = generate_keys(folder / "impostor");
+  forged.authority = keys.authority;
+  TcpNetwork impostor(loop(), {forged, "127.0.0.1:0"});
+  const Recorder at_impostor(impostor, Lane::control);
+  node.send(impostor.address(), Lane::control, bytes_of("secret"));
+  EXPECT_TRUE(run_until([&] { return !at_node.broken.empty(); }));
+  EXPECT_TRUE(at_impostor.texts.empty());
+}
+
+TEST_F(TcpNetworkTest, RefusesAnotherVersion) {
+  call(keys, [](RawCaller& caller) {
+    EXPECT_EQ(caller.greet({.version = wire_version + 1, .address = "x:1"}).version, wire_version);
+    caller.await_close();
+  });
+  EXPECT_THAT(log.str(), HasSubstr("run one release"));
+}
+
+TEST_F(TcpNetworkTest, RefusesAnOversizedMessage) {
+  call(keys, [](RawCaller& caller) {
+    caller.greet({.address = "x:1"});
+    const uint32_t length = max_message_bytes + 1;
+    asio::write(caller.tls, asio::buffer(&length, sizeof length));
+    caller.await_close();
+  });
+  EXPECT_THAT(log.str(), HasSubstr("too long"));
+  EXPECT_EQ(at_node.broken, std::vector<Address>{"x:1"});
+}
+
+TEST_F(TcpNetworkTest, GoesInTheClearOnlyOnBulkLanesAndIfBothWish) {
+  const auto in_clear = [&](Lane lane, bool wish) {
+    bool granted = false;
+    call(keys, [&](RawCaller& caller) {
+      granted = caller.greet({.lane = lane, .in_clear = wish, .address = "x:1"}).in_clear;
+    });
+    return granted;
+  };
+  EXPECT_TRUE(in_clear(Lane::halo, true));
+  EXPECT_TRUE(in_clear(Lane::bulk, true));
+  EXPECT_FALSE(in_clear(Lane::bulk, false));
+  EXPECT_FALSE(in_clear(Lane::control, true));
+  EXPECT_FALSE(in_clear(Lane::keeper, true));
+}
+
+TEST_F(TcpNetworkTest, GivesUpOnAPeerThatNeverAnswers) {
+  asio::io_context never_run;
+  const Tcp::acceptor frozen(never_run, {asio::ip::address_v4::loopback(), 0});
+  TcpNetwork caller(loop(), {.keys = keys, .connect_timeout = 100ms});
+  const Recorder at_caller(caller, Lane::halo);
+  caller.send(fmt::format("localhost:{}", frozen.local_endpoint().port()), Lane::halo, {});
+  EXPECT_TRUE(run_until([&] { return !at_caller.broken.empty(); }));
+}
+
+TEST_F(TcpNetworkTest, SaysWhatIsWrongWithItsOptions) {
+  EXPECT_THROW(TcpNetwork(loop(), {keys, node.address()}), BadInput);
+  EXPECT_THROW(TcpNetwork(loop(), {keys, "no port"}), BadInput);
+  EXPECT_THROW(TcpNetwork(loop(), {keys_in(folder / "missing")}), BadInput);
+}
+
+}  // namespace
+}  // namespace halo
