@@ -1,0 +1,61 @@
+// One step's deposits, summed exactly for each voxel. It costs nothing for a voxel that has none.
+//
+// A sum is kept as two doubles, which hold about 106 bits. The rare error that does not fit is set aside
+// and not lost, so the result is that of an ExactTotal, at a few additions for each deposit.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "agents/grid_rule.hpp"
+
+namespace halo {
+
+/// Also the form in which deposits travel.
+struct VoxelDeposit {
+  uint32_t grid = 0;
+  Voxel voxel{};
+  double amount = 0, uptake = 0;
+};
+
+class DepositTable {
+ public:
+  /// `shared` says that another node may hold the voxel.
+  void add(const VoxelDeposit& deposit, bool shared);
+  void clear();
+
+  /// Calls visit(deposit) with a few deposits for each shared voxel, which add up to its sums exactly.
+  template <class Visit>
+  void for_each_shared(Visit visit) const {
+    for (const uint32_t index : shared_) {
+      const Entry& entry = entries_[index];
+      visit(entry.high);
+      if (entry.low_amount != 0 || entry.low_uptake != 0) {
+        visit(VoxelDeposit{entry.high.grid, entry.high.voxel, entry.low_amount, entry.low_uptake});
+      }
+      const auto [first, end] = leftovers_.equal_range(index);
+      for (auto leftover = first; leftover != end; ++leftover) visit(leftover->second);
+    }
+  }
+
+  /// The number of voxels with deposits, and the rounded sums of each.
+  size_t size() const { return entries_.size(); }
+  VoxelDeposit total(size_t index) const;
+
+ private:
+  struct Entry {
+    VoxelDeposit high;
+    double low_amount = 0, low_uptake = 0;
+  };
+
+  uint32_t& slot_for(const VoxelDeposit& deposit);
+  void grow();
+
+  std::vector<Entry> entries_;
+  std::vector<uint32_t> slots_;  ///< open addressing; an entry's index plus one, or 0
+  std::vector<uint32_t> shared_;
+  std::multimap<uint32_t, VoxelDeposit> leftovers_;  ///< by entry
+};
+
+}  // namespace halo
