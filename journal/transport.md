@@ -1,0 +1,68 @@
+# Transport: Asio over TCP, or UCX
+
+**The problem.** A node sends one message to each of about 26 neighbours in each step, and on the target
+machines the same single core pays for the network and for the model. The transport must also outlive
+a lost peer, say so in bounded time, and authenticate everyone, since a model is native code.
+
+**The trial** is `experiments/transport/`: a caller and an echo server, one message in flight, 3 s for
+each case. `run.sh` says how to run it between two hosts. The Asio cases use halo's own `TcpNetwork`.
+UCX is 1.13.1 with the tag API, `UCX_TLS=tcp`, peer error handling and otherwise its defaults. It
+sleeps in `poll` instead of spinning, as a node with one core must. No RDMA hardware was at hand, so
+UCX's best case is not measured.
+
+## Cost
+
+Loopback on a shared 32-core machine with a load of about 5, one run of each. CPU is the caller's, for
+sending one message and receiving one.
+
+| Message | | Asio, in the clear | Asio, TLS | UCX |
+| --- | --- | --- | --- | --- |
+| 1 kB | round trip, median | 94 us | 120 us | 95 us |
+| | CPU | 42 us | 53 us | 46 us |
+| 100 kB | round trip, median | 124 us | 325 us | 481 us |
+| | CPU per byte | 0.79 ns | 2.68 ns | 2.40 ns |
+| 4 MB | round trip, median | 2.4 ms | 11.7 ms | 3.9 ms |
+| | CPU per byte | 0.47 ns | 2.57 ns | 0.71 ns |
+
+100 kB is about one face of a 2-million-agent region with the delta codec; 4 MB is a piece of a save.
+
+## When the peer goes away
+
+`run.sh faults`, with 1 kB messages in flight.
+
+| The peer is | Asio | UCX |
+| --- | --- | --- |
+| killed | `broken` after 1 ms | error after 4 ms |
+| frozen (SIGSTOP) | nothing in 60 s | nothing in 60 s |
+| cut off (all packets dropped) | `broken` after 15.4 s | nothing in 60 s |
+
+Neither can see a frozen process, because its kernel still acknowledges. That is as it should be: a
+busy node looks the same. Leases in etcd find frozen nodes. The 15 s are our own `TCP_USER_TIMEOUT`.
+UCX has keep-alive settings that we did not tune.
+
+## The choice
+
+Asio. Over TCP, UCX was no faster at any size, and it has no authentication, so we would have needed
+TLS beside it anyway. On RDMA it would probably win; `Network` is six functions, so that door is open.
+
+## Encrypting bulk traffic
+
+TLS adds about **2 ns of CPU for each byte sent and received**. Computed from that, for 2 million
+agents on a node: 1.2 ms a step for 0.6 MB of halo, about 1% of a 130 ms step, and 1.1 s for each
+512 MiB save. Asio's TLS stream makes a system call for each 16 KiB record, so where system calls are
+dear it will cost more than here. Encryption is therefore the default, and a cluster may turn it off for
+the halo and bulk lanes. Those connections still begin with mutual TLS (SECURITY.md).
+
+## Smaller decisions
+
+- **Leaving TLS cleanly.** Asio's TLS layer reads ahead, so a message sent in the clear straight after
+  the greeting could be swallowed. The caller sends one bare byte, and the other end waits for it.
+- **One connection, both ways.** Neighbours call each other at the same moment, so this is the usual
+  case and not a rare one. The lower address's call is kept, and the other's queue moves over before
+  any of it is written. Greetings are numbered, so that a late one cannot displace a newer connection.
+- **Reads** scatter into the rest of the present message and a 4 KiB staging buffer. One call fetches
+  the tail of a large message with the next length, or many small messages.
+- **One self-signed P-256 certificate** is both authority and identity, so a handshake has no chain to
+  verify. etcd's peers insist on host names, so each member signs one more certificate for its own host.
+- **etcd's identity is checked on each connection, before the first request.** Checking the cluster id
+  in replies is not enough: by then a write would have been applied to the wrong cluster.
