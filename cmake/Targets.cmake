@@ -1,7 +1,11 @@
 # What a model's author includes and links.
 add_library(halo_api INTERFACE)
-target_include_directories(halo_api INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
+target_include_directories(halo_api INTERFACE
+  $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>)
+target_compile_features(halo_api INTERFACE cxx_std_20)
+target_compile_options(halo_api INTERFACE ${HALO_FLOAT_FLAGS})
 target_link_libraries(halo_api INTERFACE sleef)
+add_library(halo::api ALIAS halo_api)
 
 # Builds src/<folder> as halo_<folder>. The other arguments are the libraries that it may use.
 function(halo_add_layer folder)
@@ -22,12 +26,4 @@ function(halo_add_layer folder)
   endif()
 endfunction()
 
-# Builds a model's plug-in as <folder>/<name>.so.
-function(halo_add_model name source folder)
-  add_library(model_${name} MODULE ${source})
-  target_link_libraries(model_${name} PRIVATE halo_api)
-  target_compile_options(model_${name} PRIVATE -fopenmp-simd)
-  set_target_properties(model_${name} PROPERTIES
-    PREFIX "" OUTPUT_NAME ${name} LIBRARY_OUTPUT_DIRECTORY ${folder}
-    CXX_VISIBILITY_PRESET hidden VISIBILITY_INLINES_HIDDEN ON)
-endfunction()
+include(${CMAKE_CURRENT_LIST_DIR}/HaloModel.cmake)

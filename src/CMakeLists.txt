@@ -5,7 +5,9 @@ halo_add_layer(space halo_base)
 
 halo_add_layer(agents halo_space)
 
-halo_add_layer(model halo_agents ${CMAKE_DL_LIBS})
+halo_add_layer(model halo_agents PkgConfig::elf ${CMAKE_DL_LIBS})
+list(JOIN HALO_FLOAT_FLAGS " " float_flags)
+target_compile_definitions(halo_model PRIVATE HALO_FLOAT_FLAGS="${float_flags}")
 
 halo_add_layer(grid halo_agents)
 
@@ -26,3 +28,11 @@ halo_add_layer(checkpoint halo_agents halo_platform)
 halo_add_layer(cluster halo_model halo_exchange halo_balance halo_checkpoint halo_keeper PkgConfig::zstd)
 
 halo_add_layer(output halo_cluster)
+
+# The commands. They are never hot, and CLI11 is slow to optimise.
+file(GLOB sources CONFIGURE_DEPENDS cli/*.cpp)
+add_executable(halo ${sources})
+target_compile_definitions(halo PRIVATE HALO_VERSION="${PROJECT_VERSION}")
+target_compile_options(halo PRIVATE -Og -ffunction-sections -fdata-sections)
+target_link_options(halo PRIVATE LINKER:--gc-sections)
+target_link_libraries(halo PRIVATE halo_output halo_reference CLI11::CLI11 tomlplusplus::tomlplusplus)

@@ -74,7 +74,11 @@ std::unique_ptr<detail::Plugin> make_plugin(void* library) {
     throw BadInput(fmt::format("the plug-in is for version {} of the model interface, not {}; build it again",
                                version(), detail::abi_version));
   }
-  return std::unique_ptr<detail::Plugin>(make());
+  std::unique_ptr<detail::Plugin> plugin(make());
+  if (plugin->fuses_multiply_add()) {
+    throw BadInput("the plug-in fuses multiplications with additions; build it with -ffp-contract=off");
+  }
+  return plugin;
 }
 
 ModelPtr instantiate(void* library, const Settings& settings) {

@@ -132,6 +132,8 @@ class Plugin {
  public:
   virtual ~Plugin() = default;
   virtual const char* name() const = 0;
+  /// True if it was built so that a * b + c rounds once on this processor, and so not alike on all.
+  virtual bool fuses_multiply_add() const = 0;
   virtual void parameters(Parameters& parameters) = 0;
   virtual void setup(World& world) = 0;
   /// `index` is below World::plot_count().
@@ -155,6 +157,18 @@ template <class Work>
   work();
 }
 #endif
+
+/// The highest level that this processor can run.
+inline Simd widest_simd() {
+#if defined(__x86_64__)
+  if (!__builtin_cpu_supports("avx2") || !__builtin_cpu_supports("bmi2")) return Simd::scalar;
+  const bool avx512 = __builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("avx512dq") &&
+                      __builtin_cpu_supports("avx512bw");
+  return avx512 ? Simd::avx512 : Simd::avx2;
+#else
+  return Simd::scalar;
+#endif
+}
 
 template <class Work>
 void with_simd([[maybe_unused]] Simd simd, const Work& work) {

@@ -11,6 +11,10 @@
 #include "halo/self.hpp"
 #include "halo/world.hpp"
 
+#if defined(__FAST_MATH__) || defined(__ASSOCIATIVE_MATH__) || __FINITE_MATH_ONLY__
+#error "a model must be built without -ffast-math or its parts, or its results would depend on the compiler"
+#endif
+
 /// Names the model and its kinds of agent. Write it once, at the end of the file.
 #define HALO_MODEL(Model, ...)                                                           \
   extern "C" [[gnu::visibility("default")]] uint32_t halo_abi_version() {                \
@@ -58,6 +62,12 @@ class PluginOf final : public Plugin {
   }
 
   const char* name() const override { return name_; }
+
+  bool fuses_multiply_add() const override {
+    volatile double above = 1 + 0x1p-30, below = 1 - 0x1p-30, difference = 0;
+    with_simd(widest_simd(), [&] { difference = above * below - 1; });
+    return difference != 0;
+  }
 
   void parameters(Parameters& parameters) override {
     if constexpr (requires { &Model::parameters; }) model_.parameters(parameters);

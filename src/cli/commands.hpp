@@ -1,0 +1,47 @@
+// The subcommands of halo. Each function adds some, with callbacks that do the work.
+// A callback fails by throwing: BadInput gives exit code 2, and anything else 1.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <memory>
+#include <string>
+
+namespace halo::cli {
+
+void add_run_commands(CLI::App& app);
+void add_reference_command(CLI::App& app);
+void add_model_commands(CLI::App& app);
+void add_node_command(CLI::App& app);
+void add_client_commands(CLI::App& app);
+void add_status_command(CLI::App& app);
+
+constexpr uint64_t most_steps = uint64_t{1} << 48;
+constexpr uint64_t most_threads = 4096;
+
+/// Adds a subcommand whose help ends with `example`, and which calls `work` with its parsed options.
+template <class Options>
+std::pair<CLI::App&, Options&> add_command(CLI::App& parent, const std::string& name,
+                                           const std::string& summary, const std::string& example,
+                                           void (*work)(const Options&)) {
+  const auto options = std::make_shared<Options>();
+  CLI::App* command = parent.add_subcommand(name, summary);
+  command->footer("Example:\n  " + example)->callback([options, work] { work(*options); });
+  return {*command, *options};
+}
+
+/// Accepts only decimal digits, and a value in this range.
+CLI::Validator whole_number(uint64_t least, uint64_t most);
+
+/// CLI11 by itself would take -1 for a very large number.
+template <class Number>
+CLI::Option* add_number(CLI::App& command, const std::string& name, Number& value, const std::string& help,
+                        uint64_t least = 0, uint64_t most = UINT64_MAX) {
+  return command.add_option(name, value, help)->transform(whole_number(least, most))->type_name("N");
+}
+
+/// Takes a size such as 512MiB or 4GB.
+CLI::Option* add_bytes(CLI::App& command, const std::string& name, uint64_t& bytes, const std::string& help);
+
+void add_json_flag(CLI::App& command, bool& json);
+
+}  // namespace halo::cli

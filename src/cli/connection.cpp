@@ -1,0 +1,90 @@
+#include "cli/connection.hpp"
+
+#include <fmt/format.h>
+
+#include "cli/commands.hpp"
+#include "cli/run_folder.hpp"
+
+namespace halo::cli {
+namespace {
+
+constexpr auto hold_up_worth_telling = std::chrono::seconds(3);
+
+ClusterFile cluster_named(const std::string& path) {
+  if (!std::filesystem::is_directory(path)) return read_cluster_file(path);
+  const RunFolder folder = RunFolder::existing(path);
+  if (!folder.in_use())
+    throw BadInput(fmt::format("the run in {0} is not going on; `halo resume {0}` starts it", path));
+  return read_cluster_file(folder.cluster_file());
+}
+
+ClientOptions completed(ClientOptions options, const ClusterFile& cluster,
+                        std::function<void(const std::string&)> waiting) {
+  for (const Address& address : options.nodes) host_of(address);
+  for (const ClusterFile::Keeper& keeper : cluster.keepers) {
+    if (std::ranges::count(options.nodes, keeper.address) == 0) options.nodes.push_back(keeper.address);
+  }
+  options.waiting = std::move(waiting);
+  return options;
+}
+
+}  // namespace
+
+void ClusterOptions::add_to(CLI::App& command, bool positional) {
+  command
+      .add_option(positional ? "cluster,--cluster" : "--cluster", cluster,
+                  "The cluster file, or the folder of a run on this machine")
+      ->envname("HALO_CLUSTER")
+      ->type_name("PATH")
+      ->required();
+  command.add_option("--via", via, "Try this node before those in the cluster file")
+      ->type_name("HOST:PORT")
+      ->allow_extra_args(false);
+  add_number(command, "--timeout", timeout_s, "Give up when nobody has answered for this many seconds", 1,
+             1000000);
+}
+
+Connection::Connection(const ClusterOptions& options, Reporter& reporter)
+    : Connection(cluster_named(options.cluster),
+                 {.nodes = options.via, .patience = std::chrono::seconds(options.timeout_s)}, reporter) {}
+
+Connection::Connection(const ClusterFile& cluster, ClientOptions options, Reporter& reporter)
+    : reporter_(reporter),
+      network_(loop_, {.keys = keys_in(cluster.keys), .encrypt_bulk = cluster.encrypt_bulk}),
+      client_(loop_, network_, completed(std::move(options), cluster, [this](const std::string& why) {
+                tell_if_it_lasts(why);
+              })) {}
+
+void Connection::follow(WatchOrder order) {
+  order.saved = [this, also = order.saved](const SavedStep& saved) {
+    reporter_.saved(saved);
+    if (also) also(saved);
+  };
+  order.progress = [this, also = order.progress](uint64_t step) {
+    reporter_.progress(step);
+    if (also) also(step);
+  };
+  order.recovery = [this](const Rollback& recovery) { reporter_.recovery(recovery); };
+  const auto run = ask<RunStatus>([&](Client& client, auto done) {
+    order.ended = done;
+    client.watch(order);
+  });
+  if (run.phase() == RUN_DONE) return reporter_.done(run);
+  if (run.phase() == RUN_FAILED) throw std::runtime_error("the run has failed: " + run.reason());
+  reporter_.stopped(run);
+  throw std::runtime_error("the run was stopped before its last step; `halo resume` goes on with it");
+}
+
+void Connection::raise(const Refusal& refusal) {
+  if (refusal.bad_input) throw BadInput(refusal.text);
+  throw std::runtime_error(refusal.text);
+}
+
+void Connection::tell_if_it_lasts(const std::string& reason) {
+  hold_up_.cancel();
+  if (reason.empty()) return;
+  loop_.after(hold_up_worth_telling,
+              hold_up_.guard([this, reason] { reporter_.note("Waiting: " + reason); }));
+}
+
+}  // namespace halo::cli

@@ -1,0 +1,70 @@
+// A command's link to a cluster: a Client on a real loop and network, with calls that wait.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/reporter.hpp"
+#include "cluster/client/client.hpp"
+#include "keeper/cluster_file.hpp"
+#include "platform/real/real_loop.hpp"
+#include "platform/real/tcp_network.hpp"
+
+namespace CLI {
+class App;
+}
+
+namespace halo::cli {
+
+/// The options that say which cluster is meant.
+struct ClusterOptions {
+  std::string cluster;  ///< a cluster file, or the folder of a local run
+  std::vector<Address> via;
+  uint64_t timeout_s = 60;
+
+  /// With `positional`, the cluster may also be named without --cluster.
+  void add_to(CLI::App& command, bool positional = false);
+};
+
+class Connection {
+ public:
+  /// Throws BadInput, also for the folder of a run that is not going on. Reasons for waiting go to
+  /// `reporter`, which must outlive this.
+  Connection(const ClusterOptions& options, Reporter& reporter);
+  Connection(const ClusterFile& cluster, ClientOptions options, Reporter& reporter);
+
+  RealLoop& loop() { return loop_; }
+  Client& client() { return client_; }
+
+  /// Calls request(client, done), and runs the loop until that is answered. A refusal is thrown.
+  template <class Value>
+  Value ask(const std::function<void(Client&, Client::Done<Value>)>& request) {
+    std::optional<Answer<Value>> answer;
+    request(client_, [&](Answer<Value> given) {
+      answer = std::move(given);
+      loop_.stop();
+    });
+    while (!answer) loop_.run();
+    if (answer->refusal) raise(*answer->refusal);
+    return std::move(answer->value);
+  }
+
+  /// Reports the run's announcements and its end, and returns once it is done. Throws if it ends otherwise.
+  /// Any `saved` and `progress` in the order are called as well.
+  void follow(WatchOrder order);
+
+ private:
+  [[noreturn]] static void raise(const Refusal& refusal);
+  /// A hold-up is told only if it lasts, since every start has a few short ones.
+  void tell_if_it_lasts(const std::string& reason);
+
+  Reporter& reporter_;
+  RealLoop loop_;
+  TcpNetwork network_;
+  Client client_;
+  Lifetime hold_up_;
+};
+
+}  // namespace halo::cli

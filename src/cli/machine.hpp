@@ -1,0 +1,25 @@
+// What this machine has to offer a node.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "keeper/cluster_file.hpp"
+
+namespace halo::cli {
+
+std::string machine_name();
+
+/// The cores that this process may use, within its affinity and its control group's quota.
+size_t usable_cores();
+
+/// The machine's memory or its control group's, less a share for the system.
+uint64_t usable_memory_bytes();
+
+/// This machine's entry among the keepers. If it has none, the IP address from which it reaches the first
+/// of them, with the same port. Throws BadInput if that is ambiguous or unknown.
+Address own_address(const ClusterFile& cluster);
+
+bool is_ip_address(const std::string& host);
+
+}  // namespace halo::cli

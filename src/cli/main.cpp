@@ -1,0 +1,62 @@
+#include <spdlog/cfg/helpers.h>
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <cstdlib>
+
+#include "base/error.hpp"
+#include "cli/commands.hpp"
+
+namespace halo::cli {
+namespace {
+
+constexpr int exit_failed = 1;
+constexpr int exit_bad_input = 2;
+
+/// Standard output is kept for results.
+void log_to_standard_error() {
+  spdlog::set_default_logger(spdlog::stderr_color_mt("halo"));
+  spdlog::set_pattern("%Y-%m-%d %T.%e %^%l%$: %v");
+  if (const char* level = std::getenv("HALO_LOG")) spdlog::cfg::helpers::load_levels(level);
+}
+
+/// A node may hold a few connections to each of a thousand others.
+void allow_many_open_files() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+int run_command(int count, char** arguments) {
+  CLI::App app("One agent-based simulation on many machines, with the same bits on any number of them.",
+               "halo");
+  app.set_version_flag("--version", "halo " HALO_VERSION);
+  app.require_subcommand(0, 1);
+  add_reference_command(app);
+  add_model_commands(app);
+  app.footer("Example:\n  halo run epidemic --seed 1 --steps 1000 --dir runs/measles");
+  try {
+    app.parse(count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : exit_bad_input;
+  }
+  if (app.get_subcommands().empty()) throw BadInput("name a command.\n" + app.help());
+  return 0;
+}
+
+}  // namespace
+}  // namespace halo::cli
+
+int main(int count, char** arguments) {
+  try {
+    halo::cli::log_to_standard_error();
+    halo::cli::allow_many_open_files();
+    return halo::cli::run_command(count, arguments);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "halo: %s\n", error.what());
+    const bool bad_input = dynamic_cast<const halo::BadInput*>(&error) != nullptr;
+    return bad_input ? halo::cli::exit_bad_input : halo::cli::exit_failed;
+  }
+}

@@ -1,0 +1,27 @@
+// The options that choose a model and its parameters.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "agents/model.hpp"
+
+namespace CLI {
+class App;
+}
+
+namespace halo::cli {
+
+struct ModelOptions {
+  std::string model;
+  std::vector<std::string> assignments;
+  std::string config;
+
+  void add_to(CLI::App& command);
+
+  /// Those of --config, overridden by those of --set. Throws BadInput.
+  Settings settings() const;
+};
+
+}  // namespace halo::cli

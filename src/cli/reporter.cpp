@@ -1,0 +1,171 @@
+#include "cli/reporter.hpp"
+
+#include <fmt/format.h>
+#include <google/protobuf/util/json_util.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/error.hpp"
+
+namespace halo::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+const auto command_start = std::chrono::steady_clock::now();
+
+double seconds_since_start() {
+  return std::chrono::duration<double>(std::chrono::steady_clock::now() - command_start).count();
+}
+
+Json ledger_of(const SavedStep& saved) {
+  Json rows = Json::array();
+  for (const LedgerRow& row : saved.ledger()) {
+    rows.push_back(
+        {{"step", row.step()}, {"agents", row.agents()}, {"births", row.births()}, {"deaths", row.deaths()}});
+  }
+  return rows;
+}
+
+/// One series for each observable, with an entry for each row of the ledger.
+Json observables_of(const SavedStep& saved) {
+  Json all = Json::object();
+  int first = 0;
+  for (const SavedStep::Observable& observable : saved.observables()) {
+    const int end = first + static_cast<int>(observable.numbers());
+    Json& series = all[observable.name()] = Json::array();
+    for (const LedgerRow& row : saved.ledger()) {
+      if (end > row.observed_size()) throw Corrupt("a row of the ledger lacks an observable");
+      const std::vector<double> numbers(row.observed().begin() + first, row.observed().begin() + end);
+      series.push_back(numbers.size() == 1 ? Json(numbers[0]) : Json(numbers));
+    }
+    first = end;
+  }
+  return all;
+}
+
+Json result_event(const char* name, uint64_t step, uint64_t agents, const std::string& digest) {
+  return {{"event", name}, {"step", step}, {"agents", agents}, {"digest", digest}};
+}
+
+Json figures_of(const Figures& figures) {
+  const StepSplit& split = figures.mean_step();
+  const auto& recoveries = figures.recovery_seconds();
+  return {{"updates", figures.updates()},
+          {"step_ms",
+           {{"p50", figures.step_ms_p50()}, {"p99", figures.step_ms_p99()}, {"max", figures.step_ms_max()}}},
+          {"halo_bytes_per_ghost", figures.halo_bytes_per_ghost()},
+          {"imbalance", {{"median", figures.imbalance_median()}, {"worst", figures.imbalance_worst()}}},
+          {"rebalances", figures.rebalances()},
+          {"mean_step_s",
+           {{"compute", split.compute()},
+            {"codec", split.codec()},
+            {"waiting", split.waiting()},
+            {"hand_over", split.hand_over()},
+            {"capture", split.capture()},
+            {"total", split.total()}}},
+          {"hand_over_bytes", figures.hand_over_bytes()},
+          {"saves", figures.saves()},
+          {"save_bytes", figures.save_bytes()},
+          {"mean_save_s", figures.mean_save_seconds()},
+          {"first_step_s", figures.first_step_seconds()},
+          {"stepping_s", figures.stepping_seconds()},
+          {"recovery_s", std::vector<double>(recoveries.begin(), recoveries.end())}};
+}
+
+std::string counted(uint64_t count, const char* one, const char* many) {
+  return fmt::format("{} {}", count, count == 1 ? one : many);
+}
+
+}  // namespace
+
+void Reporter::node(size_t index, pid_t pid, const std::filesystem::path& data_folder) {
+  emit({{"event", "node"}, {"node", index}, {"pid", pid}, {"data_dir", data_folder.string()}});
+}
+
+void Reporter::submitted(const RunStatus& run) {
+  const std::string& hash = run.definition().model_hash();
+  emit({{"event", "submitted"}, {"run", run.run()}, {"model_hash", hash}},
+       fmt::format("The cluster has run {} (model {:.12}).", run.run(), hash));
+}
+
+void Reporter::progress(uint64_t step) {
+  if (json_) return emit({{"event", "progress"}, {"step", step}});
+  bar_.draw(step, last_step_);
+}
+
+void Reporter::saved(const SavedStep& saved) {
+  count_result(saved);
+  Json event = result_event("saved", saved.step(), saved.agents(), saved.digest());
+  event["copies"] = saved.copies();
+  event["machines"] = saved.machines();
+  event["ledger"] = ledger_of(saved);
+  event["observables"] = observables_of(saved);
+  emit(event, fmt::format("Saved step {}: {} agents, digest {}, {} on {}.", saved.step(), saved.agents(),
+                          saved.digest(), counted(saved.copies(), "copy", "copies"),
+                          counted(saved.machines(), "machine", "machines")));
+}
+
+void Reporter::state(const SavedStep& state) {
+  count_result(state);
+  Json event = result_event("state", state.step(), state.agents(), state.digest());
+  event["ledger"] = ledger_of(state);
+  event["observables"] = observables_of(state);
+  emit(event, fmt::format("Step {}: {} agents, digest {}.", state.step(), state.agents(), state.digest()));
+}
+
+void Reporter::recovery(const Rollback& recovery) {
+  emit({{"event", "recovery"}, {"from_step", recovery.from_step()}, {"reason", recovery.reason()}},
+       fmt::format("Going back to step {}: {}.", recovery.from_step(), recovery.reason()));
+}
+
+void Reporter::done(const RunStatus& run) {
+  const double wall_seconds = last_result_seconds_.value_or(seconds_since_start());
+  Json event = result_event("done", run.saved_step(), run.agents(), run.digest());
+  event["wall_s"] = wall_seconds;
+  event.update(figures_of(run.figures()));
+  std::string sentence =
+      fmt::format("Done: step {}, {} agents, digest {}.", run.saved_step(), run.agents(), run.digest());
+  if (updates_seen_ != 0 && timed_) {
+    sentence +=
+        fmt::format("\nThat took {}: {:.2f} million agent-updates a second.", duration_text(wall_seconds),
+                    static_cast<double>(updates_seen_) / wall_seconds / 1e6);
+  }
+  emit(event, sentence);
+}
+
+void Reporter::stopped(const RunStatus& run) {
+  emit(result_event("stopped", run.saved_step(), run.agents(), run.digest()),
+       run.has_saved_step() ? fmt::format("Stopped, with step {} saved.", run.saved_step())
+                            : "Stopped before the first save.");
+}
+
+void Reporter::note(const std::string& text) {
+  bar_.erase();
+  std::fprintf(stderr, "%s\n", text.c_str());
+}
+
+void Reporter::emit(const Json& event, const std::string& sentence) {
+  const std::string line = json_ ? event.dump(-1, ' ', false, Json::error_handler_t::replace) : sentence;
+  if (line.empty()) return;
+  bar_.erase();
+  std::puts(line.c_str());
+  std::fflush(stdout);
+}
+
+void Reporter::count_result(const SavedStep& result) {
+  last_result_seconds_ = seconds_since_start();
+  for (const LedgerRow& row : result.ledger()) updates_seen_ += row.agents();
+}
+
+std::string json_of(const google::protobuf::Message& message, bool indented) {
+  google::protobuf::util::JsonPrintOptions options;
+  options.add_whitespace = indented;
+  options.always_print_primitive_fields = true;
+  options.preserve_proto_field_names = true;
+  std::string text;
+  HALO_CHECK(google::protobuf::util::MessageToJsonString(message, &text, options).ok());
+  return text;
+}
+
+}  // namespace halo::cli

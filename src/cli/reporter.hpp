@@ -1,0 +1,51 @@
+// Tells what a run does: as sentences and a progress bar, or with --json as one object a line.
+// docs/commands.md lists the events.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+
+#include "cli/progress_bar.hpp"
+#include "cluster/run.pb.h"
+
+namespace halo::cli {
+
+class Reporter {
+ public:
+  /// `timed` says that this command does the work that it reports, so that a rate means something.
+  explicit Reporter(bool json, bool timed = true) : json_(json), timed_(timed) {}
+
+  void expect_steps(uint64_t last_step) { last_step_ = last_step; }
+
+  void node(size_t index, pid_t pid, const std::filesystem::path& data_folder);
+  void submitted(const RunStatus& run);
+  void progress(uint64_t step);
+  void saved(const SavedStep& saved);
+  /// The reference's counterpart of a saved step.
+  void state(const SavedStep& state);
+  void recovery(const Rollback& recovery);
+  void done(const RunStatus& run);
+  void stopped(const RunStatus& run);
+
+  /// A remark for people. It goes to standard error in either mode.
+  void note(const std::string& text);
+
+ private:
+  void emit(const nlohmann::ordered_json& event, const std::string& sentence = {});
+  void count_result(const SavedStep& result);
+
+  bool json_, timed_;
+  ProgressBar bar_;
+  uint64_t last_step_ = 0;
+  uint64_t updates_seen_ = 0;
+  std::optional<double> last_result_seconds_;  ///< since the command's start
+};
+
+/// With the field names of the .proto file.
+std::string json_of(const google::protobuf::Message& message, bool indented = false);
+
+}  // namespace halo::cli

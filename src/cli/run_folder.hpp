@@ -1,0 +1,57 @@
+// The folder of a run on one machine.
+//
+//   run.json       the definition: model, settings, seed, steps and halo's version
+//   model.so       the model as it was run
+//   cluster.toml   the nodes' addresses, and keys/, both made anew at each start
+//   nodes/<i>/     the data folder of the node named node<i>
+//   logs/          one file for each node
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "cluster/client/client.hpp"
+
+namespace halo::cli {
+
+class RunFolder {
+ public:
+  /// These throw BadInput if the folder holds no run, or does hold one. Neither changes anything.
+  static RunFolder existing(const std::filesystem::path& path);
+  static RunFolder unused(const std::filesystem::path& path);
+
+  const std::filesystem::path& path() const { return path_; }
+  std::filesystem::path cluster_file() const { return path_ / "cluster.toml"; }
+  std::filesystem::path plugin() const { return path_ / "model.so"; }
+  std::filesystem::path data_folder(size_t node) const { return path_ / "nodes" / std::to_string(node); }
+  std::filesystem::path log_file(size_t node) const;
+
+  /// Those of nodes 0, 1, 2 and so on, up to the last that exists, and of at least `nodes` nodes.
+  std::vector<std::filesystem::path> data_folders(size_t nodes = 0) const;
+
+  /// Whether `halo run` or `halo resume` is at work here.
+  bool in_use() const;
+
+  /// What the nodes' disks say was agreed, also while they run. Nothing if the run was never submitted.
+  std::optional<RunRecord> record() const;
+
+  void write_definition(const Submission& submission) const;
+  /// Has no imported state. Throws BadInput.
+  Submission read_definition() const;
+
+  /// Moves the saved files of later nodes to the first `nodes`, and removes their folders.
+  /// No node may be running, and the keepers' records must have been moved already.
+  void shrink_to(size_t nodes) const;
+
+  /// Removes all that is listed above.
+  void clear() const;
+
+ private:
+  explicit RunFolder(const std::filesystem::path& path) : path_(std::filesystem::absolute(path)) {}
+  std::filesystem::path definition_file() const { return path_ / "run.json"; }
+
+  std::filesystem::path path_;
+};
+
+}  // namespace halo::cli

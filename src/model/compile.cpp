@@ -1,0 +1,127 @@
+#include "model/compile.hpp"
+
+#include <fmt/format.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <cstdio>
+#include <cstdlib>
+#include <future>
+#include <string>
+#include <system_error>
+
+#include "base/checksum.hpp"
+#include "model/files.hpp"
+#include "model/installation.hpp"
+#include "model/purity.hpp"
+
+namespace halo {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view common_flags =
+    "-std=c++20 -DNDEBUG -fPIC -fvisibility=hidden -fvisibility-inlines-hidden "
+    "-fopenmp-simd " HALO_FLOAT_FLAGS;
+constexpr int command_not_found = 127;
+
+std::string environment(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
+
+std::string for_shell(const fs::path& path) {
+  std::string text = "'";
+  for (const char letter : path.string()) text += letter == '\'' ? "'\\''" : std::string(1, letter);
+  return text + "'";
+}
+
+/// Returns what the compiler printed. As in make, $CXX may be several words.
+std::string run_compiler(const std::string& arguments) {
+  const std::string compiler = environment("CXX").empty() ? "c++" : environment("CXX");
+  FILE* pipe = popen(fmt::format("{} {} 2>&1", compiler, arguments).c_str(), "re");
+  if (pipe == nullptr) throw std::system_error(errno, std::generic_category(), "cannot start the compiler");
+  std::string output;
+  std::array<char, 4096> buffer;
+  while (const size_t count = std::fread(buffer.data(), 1, buffer.size(), pipe)) {
+    output.append(buffer.data(), count);
+  }
+  const int status = pclose(pipe);
+  if (status == 0) return output;
+  if (!WIFEXITED(status)) throw std::runtime_error("the compiler was interrupted");
+  if (WEXITSTATUS(status) == command_not_found) {
+    throw BadInput(fmt::format("there is no compiler '{}': install g++, or set CXX", compiler));
+  }
+  throw BadInput("it does not compile:\n" + output);
+}
+
+fs::path cache_folder() {
+  if (!environment("HALO_CACHE").empty()) return environment("HALO_CACHE");
+  if (!environment("XDG_CACHE_HOME").empty()) return fs::path(environment("XDG_CACHE_HOME")) / "halo";
+  if (!environment("HOME").empty()) return fs::path(environment("HOME")) / ".cache/halo";
+  throw BadInput("there is nowhere to keep its plug-in: set HALO_CACHE to a folder");
+}
+
+/// Removed with all that it holds.
+class Scratch {
+ public:
+  explicit Scratch(const fs::path& parent) {
+    std::error_code ignored;
+    fs::create_directories(parent, ignored);
+    std::string name = parent / "building-XXXXXX";
+    if (mkdtemp(name.data()) == nullptr) {
+      throw BadInput(fmt::format("cannot write in {}: set HALO_CACHE to another folder", parent.string()));
+    }
+    folder_ = name;
+  }
+  Scratch(const Scratch&) = delete;
+  Scratch& operator=(const Scratch&) = delete;
+  ~Scratch() {
+    std::error_code ignored;
+    fs::remove_all(folder_, ignored);
+  }
+
+  fs::path operator/(const char* name) const { return folder_ / name; }
+
+ private:
+  fs::path folder_;
+};
+
+/// An optimiser folds exp(1.0) and inlines distributions, so purity is judged on a build that does neither.
+void build_probe(const fs::path& text, const fs::path& object) {
+  run_compiler(fmt::format("{} -O0 -w -fno-builtin-{} -c {} -o {}", common_flags,
+                           fmt::join(inexact_functions(), " -fno-builtin-"), for_shell(text),
+                           for_shell(object)));
+}
+
+void build_plugin(const fs::path& text, const fs::path& plugin) {
+  run_compiler(fmt::format("{} -O3 -shared {} -o {} -L{} -l:libsleef.so.3", common_flags, for_shell(text),
+                           for_shell(plugin), for_shell(installation().libraries)));
+}
+
+}  // namespace
+
+fs::path compile_model(const fs::path& source) {
+  const fs::path cache = cache_folder();
+  const Scratch scratch(cache);
+
+  // The very text that names the cache's entry is compiled, so an edit meanwhile cannot poison it.
+  const fs::path text = scratch / "model.ii";
+  run_compiler(fmt::format("{} -O3 -isystem {} -E -x c++ {} -o {}", common_flags,
+                           for_shell(installation().headers), for_shell(fs::absolute(source)),
+                           for_shell(text)));
+  Bytes identity = read_file(text);
+  identity.append(
+      view_of(fmt::format("{} {} {}", environment("CXX"), common_flags, run_compiler("--version"))));
+  fs::path plugin = cache / fmt::format("{}-{:016x}.so", source.stem().string(), checksum(identity));
+  if (fs::exists(plugin)) return plugin;
+
+  auto probe = std::async(std::launch::async, build_probe, text, scratch / "probe.o");
+  build_plugin(text, scratch / "model.so");
+  probe.get();
+  refuse_impure(read_file(scratch / "probe.o"));
+  fs::rename(scratch / "model.so", plugin);
+  return plugin;
+}
+
+}  // namespace halo

@@ -1,0 +1,127 @@
+#include "model/purity.hpp"
+
+#include <cxxabi.h>
+#include <fmt/format.h>
+#include <gelf.h>
+
+#include <algorithm>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace halo {
+namespace {
+
+using Names = std::initializer_list<std::string_view>;
+
+const Names in_halo_math = {"exp",  "exp2", "expm1", "log",    "log2",   "log10", "log1p", "cbrt",
+                            "sin",  "cos",  "tan",   "asin",   "acos",   "atan",  "sinh",  "cosh",
+                            "tanh", "erf",  "pow",   "tgamma", "lgamma", "atan2", "hypot"};
+const Names without_twin = {"sincos", "exp10", "asinh", "acosh", "atanh", "erfc", "gamma", "j0",
+                            "j1",     "jn",    "y0",    "y1",    "yn",    "cexp", "clog",  "cpow",
+                            "csqrt",  "csin",  "ccos",  "ctan",  "cabs",  "carg"};
+const Names generators = {"rand",    "rand_r",  "srand",   "random",    "srandom",    "drand48",   "erand48",
+                          "lrand48", "mrand48", "srand48", "getrandom", "getentropy", "arc4random"};
+const Names clocks = {"time", "clock", "clock_gettime", "gettimeofday", "timespec_get", "times"};
+
+constexpr std::string_view use_own_numbers =
+    "the agent's own random numbers: self.uniform(), self.chance(p), self.pick(n), self.normal()";
+constexpr std::string_view use_step = "self.step()";
+
+struct Symbol {
+  std::string name;
+  bool defined = false;
+};
+
+struct Offence {
+  std::string name, replacement;
+};
+
+bool listed(const auto& names, std::string_view name) { return std::ranges::count(names, name) != 0; }
+
+std::vector<Symbol> symbols_of(ByteView object) {
+  elf_version(EV_CURRENT);
+  Bytes image(object);
+  const std::unique_ptr<Elf, int (*)(Elf*)> elf(
+      elf_memory(reinterpret_cast<char*>(image.data()), image.size()), elf_end);
+  if (elf_kind(elf.get()) != ELF_K_ELF) throw BadInput("it is neither a .cpp file nor a built plug-in");
+  std::vector<Symbol> symbols;
+  for (Elf_Scn* section = nullptr; (section = elf_nextscn(elf.get(), section)) != nullptr;) {
+    GElf_Shdr header;
+    if (gelf_getshdr(section, &header) == nullptr) continue;
+    if (header.sh_type != SHT_SYMTAB && header.sh_type != SHT_DYNSYM) continue;
+    Elf_Data* table = elf_getdata(section, nullptr);
+    GElf_Sym symbol;
+    for (int index = 0; gelf_getsym(table, index, &symbol) != nullptr; ++index) {
+      const char* name = elf_strptr(elf.get(), header.sh_link, symbol.st_name);
+      if (name != nullptr) symbols.push_back({name, symbol.st_shndx != SHN_UNDEF});
+    }
+  }
+  return symbols;
+}
+
+/// `name` may be libm's for a float or a long double, or a vector variant such as _ZGVdN4v_exp.
+std::optional<Offence> judge_maths(std::string_view name) {
+  if (name.starts_with("_ZGV")) name.remove_prefix(name.rfind('_') + 1);
+  for (const std::string_view function : inexact_functions()) {
+    if (!name.starts_with(function) || !listed(Names{"", "f", "l"}, name.substr(function.size()))) continue;
+    if (listed(in_halo_math, function)) return {{std::string(function), fmt::format("halo::{}", function)}};
+    if (function == "sincos") return {{"sincos", "halo::sin and halo::cos"}};
+    return {
+        {std::string(function), "a formula made of halo::exp, halo::log and the rest of <halo/math.hpp>"}};
+  }
+  return std::nullopt;
+}
+
+std::optional<Offence> judge_cpp(const std::string& mangled) {
+  const std::unique_ptr<char, void (*)(void*)> plain(
+      abi::__cxa_demangle(mangled.c_str(), nullptr, nullptr, nullptr), std::free);
+  if (!plain) return std::nullopt;
+  const std::string_view name = plain.get();
+  const auto has = [&](std::string_view part) { return name.find(part) != std::string_view::npos; };
+  if (has("std::random_device")) return {{"std::random_device", std::string(use_own_numbers)}};
+  if (has("std::chrono::") && has("_clock::now(")) return {{"a std::chrono clock", std::string(use_step)}};
+  const size_t end = std::min(name.find("_distribution<"), name.find("_distribution::"));
+  const size_t start = name.rfind("std::", end);
+  if (end == std::string_view::npos || start == std::string_view::npos) return std::nullopt;
+  const std::string_view family = name.substr(start + 5, end - start - 5);
+  if (family.find_first_of(":<>(), ") != std::string_view::npos) return std::nullopt;
+  return {{fmt::format("std::{}_distribution", family), std::string(use_own_numbers)}};
+}
+
+std::optional<Offence> judge(const Symbol& symbol) {
+  if (!symbol.defined) {
+    if (listed(generators, symbol.name)) return {{symbol.name, std::string(use_own_numbers)}};
+    if (listed(clocks, symbol.name)) return {{symbol.name, std::string(use_step)}};
+    if (auto offence = judge_maths(symbol.name)) return offence;
+  }
+  return judge_cpp(symbol.name);
+}
+
+}  // namespace
+
+std::span<const std::string_view> inexact_functions() {
+  static const std::vector<std::string_view> all = [] {
+    std::vector<std::string_view> names(in_halo_math);
+    names.insert(names.end(), without_twin);
+    return names;
+  }();
+  return all;
+}
+
+void refuse_impure(ByteView object) {
+  std::map<std::string, std::string> offences;
+  for (const Symbol& symbol : symbols_of(object)) {
+    if (const auto offence = judge(symbol)) offences[offence->name] = offence->replacement;
+  }
+  if (offences.empty()) return;
+  std::string text = "it would not give the same result on every machine and in every run:";
+  for (const auto& [name, replacement] : offences) {
+    text += fmt::format("\n  instead of {}, use {}", name, replacement);
+  }
+  throw BadInput(text);
+}
+
+}  // namespace halo

@@ -1,0 +1,54 @@
+#include "model/resolve.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "model/compile.hpp"
+#include "model/files.hpp"
+#include "model/installation.hpp"
+#include "model/parameters.hpp"
+#include "model/purity.hpp"
+
+namespace halo {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool is_source(const fs::path& file) {
+  return file.extension() == ".cpp" || file.extension() == ".cc" || file.extension() == ".cxx";
+}
+
+[[noreturn]] void refuse_name(const std::string& model, const std::vector<std::string>& shipped) {
+  const std::string near = nearest_name(model, shipped);
+  throw BadInput(fmt::format("there is no model '{}'{} Give a .cpp file, a built plug-in, or one of: {}",
+                             model, near.empty() ? "." : fmt::format("; did you mean '{}'?", near),
+                             fmt::join(shipped, ", ")));
+}
+
+}  // namespace
+
+std::vector<std::string> shipped_models() {
+  std::vector<std::string> names;
+  std::error_code none_shipped;
+  for (const fs::path& file : fs::directory_iterator(installation().models, none_shipped)) {
+    if (file.extension() == ".so") names.push_back(file.stem());
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+fs::path resolve_model(const std::string& model) {
+  const std::vector<std::string> shipped = shipped_models();
+  if (std::ranges::binary_search(shipped, model)) return installation().models / (model + ".so");
+  if (std::error_code unreadable; !fs::is_regular_file(model, unreadable)) refuse_name(model, shipped);
+  try {
+    fs::path plugin = is_source(model) ? compile_model(model) : fs::path(model);
+    refuse_impure(read_file(plugin));
+    return plugin;
+  } catch (const BadInput& error) {
+    throw BadInput(fmt::format("{} is refused, because {}", model, error.what()));
+  }
+}
+
+}  // namespace halo
