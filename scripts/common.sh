@@ -1,0 +1,42 @@
+# shellcheck shell=bash
+# What the scripts share. It leaves the shell in the project's top folder.
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+
+as_root() {
+  if [[ $EUID == 0 ]]; then "$@"; else sudo "$@"; fi
+}
+
+apt_get() {
+  as_root env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300 "$@"
+}
+
+# install_missing PACKAGE...
+install_missing() {
+  if ! command -v apt-get >/dev/null; then
+    echo "This is not Debian, so I assume that the equivalents of these are installed: $*" >&2
+    return
+  fi
+  local package missing=()
+  for package in "$@"; do
+    [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) == installed ]] || missing+=("$package")
+  done
+  ((${#missing[@]})) || return 0
+  echo "Installing ${missing[*]}" >&2
+  apt_get update
+  apt_get install -y --no-install-recommends "${missing[@]}" >/dev/null
+}
+
+# install_listed FILE, which has one package or comment on each line.
+install_listed() {
+  local packages
+  mapfile -t packages < <(grep -v '^#' "$1")
+  install_missing "${packages[@]}"
+}
+
+# configure PRESET [CMAKE_OPTION]...
+configure() {
+  local launcher
+  launcher=$(command -v ccache || true)
+  cmake --preset "$@" --log-level=WARNING -DCMAKE_CXX_COMPILER_LAUNCHER="$launcher" >/dev/null
+}
