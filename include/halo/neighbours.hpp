@@ -21,7 +21,10 @@ class Neighbour {
     return reinterpret_cast<const Visible<Kind>*>(crowd_->visible) + seen_.index;
   }
   Id id() const { return crowd_->ids[seen_.index]; }
-  Vec3 position() const { return {crowd_->x[seen_.index], crowd_->y[seen_.index], crowd_->z[seen_.index]}; }
+  Vec3 position() const {
+    const size_t at = seen_.index * crowd_->stride;
+    return {crowd_->x[at], crowd_->y[at], crowd_->z[at]};
+  }
   /// From the agent to this neighbour, by the shortest way round periodic walls.
   Vec3 offset() const { return seen_.offset; }
   double distance() const { return std::sqrt(seen_.distance_squared); }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "base/bytes.hpp"
 #include "space/layout.hpp"
@@ -9,7 +10,7 @@
 namespace halo {
 
 /// The rounds that can lead to one state, in the order in which they happen. See stepper.hpp.
-enum class Round : uint8_t { step, tally_up, tally_down, forward, hand_over, introduce };
+enum class Round : uint8_t { step, tally_up, tally_down, forward, hand_over, introduce, reintroduce };
 
 struct FrameHeader {
   static constexpr uint16_t current_version = 1;
@@ -34,5 +35,32 @@ void seal_frame(FrameHeader header, Bytes& frame);
 
 /// What follows the header. Throws Corrupt if the checksum is wrong.
 ByteView frame_body(ByteView frame);
+
+/// Room for a header, to which a body is appended.
+inline Bytes new_frame() { return Bytes(sizeof(FrameHeader)); }
+
+/// The body of a step, forward or introduce frame is a list of sections, each aligned to eight bytes.
+enum class SectionType : uint16_t {
+  raw_ghosts,    ///< the Box that they are in, and their rows; starts or replaces the table `key`
+  delta_ghosts,  ///< patches the table `key`. A table that a frame does not name is gone
+  loose_ghosts,
+  migrants,
+  letters,
+  voxels,
+};
+
+struct Section {
+  SectionType type = SectionType::raw_ghosts;
+  uint32_t kind = 0, key = 0;
+  ByteView bytes;
+};
+
+/// Append a section's bytes between these two calls. The second takes what the first returned.
+size_t begin_section(Bytes& out);
+void end_section(Bytes& out, size_t begin, SectionType type, uint32_t kind = 0, uint32_t key = 0);
+void add_section(Bytes& out, SectionType type, uint32_t kind, ByteView bytes);
+
+/// Points into `frame`. Throws Corrupt.
+std::vector<Section> sections_of(ByteView frame, size_t kinds);
 
 }  // namespace halo

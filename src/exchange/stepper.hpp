@@ -7,7 +7,7 @@
 //               and counts go up and down a tree to tell each node how many far senders to wait for.
 //   forward     Only if the model has messages, and only where migrants went: their letters follow them.
 //   hand_over   Only if a new layout starts here. Parcels go from old owners to new.
-//   introduce   Only after a hand-over or at the start. Peers send each other their first ghosts.
+//   introduce   Only at the start, and as `reintroduce` after a hand-over. Peers swap their first ghosts.
 // No node can be more than one step ahead of a peer, which bounds every queue. No block is stepped
 // before all frames of the last state are in, so a lost frame can stall a run but not falsify it.
 #pragma once
@@ -20,12 +20,11 @@
 
 #include "agents/observations.hpp"
 #include "base/workers.hpp"
+#include "exchange/codec_choice.hpp"
 #include "platform/loop.hpp"
 #include "space/layout.hpp"
 
 namespace halo {
-
-enum class HaloCodec : uint8_t { automatic, raw, delta };
 
 /// Where the wall time of one node's step went, in seconds.
 struct StepTimes {

@@ -25,6 +25,12 @@ class Domain {
   /// The spacing of fixed-point positions; 0 for binary64.
   double resolution() const { return resolution_; }
 
+  /// The shortest difference that is the same round a periodic wall.
+  static double nearest(double difference, double period) {
+    const double half = 0.5 * period;
+    return difference > half ? difference - period : difference < -half ? difference + period : difference;
+  }
+
   /// From `from` to the nearest image of `to`.
   Vec3 offset(Vec3 from, Vec3 to) const {
     return {nearest(to.x - from.x, period_.x), nearest(to.y - from.y, period_.y),
@@ -50,11 +56,6 @@ class Domain {
   bool near(const Box& a, const Box& b, double reach) const;
 
  private:
-  static double nearest(double difference, double period) {
-    const double half = 0.5 * period;
-    return difference > half ? difference - period : difference < -half ? difference + period : difference;
-  }
-
   Vec3 size_, period_;
   Box box_;
   std::array<Wall, 3> walls_;

@@ -28,6 +28,7 @@ struct Crowd {
   const Id* ids = nullptr;
   const double *x = nullptr, *y = nullptr, *z = nullptr;
   const std::byte* visible = nullptr;  ///< Schema::visible_bytes for each
+  size_t stride = 1;                   ///< from one agent's x, y or z to the next
 };
 
 /// One neighbour of the agent that is being stepped.

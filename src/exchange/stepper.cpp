@@ -1,0 +1,373 @@
+#include "exchange/stepper.hpp"
+
+#include <algorithm>
+#include <atomic>
+#include <cmath>
+#include <set>
+
+#include "exchange/arrivals.hpp"
+#include "exchange/halo.hpp"
+
+namespace halo {
+namespace {
+
+/// The other nodes that own, in `theirs`, some of what `self` owns in `mine`.
+std::vector<NodeIndex> overlapping(const Domain& domain, const Layout& mine, const Layout& theirs,
+                                   NodeIndex self) {
+  std::set<NodeIndex> nodes;
+  for (const Box& box : mine.region(self)) {
+    theirs.tree.for_each_near(domain, box, 0, [&](const BoxTree::Branch& leaf) {
+      if (leaf.value != self && !intersection(box, leaf.box).empty()) nodes.insert(leaf.value);
+    });
+  }
+  return {nodes.begin(), nodes.end()};
+}
+
+/// Call it in a catch block.
+Stepper::Failure current_failure() {
+  using Cause = Stepper::Failure::Cause;
+  try {
+    throw;
+  } catch (const Corrupt& error) {
+    return {Cause::frame, error.what()};
+  } catch (const std::bad_alloc&) {
+    return {Cause::memory, "a node ran out of memory"};
+  } catch (const std::exception& error) {
+    return {Cause::model, error.what()};
+  } catch (...) {
+    return {Cause::model, "the model threw something that is not a std::exception"};
+  }
+}
+
+}  // namespace
+
+// The region and its halo are touched only by jobs on the compute thread, which run in the order given.
+// All else belongs to the loop. Jobs keep the machine alive, so the Stepper can go at any time.
+class Stepper::Machine : public std::enable_shared_from_this<Machine> {
+ public:
+  Machine(Loop& loop, std::shared_ptr<Workers> workers, ModelPtr model, std::shared_ptr<const Layout> layout,
+          const StepperSettings& settings, Hooks hooks)
+      : loop_(loop),
+        workers_(std::move(workers)),
+        model_(std::move(model)),
+        layout_(std::move(layout)),
+        codec_(settings.codec),
+        settings_{settings.seed,
+                  settings.self,
+                  settings.block_agents,
+                  settings.simd,
+                  [&loop, modelled = settings.modelled_seconds_per_agent != 0] {
+                    return modelled ? 0 : seconds_of(loop.now());
+                  },
+                  settings.modelled_seconds_per_agent},
+        hooks_(std::move(hooks)),
+        links_({.sender = settings.self, .run = settings.run, .epoch = settings.epoch}, layout_->nodes,
+               [this](NodeIndex to, Bytes frame) {
+                 if (!stopped_) hooks_.send(to, std::move(frame));
+               }),
+        region_(model_, layout_, *workers_, settings_) {}
+
+  void stop() {
+    stopped_ = true;
+    region_.abandon();
+  }
+
+  void generate(bool agents) {
+    run(&StepTimes::hand_over, [this, agents] {
+      region_.grids().generate();
+      if (agents) region_.populate();
+    });
+  }
+
+  /// The parcel begins `skip` bytes in.
+  void load(Bytes bytes, size_t skip, std::function<void()> done) {
+    auto held = std::make_shared<Bytes>(std::move(bytes));
+    run(
+        &StepTimes::hand_over,
+        [this, held, skip] {
+          const Bytes parcel = std::move(*held);
+          region_.load(unpack(model_->world, ByteView(parcel).subspan(skip)));
+        },
+        std::move(done));
+  }
+
+  void start(uint64_t step) {
+    step_ = step;
+    introduce(Round::introduce);
+  }
+
+  void follow(const Plan& plan) {
+    through_step_ = std::max(through_step_, plan.through_step);
+    captures_.insert(plan.captures.begin(), plan.captures.end());
+    surveys_.insert(plan.surveys.begin(), plan.surveys.end());
+    for (const Plan::LayoutChange& change : plan.layouts) layouts_[change.step] = change.layout;
+    loop_.after({}, [self = shared_from_this()] { self->guarded([&] { self->advance(); }); });
+  }
+
+  void receive(Bytes frame) {
+    guarded([&] {
+      links_.receive(std::move(frame));
+      advance();
+    });
+  }
+
+  uint64_t working_on() const { return step_; }
+
+  std::vector<NodeIndex> waiting_for() {
+    return arrivals_ ? arrivals_->waiting_for(links_) : std::vector<NodeIndex>();
+  }
+
+ private:
+  using Frames = std::map<NodeIndex, Bytes>;
+
+  void guarded(const auto& action) {
+    const auto alive = shared_from_this();
+    try {
+      if (!stopped_) action();
+    } catch (const Corrupt&) {
+      fail(current_failure());
+    }
+  }
+
+  void fail(const Failure& failure) {
+    if (stopped_) return;
+    stop();
+    hooks_.failed(failure);
+  }
+
+  /// Runs `job` on the compute thread, adds its time to `account`, and calls `then` on the loop.
+  void run(double StepTimes::*account, std::function<void()> job, std::function<void()> then = {}) {
+    struct Outcome {
+      double seconds = 0, codec_seconds = 0;
+      std::optional<Failure> failure;
+    };
+    auto outcome = std::make_shared<Outcome>();
+    const auto work = [this, alive = shared_from_this(), outcome, job = std::move(job)] {
+      if (region_.abandoned()) return;
+      const double began = settings_.clock_seconds();
+      try {
+        job();
+      } catch (...) {
+        region_.abandon();
+        outcome->failure = current_failure();
+      }
+      outcome->seconds = settings_.clock_seconds() - began;
+      outcome->codec_seconds = halo_ ? halo_->take_codec_seconds() : 0;
+    };
+    loop_.compute(work, [this, alive = shared_from_this(), outcome, account, then = std::move(then)] {
+      if (outcome->failure) fail(*outcome->failure);
+      report_.times.*account += outcome->seconds - outcome->codec_seconds;
+      report_.times.codec += outcome->codec_seconds;
+      if (then) guarded(then);
+    });
+  }
+
+  void advance() {
+    if (resting_ && step_ < through_step_) take_step();
+    if (!arrivals_) return;
+    if (round_ == Round::hand_over) {
+      for (Bytes& piece : links_.take_pieces(step_)) load(std::move(piece), sizeof(FrameHeader), {});
+    }
+    report_.halo_bytes_sent += arrivals_->advance(links_);
+    if (!arrivals_->complete(links_)) return;
+    arrivals_.reset();
+    if (round_ == Round::hand_over) {
+      links_.take(round_, step_);
+      introduce(Round::reintroduce);
+    } else {
+      settle();
+    }
+  }
+
+  void introduce(Round round) {
+    round_ = round;
+    peers_ = peers_of(*model_, *layout_, settings_.self);
+    auto frames = std::make_shared<Frames>();
+    run(
+        &StepTimes::hand_over,
+        [this, frames, step = step_.load()] {
+          region_.begin_at(step);
+          halo_.emplace(region_, *workers_, settings_, codec_);
+          *frames = halo_->introduce();
+        },
+        [this, frames] { send_and_await(std::move(*frames), std::nullopt); });
+  }
+
+  void take_step() {
+    resting_ = false;
+    round_ = Round::step;
+    ++step_;
+    struct Border {
+      Frames frames;
+      std::optional<Forwarder> forwarder;
+    };
+    auto border = std::make_shared<Border>();
+    run(
+        &StepTimes::compute,
+        [this, border, layout = layout_] {
+          border->frames = halo_->step_border();
+          if (!model_->world.messages.empty()) {
+            border->forwarder.emplace(model_->world, layout, settings_.self, region_.border_outboxes());
+          }
+        },
+        [this, border] { send_and_await(std::move(border->frames), std::move(border->forwarder)); });
+    run(&StepTimes::compute, [this] { region_.step_interior(); });
+  }
+
+  void send_and_await(Frames frames, std::optional<Forwarder> forwarder) {
+    std::vector<NodeIndex> far;
+    for (auto& [node, frame] : frames) {
+      if (!std::ranges::binary_search(peers_, node)) far.push_back(node);
+      report_.halo_bytes_sent += links_.send(node, round_, step_, std::move(frame));
+    }
+    std::optional<FarTally> tally;
+    if (round_ == Round::step && std::isinf(model_->domain.longest_move())) {
+      tally.emplace(settings_.self, layout_->nodes, step_, far);
+    } else {
+      HALO_CHECK(far.empty());
+    }
+    arrivals_.emplace(model_->world, round_, step_, peers_, std::move(tally), std::move(forwarder));
+    advance();
+  }
+
+  void settle() {
+    struct Settling {
+      Links::Arrived frames, forwarded;
+      Tally tally;
+      uint64_t agents = 0, memory_bytes = 0, ghosts_sent = 0;
+    };
+    auto held =
+        std::make_shared<Settling>(Settling{links_.take(round_, step_), links_.take(Round::forward, step_)});
+    run(
+        round_ == Round::step ? &StepTimes::compute : &StepTimes::hand_over,
+        [this, held] {
+          held->tally = halo_->settle(std::move(held->frames), held->forwarded);
+          held->agents = region_.blocks().agents();
+          held->memory_bytes = region_.memory_bytes();
+          held->ghosts_sent = halo_->take_ghosts_sent();
+        },
+        [this, held] {
+          report_.ghosts_sent += held->ghosts_sent;
+          if (round_ != Round::reintroduce) report(held->agents, held->memory_bytes, std::move(held->tally));
+          finish_state();
+        });
+  }
+
+  void report(uint64_t agents, uint64_t memory_bytes, Tally tally) {
+    StepReport made = std::exchange(report_, {});
+    const double now = settings_.clock_seconds();
+    StepTimes& times = made.times;
+    times.compute += settings_.modelled_seconds_per_agent * static_cast<double>(agents) /
+                     static_cast<double>(workers_->threads());
+    const double busy = times.compute + times.codec + times.hand_over + times.capture;
+    times.total = std::max(busy, now - std::exchange(reported_at_, now));
+    times.waiting = times.total - busy;
+    if (round_ == Round::introduce) made = {};
+    made.step = step_;
+    made.agents = agents;
+    made.memory_bytes = memory_bytes;
+    made.births = tally.births;
+    made.deaths = tally.deaths;
+    made.letters_sent = tally.letters_sent;
+    made.letters_dropped = tally.letters_dropped;
+    made.observations = std::move(tally.observations);
+    hooks_.stepped(std::move(made));
+  }
+
+  /// Does what the plans ask of the state that has been reached.
+  void finish_state() {
+    const uint64_t step = step_;
+    if (captures_.erase(step) != 0) {
+      auto parcels = std::make_shared<std::vector<Bytes>>();
+      run(
+          &StepTimes::capture, [this, parcels] { *parcels = region_.capture(); },
+          [this, parcels, step] { hooks_.captured(step, std::move(*parcels)); });
+    }
+    if (surveys_.erase(step) != 0) {
+      auto loads = std::make_shared<std::vector<BlockLoad>>();
+      run(
+          &StepTimes::hand_over, [this, loads] { *loads = region_.survey(); },
+          [this, loads, step] { hooks_.surveyed(step, std::move(*loads)); });
+    }
+    if (auto change = layouts_.extract(step)) return hand_over(std::move(change.mapped()));
+    resting_ = true;
+    advance();
+  }
+
+  void hand_over(std::shared_ptr<const Layout> next) {
+    round_ = Round::hand_over;
+    const std::shared_ptr<const Layout> last = std::exchange(layout_, std::move(next));
+    auto given = std::make_shared<std::map<NodeIndex, std::vector<Bytes>>>();
+    run(
+        &StepTimes::hand_over,
+        [this, given, layout = layout_] {
+          halo_.reset();
+          *given = region_.adopt(layout);
+        },
+        [this, given, last] {
+          for (const NodeIndex taker : overlapping(model_->domain, *last, *layout_, settings_.self)) {
+            give(taker, std::move((*given)[taker]));
+            given->erase(taker);
+          }
+          HALO_CHECK(given->empty());
+          arrivals_.emplace(model_->world, round_, step_,
+                            overlapping(model_->domain, *layout_, *last, settings_.self), std::nullopt,
+                            std::nullopt);
+          advance();
+        });
+  }
+
+  void give(NodeIndex taker, std::vector<Bytes> parcels) {
+    if (parcels.empty()) parcels.emplace_back();
+    for (Bytes& parcel : parcels) {
+      Bytes frame = new_frame();
+      frame.append(std::exchange(parcel, {}));
+      report_.hand_over_bytes_sent +=
+          links_.send_piece(taker, round_, step_, std::move(frame), &parcel == &parcels.back());
+    }
+  }
+
+  Loop& loop_;
+  std::shared_ptr<Workers> workers_;
+  ModelPtr model_;
+  std::shared_ptr<const Layout> layout_;
+  HaloCodec codec_;
+  RegionSettings settings_;
+  Hooks hooks_;
+  Links links_;
+
+  Region region_;
+  std::optional<Halo> halo_;
+
+  uint64_t through_step_ = 0;
+  std::set<uint64_t> captures_, surveys_;
+  std::map<uint64_t, std::shared_ptr<const Layout>> layouts_;
+
+  bool stopped_ = false;
+  bool resting_ = false;  ///< state step_ is whole, and nothing more is to be done with it
+  std::atomic<uint64_t> step_ = 0;
+  Round round_ = Round::introduce;
+  std::vector<NodeIndex> peers_;
+  std::optional<Arrivals> arrivals_;
+  StepReport report_;
+  double reported_at_ = 0;
+};
+
+Stepper::Stepper(Loop& loop, std::shared_ptr<Workers> workers, ModelPtr model,
+                 std::shared_ptr<const Layout> layout, const StepperSettings& settings, Hooks hooks)
+    : machine_(std::make_shared<Machine>(loop, std::move(workers), std::move(model), std::move(layout),
+                                         settings, std::move(hooks))) {}
+
+Stepper::~Stepper() { machine_->stop(); }
+
+void Stepper::generate(bool agents) { machine_->generate(agents); }
+void Stepper::load(Bytes parcel, std::function<void()> done) {
+  machine_->load(std::move(parcel), 0, std::move(done));
+}
+void Stepper::start(uint64_t step) { machine_->start(step); }
+void Stepper::follow(const Plan& plan) { machine_->follow(plan); }
+void Stepper::receive(Bytes frame) { machine_->receive(std::move(frame)); }
+uint64_t Stepper::working_on() const { return machine_->working_on(); }
+std::vector<NodeIndex> Stepper::waiting_for() const { return machine_->waiting_for(); }
+
+}  // namespace halo

@@ -1,0 +1,136 @@
+#include "step/block.hpp"
+
+#include <algorithm>
+#include <limits>
+
+namespace halo {
+
+AgentColumns AgentTable::columns(size_t first, size_t count) const {
+  return {count,
+          ids.data() + first,
+          x.data() + first,
+          y.data() + first,
+          z.data() + first,
+          records.data() + first * format.record_bytes};
+}
+
+void AgentTable::resize(size_t count) {
+  ids.resize(count);
+  for (Array<double>* column : {&x, &y, &z}) column->resize(count);
+  records.resize(count * format.record_bytes);
+  visible.resize(count * format.visible_bytes);
+}
+
+void AgentTable::append(const Model& model, uint32_t kind, Id id, Vec3 position, const std::byte* fields) {
+  const size_t index = size();
+  resize(index + 1);
+  ids[index] = id;
+  x[index] = position.x;
+  y[index] = position.y;
+  z[index] = position.z;
+  std::memcpy(record(index), fields, format.record_bytes);
+  model.rules->show(kind, record(index), 1, shown(index));
+}
+
+void AgentTable::remove(size_t index) {
+  const size_t last = size() - 1;
+  if (index != last) {
+    ids[index] = ids[last];
+    for (Array<double>* column : {&x, &y, &z}) (*column)[index] = (*column)[last];
+    std::memcpy(record(index), record(last), format.record_bytes);
+    copy_small(shown(index), shown(last), format.visible_bytes);
+  }
+  resize(last);
+}
+
+void AgentTable::reserve(size_t count) {
+  ids.reserve(count);
+  for (Array<double>* column : {&x, &y, &z}) column->reserve(count);
+  records.reserve(count * format.record_bytes);
+  visible.reserve(count * format.visible_bytes);
+}
+
+void AgentTable::trim() {
+  ids.trim();
+  for (Array<double>* column : {&x, &y, &z}) column->trim();
+  records.trim();
+  visible.trim();
+}
+
+size_t AgentTable::memory_bytes() const {
+  return ids.capacity() * (sizeof(Id) + sizeof(Vec3)) + records.capacity() + visible.capacity();
+}
+
+Zones::Zones(const Domain& domain, const Box& box) {
+  const double margin = domain.radius() + 4 * domain.slack();
+  for (size_t axis = 0; axis < 3; ++axis) {
+    inner.low[axis] = std::min(box.low[axis] + margin, box.high[axis]);
+    inner.high[axis] = std::max(box.high[axis] - margin, inner.low[axis]);
+  }
+}
+
+Box Zones::part(const Box& box, size_t zone) const {
+  Box piece;
+  for (size_t axis = 0; axis < 3; ++axis, zone /= 3) {
+    const std::array edges{box.low[axis], inner.low[axis], inner.high[axis], box.high[axis]};
+    piece.low[axis] = edges[zone % 3];
+    piece.high[axis] = edges[zone % 3 + 1];
+  }
+  return piece;
+}
+
+Block::Block(const Model& model, const Box& its_box, uint64_t its_serial)
+    : box(its_box), zones(model.domain, its_box), serial(its_serial) {
+  for (const RowFormat& format : row_formats(model)) kinds.push_back({AgentTable(format)});
+}
+
+size_t Block::agents() const {
+  size_t count = 0;
+  for (const Kind& kind : kinds) count += kind.agents.size();
+  return count;
+}
+
+size_t Block::memory_bytes() const {
+  size_t bytes = sizeof(Block) + letters.capacity();
+  for (const Kind& kind : kinds) {
+    bytes += sizeof(Kind) + kind.agents.memory_bytes() + kind.loose_ghosts.capacity();
+    for (const Bytes& zone : kind.rim[0]) bytes += 2 * zone.capacity();
+  }
+  return bytes;
+}
+
+Box Block::occupied() const {
+  Box bounds{box.high, box.low};
+  for (const Kind& kind : kinds) {
+    const std::array columns{&kind.agents.x, &kind.agents.y, &kind.agents.z};
+    for (size_t axis = 0; axis < 3; ++axis) {
+      // No coordinate is negative, so their bits sort as they do, and integers let this loop vectorise.
+      auto low = std::bit_cast<int64_t>(bounds.low[axis]);
+      auto high = std::bit_cast<int64_t>(bounds.high[axis]);
+      for (const double at : *columns[axis]) {
+        low = std::min(low, std::bit_cast<int64_t>(at));
+        high = std::max(high, std::bit_cast<int64_t>(at));
+      }
+      bounds.low[axis] = std::bit_cast<double>(low);
+      bounds.high[axis] = std::bit_cast<double>(high);
+    }
+  }
+  return bounds;
+}
+
+void Block::clear_rim(uint64_t state) {
+  for (Kind& kind : kinds) {
+    for (Bytes& zone : kind.rim[state % 2]) zone.clear();
+  }
+}
+
+void Block::publish_all(uint64_t state) {
+  clear_rim(state);
+  for (uint32_t kind = 0; kind < kinds.size(); ++kind) {
+    const AgentTable& table = kinds[kind].agents;
+    for (size_t agent = 0; agent < table.size(); ++agent)
+      publish(kind, agent, zones.at(table.position(agent)), state);
+  }
+}
+
+}  // namespace halo

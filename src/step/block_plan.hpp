@@ -1,0 +1,30 @@
+// How a node cuts its region into blocks. It tells no one, and no result depends on it.
+#pragma once
+
+#include <vector>
+
+#include "space/layout.hpp"
+
+namespace halo {
+
+/// Agents that are taken to be spread evenly over `occupied`, which may have no volume.
+struct Clump {
+  Box block;  ///< the block that they are in now
+  Box occupied;
+  double agents = 0;
+};
+
+struct BlockPlanSettings {
+  NodeIndex self = 0;
+  double reach = 0;  ///< what happens farther than this from another region cannot concern it
+  double block_agents = 0;
+};
+
+/// The layout's tree, with this node's leaves cut further. Every leaf's value is still its owner.
+/// Where the region meets others it gets a thin shell of blocks, so that little work comes before the
+/// halo is sent. The rest is halved until each part holds few enough agents. A block that exists is
+/// left as it is until it holds well over that.
+BoxTree plan_blocks(const Domain& domain, const Layout& layout, const BlockPlanSettings& settings,
+                    const std::vector<Clump>& clumps);
+
+}  // namespace halo

@@ -1,0 +1,142 @@
+#include "step/block_set.hpp"
+
+#include <algorithm>
+
+#include "grid/grid_set.hpp"
+
+namespace halo {
+namespace {
+
+// The most whose surroundings, pair sums and index still fit a second-level cache of a megabyte.
+constexpr double default_block_agents = 8192;
+constexpr double fewest_agents_worth_a_thread = 512;
+
+}  // namespace
+
+BlockSet::BlockSet(const Model& model, NodeIndex self, size_t block_agents, size_t threads)
+    : model_(model),
+      self_(self),
+      block_agents_(block_agents),
+      threads_(threads),
+      tree_(model.domain.box(), foreign) {}
+
+double BlockSet::reach(const Model& model) {
+  const Domain& domain = model.domain;
+  return std::max(domain.radius() + domain.longest_move() + domain.slack(), GridSet::reach(model.world));
+}
+
+uint64_t BlockSet::agents() const {
+  uint64_t count = 0;
+  for (const auto& block : blocks_) count += block->agents();
+  return count;
+}
+
+double BlockSet::target_agents() const {
+  if (block_agents_ != 0) return static_cast<double>(block_agents_);
+  if (threads_ == 1) return default_block_agents;
+  const double shared_out = static_cast<double>(agents()) / static_cast<double>(4 * threads_);
+  return std::clamp(shared_out, fewest_agents_worth_a_thread, default_block_agents);
+}
+
+bool BlockSet::overfull() const {
+  const double limit = 2 * target_agents();
+  return std::ranges::any_of(blocks_, [&](const auto& block) {
+    const Vec3 size = block->box.size();
+    return static_cast<double>(block->agents()) > limit &&
+           std::max({size.x, size.y, size.z}) > 2 * model_.domain.radius();
+  });
+}
+
+bool BlockSet::replan(const Layout& layout, const Evict& evict) {
+  const double target = target_agents();
+  std::vector<Clump> clumps;
+  for (const auto& block : blocks_) {
+    const auto agents = static_cast<double>(block->agents());
+    if (agents > 0)
+      clumps.push_back({block->box, agents > 2 * target ? block->occupied() : block->box, agents});
+  }
+  BoxTree tree = plan_blocks(model_.domain, layout, {self_, reach(model_), target}, clumps);
+
+  std::vector<std::unique_ptr<Block>> blocks;
+  const uint64_t first_new_serial = next_serial_;
+  // Depth first, so that blocks that are stepped one after another are near each other.
+  for (std::vector<BoxTree::Index> open{BoxTree::root}; !open.empty();) {
+    const BoxTree::Index index = open.back();
+    open.pop_back();
+    const BoxTree::Branch branch = tree[index];
+    if (!branch.leaf()) {
+      open.insert(open.end(), {branch.lower + 1, branch.lower});
+    } else if (branch.value != self_) {
+      tree.set(index, foreign);
+    } else {
+      tree.set(index, static_cast<uint32_t>(blocks.size()));
+      const BoxTree::Branch& old = tree_.leaf_at(branch.box.low);
+      const bool stays = old.value != foreign && old.box == branch.box;
+      blocks.push_back(stays ? std::move(blocks_[old.value])
+                             : std::make_unique<Block>(model_, branch.box, next_serial_++));
+    }
+  }
+  tree_ = std::move(tree);
+  blocks_.swap(blocks);
+  const bool changed = next_serial_ != first_new_serial || blocks_.size() != blocks.size();
+  for (auto& old : blocks) {
+    if (old) dissolve(std::move(old), evict);
+  }
+  if (changed) ++version_;
+  return changed;
+}
+
+void BlockSet::dissolve(std::unique_ptr<Block> block, const Evict& evict) {
+  const double seconds_each = block->seconds / static_cast<double>(std::max<size_t>(block->agents(), 1));
+  std::vector<Block*> homes;
+  std::vector<size_t> incoming(blocks_.size());
+  for (uint32_t kind = 0; kind < block->kinds.size(); ++kind) {
+    AgentTable& table = block->kinds[kind].agents;
+    homes.resize(table.size());
+    for (size_t i = 0; i < table.size(); ++i) {
+      const uint32_t home = tree_.leaf_at(table.position(i)).value;
+      homes[i] = home == foreign ? nullptr : blocks_[home].get();
+      if (home != foreign) ++incoming[home];
+    }
+    for (size_t home = 0; home < blocks_.size(); ++home) {
+      if (incoming[home] == 0) continue;
+      AgentTable& taker = blocks_[home]->kinds[kind].agents;
+      blocks_[home]->seconds += seconds_each * static_cast<double>(incoming[home]);
+      taker.reserve(taker.size() + std::exchange(incoming[home], 0));
+    }
+    for (size_t i = 0; i < table.size(); ++i) {
+      if (homes[i] == nullptr) {
+        evict(kind, table.ids[i], table.position(i), table.record(i));
+      } else {
+        homes[i]->kinds[kind].agents.append(model_, kind, table.ids[i], table.position(i), table.record(i));
+      }
+    }
+  }
+}
+
+void BlockSet::link(const Layout& layout, uint64_t state, Workers& workers) {
+  const Domain& domain = model_.domain;
+  const double border_reach = reach(model_);
+  const auto for_each_pair = [&](const Block& block, const Block& reader, const auto& visit) {
+    for (uint32_t zone = 0; zone < Zones::count && &block != &reader; ++zone) {
+      const Box part = block.zones.part(block.box, zone);
+      if (!part.empty() && domain.near(part, reader.box, domain.radius())) visit(zone);
+    }
+  };
+  workers.for_each(blocks_.size(), [&](size_t index, size_t) {
+    Block& block = *blocks_[index];
+    block.border = std::isinf(border_reach)
+                       ? layout.nodes > 1
+                       : layout.owners_near(domain, {block.box}, border_reach).size() > 1;
+    block.near_rims.clear();
+    const auto read_before = std::exchange(block.read_zones, {});
+    for_each_near(block.box, domain.radius(), [&](const Block& other) {
+      for_each_pair(other, block, [&](uint32_t zone) { block.near_rims.push_back({&other, zone}); });
+      for_each_pair(block, other, [&](uint32_t zone) { block.read_zones.set(zone); });
+    });
+    if (block.serial >= linked_serials_ || block.read_zones != read_before) block.publish_all(state);
+  });
+  linked_serials_ = next_serial_;
+}
+
+}  // namespace halo

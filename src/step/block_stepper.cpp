@@ -1,0 +1,225 @@
+#include "step/block_stepper.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+namespace halo {
+
+BlockStepper::BlockStepper(const Model& model, const Kernels& kernels, uint64_t seed)
+    : model_(model),
+      kernels_(kernels),
+      seed_(seed),
+      letter_bytes_(model.world.letter_bytes()),
+      surroundings_(model, kernels),
+      pair_sums_(model, kernels, surroundings_),
+      zones_(model.world.kinds.size()) {
+  std::iota(counting_.begin(), counting_.end(), 0);
+}
+
+void BlockStepper::step(Block& block, uint64_t state, const GridSet& grids, Outbox& outbox) {
+  block.clear_rim(state + 1);
+  if (block.agents() == 0) return;
+  block_ = &block;
+  grids_ = &grids;
+  outbox_ = &outbox;
+  state_ = state;
+  key_ = detail::step_key(seed_, state + 1);
+  next_mailbox_ = 0;
+  surroundings_.enter(block, state);
+  pair_sums_.reset();
+
+  for (kind_ = 0; kind_ < block.kinds.size(); ++kind_) {
+    const size_t agents = block.kinds[kind_].agents.size();
+    zones_[kind_].resize(agents);
+    for (first_ = 0; first_ < agents; first_ += batch_agents) {
+      const size_t count = std::min(batch_agents, agents - first_);
+      uint8_t* const zones = zones_[kind_].data() + first_;
+      run_rules(count);
+      detail::with_simd(kernels_.simd, [&] { move_inside_block(count, zones); });
+      for (uint8_t* zone = zones;
+           (zone = static_cast<uint8_t*>(std::memchr(zone, gone, zones + count - zone))) != nullptr; ++zone) {
+        *zone = move_with_care(zone - zones);
+      }
+    }
+  }
+  for (uint32_t kind = 0; kind < block.kinds.size(); ++kind) remove_and_publish(kind);
+}
+
+void BlockStepper::run_rules(size_t count) {
+  AgentTable& table = block_->kinds[kind_].agents;
+  const AgentColumns agents = table.columns(first_, count);
+  kernels_.draw(agents.ids, count, key_, random_.data());
+  lists_used_ = 0;
+  detail::Batch batch{.host = this,
+                      .kind = kind_,
+                      .count = count,
+                      .step = state_,
+                      .key = key_,
+                      .ids = agents.ids,
+                      .x = agents.x,
+                      .y = agents.y,
+                      .z = agents.z,
+                      .random = random_.data(),
+                      .records = table.record(first_),
+                      .visible = table.shown(first_),
+                      .to_x = to_x_.data(),
+                      .to_y = to_y_.data(),
+                      .to_z = to_z_.data(),
+                      .dead = dead_.data()};
+  try {
+    model_.rules->step(model_.world, batch, kernels_.simd);
+  } catch (...) {
+    throw rule_threw(model_, culprit(batch.current));
+  }
+}
+
+// What end_of_move would do for an agent that meets no wall, breaks no rule and stays in the block.
+// Every other agent is left where it was, and marked as gone.
+void BlockStepper::move_inside_block(size_t count, uint8_t* __restrict zones) {
+  AgentTable& table = block_->kinds[kind_].agents;
+  double* __restrict x = table.x.data() + first_;
+  double* __restrict y = table.y.data() + first_;
+  double* __restrict z = table.z.data() + first_;
+  const Domain& domain = model_.domain;
+  const Zones block_zones = block_->zones;
+  const Vec3 low = block_->box.low;
+  Vec3 top;
+  for (size_t axis = 0; axis < 3; ++axis) {
+    top[axis] = std::min(std::nextafter(block_->box.high[axis], 0.0), domain.size()[axis]);
+  }
+  const auto inside = [low, top](Vec3 p) {
+    return int{p.x >= low.x} & int{p.x <= top.x} & int{p.y >= low.y} & int{p.y <= top.y} & int{p.z >= low.z} &
+           int{p.z <= top.z};
+  };
+  const double longest_squared = domain.longest_move() * domain.longest_move();
+  const double huge = domain.resolution() * 0x1p52;  // adding it rounds to the fixed-point lattice
+  const Vec3 rounder{huge, huge, huge};
+
+  for (size_t i = 0; i < count; ++i) {
+    const Vec3 from{x[i], y[i], z[i]};
+    const Vec3 target{to_x_[i], to_y_[i], to_z_[i]};
+    const Vec3 placed = (target + rounder) - rounder;
+    const bool plain = inside(target) & inside(placed) &
+                       int{dot(placed - from, placed - from) <= longest_squared} & int{dead_[i] == 0};
+    x[i] = plain ? placed.x : from.x;
+    y[i] = plain ? placed.y : from.y;
+    z[i] = plain ? placed.z : from.z;
+    const auto zone = static_cast<uint8_t>(block_zones.at(placed));
+    zones[i] = plain ? zone : gone;
+  }
+}
+
+uint8_t BlockStepper::move_with_care(size_t agent) {
+  AgentTable& table = block_->kinds[kind_].agents;
+  const size_t index = first_ + agent;
+  std::optional<Vec3> placed;
+  if (dead_[agent] == 0) {
+    placed = end_of_move(model_, culprit(agent), table.position(index),
+                         {to_x_[agent], to_y_[agent], to_z_[agent]});
+  }
+  if (!placed) {
+    ++outbox_->deaths;
+    return gone;
+  }
+  if (!block_->box.contains(*placed)) {
+    outbox_->add_migrant(kind_, table.ids[index], *placed, table.record(index));
+    if (!model_.world.messages.empty()) outbox_->departures.push_back({table.ids[index], *placed});
+    return gone;
+  }
+  table.x[index] = placed->x;
+  table.y[index] = placed->y;
+  table.z[index] = placed->z;
+  return static_cast<uint8_t>(block_->zones.at(*placed));
+}
+
+void BlockStepper::remove_and_publish(uint32_t kind) {
+  AgentTable& table = block_->kinds[kind].agents;
+  uint8_t* const zones = zones_[kind].data();
+  for (size_t end = table.size(); end > 0;) {
+    const auto* last = static_cast<const uint8_t*>(memrchr(zones, gone, end));
+    if (last == nullptr) break;
+    end = last - zones;
+    zones[end] = zones[table.size() - 1];
+    table.remove(end);
+  }
+  table.trim();
+
+  const size_t agents = table.size();
+  in_rim_.resize(agents);
+  uint32_t* const in_rim = in_rim_.data();
+  const uint64_t read_zones = block_->read_zones.to_ulong();
+  size_t count = 0;
+  for (uint32_t agent = 0; agent < agents; ++agent) {
+    in_rim[count] = agent;
+    count += read_zones >> zones[agent] & 1;
+  }
+  for (const uint32_t agent : std::span(in_rim, count))
+    block_->publish(kind, agent, zones[agent], state_ + 1);
+}
+
+Culprit BlockStepper::culprit(size_t agent) const {
+  return {kind_, block_->kinds[kind_].agents.ids[first_ + agent], state_ + 1};
+}
+
+std::span<const detail::Sighting> BlockStepper::neighbours(size_t agent, uint32_t kind, double range) {
+  if (std::exchange(lists_agent_, agent) != agent) lists_used_ = 0;
+  if (lists_used_ == lists_.size()) lists_.emplace_back();
+  Array<detail::Sighting>& list = lists_[lists_used_++];
+  surroundings_.neighbours(kind_, first_ + agent, kind, range, list);
+  return list;
+}
+
+bool BlockStepper::find(size_t agent, uint32_t kind, Id id, detail::Sighting& found) {
+  return surroundings_.find(kind_, first_ + agent, kind, id, found);
+}
+
+const detail::Crowd& BlockStepper::crowd(uint32_t kind) { return surroundings_.gathered(kind).crowd; }
+
+detail::SumTable BlockStepper::pair_sums(uint32_t sum) {
+  return {pair_sums_.of(sum, kind_) + first_, counting_.data()};
+}
+
+ByteView BlockStepper::inbox(size_t agent) {
+  // Agents ask in the order of the mailboxes.
+  const std::pair wanted{kind_, static_cast<uint32_t>(first_ + agent)};
+  for (; next_mailbox_ < block_->mailboxes.size(); ++next_mailbox_) {
+    const Block::Mailbox& mailbox = block_->mailboxes[next_mailbox_];
+    const std::pair found{mailbox.kind, mailbox.agent};
+    if (found > wanted) break;
+    if (found == wanted)
+      return ByteView(block_->letters).subspan(mailbox.first * letter_bytes_, mailbox.count * letter_bytes_);
+  }
+  return {};
+}
+
+void BlockStepper::send(const Letter& letter, ByteView fields) { outbox_->add_letter(letter, fields); }
+
+void BlockStepper::give_birth(size_t agent, uint32_t kind, Id child, Vec3 target, const void* record) {
+  const Vec3 from = block_->kinds[kind_].agents.position(first_ + agent);
+  const std::optional<Vec3> placed = end_of_move(model_, culprit(agent), from, target);
+  ++outbox_->births;
+  if (placed) {
+    outbox_->add_migrant(kind, child, *placed, record);
+  } else {
+    ++outbox_->deaths;
+  }
+}
+
+double BlockStepper::concentration(uint32_t grid, Vec3 position) {
+  return grids_->concentration(grid, position);
+}
+
+Vec3 BlockStepper::gradient(uint32_t grid, Vec3 position) { return grids_->gradient(grid, position); }
+
+void BlockStepper::deposit(uint32_t grid, Vec3 position, double amount, double uptake) {
+  const Deposit made{grid, position, amount, uptake};
+  check_deposit(made);
+  outbox_->deposits.push_back(made);
+}
+
+void BlockStepper::observe(uint32_t observable, double value) {
+  outbox_->observations.record(observable, value);
+}
+
+}  // namespace halo

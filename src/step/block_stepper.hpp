@@ -1,0 +1,75 @@
+// One step of one block. Each thread has a BlockStepper, and with it all the scratch memory it needs.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <vector>
+
+#include "agents/moves.hpp"
+#include "grid/grid_set.hpp"
+#include "step/outbox.hpp"
+#include "step/pair_sums.hpp"
+
+namespace halo {
+
+class BlockStepper final : detail::Host {
+ public:
+  BlockStepper(const Model& model, const Kernels& kernels, uint64_t seed);
+
+  /// Takes the block from `state` to the next, but for the agents that will arrive. Those that leave
+  /// go to `outbox`. Throws ModelFailure.
+  void step(Block& block, uint64_t state, const GridSet& grids, Outbox& outbox);
+
+ private:
+  /// Rules run on so many agents at a time, so that their inputs and outputs stay in the nearest cache.
+  static constexpr size_t batch_agents = 256;
+  /// In place of a zone, for an agent that has died or left.
+  static constexpr uint8_t gone = 255;
+
+  void run_rules(size_t count);
+  void move_inside_block(size_t count, uint8_t* zones);
+  uint8_t move_with_care(size_t agent);
+  void remove_and_publish(uint32_t kind);
+  Culprit culprit(size_t agent) const;
+
+  std::span<const detail::Sighting> neighbours(size_t agent, uint32_t kind, double range) override;
+  bool find(size_t agent, uint32_t kind, Id id, detail::Sighting& found) override;
+  const detail::Crowd& crowd(uint32_t kind) override;
+  detail::SumTable pair_sums(uint32_t sum) override;
+  ByteView inbox(size_t agent) override;
+  void send(const Letter& letter, ByteView fields) override;
+  void give_birth(size_t agent, uint32_t kind, Id child, Vec3 target, const void* record) override;
+  double concentration(uint32_t grid, Vec3 position) override;
+  Vec3 gradient(uint32_t grid, Vec3 position) override;
+  void deposit(uint32_t grid, Vec3 position, double amount, double uptake) override;
+  void observe(uint32_t observable, double value) override;
+
+  const Model& model_;
+  Kernels kernels_;
+  uint64_t seed_;
+  size_t letter_bytes_;
+  Surroundings surroundings_;
+  PairSums pair_sums_;
+
+  // What is being stepped. Agent 0 of the batch is agent first_ of the block's kind_.
+  Block* block_ = nullptr;
+  const GridSet* grids_ = nullptr;
+  Outbox* outbox_ = nullptr;
+  uint64_t state_ = 0, key_ = 0;
+  uint32_t kind_ = 0;
+  size_t first_ = 0;
+  size_t next_mailbox_ = 0;
+
+  // The lists of neighbours that one agent has asked for. They last until another agent asks.
+  std::deque<Array<detail::Sighting>> lists_;
+  size_t lists_used_ = 0, lists_agent_ = 0;
+
+  std::vector<Array<uint8_t>> zones_;  ///< for each kind and agent, where it is after its move
+  Array<uint32_t> in_rim_;
+  alignas(64) std::array<detail::RandomWords, batch_agents> random_;
+  alignas(64) std::array<double, batch_agents> to_x_, to_y_, to_z_;
+  alignas(64) std::array<uint8_t, batch_agents> dead_;
+  std::array<uint32_t, batch_agents> counting_;
+};
+
+}  // namespace halo

@@ -1,0 +1,70 @@
+#include "step/cell_index.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace halo {
+namespace {
+
+double cells_along(const Window& window, size_t axis, double side) {
+  return window.collapsed[axis] ? 1 : std::floor(2 * window.half[axis] / side * (1 + 1e-6)) + 1;
+}
+
+}  // namespace
+
+double CellIndex::cell_side(const Window& window, size_t count, double range) {
+  // Empty cells cost time to clear and to sum, while a row's first sixteen candidates come free.
+  const double most_cells = 2.0 * static_cast<double>(count) + 64;
+  const double longest = std::max({window.half.x, window.half.y, window.half.z});
+  double side = std::max(range * 1.001, longest * 0x1p-16);
+  while (cells_along(window, 0, side) * cells_along(window, 1, side) * cells_along(window, 2, side) >
+         most_cells) {
+    side *= 1.125;
+  }
+  return side;
+}
+
+void CellIndex::build(const Window& window, std::span<const Point> points, size_t own, double side,
+                      Simd simd) {
+  // A layer of empty cells all round spares the search any test of bounds.
+  std::array<uint32_t, 3> counts{};
+  for (size_t axis = 0; axis < 3; ++axis) {
+    const double scale = window.collapsed[axis] ? 0 : ticks_per_cell / side;
+    axes_[axis] = {window.centre[axis], window.period[axis], scale,
+                   window.half[axis] * scale + ticks_per_cell + 1e-6};
+    counts[axis] = static_cast<uint32_t>(cells_along(window, axis, side)) + 2;
+  }
+  side_ = side;
+  row_cells_ = counts[0];
+  slab_cells_ = counts[0] * counts[1];
+
+  const size_t count = points.size();
+  for (Array<uint32_t>* column : {&cells_, &codes_, &agents_, &unsorted_cells_, &unsorted_codes_}) {
+    column->reserve(count + CellView::overrun);
+    column->resize(count);
+  }
+  uint32_t* const cells = unsorted_cells_.data();
+  detail::with_simd(simd, [&] { locate(points, own, cells, unsorted_codes_.data()); });
+
+  // A counting sort. One spare row lets the outermost cell be searched from, should rounding fill it.
+  starts_.assign(size_t{slab_cells_} * (counts[2] + 1) + row_cells_ + 4, 0);
+  uint32_t* const next = starts_.data() + 1;
+  for (size_t i = 0; i < count; ++i) ++next[cells[i]];
+  uint32_t total = 0;
+  for (uint32_t& start : starts_) total += std::exchange(start, total);
+  for (uint32_t i = 0; i < count; ++i) {
+    const uint32_t place = next[cells[i]]++;
+    cells_[place] = cells[i];
+    codes_[place] = unsorted_codes_[i];
+    agents_[place] = i;
+  }
+}
+
+CellView CellIndex::view(double range) const {
+  // Rounding down to ticks changes each of the three differences by less than one.
+  const double ticks = range / side_ * ticks_per_cell + 1.74;
+  return {starts_.data(), codes_.data(), agents_.data(),
+          row_cells_,     slab_cells_,   static_cast<int32_t>(ticks * ticks) + 1};
+}
+
+}  // namespace halo

@@ -1,0 +1,88 @@
+// Agents sorted into cubic cells no smaller than the range of a search, each with a three-byte position.
+//
+// Sixteen candidates are tested with one load, and nearly all that pass are true neighbours. The test
+// errs only towards passing: whoever searches makes the exact one.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "base/array.hpp"
+#include "step/simd.hpp"
+
+namespace halo {
+
+/// A position, padded so that one vector instruction can subtract two.
+struct Point {
+  double x, y, z, unused;
+
+  Vec3 vector() const { return {x, y, z}; }
+};
+
+/// The space in which a block's agents can have neighbours.
+struct Window {
+  Vec3 centre, half;
+  Vec3 period;  ///< as Domain::period()
+  /// Axes on which the window could meet itself round a periodic wall. The cells do not divide them.
+  std::array<bool, 3> collapsed{};
+
+  bool contains(Vec3 at) const {
+    return int{std::abs(Domain::nearest(at.x - centre.x, period.x)) <= half.x} &
+           int{std::abs(Domain::nearest(at.y - centre.y, period.y)) <= half.y} &
+           int{std::abs(Domain::nearest(at.z - centre.z, period.z)) <= half.z};
+  }
+};
+
+/// A periodic axis shorter than this many radii is collapsed. On a longer one, blocks span half at most.
+constexpr double fewest_radii_to_search = 4.5;
+
+class CellIndex {
+ public:
+  /// The side of the cells that `build` would choose.
+  static double cell_side(const Window& window, size_t count, double range);
+
+  /// All `points` are in the window. Those from `own` on are ghosts.
+  void build(const Window& window, std::span<const Point> points, size_t own, double side, Simd simd);
+
+  double side() const { return side_; }
+  /// For a search within `range`, which the cells must be large enough for.
+  CellView view(double range) const;
+  /// The indexed agents, for a search within them.
+  Seekers members() const { return {cells_.data(), codes_.data(), agents_.data(), cells_.size()}; }
+
+  /// Writes the cell and the code of each of some points in the window.
+  void locate(std::span<const Point> points, size_t own, uint32_t* cells, uint32_t* codes) const {
+    const Axes axes = axes_;
+    const uint32_t row_cells = row_cells_;
+    const uint32_t slab_cells = slab_cells_;
+    for (size_t i = 0; i < points.size(); ++i) {
+      const uint32_t x = axes[0].ticks(points[i].x);
+      const uint32_t y = axes[1].ticks(points[i].y);
+      const uint32_t z = axes[2].ticks(points[i].z);
+      cells[i] = x / ticks_per_cell + y / ticks_per_cell * row_cells + z / ticks_per_cell * slab_cells;
+      codes[i] = (x & 255) | (y & 255) << 8 | (z & 255) << 16;
+    }
+    for (size_t i = own; i < points.size(); ++i) codes[i] |= CellView::ghost_mark;
+  }
+
+ private:
+  static constexpr uint32_t ticks_per_cell = 64;
+
+  struct Axis {
+    double centre = 0, period = 0, scale = 0, shift = 0;
+
+    uint32_t ticks(double at) const {
+      return static_cast<int32_t>(Domain::nearest(at - centre, period) * scale + shift);
+    }
+  };
+  using Axes = std::array<Axis, 3>;
+
+  Axes axes_;
+  double side_ = 0;
+  uint32_t row_cells_ = 0, slab_cells_ = 0;
+  Array<uint32_t> starts_, cells_, codes_, agents_;
+  Array<uint32_t> unsorted_cells_, unsorted_codes_;
+};
+
+}  // namespace halo

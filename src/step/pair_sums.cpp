@@ -1,0 +1,154 @@
+#include "step/pair_sums.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+namespace halo {
+namespace {
+
+using Doubles = double __attribute__((vector_size(32), aligned(8), may_alias));
+using Longs = int64_t __attribute__((vector_size(32), aligned(8), may_alias));
+
+}  // namespace
+
+PairSums::PairSums(const Model& model, const Kernels& kernels, Surroundings& surroundings)
+    : model_(model), kernels_(kernels), surroundings_(surroundings) {
+  for (auto& by_kind : sums_) by_kind.resize(model.world.kinds.size());
+}
+
+const detail::ExactSum* PairSums::of(uint32_t index, uint32_t kind) {
+  std::vector<Array<detail::ExactSum>>& sums = sums_[index];
+  if (!std::exchange(computed_[index], true)) {
+    const detail::PairSumSpec& sum = model_.world.pair_sums[index];
+    for (uint32_t k = 0; k < sums.size(); ++k) {
+      const bool has_term = std::ranges::any_of(sum.terms, [&](const detail::PairTerm& term) {
+        return term.self_kind == k || term.other_kind == k;
+      });
+      sums[k].resize(has_term ? surroundings_.gathered(k).points.size() : surroundings_.own(k));
+      std::memset(static_cast<void*>(sums[k].data()), 0, sums[k].size() * sizeof(detail::ExactSum));
+    }
+    for (const detail::PairTerm& term : sum.terms) {
+      add_term({sum, term, term.range > 0 ? term.range : model_.domain.radius(),
+                surroundings_.gathered(term.self_kind), surroundings_.gathered(term.other_kind),
+                sums[term.self_kind].data(), sums[term.other_kind].data()});
+    }
+  }
+  return sums[kind].data();
+}
+
+void PairSums::add_term(const Job& job) {
+  if (job.selves.points.empty() || job.others.points.empty()) return;
+  const bool one_kind = job.term.self_kind == job.term.other_kind;
+  const bool selves_seek = job.selves.points.size() <= job.others.points.size();
+  const Surroundings::Gathered& seeking = selves_seek ? job.selves : job.others;
+  const CellIndex& index =
+      surroundings_.index(selves_seek ? job.term.other_kind : job.term.self_kind, job.range);
+
+  Seekers seekers = index.members();
+  if (!one_kind) {
+    const size_t count = seeking.points.size();
+    for (Array<uint32_t>* column : {&cells_, &codes_, &counting_}) column->resize(count);
+    std::iota(counting_.begin(), counting_.end(), 0);
+    detail::with_simd(kernels_.simd,
+                      [&] { index.locate(seeking.points, seeking.own, cells_.data(), codes_.data()); });
+    seekers = {cells_.data(), codes_.data(), counting_.data(), count};
+  }
+
+  constexpr size_t enough = 4 * batch_pairs - 16;
+  seeker_.resize(enough + index.members().count + CellView::overrun);
+  found_.resize(seeker_.size());
+  const CellView cells = index.view(job.range + model_.domain.slack());
+  const uint32_t* self = selves_seek ? seeker_.data() : found_.data();
+  const uint32_t* other = selves_seek ? found_.data() : seeker_.data();
+  Kernels::Search* search = one_kind ? kernels_.search_within : kernels_.search_across;
+  for (size_t next = 0; next < seekers.count;) {
+    Candidates candidates{seeker_.data(), found_.data()};
+    next = search(cells, seekers, next, enough, candidates);
+    for (size_t first = 0; first < candidates.count; first += batch_pairs) {
+      const size_t count = std::min(batch_pairs, candidates.count - first);
+      add_batch(job, self + first, other + first, count);
+      if (one_kind && !job.sum.antisymmetric) add_batch(job, other + first, self + first, count);
+    }
+  }
+}
+
+void PairSums::add_batch(const Job& job, const uint32_t* self, const uint32_t* other, size_t count) {
+  detail::with_simd(kernels_.simd, [&] {
+    measure(job, self, other, count);
+    if (job.sum.antisymmetric && job.term.self_kind == job.term.other_kind) orient(job, count);
+  });
+  job.term.evaluate({count, job.selves.crowd, job.others.crowd, self_.data(), other_.data(), dx_.data(),
+                     dy_.data(), dz_.data(), 1 / job.sum.quantum, x_.data(), y_.data(), z_.data()},
+                    kernels_.simd);
+  detail::with_simd(kernels_.simd, [&] { accumulate(job, count); });
+}
+
+// The few candidates that are not neighbours stay in the batch, at offset zero, and count for nothing.
+void PairSums::measure(const Job& job, const uint32_t* self, const uint32_t* other, size_t count) {
+  const auto* selves = reinterpret_cast<const Doubles*>(job.selves.points.data());
+  const auto* others = reinterpret_cast<const Doubles*>(job.others.points.data());
+  auto* differences = reinterpret_cast<Doubles*>(differences_.data());
+  for (size_t i = 0; i < count; ++i) differences[i] = others[other[i]] - selves[self[i]];
+  std::copy_n(self, count, self_.data());
+  std::copy_n(other, count, other_.data());
+
+  const Vec3 period = model_.domain.period();
+  const double range_squared = job.range * job.range;
+  for (size_t i = 0; i < count; ++i) {
+    const Vec3 offset{Domain::nearest(differences_[i].x, period.x),
+                      Domain::nearest(differences_[i].y, period.y),
+                      Domain::nearest(differences_[i].z, period.z)};
+    const bool kept = dot(offset, offset) < range_squared;
+    dx_[i] = kept ? offset.x : 0;
+    dy_[i] = kept ? offset.y : 0;
+    dz_[i] = kept ? offset.z : 0;
+    kept_[i] = kept ? -1 : 0;
+  }
+}
+
+// Which of two agents is `self` must follow from the state alone. Then the sum is the same on every
+// layout even if the model's term is antisymmetric only up to rounding.
+void PairSums::orient(const Job& job, size_t count) {
+  int32_t coincident = 0;
+  for (size_t i = 0; i < count; ++i) {
+    const double x = dx_[i];
+    const double y = dy_[i];
+    const double z = dz_[i];
+    const double deciding = z != 0 ? z : y != 0 ? y : x;
+    const bool turn = deciding < 0;
+    dx_[i] = turn ? 0 - x : x;
+    dy_[i] = turn ? 0 - y : y;
+    dz_[i] = turn ? 0 - z : z;
+    const uint32_t swap = turn ? self_[i] ^ other_[i] : 0;
+    self_[i] ^= swap;
+    other_[i] ^= swap;
+    coincident |= kept_[i] & -int32_t{deciding == 0};
+  }
+  if (coincident == 0) return;
+  for (size_t i = 0; i < count; ++i) {
+    if (dx_[i] == 0 && dy_[i] == 0 && dz_[i] == 0 && job.selves.ids[other_[i]] < job.selves.ids[self_[i]]) {
+      std::swap(self_[i], other_[i]);
+    }
+  }
+}
+
+void PairSums::accumulate(const Job& job, size_t count) {
+  for (size_t i = 0; i < count; ++i) {
+    const int32_t terms = x_[i] == detail::bad_term ? INT32_MIN + 1 : 1;
+    terms_[i][0] = x_[i] & kept_[i];
+    terms_[i][1] = y_[i] & kept_[i];
+    terms_[i][2] = z_[i] & kept_[i];
+    terms_[i][3] = terms & kept_[i];
+  }
+  auto* self_sums = reinterpret_cast<Longs*>(job.self_sums);
+  auto* other_sums = reinterpret_cast<Longs*>(job.other_sums);
+  const bool both = job.sum.antisymmetric;
+  const Longs negated{-1, -1, -1, 0};
+  for (size_t i = 0; i < count; ++i) {
+    const Longs term{terms_[i][0], terms_[i][1], terms_[i][2], terms_[i][3]};
+    self_sums[self_[i]] += term;
+    if (both) other_sums[other_[i]] += (term ^ negated) - negated;
+  }
+}
+
+}  // namespace halo

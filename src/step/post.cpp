@@ -1,0 +1,56 @@
+#include "step/post.hpp"
+
+#include <algorithm>
+#include <tuple>
+
+namespace halo {
+
+AddressBook::AddressBook(Array<Departure> departures) : departures_(std::move(departures)) {
+  table_.build(departures_.size(), [&](uint32_t place) { return departures_[place].id; });
+}
+
+Vec3 AddressBook::place_of(const Letter& letter) const {
+  const uint32_t found = table_.find(letter.to, [&](uint32_t place) { return departures_[place].id; });
+  return found == IdTable::absent ? letter.place : departures_[found].position;
+}
+
+uint64_t fill_mailboxes(Block& block, size_t letter_bytes) {
+  block.mailboxes.clear();
+  if (block.letters.empty()) return 0;
+  const Bytes unsorted = std::exchange(block.letters, {});
+  std::vector<const Letter*> letters;
+  for (size_t at = 0; at < unsorted.size(); at += letter_bytes) {
+    letters.push_back(reinterpret_cast<const Letter*>(unsorted.data() + at));
+  }
+  std::ranges::sort(
+      letters, {}, [](const Letter* letter) { return std::tie(letter->to, letter->from, letter->sequence); });
+  const auto recipient = [&](uint32_t place) { return letters[place]->to; };
+  IdTable firsts;
+  firsts.build(letters.size(), recipient);
+
+  // Most agents get nothing, and one bit each tells so without a probe of the table.
+  std::bitset<4096> may_have_letters;
+  for (const Letter* letter : letters) may_have_letters.set(letter->to.low % may_have_letters.size());
+
+  block.letters.reserve(unsorted.size());
+  uint32_t delivered = 0;
+  for (uint32_t kind = 0; kind < block.kinds.size(); ++kind) {
+    const AgentTable& table = block.kinds[kind].agents;
+    for (uint32_t agent = 0; agent < table.size(); ++agent) {
+      const Id id = table.ids[agent];
+      if (!may_have_letters[id.low % may_have_letters.size()]) continue;
+      const uint32_t first = delivered;
+      for (uint32_t place = firsts.find(id, recipient); place < letters.size() && recipient(place) == id;
+           ++place) {
+        std::byte* copy = block.letters.extend(letter_bytes);
+        std::memcpy(copy, letters[place], letter_bytes);
+        store(copy + offsetof(Letter, place), table.position(agent));
+        ++delivered;
+      }
+      if (delivered != first) block.mailboxes.push_back({kind, agent, first, delivered - first});
+    }
+  }
+  return letters.size() - delivered;
+}
+
+}  // namespace halo

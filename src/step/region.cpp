@@ -1,0 +1,231 @@
+// Stepping and settling. Filling a region and copying it out are in region_parcels.cpp.
+#include "step/region.hpp"
+
+#include <algorithm>
+
+#include "step/post.hpp"
+
+namespace halo {
+namespace {
+
+constexpr uint64_t steps_between_replans = 16;
+
+void for_each_row(ByteView rows, size_t row_bytes, const auto& visit) {
+  if (rows.size() % row_bytes != 0) throw Corrupt("a table ends in the middle of a row");
+  for (size_t at = 0; at < rows.size(); at += row_bytes) visit(rows.data() + at);
+}
+
+}  // namespace
+
+Region::Region(ModelPtr model, std::shared_ptr<const Layout> layout, Workers& workers,
+               RegionSettings settings)
+    : model_(std::move(model)),
+      layout_(std::move(layout)),
+      workers_(workers),
+      settings_(std::move(settings)),
+      formats_(row_formats(*model_)),
+      blocks_(*model_, settings_.self, settings_.block_agents, workers.threads()),
+      grids_(std::make_unique<GridSet>(model_, *layout_, settings_.self)) {
+  const Kernels kernels = kernels_for(settings_.simd);
+  for (size_t thread = 0; thread < workers.threads(); ++thread) {
+    steppers_.push_back(std::make_unique<BlockStepper>(*model_, kernels, settings_.seed));
+    border_outboxes_.emplace_back(*model_, settings_.self);
+    interior_outboxes_.emplace_back(*model_, settings_.self);
+  }
+  blocks_.replan(*layout_);
+}
+
+uint64_t Region::memory_bytes() const {
+  uint64_t bytes = grids_->memory_bytes();
+  for (const auto& block : blocks_.all()) bytes += block->memory_bytes();
+  return bytes;
+}
+
+void Region::begin_at(uint64_t state) {
+  state_ = surveyed_state_ = state;
+  grid_seconds_ = 0;
+  blocks_.replan(*layout_);
+  blocks_.link(*layout_, state_, workers_);
+  workers_.for_each(blocks_.all().size(), [&](size_t index, size_t) {
+    Block& block = *blocks_.all()[index];
+    block.seconds = 0;
+    block.publish_all(state_);
+  });
+}
+
+void Region::step_border(const AfterBlock& after_block) {
+  const double began = settings_.clock_seconds();
+  grids_->diffuse(workers_);
+  grid_seconds_ += settings_.clock_seconds() - began;
+  for (Outbox& outbox : border_outboxes_) outbox.route_by(layout_.get());
+  step_blocks(true, border_outboxes_, after_block);
+}
+
+void Region::step_interior() {
+  step_blocks(false, interior_outboxes_, [](const Block&) {});
+  ++state_;
+}
+
+void Region::step_blocks(bool border, std::vector<Outbox>& outboxes, const AfterBlock& after_block) {
+  std::vector<Block*> chosen;
+  for (const auto& block : blocks_.all()) {
+    if (block->border == border) chosen.push_back(block.get());
+  }
+  // The last blocks to start decide how long the other threads idle, so those should be the small ones.
+  if (workers_.threads() > 1) {
+    std::ranges::stable_sort(chosen, std::greater(),
+                             [](const Block* block) { return std::bit_width(block->agents()); });
+  }
+  workers_.for_each(chosen.size(), [&](size_t index, size_t thread) {
+    if (abandoned_) return;
+    Block& block = *chosen[index];
+    const double modelled = settings_.modelled_seconds_per_agent * static_cast<double>(block.agents());
+    const double began = settings_.clock_seconds();
+    steppers_[thread]->step(block, state_, *grids_, outboxes[thread]);
+    after_block(block);
+    block.seconds += modelled + settings_.clock_seconds() - began;
+  });
+  for (const Outbox& outbox : outboxes) grids_->deposit(outbox.deposits);
+}
+
+void Region::for_each_outbox(const std::function<void(Outbox&)>& visit) {
+  std::ranges::for_each(border_outboxes_, visit);
+  std::ranges::for_each(interior_outboxes_, visit);
+}
+
+Tally Region::settle(std::vector<Delivery> deliveries) {
+  for_each_outbox([&](Outbox& outbox) {
+    for_each_delivery(outbox.shipments[settings_.self],
+                      [&](const Delivery& own) { deliveries.push_back(own); });
+  });
+  deliveries.push_back({Delivery::Type::letters, 0, loaded_letters_});
+
+  take_in_migrants(deliveries);
+  if ((state_ % steps_between_replans == 0 || blocks_.overfull()) && blocks_.replan(*layout_)) {
+    blocks_.link(*layout_, state_, workers_);
+  }
+  spread_ghosts(deliveries);
+  Tally tally{.observations = Observations(model_->world)};
+  if (!model_->world.messages.empty()) tally.letters_dropped = deliver_letters(deliveries);
+  grids_->finish_step();
+
+  for_each_outbox([&](Outbox& outbox) {
+    tally.births += outbox.births;
+    tally.deaths += outbox.deaths;
+    tally.letters_sent += outbox.letters;
+    tally.observations.merge(outbox.observations);
+    outbox.clear();
+  });
+  loaded_letters_ = {};
+  return tally;
+}
+
+void Region::take_in_migrants(std::span<const Delivery> deliveries) {
+  std::vector<std::vector<Block*>> homes(deliveries.size());
+  workers_.for_each(deliveries.size(), [&](size_t index, size_t) {
+    const Delivery& delivery = deliveries[index];
+    if (delivery.type != Delivery::Type::migrants) return;
+    for_each_row(delivery.rows, formats_[delivery.kind].migrant_bytes, [&](const std::byte* row) {
+      homes[index].push_back(blocks_.at(RowFormat::migrant_position(row)));
+      if (homes[index].back() == nullptr) throw Corrupt("a migrant came to the wrong node");
+    });
+  });
+  for (size_t index = 0; index < deliveries.size(); ++index) {
+    const Delivery& delivery = deliveries[index];
+    const std::byte* row = delivery.rows.data();
+    for (Block* home : homes[index]) {
+      home->kinds[delivery.kind].arrivals.push_back(
+          std::exchange(row, row + formats_[delivery.kind].migrant_bytes));
+    }
+  }
+  workers_.for_each(blocks_.all().size(), [&](size_t index, size_t) {
+    Block& block = *blocks_.all()[index];
+    for (uint32_t kind = 0; kind < block.kinds.size(); ++kind) {
+      AgentTable& table = block.kinds[kind].agents;
+      for (const std::byte* row : block.kinds[kind].arrivals) {
+        const Vec3 position = RowFormat::migrant_position(row);
+        table.append(*model_, kind, halo::load<Id>(row), position, row + RowFormat::record_at);
+        block.publish(kind, table.size() - 1, block.zones.at(position), state_);
+      }
+      block.kinds[kind].arrivals.clear();
+    }
+  });
+}
+
+void Region::spread_ghosts(std::span<const Delivery> deliveries) {
+  for (const auto& block : blocks_.all()) {
+    for (Block::Kind& kind : block->kinds) {
+      kind.loose_ghosts.clear();
+      kind.remote_ghosts.clear();
+    }
+  }
+  for (const Delivery& delivery : deliveries) {
+    if (delivery.type != Delivery::Type::ghosts) continue;
+    const RowFormat& format = formats_[delivery.kind];
+    for_each_row(delivery.rows, format.ghost_bytes, [&](const std::byte* row) {
+      const Vec3 at = format.ghost_position(row);
+      if (!model_->domain.box().contains(at)) throw Corrupt("a ghost is outside the world");
+      blocks_.for_each_near({at, at}, model_->domain.radius(), [&](Block& block) {
+        block.kinds[delivery.kind].loose_ghosts.append({row, format.ghost_bytes});
+      });
+    });
+  }
+}
+
+uint64_t Region::deliver_letters(std::span<const Delivery> deliveries) {
+  Array<Departure> departures;
+  for_each_outbox([&](const Outbox& outbox) { departures.append(outbox.departures); });
+  const AddressBook addresses(std::move(departures));
+  const size_t letter_bytes = model_->world.letter_bytes();
+  for (const auto& block : blocks_.all()) block->letters.clear();
+  for (const Delivery& delivery : deliveries) {
+    if (delivery.type != Delivery::Type::letters) continue;
+    for_each_row(delivery.rows, letter_bytes, [&](const std::byte* row) {
+      const auto letter = halo::load<Letter>(row);
+      if (letter.type >= model_->world.messages.size()) throw Corrupt("a letter is of no known type");
+      // One whose recipient has left the region has been forwarded already.
+      if (Block* block = blocks_.at(addresses.place_of(letter))) block->letters.append({row, letter_bytes});
+    });
+  }
+  std::atomic<uint64_t> dropped = 0;
+  workers_.for_each(blocks_.all().size(), [&](size_t index, size_t) {
+    dropped += fill_mailboxes(*blocks_.all()[index], letter_bytes);
+  });
+  return dropped;
+}
+
+std::vector<BlockLoad> Region::survey() {
+  const auto steps =
+      static_cast<double>(std::max<uint64_t>(state_ - std::exchange(surveyed_state_, state_), 1));
+  const auto volume = [](const Box& box) { return box.size().x * box.size().y * box.size().z; };
+  double region_volume = 0;
+  for (const auto& block : blocks_.all()) region_volume += volume(block->box);
+  const double grid_seconds = std::exchange(grid_seconds_, 0) * static_cast<double>(workers_.threads());
+
+  std::vector<BlockLoad> loads(blocks_.all().size());
+  workers_.for_each(loads.size(), [&](size_t index, size_t) {
+    Block& block = *blocks_.all()[index];
+    const double grid_share = volume(block.box) / region_volume;
+    BlockLoad& load = loads[index];
+    load = {block.box, block.agents(),
+            block.memory_bytes() +
+                static_cast<uint64_t>(grid_share * static_cast<double>(grids_->memory_bytes())),
+            (std::exchange(block.seconds, 0) + grid_share * grid_seconds) / steps};
+    for (size_t axis = 0; axis < 3 && load.agents != 0; ++axis) {
+      std::array<uint32_t, BlockLoad::slices> counts{};
+      const double low = block.box.low[axis];
+      const double scale = BlockLoad::slices * (1 - 1e-9) / block.box.size()[axis];
+      for (const Block::Kind& kind : block.kinds) {
+        for (const double at : axis == 0 ? kind.agents.x : axis == 1 ? kind.agents.y : kind.agents.z) {
+          ++counts[static_cast<int32_t>((at - low) * scale)];
+        }
+      }
+      std::ranges::transform(counts, load.spread[axis].begin(), [&](uint32_t count) {
+        return static_cast<float>(count) / static_cast<float>(load.agents);
+      });
+    }
+  });
+  return loads;
+}
+
+}  // namespace halo

@@ -1,0 +1,96 @@
+// All of one node's state, and the parts of a step that need no other node.
+//
+// A step is step_border(), step_interior() and settle(). After settle() the region holds one whole state.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "step/block_set.hpp"
+#include "step/block_stepper.hpp"
+
+namespace halo {
+
+struct RegionSettings {
+  uint64_t seed = 0;
+  NodeIndex self = 0;
+  size_t block_agents = 0;
+  Simd simd = Simd::avx512;
+  std::function<double()> clock_seconds;  ///< called from any thread
+  double modelled_seconds_per_agent = 0;  ///< if not 0, a block's cost is worked out and not measured
+};
+
+/// What the rules did in one step.
+struct Tally {
+  uint64_t births = 0, deaths = 0, letters_sent = 0, letters_dropped = 0;
+  Observations observations;
+};
+
+class Region {
+ public:
+  /// Called on the thread that has just stepped the block, while its agents are still in the cache.
+  using AfterBlock = std::function<void(const Block&)>;
+
+  Region(ModelPtr model, std::shared_ptr<const Layout> layout, Workers& workers, RegionSettings settings);
+
+  const Model& model() const { return *model_; }
+  const Layout& layout() const { return *layout_; }
+  const BlockSet& blocks() const { return blocks_; }
+  GridSet& grids() { return *grids_; }
+  const GridSet& grids() const { return *grids_; }
+  uint64_t state() const { return state_; }
+  uint64_t memory_bytes() const;
+
+  /// Makes work that is under way end soon, leaving the state in ruins. Any thread may call it.
+  void abandon() { abandoned_ = true; }
+  bool abandoned() const { return abandoned_; }
+
+  /// Adds the region's part of the model's first population. Throws ModelFailure.
+  void populate();
+  /// Adds whatever of the parcel lies in the region.
+  void load(const ParcelView& parcel);
+  /// Takes a new layout, and returns as parcels, for each node, what is now that node's.
+  std::map<NodeIndex, std::vector<Bytes>> adopt(std::shared_ptr<const Layout> layout);
+  /// After populate, load or adopt: says which state the region holds. Call settle() next.
+  void begin_at(uint64_t state);
+
+  /// Afterwards the border's outboxes, and the grids, hold all that other nodes need of this step.
+  void step_border(const AfterBlock& after_block);
+  const std::vector<Outbox>& border_outboxes() const { return border_outboxes_; }
+  void step_interior();
+  /// Takes in migrants, loose ghosts and letters, this node's own among them. The grids must have read
+  /// from every peer. Blocks' `remote_ghosts` are the caller's to set afterwards. Throws Corrupt.
+  Tally settle(std::vector<Delivery> deliveries);
+
+  /// The whole state, as parcels.
+  std::vector<Bytes> capture() const;
+  /// Each block's mean cost since the last survey or layout.
+  std::vector<BlockLoad> survey();
+
+ private:
+  void step_blocks(bool border, std::vector<Outbox>& outboxes, const AfterBlock& after_block);
+  void take_in_migrants(std::span<const Delivery> deliveries);
+  void spread_ghosts(std::span<const Delivery> deliveries);
+  uint64_t deliver_letters(std::span<const Delivery> deliveries);
+  void cut_overfull_blocks();
+  void for_each_outbox(const std::function<void(Outbox&)>& visit);
+
+  ModelPtr model_;
+  std::shared_ptr<const Layout> layout_;
+  Workers& workers_;
+  RegionSettings settings_;
+  std::vector<RowFormat> formats_;
+  BlockSet blocks_;
+  std::unique_ptr<GridSet> grids_;
+  std::vector<std::unique_ptr<BlockStepper>> steppers_;  ///< this and the outboxes: one for each thread
+  std::vector<Outbox> border_outboxes_, interior_outboxes_;
+  Bytes loaded_letters_;  ///< until the next settle()
+  uint64_t state_ = 0;
+  uint64_t surveyed_state_ = 0;
+  double grid_seconds_ = 0;  ///< since the last survey
+  std::atomic<bool> abandoned_ = false;
+};
+
+}  // namespace halo

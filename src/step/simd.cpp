@@ -1,0 +1,167 @@
+#include "step/simd.hpp"
+
+// Highway compiles this file once for each instruction set.
+#define HWY_DISABLED_TARGETS (HWY_SSSE3 | HWY_SSE4 | HWY_AVX3_DL)
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "step/simd.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace halo::HWY_NAMESPACE {
+namespace {
+
+// Bytes of two codes are subtracted modulo 256, which is right for agents in adjacent cells. A ghost
+// that seeks keeps the fourth byte of the difference, which puts every other ghost out of reach.
+constexpr uint32_t kept_bytes(uint32_t code) { return code >= CellView::ghost_mark ? ~0U : 0xffffffU; }
+
+#if HWY_TARGET == HWY_AVX3 || HWY_TARGET == HWY_AVX2
+
+namespace hn = hwy::HWY_NAMESPACE;
+using Words = hn::ScalableTag<uint32_t>;
+using Ints = hn::ScalableTag<int32_t>;
+using Chars = hn::ScalableTag<int8_t>;
+constexpr uint32_t lanes = hn::MaxLanes(Words());
+
+/// The sum of the squares of each four bytes, none of which is negative.
+HWY_INLINE hn::Vec<Ints> sums_of_squares(hn::Vec<Chars> v) {
+#if HWY_TARGET == HWY_AVX3
+  return {_mm512_madd_epi16(_mm512_maddubs_epi16(v.raw, v.raw), _mm512_set1_epi16(1))};
+#else
+  return {_mm256_madd_epi16(_mm256_maddubs_epi16(v.raw, v.raw), _mm256_set1_epi16(1))};
+#endif
+}
+
+/// Appends the agents in places [from, to) that may be near `code`.
+HWY_INLINE uint32_t* scan(const CellView& cells, uint32_t code, uint32_t from, uint32_t to, uint32_t* out) {
+  const auto own = hn::BitCast(Chars(), hn::Set(Words(), code & 0xffffffU));
+  const auto kept = hn::BitCast(Chars(), hn::Set(Words(), kept_bytes(code)));
+  do {
+    const auto others = hn::BitCast(Chars(), hn::LoadU(Words(), cells.codes + from));
+    const auto squares = sums_of_squares(hn::Abs(hn::And(hn::Sub(others, own), kept)));
+    const auto near = hn::RebindMask(Words(), hn::Lt(squares, hn::Set(Ints(), cells.limit)));
+    const auto hits = hn::And(near, hn::FirstN(Words(), HWY_MIN(to - from, lanes)));
+    hn::StoreU(hn::Compress(hn::LoadU(Words(), cells.agents + from), hits), Words(), out);
+    out += hn::CountTrue(Words(), hits);
+    from += lanes;
+  } while (HWY_UNLIKELY(from < to));
+  return out;
+}
+
+HWY_INLINE void fill(uint32_t* from, const uint32_t* to, uint32_t value) {
+  do {
+    hn::StoreU(hn::Set(Words(), value), Words(), from);
+    from += lanes;
+  } while (from < to);
+}
+
+/// Philox with one agent in each 64-bit lane. The upper halves of the lanes hold rubbish until the end.
+size_t draw_vectors(const Id* ids, size_t count, uint64_t key, detail::RandomWords* out) {
+  const hn::ScalableTag<uint64_t> pairs;
+  const auto times = [](auto lane, uint32_t factor) HWY_ATTR {
+    return hn::MulEven(hn::BitCast(Words(), lane), hn::Set(Words(), factor));
+  };
+  size_t done = 0;
+  for (; done + lanes / 2 <= count; done += lanes / 2) {
+    auto a = hn::Zero(pairs);
+    auto c = a;
+    hn::LoadInterleaved2(pairs, &ids[done].high, a, c);
+    auto b = hn::ShiftRight<32>(a);
+    auto d = hn::ShiftRight<32>(c);
+    HWY_UNROLL(10)
+    for (uint64_t round = 0; round < 10; ++round) {
+      const auto first = times(a, PHILOX_M4x32_0);
+      const auto second = times(c, PHILOX_M4x32_1);
+      a = hn::Xor(hn::Xor(hn::ShiftRight<32>(second), b), hn::Set(pairs, key + round * PHILOX_W32_0));
+      c = hn::Xor(hn::Xor(hn::ShiftRight<32>(first), d), hn::Set(pairs, (key >> 32) + round * PHILOX_W32_1));
+      b = second;
+      d = first;
+    }
+    const auto low = hn::Set(pairs, 0xffffffffU);
+    hn::StoreInterleaved2(hn::Or(hn::And(a, low), hn::ShiftLeft<32>(b)),
+                          hn::Or(hn::And(c, low), hn::ShiftLeft<32>(d)), pairs,
+                          reinterpret_cast<uint64_t*>(out + done));
+  }
+  return done;
+}
+
+#else
+
+uint32_t* scan(const CellView& cells, uint32_t code, uint32_t from, uint32_t to, uint32_t* out) {
+  for (; from < to; ++from) {
+    const uint32_t other = cells.codes[from] & kept_bytes(code);
+    int32_t squares = 0;
+    for (int shift = 0; shift < 32; shift += 8) {
+      const auto difference = static_cast<int8_t>((other >> shift) - ((code & 0xffffffU) >> shift));
+      squares += difference * difference;
+    }
+    *out = cells.agents[from];
+    out += squares < cells.limit ? 1 : 0;
+  }
+  return out;
+}
+
+void fill(uint32_t* from, const uint32_t* to, uint32_t value) {
+  while (from < to) *from++ = value;
+}
+
+size_t draw_vectors(const Id*, size_t, uint64_t, detail::RandomWords*) { return 0; }
+
+#endif
+
+template <bool within>
+size_t search(const CellView& view, const Seekers& all, size_t first, size_t enough, Candidates& out) {
+  const CellView cells = view;  // copies that the stores below cannot alias
+  const Seekers seekers = all;
+  const Candidates room = out;
+  uint32_t* found = room.found;
+  size_t seeker = first;
+  for (; seeker < seekers.count && found < room.found + enough; ++seeker) {
+    const uint32_t code = seekers.codes[seeker];
+    const uint32_t* const here = cells.starts + seekers.cells[seeker];
+    const uint32_t* const own_first = found;
+    const auto scan_row = [&](const uint32_t* row)
+                              HWY_ATTR { found = scan(cells, code, row[-1], row[2], found); };
+    const auto scan_slab = [&](const uint32_t* row) HWY_ATTR {
+      scan_row(row - cells.row_cells);
+      scan_row(row);
+      scan_row(row + cells.row_cells);
+    };
+    if constexpr (within) {
+      found = scan(cells, code, static_cast<uint32_t>(seeker + 1), here[2], found);
+      scan_row(here + cells.row_cells);
+    } else {
+      scan_slab(here - cells.slab_cells);
+      scan_slab(here);
+    }
+    scan_slab(here + cells.slab_cells);
+    fill(room.seeker + (own_first - room.found), room.seeker + (found - room.found), seekers.agents[seeker]);
+  }
+  out.count = found - room.found;
+  return seeker;
+}
+
+void draw(const Id* ids, size_t count, uint64_t key, detail::RandomWords* out) {
+  for (size_t i = draw_vectors(ids, count, key, out); i < count; ++i) out[i] = detail::philox(ids[i], key);
+}
+
+[[maybe_unused]] Kernels kernels(Simd simd) { return {simd, search<true>, search<false>, draw}; }
+
+}  // namespace
+}  // namespace halo::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace halo {
+
+Kernels kernels_for([[maybe_unused]] Simd most) {
+#if HWY_ARCH_X86_64
+  const int64_t supported = hwy::SupportedTargets();
+  if (most >= Simd::avx512 && (supported & HWY_AVX3) != 0) return N_AVX3::kernels(Simd::avx512);
+  if (most >= Simd::avx2 && (supported & HWY_AVX2) != 0) return N_AVX2::kernels(Simd::avx2);
+#endif
+  return HWY_STATIC_DISPATCH(kernels)(Simd::scalar);
+}
+
+}  // namespace halo
+#endif
