@@ -59,10 +59,10 @@ Piece parse_piece(ByteView bytes);
 inline constexpr std::string_view vault_folder = "vault";
 
 std::string run_folder(uint64_t run);
-std::string save_folder(const SaveId& id);
 std::string piece_name(const SaveId& id, uint32_t part, uint32_t index);
-/// Ends in the SHA-256 of `content`.
+/// Has the SHA-256 of `content`.
 std::string blob_name(const SaveId& id, ByteView content);
+bool is_blob(std::string_view name);
 
 /// The id that a piece or blob was named with. Nothing for any other text, so a name that passes is a
 /// safe path.

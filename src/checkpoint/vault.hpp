@@ -10,7 +10,7 @@
 //             from whichever copy is sound. No parcel is delivered twice.
 //   repair    Has new holders copy the pieces that have too few copies.
 // Every order is answered on the loop, never from inside the call, and a silent holder delays it by
-// VaultSettings::patience at most. Callbacks may give new orders, drop jobs or destroy the vault.
+// twice VaultSettings::patience at most. Callbacks may give new orders, drop jobs or destroy the vault.
 #pragma once
 
 #include <functional>
@@ -20,6 +20,7 @@
 #include <vector>
 
 #include "checkpoint/manifest.hpp"
+#include "checkpoint/piece_format.hpp"
 #include "checkpoint/placement.hpp"
 #include "platform/disk.hpp"
 #include "platform/loop.hpp"
@@ -112,6 +113,7 @@ struct KeepOrder {
 class Vault {
  public:
   /// An order under way. Dropping it cancels the order, and nothing of it is called afterwards.
+  /// It must not outlive its vault.
   struct Job {
     virtual ~Job() = default;
     /// Ends the pacing, for when no step would be slowed or steps are waiting.
@@ -152,7 +154,10 @@ class Vault {
                               Done<CheckResult> done);
 
   /// The whole pieces on this node's disk, synced, with this node as their only holder.
+  /// A copy that has been found damaged is left out until it has been written again.
   void inventory(Done<std::vector<Piece>> done);
+  /// `changed` is called soon after the inventory may have changed.
+  void on_change(std::function<void()> changed);
   /// Deletes from this node's disk what the run no longer needs.
   void keep_only(KeepOrder order, std::function<void()> done);
   /// Deletes all of a run from this node's disk.
@@ -162,7 +167,5 @@ class Vault {
   struct Parts;
   std::unique_ptr<Parts> parts_;
 };
-
-constexpr size_t max_blob_bytes = size_t{48} << 20;
 
 }  // namespace halo

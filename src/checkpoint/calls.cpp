@@ -1,0 +1,114 @@
+#include "checkpoint/calls.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace halo {
+namespace {
+
+using vault_wire::Reply;
+
+constexpr int ticks_of_patience = 8;
+constexpr int longest_call_ticks = 8 * ticks_of_patience;
+
+}  // namespace
+
+Calls::Calls(Loop& loop, Network& network, VaultSettings settings, Server server)
+    : loop_(loop), network_(network), settings_(std::move(settings)), server_(std::move(server)) {
+  network_.listen(Lane::bulk, {.received = lifetime_.guard([this](const Address& from, Bytes bytes) {
+                                 receive(from, std::move(bytes));
+                               }),
+                               .broken = lifetime_.guard([this](const Address& peer) {
+                                 give_up_if([&](const Pending& call) { return call.address == peer; },
+                                            "cannot be reached");
+                               })});
+}
+
+void Calls::call(const Holder& holder, vault_wire::Request request, Bytes payload, Answer answer) {
+  request.set_serial(++serials_);
+  request.set_holder(holder.name);
+  vault_wire::Envelope envelope;
+  *envelope.mutable_request() = std::move(request);
+  Bytes bytes = encode(envelope, std::move(payload));
+  const Address& address = holder.name == settings_.name ? network_.address() : holder.address;
+  pending_.emplace(vault_wire::checksum_in(bytes), Pending{address, std::move(answer)});
+  network_.send(address, Lane::bulk, std::move(bytes));
+  schedule_tick();
+}
+
+void Calls::receive(const Address& from, Bytes bytes) {
+  vault_wire::Message message;
+  try {
+    message = vault_wire::decode(std::move(bytes));
+  } catch (const Corrupt& error) {
+    spdlog::warn("ignoring a message from {}: {}", from, error.what());
+    return;
+  }
+  if (message.envelope.has_request()) return serve(from, std::move(message));
+
+  Reply& reply = *message.envelope.mutable_reply();
+  const auto answered = pending_.find(reply.request());
+  if (answered == pending_.end()) return;
+  for (auto& [key, call] : pending_) {
+    if (call.address == answered->second.address) call.silent_ticks = 0;
+  }
+  if (reply.status() == Reply::WORKING) return;
+  pending_.extract(answered).mapped().answer(std::move(reply), std::move(message.payload));
+}
+
+void Calls::show_progress() {
+  const Duration now = loop_.now();
+  for (auto& [key, serving] : serving_) {
+    if (now - serving.last_word < settings_.patience / ticks_of_patience) continue;
+    serving.last_word = now;
+    send_reply(serving.from, key, reply_of(Reply::WORKING), {});
+  }
+}
+
+void Calls::send_reply(const Address& to, uint64_t request, Reply reply, Bytes payload) {
+  reply.set_request(request);
+  vault_wire::Envelope envelope;
+  *envelope.mutable_reply() = std::move(reply);
+  network_.send(to, Lane::bulk, encode(envelope, std::move(payload)));
+}
+
+void Calls::serve(const Address& from, vault_wire::Message message) {
+  serving_[message.checksum] = {from, loop_.now()};
+  Answer answer = lifetime_.guard([this, from, key = message.checksum](Reply reply, Bytes payload) {
+    serving_.erase(key);
+    send_reply(from, key, std::move(reply), std::move(payload));
+  });
+  vault_wire::Request& request = *message.envelope.mutable_request();
+  if (request.holder() != settings_.name) {
+    return answer(reply_of(Reply::SILENT, "has left its address to another node"), {});
+  }
+  server_(from, std::move(request), std::move(message.payload), std::move(answer));
+}
+
+void Calls::give_up_if(const std::function<bool(Pending&)>& hopeless, const std::string& reason) {
+  for (auto call = pending_.begin(); call != pending_.end();) {
+    if (!hopeless(call->second)) {
+      ++call;
+      continue;
+    }
+    loop_.after({}, lifetime_.guard([answer = std::move(call->second.answer), reason] {
+      answer(reply_of(Reply::SILENT, reason), {});
+    }));
+    call = pending_.erase(call);
+  }
+}
+
+void Calls::schedule_tick() {
+  if (ticking_ || pending_.empty()) return;
+  ticking_ = true;
+  loop_.after(settings_.patience / ticks_of_patience, lifetime_.guard([this] {
+    give_up_if(
+        [](Pending& call) {
+          return ++call.silent_ticks >= ticks_of_patience || ++call.ticks >= longest_call_ticks;
+        },
+        "does not answer");
+    ticking_ = false;
+    schedule_tick();
+  }));
+}
+
+}  // namespace halo

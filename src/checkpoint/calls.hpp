@@ -1,0 +1,95 @@
+// Requests and replies between vaults, and what all of a vault's jobs have in common.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "checkpoint/vault.hpp"
+#include "checkpoint/wire.hpp"
+
+namespace halo {
+
+class Calls {
+ public:
+  using Answer = std::function<void(vault_wire::Reply reply, Bytes payload)>;
+  using Server = std::function<void(const Address& from, vault_wire::Request, Bytes payload, Answer answer)>;
+
+  /// `server` gets the requests that are meant for this node, and must answer each once.
+  Calls(Loop& loop, Network& network, VaultSettings settings, Server server);
+
+  /// Always answers: with SILENT if the connection breaks, or the holder answers nothing for too long.
+  /// A holder that is slow but shows progress is waited for several times as long.
+  void call(const Holder& holder, vault_wire::Request request, Bytes payload, Answer answer);
+
+  /// Tells those who have long been waiting for an answer that this node is slow, not stuck.
+  void show_progress();
+
+  Loop& loop() const { return loop_; }
+  const VaultSettings& settings() const { return settings_; }
+  Holder self() const { return {.name = settings_.name, .address = network_.address()}; }
+
+ private:
+  /// Time is counted in ticks, so that a pause of this process is not held against a peer.
+  struct Pending {
+    Address address;
+    Answer answer;
+    int ticks = 0, silent_ticks = 0;
+  };
+  struct Serving {
+    Address from;
+    Duration last_word;
+  };
+
+  void receive(const Address& from, Bytes bytes);
+  void serve(const Address& from, vault_wire::Message message);
+  void send_reply(const Address& to, uint64_t request, vault_wire::Reply reply, Bytes payload);
+  void give_up_if(const std::function<bool(Pending&)>& hopeless, const std::string& reason);
+  void schedule_tick();
+
+  Loop& loop_;
+  Network& network_;
+  VaultSettings settings_;
+  Server server_;
+  // Both by the request's checksum.
+  std::map<uint64_t, Pending> pending_;
+  std::map<uint64_t, Serving> serving_;
+  uint64_t serials_ = 0;
+  bool ticking_ = false;
+  Lifetime lifetime_;
+};
+
+/// A job tells its owner things only through `tell`, so the owner may drop it in any callback.
+class VaultJob : public Vault::Job {
+ protected:
+  explicit VaultJob(Calls& calls) : calls_(calls) {}
+
+  template <class Callback, class... Arguments>
+  void tell(Callback callback, Arguments... arguments) {
+    calls_.loop().after(
+        {}, lifetime_.guard([callback = std::move(callback), ... arguments = std::move(arguments)]() mutable {
+          callback(std::move(arguments)...);
+        }));
+  }
+
+  Calls& calls_;
+  Lifetime lifetime_;
+};
+
+/// Runs `work` on the background thread, then `done` on the loop with its result, or with nothing if it
+/// threw Corrupt. `work` must own all that it uses.
+template <class Work, class Done>
+void in_background(Loop& loop, Work work, Done done) {
+  auto result = std::make_shared<std::optional<decltype(work())>>();
+  loop.background(
+      [result, work = std::move(work)]() mutable {
+        try {
+          result->emplace(work());
+        } catch (const Corrupt&) {
+          result->reset();
+        }
+      },
+      [result, done = std::move(done)]() mutable { done(std::move(*result)); });
+}
+
+}  // namespace halo

@@ -1,0 +1,37 @@
+// Looks at every copy of some pieces, each on its own.
+#pragma once
+
+#include <list>
+
+#include "checkpoint/fetch.hpp"
+
+namespace halo {
+
+class Check : public VaultJob {
+ public:
+  /// The order wants the index or the digest, of everything.
+  Check(Calls& calls, Fetch::Order order, Vault::Done<CheckResult> done);
+
+ private:
+  struct Look {
+    const Piece* piece = nullptr;
+    size_t next_holder = 0;
+    std::optional<Fetch::Result> sound;  ///< what a sound copy gave
+    std::unique_ptr<Fetch> fetch;
+  };
+  using Looks = std::list<Look>;
+
+  void pump();
+  void look_at_next_copy(Looks::iterator look);
+  void read(Look& look, std::vector<std::string> holders, Vault::Done<Fetch::Result> done);
+  void end(Looks::iterator look);
+
+  Fetch::Order order_;
+  Vault::Done<CheckResult> done_;
+  CheckResult result_;
+  size_t next_piece_ = 0;
+  Looks looks_;
+  std::set<std::string> silent_;  ///< holders that are not asked again
+};
+
+}  // namespace halo

@@ -1,0 +1,244 @@
+#include "checkpoint/fetch.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace halo {
+namespace {
+
+using vault_wire::Reply;
+
+constexpr size_t most_open_pieces = 16;
+constexpr size_t window_chunks = 24;
+constexpr size_t most_batch_entries = 1024;
+/// A connection may have broken only because its peer restarted, so a holder gets a second chance.
+constexpr int most_strikes = 2;
+
+/// Never 0, so that no bytes are held only when no entry is.
+uint64_t weight_of(const IndexEntry& entry) { return entry.plain_bytes + sizeof entry; }
+
+struct Opened {
+  std::vector<Bytes> items;
+  uint64_t agents = 0;
+  Digest digest;
+};
+
+/// Cuts a reply's payload into its items, in the form that is wanted. Throws Corrupt.
+Opened open_reply(const Reply& reply, Bytes payload, Fetch::Want want, const ModelPtr& model) {
+  Opened opened{.agents = reply.agents(), .digest = from_wire(reply.digest())};
+  if (reply.items_size() == 1 && reply.items(0).stored_bytes() == payload.size()) {
+    opened.items.push_back(std::move(payload));
+  } else {
+    Reader in(payload);
+    for (const Reply::Item& item : reply.items()) opened.items.emplace_back(in.take(item.stored_bytes()));
+  }
+  if (want == Fetch::Want::stored) return opened;
+  for (int index = 0; index < reply.items_size(); ++index) {
+    Bytes& item = opened.items[index];
+    item = to_plain(std::move(item), reply.items(index).plain_bytes());
+    if (want != Fetch::Want::digest || !model || item.empty()) continue;
+    const ParcelView parcel = unpack(model->world, item);
+    opened.agents += parcel.agents();
+    opened.digest += digest_of(model->world, parcel);
+    item = {};
+  }
+  return opened;
+}
+
+}  // namespace
+
+Fetch::Fetch(Calls& calls, Order order, Vault::Done<Result> done)
+    : VaultJob(calls), order_(std::move(order)), done_(std::move(done)) {
+  pump();
+}
+
+void Fetch::pump() {
+  const uint64_t window_bytes = window_chunks * calls_.settings().chunk_bytes;
+  for (open_pieces(); done_ && held_bytes_ < window_bytes; open_pieces()) {
+    const auto ready = std::ranges::find_if(open_, [](const auto& open) { return open->indexed; });
+    if (ready == open_.end()) break;
+    if (std::optional<Batch> batch = next_batch(*ready)) {
+      open_.splice(open_.end(), open_, ready);
+      ask(std::move(*batch));
+    } else {
+      open_.erase(ready);
+    }
+  }
+  if (done_ && open_.empty() && held_bytes_ == 0) tell(std::exchange(done_, nullptr), result_);
+}
+
+void Fetch::open_pieces() {
+  while (done_ && open_.size() < most_open_pieces && next_piece_ < order_.pieces.size()) {
+    const Piece& piece = order_.pieces[next_piece_++];
+    if (wanted(piece.box)) ask({.from = open_.emplace_back(std::make_shared<Open>(Open{&piece}))});
+  }
+}
+
+std::optional<Fetch::Batch> Fetch::next_batch(const std::shared_ptr<Open>& open) {
+  Batch batch{.from = open};
+  uint64_t bytes = 0;
+  for (; open->next < open->entries.size(); open->next_offset += open->entries[open->next++].stored_bytes) {
+    const IndexEntry& entry = open->entries[open->next];
+    const bool full =
+        bytes + weight_of(entry) > calls_.settings().chunk_bytes || batch.count == most_batch_entries;
+    if (batch.count != 0 && (full || !wanted(entry.box))) break;
+    if (!wanted(entry.box)) continue;
+    if (batch.count++ == 0) {
+      batch.first = open->next;
+      batch.offset = open->next_offset;
+    }
+    bytes += weight_of(entry);
+  }
+  held_bytes_ += bytes;
+  return batch.count == 0 ? std::nullopt : std::optional(batch);
+}
+
+Box Fetch::wanted_part(const Box& box) const {
+  Box part;
+  for (const Box& ours : *order_.region) part = hull(part, intersection(ours, box));
+  return part;
+}
+
+void Fetch::ask(Batch batch) {
+  if (!done_) return;
+  const Holder* holder = choose_holder(batch);
+  if (holder == nullptr) return fail(batch);
+  Standing& standing = standing_[holder->name];
+  ++standing.unanswered;
+  auto answer = [this, batch, &standing, name = holder->name, strikes = standing.strikes](
+                    Reply reply, Bytes payload) mutable {
+    --standing.unanswered;
+    switch (reply.status()) {
+      case Reply::DONE:
+        if (batch.count == 0) return take_index(std::move(batch), name, payload);
+        return take_entries(std::move(batch), name, std::move(reply), std::move(payload));
+      case Reply::MISSING:
+        return retry_elsewhere(std::move(batch), name, CopyFault::Kind::missing);
+      case Reply::DAMAGED:
+        return retry_elsewhere(std::move(batch), name, CopyFault::Kind::damaged);
+      default:
+        standing.strikes = std::max(standing.strikes, strikes + 1);
+        return ask(std::move(batch));
+    }
+  };
+  calls_.call(*holder, request_for(batch, *holder), {}, lifetime_.guard(std::move(answer)));
+}
+
+const Holder* Fetch::choose_holder(const Batch& batch) {
+  const Holder* best = nullptr;
+  std::tuple<int, bool, size_t> best_cost{most_strikes, false, 0};
+  for (const std::string& name : batch.from->piece->holders) {
+    const Holder* holder = find_holder(*order_.holders, name);
+    if (holder == nullptr || batch.unfit.contains(name)) continue;
+    const Standing& standing = standing_[name];
+    const std::tuple cost{standing.strikes, name != calls_.settings().name, standing.unanswered};
+    if (cost < best_cost) std::tie(best, best_cost) = std::pair(holder, cost);
+  }
+  return best;
+}
+
+vault_wire::Request Fetch::request_for(const Batch& batch, const Holder& holder) const {
+  const Piece& piece = *batch.from->piece;
+  vault_wire::Request request;
+  request.set_piece(piece.name);
+  if (batch.count == 0) {
+    request.mutable_read_index()->set_bytes(piece.bytes);
+    request.mutable_read_index()->set_seal(piece.seal);
+    return request;
+  }
+  vault_wire::Read& read = *request.mutable_read();
+  read.set_offset(batch.offset);
+  if (order_.want == Want::digest)
+    read.set_want(order_.model ? vault_wire::Read::DIGEST : vault_wire::Read::NOTHING);
+  const bool clipping_pays = order_.region && holder.name != calls_.settings().name;
+  for (const IndexEntry& entry : batch.entries()) {
+    vault_wire::Read::Entry& asked = *read.add_entries();
+    asked.set_stored_bytes(entry.stored_bytes);
+    asked.set_plain_bytes(entry.plain_bytes);
+    asked.set_checksum(entry.checksum);
+    const Box part = clipping_pays ? wanted_part(entry.box) : entry.box;
+    if (part != entry.box) *asked.mutable_clip() = vault_wire::to_wire(part);
+  }
+  return request;
+}
+
+void Fetch::take_index(Batch batch, const std::string& holder, ByteView tail) {
+  Open& open = *batch.from;
+  try {
+    PieceIndex index = PieceIndex::parse(tail);
+    if (index.seal() != open.piece->seal) throw Corrupt("the index is another piece's");
+    if (order_.want != Want::index) open.entries = std::move(index.entries);
+  } catch (const Corrupt&) {
+    return retry_elsewhere(std::move(batch), holder, CopyFault::Kind::damaged);
+  }
+  open.indexed = true;
+  pump();
+}
+
+void Fetch::take_entries(Batch batch, const std::string& holder, Reply reply, Bytes payload) {
+  auto work = [reply = std::move(reply), payload = std::move(payload), want = order_.want,
+               model = order_.model]() mutable { return open_reply(reply, std::move(payload), want, model); };
+  auto done = [this, batch = std::move(batch), holder](std::optional<Opened> opened) {
+    if (!opened || opened->items.size() != batch.count) {
+      return retry_elsewhere(batch, holder, CopyFault::Kind::damaged);
+    }
+    result_.agents += opened->agents;
+    result_.digest += opened->digest;
+    for (size_t index = 0; index < batch.count; ++index) {
+      hand_over({batch.first + index, batch.entries()[index], std::move(opened->items[index])});
+    }
+  };
+  in_background(calls_.loop(), std::move(work), lifetime_.guard(std::move(done)));
+}
+
+void Fetch::hand_over(Item item) {
+  const bool clipped_away = order_.region && item.bytes.empty();
+  if (!done_ || !order_.deliver || clipped_away) return release(item.entry);
+  std::function<void()> freed = lifetime_.guard([this, entry = item.entry] { release(entry); });
+  tell(order_.deliver, std::move(item), std::move(freed));
+}
+
+void Fetch::release(const IndexEntry& entry) {
+  held_bytes_ -= weight_of(entry);
+  pump();
+}
+
+void Fetch::retry_elsewhere(Batch batch, const std::string& holder, CopyFault::Kind kind) {
+  note({batch.from->piece->name, holder, kind});
+  if (kind == CopyFault::Kind::missing || batch.count <= 1) {
+    batch.unfit.insert(holder);
+    return ask(std::move(batch));
+  }
+  // Each copy may be damaged in a different entry.
+  Batch single = batch;
+  single.count = 1;
+  for (const IndexEntry& entry : batch.entries()) {
+    ask(single);
+    ++single.first;
+    single.offset += entry.stored_bytes;
+  }
+}
+
+void Fetch::note(const CopyFault& fault) {
+  const auto same_copy = [&](const CopyFault& known) {
+    return known.piece == fault.piece && known.holder == fault.holder;
+  };
+  if (std::ranges::none_of(result_.faults, same_copy)) result_.faults.push_back(fault);
+}
+
+void Fetch::fail(const Batch& batch) {
+  const Piece& piece = *batch.from->piece;
+  result_.lost = true;
+  for (const std::string& name : piece.holders) {
+    if (batch.unfit.contains(name)) continue;
+    note({piece.name, name, CopyFault::Kind::silent});
+    result_.lost = false;
+  }
+  result_.failure = fmt::format(
+      "no {} of {}", result_.lost ? "sound copy is left" : "holder answers that may have a sound copy",
+      piece.name);
+  tell(std::exchange(done_, nullptr), result_);
+}
+
+}  // namespace halo

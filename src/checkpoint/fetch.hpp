@@ -1,0 +1,90 @@
+// Reads entries of pieces from whichever holders can give them, many at once and within a bound on memory.
+#pragma once
+
+#include <list>
+#include <map>
+#include <set>
+
+#include "checkpoint/calls.hpp"
+
+namespace halo {
+
+class Fetch : public VaultJob {
+ public:
+  enum class Want : uint8_t {
+    content,  ///< delivers parcels or blobs
+    stored,   ///< delivers entries as they are on disk
+    digest,   ///< delivers nothing: checks every byte, and with a model counts and digests
+    index,    ///< delivers nothing: checks the index
+  };
+  struct Item {
+    size_t number = 0;  ///< in its piece
+    IndexEntry entry;
+    Bytes bytes;
+  };
+  struct Order {
+    std::vector<Piece> pieces;
+    HoldersPtr holders;
+    Want want = Want::content;
+    std::optional<std::vector<Box>> region;  ///< if not given, everything
+    ModelPtr model;                          ///< only for Want::digest
+    std::function<void(Item item, std::function<void()> freed)> deliver;
+  };
+  struct Result : RestoreResult {
+    uint64_t agents = 0;
+    Digest digest;
+  };
+
+  Fetch(Calls& calls, Order order, Vault::Done<Result> done);
+
+ private:
+  /// A piece whose index has been asked for.
+  struct Open {
+    const Piece* piece = nullptr;
+    std::vector<IndexEntry> entries;
+    bool indexed = false;
+    size_t next = 0;           ///< the first entry not yet asked for
+    uint64_t next_offset = 0;  ///< and where it is
+  };
+  /// One request: for entries that lie side by side, or for the index if there are none.
+  struct Batch {
+    std::shared_ptr<Open> from;
+    size_t first = 0, count = 0;
+    uint64_t offset = 0;
+    std::set<std::string> unfit;  ///< holders whose copy of this is damaged or missing
+
+    std::span<const IndexEntry> entries() const { return std::span(from->entries).subspan(first, count); }
+  };
+  struct Standing {
+    int strikes = 0;  ///< times that it fell silent
+    size_t unanswered = 0;
+  };
+
+  void pump();
+  void open_pieces();
+  std::optional<Batch> next_batch(const std::shared_ptr<Open>& open);
+  Box wanted_part(const Box& box) const;
+  bool wanted(const Box& box) const { return !order_.region || !wanted_part(box).empty(); }
+
+  void ask(Batch batch);
+  const Holder* choose_holder(const Batch& batch);
+  vault_wire::Request request_for(const Batch& batch, const Holder& holder) const;
+  void take_index(Batch batch, const std::string& holder, ByteView tail);
+  void take_entries(Batch batch, const std::string& holder, vault_wire::Reply reply, Bytes payload);
+  void hand_over(Item item);
+  void release(const IndexEntry& entry);
+
+  void retry_elsewhere(Batch batch, const std::string& holder, CopyFault::Kind kind);
+  void note(const CopyFault& fault);
+  void fail(const Batch& batch);
+
+  Order order_;
+  Vault::Done<Result> done_;
+  Result result_;
+  size_t next_piece_ = 0;
+  std::list<std::shared_ptr<Open>> open_;  ///< takes turns
+  std::map<std::string, Standing> standing_;
+  uint64_t held_bytes_ = 0;  ///< of entries that are asked for and not yet freed
+};
+
+}  // namespace halo

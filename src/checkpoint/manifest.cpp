@@ -1,0 +1,133 @@
+#include "checkpoint/manifest.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <openssl/sha.h>
+#include <zstd.h>
+
+#include <array>
+#include <charconv>
+
+#include "base/checksum.hpp"
+#include "checkpoint/piece_format.hpp"
+#include "checkpoint/wire.hpp"
+
+namespace halo {
+namespace {
+
+constexpr size_t max_manifest_bytes = size_t{64} << 20;
+constexpr int zstd_level = 9;
+
+vault_wire::Piece to_wire(const Piece& piece) {
+  vault_wire::Piece wire;
+  wire.set_name(piece.name);
+  wire.set_bytes(piece.bytes);
+  wire.set_seal(piece.seal);
+  *wire.mutable_box() = vault_wire::to_wire(piece.box);
+  wire.mutable_holders()->Add(piece.holders.begin(), piece.holders.end());
+  return wire;
+}
+
+Piece piece_in(const vault_wire::Piece& wire) {
+  if (!id_in_name(wire.name())) throw Corrupt("a piece has an impossible name");
+  return {wire.name(),
+          wire.bytes(),
+          wire.seal(),
+          from_wire(wire.box()),
+          {wire.holders().begin(), wire.holders().end()}};
+}
+
+/// Takes a hexadecimal or decimal number, and the character that must follow it, off the front.
+bool take_number(std::string_view& text, int base, char next, uint64_t& number) {
+  const char* const end = text.data() + text.size();
+  const auto [stop, error] = std::from_chars(text.data(), end, number, base);
+  if (error != std::errc() || stop == end || *stop != next) return false;
+  text = {stop + 1, end};
+  return true;
+}
+
+}  // namespace
+
+void Manifest::merge(const Manifest& part) {
+  agents += part.agents;
+  digest += part.digest;
+  pieces.insert(pieces.end(), part.pieces.begin(), part.pieces.end());
+}
+
+Bytes Manifest::serialise() const {
+  vault_wire::Manifest wire;
+  wire.set_version(checkpoint_version);
+  wire.set_run(id.run);
+  wire.set_step(id.step);
+  wire.set_epoch(id.epoch);
+  wire.set_agents(agents);
+  *wire.mutable_digest() = vault_wire::to_wire(digest);
+  for (const Piece& piece : pieces) *wire.add_pieces() = to_wire(piece);
+  const std::string plain = wire.SerializeAsString();
+
+  Bytes out(ZSTD_compressBound(plain.size()));
+  const size_t size = ZSTD_compress(out.data(), out.size(), plain.data(), plain.size(), zstd_level);
+  HALO_CHECK(ZSTD_isError(size) == 0);
+  out.resize(size);
+  put(out, checksum(out));
+  return out;
+}
+
+Manifest Manifest::parse(ByteView bytes) {
+  Reader in(bytes);
+  const ByteView frame = in.take(bytes.size() - sizeof(uint64_t));
+  if (in.get<uint64_t>() != checksum(frame)) throw Corrupt("a manifest is damaged");
+  const auto size = ZSTD_getFrameContentSize(frame.data(), frame.size());
+  if (size > max_manifest_bytes) throw Corrupt("a manifest has an impossible length");
+  Bytes plain(size);
+  vault_wire::Manifest wire;
+  if (ZSTD_decompress(plain.data(), size, frame.data(), frame.size()) != size ||
+      !wire.ParseFromArray(plain.data(), static_cast<int>(size))) {
+    throw Corrupt("a manifest cannot be read");
+  }
+  check_version(wire.version());
+
+  Manifest manifest{{wire.run(), wire.step(), wire.epoch()}, wire.agents(), from_wire(wire.digest())};
+  for (const vault_wire::Piece& piece : wire.pieces()) manifest.pieces.push_back(piece_in(piece));
+  return manifest;
+}
+
+Bytes serialise(const Piece& piece) { return bytes_of(to_wire(piece).SerializeAsString()); }
+
+Piece parse_piece(ByteView bytes) {
+  vault_wire::Piece wire;
+  if (!wire.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    throw Corrupt("the description of a piece cannot be read");
+  }
+  return piece_in(wire);
+}
+
+std::string run_folder(uint64_t run) { return fmt::format("{}/{:016x}", vault_folder, run); }
+
+std::string piece_name(const SaveId& id, uint32_t part, uint32_t index) {
+  return fmt::format("{}/{}-{}-{}-{}.piece", run_folder(id.run), id.step, id.epoch, part, index);
+}
+
+std::string blob_name(const SaveId& id, ByteView content) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> hash{};
+  SHA256(reinterpret_cast<const unsigned char*>(content.data()), content.size(), hash.data());
+  return fmt::format("{}/{}-{}-{:02x}.blob", run_folder(id.run), id.step, id.epoch, fmt::join(hash, ""));
+}
+
+bool is_blob(std::string_view name) { return name.ends_with(".blob"); }
+
+std::optional<SaveId> id_in_name(std::string_view name) {
+  if (!name.starts_with(std::string(vault_folder) + '/') || name.size() > 200) return std::nullopt;
+  name.remove_prefix(vault_folder.size() + 1);
+  SaveId id;
+  if (!take_number(name, 16, '/', id.run) || !take_number(name, 10, '-', id.step) ||
+      !take_number(name, 10, '-', id.epoch)) {
+    return std::nullopt;
+  }
+  const std::string_view ending =
+      name.substr(std::min(name.size(), name.find_first_not_of("0123456789abcdef-")));
+  if (ending != ".piece" && ending != ".blob") return std::nullopt;
+  return id;
+}
+
+}  // namespace halo

@@ -1,0 +1,83 @@
+#include "checkpoint/placement.hpp"
+
+#include <algorithm>
+#include <set>
+#include <string_view>
+#include <unordered_map>
+
+namespace halo {
+namespace {
+
+/// What one more copy would be safe from, that the others are not.
+enum class Gain : uint8_t { none, node, machine, rack };
+
+bool has(const std::vector<std::string>& names, const std::string& name) {
+  return std::ranges::find(names, name) != names.end();
+}
+
+Gain gain_of(const Holder& holder, const std::vector<const Holder*>& present) {
+  Gain gain = holder.rack.empty() ? Gain::machine : Gain::rack;
+  for (const Holder* other : present) {
+    if (other == &holder) return Gain::none;
+    if (other->machine == holder.machine) gain = std::min(gain, Gain::node);
+    if (other->rack == holder.rack) gain = std::min(gain, Gain::machine);
+  }
+  return gain;
+}
+
+}  // namespace
+
+const Holder* find_holder(const Holders& holders, const std::string& name) {
+  const auto found = std::ranges::find(holders, name, &Holder::name);
+  return found == holders.end() ? nullptr : &*found;
+}
+
+CopyCount count_copies(const std::vector<Piece>& pieces, const Holders& holders) {
+  std::unordered_map<std::string_view, std::string_view> machine_of;
+  for (const Holder& holder : holders) {
+    if (!holder.leaving) machine_of.emplace(holder.name, holder.machine);
+  }
+  CopyCount least{UINT32_MAX, UINT32_MAX};
+  for (const Piece& piece : pieces) {
+    std::set<std::string_view> nodes, machines;
+    for (const std::string& name : piece.holders) {
+      if (const auto found = machine_of.find(name); found != machine_of.end()) {
+        nodes.insert(name);
+        machines.insert(found->second);
+      }
+    }
+    least.copies = std::min(least.copies, static_cast<uint32_t>(nodes.size()));
+    least.machines = std::min(least.machines, static_cast<uint32_t>(machines.size()));
+  }
+  return least;
+}
+
+const Holder* place_copy(const Piece& piece, const Holders& holders, const Redundancy& wanted, uint32_t turn,
+                         const std::vector<std::string>& refused) {
+  std::vector<const Holder*> present;
+  for (const std::string& name : piece.holders) {
+    const Holder* holder = find_holder(holders, name);
+    if (holder != nullptr && !holder->leaving) present.push_back(holder);
+  }
+
+  // The best places, in the order of the list, going round from the piece's first holder.
+  const size_t home = present.empty() ? 0 : present.front() - holders.data();
+  Gain best = wanted.share_machines ? Gain::node : Gain::machine;
+  std::vector<const Holder*> places;
+  for (size_t offset = 0; offset < holders.size(); ++offset) {
+    const Holder& holder = holders[(home + offset) % holders.size()];
+    if (holder.leaving || holder.free_bytes < piece.bytes || has(refused, holder.name)) continue;
+    const Gain gain = gain_of(holder, present);
+    if (gain > best) places.clear();
+    best = std::max(best, gain);
+    if (gain == best) places.push_back(&holder);
+  }
+  if (places.empty()) return nullptr;
+
+  // Neighbours in one rack or machine all find the same places first, so each starts one further on.
+  size_t rank = 0;
+  while (rank < home && gain_of(holders[home - rank - 1], {present.front()}) < best) ++rank;
+  return places[(rank + turn) % places.size()];
+}
+
+}  // namespace halo

@@ -1,0 +1,159 @@
+#include "checkpoint/repair.hpp"
+
+#include <fmt/format.h>
+
+namespace halo {
+namespace {
+
+using vault_wire::Reply;
+
+/// Each copy under way takes memory on its new holder, and they may all have the same one.
+size_t most_under_way(const Holders& holders) { return std::clamp<size_t>(holders.size(), 4, 64); }
+
+}  // namespace
+
+Repair::Repair(Calls& calls, std::vector<Piece> pieces, HoldersPtr holders, Redundancy redundancy,
+               std::vector<std::string> shunned, Vault::Done<RepairResult> done)
+    : VaultJob(calls),
+      holders_(std::move(holders)),
+      redundancy_(redundancy),
+      shunned_(std::move(shunned)),
+      done_(std::move(done)),
+      result_{.pieces = std::move(pieces)} {
+  pump();
+}
+
+void Repair::pump() {
+  while (under_way_ < most_under_way(*holders_) && next_piece_ < result_.pieces.size()) {
+    ++under_way_;
+    advance({.piece = next_piece_++, .refused = shunned_});
+  }
+  if (under_way_ == 0) tell(std::move(done_), std::move(result_));
+}
+
+void Repair::advance(Work work) {
+  const Piece& piece = result_.pieces[work.piece];
+  Holders present;
+  for (const std::string& name : piece.holders) {
+    if (const Holder* holder = find_holder(*holders_, name)) present.push_back(*holder);
+  }
+  if (count_copies({piece}, present).meets(redundancy_)) return end(work, true);
+  if (present.empty()) {
+    work.reason = "none of its holders is there";
+    return end(work, false);
+  }
+  const Holder* target = place_copy(piece, *holders_, redundancy_, turn_++, work.refused);
+  if (target != nullptr) return ask(std::move(work), *target, false);
+  if (work.refused.empty() || work.last_round) return end(work, false);
+  work.last_round = true;
+  work.refused.clear();
+  advance(std::move(work));
+}
+
+void Repair::ask(Work work, const Holder& target, bool again) {
+  const Piece& piece = result_.pieces[work.piece];
+  vault_wire::Request request;
+  request.set_piece(piece.name);
+  vault_wire::Copy& copy = *request.mutable_copy();
+  copy.set_bytes(piece.bytes);
+  copy.set_seal(piece.seal);
+  copy.set_again(again);
+  copy.set_hurry(hurried_);
+  for (const std::string& name : piece.holders) {
+    if (const Holder* holder = find_holder(*holders_, name)) {
+      vault_wire::Copy::Source& source = *copy.add_sources();
+      source.set_name(name);
+      source.set_address(holder->address);
+    }
+  }
+  calls_.call(
+      target, request, {}, lifetime_.guard([this, work, &target](const Reply& reply, const Bytes&) mutable {
+        if (reply.status() == Reply::BUSY) return ask(std::move(work), target, true);
+        if (reply.status() == Reply::DONE) {
+          result_.pieces[work.piece].holders.push_back(target.name);
+        } else if (reply.status() == Reply::MISSING) {  // the sources failed, as they would for any target
+          work.reason = reply.reason();
+          end(work, false);
+          return pump();
+        } else {
+          work.refused.push_back(target.name);
+          work.reason = target.name + " " + reply.reason();
+          if (reply.status() == Reply::SILENT) shunned_.push_back(target.name);
+        }
+        advance(std::move(work));
+        pump();
+      }));
+}
+
+void Repair::end(const Work& work, bool met) {
+  --under_way_;
+  Piece& piece = result_.pieces[work.piece];
+  if (met) {
+    std::erase_if(piece.holders, [&](const std::string& name) {
+      const Holder* holder = find_holder(*holders_, name);
+      return holder == nullptr || holder->leaving;
+    });
+  } else if (result_.failure.empty()) {
+    result_.failure = fmt::format("cannot keep {} on {} {}: {}", piece.name, redundancy_.copies,
+                                  redundancy_.share_machines ? "nodes" : "machines",
+                                  work.reason.empty() ? "too few are there that have room" : work.reason);
+  }
+}
+
+void Copier::copy(const std::string& name, const vault_wire::Copy& order, Calls::Answer answer) {
+  if (const auto known = copyings_.find(name); known != copyings_.end() && known->second.outcome) {
+    if (order.again()) return answer(*known->second.outcome, {});
+    copyings_.erase(known);
+  }
+  Copying& copying = copyings_[name];
+  if (!copying.upload) start(copying, name, order);
+  if (order.hurry()) copying.upload->hurry();
+  copying.askers[++asks_] = std::move(answer);
+  calls_.loop().after(calls_.settings().patience / 8, copying.lifetime.guard([&copying, ask = asks_] {
+    if (const auto asker = copying.askers.extract(ask)) asker.mapped()(reply_of(Reply::BUSY), {});
+  }));
+}
+
+void Copier::start(Copying& copying, const std::string& name, const vault_wire::Copy& order) {
+  copying.upload = std::make_unique<Upload>(
+      calls_, name, order.bytes(), Holders{calls_.self()},
+      [this, name, seal = order.seal()](const Upload::Result& result) {
+        const bool synced = !result.piece.holders.empty() && result.piece.seal == seal;
+        end(name,
+            synced ? reply_of(Reply::DONE) : reply_of(Reply::REFUSED, "could not copy it: " + result.reason));
+      });
+
+  Piece piece{name, order.bytes(), order.seal()};
+  auto sources = std::make_shared<Holders>();
+  for (const vault_wire::Copy::Source& source : order.sources()) {
+    piece.holders.push_back(source.name());
+    sources->push_back({source.name(), source.address()});
+  }
+  const auto deliver = [&copying](Fetch::Item item, std::function<void()> freed) {
+    copying.early[item.number] = {{item.entry, std::move(item.bytes)}, std::move(freed)};
+    while (auto next = copying.early.extract(copying.next_entry)) {
+      copying.upload->add(std::move(next.mapped().first), std::move(next.mapped().second));
+      ++copying.next_entry;
+    }
+  };
+  copying.fetch = std::make_unique<Fetch>(
+      calls_,
+      Fetch::Order{.pieces = {piece}, .holders = sources, .want = Fetch::Want::stored, .deliver = deliver},
+      [this, name, &copying](const Fetch::Result& result) {
+        if (result.failure.empty()) return copying.upload->finish();
+        end(name, reply_of(result.lost ? Reply::MISSING : Reply::REFUSED, result.failure));
+      });
+}
+
+void Copier::end(const std::string& name, const Reply& outcome) {
+  Copying& copying = copyings_.at(name);
+  copying.outcome = outcome;
+  for (const auto& [ask, answer] : std::exchange(copying.askers, {})) answer(outcome, {});
+  copying.early.clear();
+  copying.fetch.reset();
+  copying.upload.reset();
+  calls_.loop().after(calls_.settings().patience,
+                      copying.lifetime.guard([this, name] { copyings_.erase(name); }));
+}
+
+}  // namespace halo

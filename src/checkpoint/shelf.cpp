@@ -1,0 +1,264 @@
+#include "checkpoint/shelf.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/checksum.hpp"
+
+namespace halo {
+namespace {
+
+using vault_wire::Read;
+using vault_wire::Reply;
+
+Reply::Status status_of(std::error_code error) {
+  if (error == std::errc::no_such_file_or_directory) return Reply::MISSING;
+  // Other errors, such as a lack of memory or of file handles, say nothing about the copy.
+  return error == std::errc::io_error ? Reply::DAMAGED : Reply::REFUSED;
+}
+
+/// Calls `done` when it has itself been called `count` times.
+std::function<void()> after_calls(size_t count, std::function<void()> done) {
+  return [left = std::make_shared<size_t>(count), done = std::move(done)] {
+    if (--*left == 0) done();
+  };
+}
+
+struct Served {
+  Reply reply = vault_wire::reply_of(Reply::DONE);
+  Bytes payload;
+
+  void add_item(size_t stored_bytes, size_t plain_bytes) {
+    Reply::Item& item = *reply.add_items();
+    item.set_stored_bytes(static_cast<uint32_t>(stored_bytes));
+    item.set_plain_bytes(static_cast<uint32_t>(plain_bytes));
+  }
+};
+
+/// Checks the entries, and makes of them what was asked for. Throws Corrupt.
+Served serve(const Read& read, Bytes stored, const Model* model) {
+  Served served;
+  Digest digest;
+  const bool digesting = model != nullptr && read.want() == Read::DIGEST;
+  const auto clipping = [&](const Read::Entry& entry) { return model != nullptr && entry.has_clip(); };
+  const bool as_stored = read.want() != Read::NOTHING && !digesting &&
+                         std::none_of(read.entries().begin(), read.entries().end(), clipping);
+  Reader in(stored);
+  for (const Read::Entry& entry : read.entries()) {
+    const ByteView bytes = in.take(entry.stored_bytes());
+    if (checksum(bytes) != entry.checksum()) throw Corrupt("an entry is damaged");
+    if (read.want() == Read::NOTHING) {
+      served.add_item(0, 0);
+    } else if (digesting || clipping(entry)) {
+      const Bytes plain = to_plain(Bytes(bytes), entry.plain_bytes());
+      const ParcelView parcel = unpack(model->world, plain);
+      const Bytes part = digesting ? Bytes() : clip(model->world, parcel, from_wire(entry.clip()));
+      if (digesting) digest += digest_of(model->world, parcel);
+      if (digesting) served.reply.set_agents(served.reply.agents() + parcel.agents());
+      served.add_item(part.size(), part.size());
+      served.payload.append(part);
+    } else {
+      served.add_item(entry.stored_bytes(), entry.plain_bytes());
+      if (!as_stored) served.payload.append(bytes);
+    }
+  }
+  if (as_stored) served.payload = std::move(stored);
+  *served.reply.mutable_digest() = vault_wire::to_wire(digest);
+  return served;
+}
+
+}  // namespace
+
+Shelf::Shelf(Calls& calls, Disk& disk) : calls_(calls), disk_(disk) {
+  inventory([](const std::vector<Piece>&) {});
+}
+
+void Shelf::write(const Address& from, const std::string& name, const vault_wire::Write& write, Bytes payload,
+                  Calls::Answer answer) {
+  const ArrivalKey key{name, from};
+  if (write.offset() == 0) {
+    const uint64_t room = disk_.free_bytes() - std::min(disk_.free_bytes(), calls_.settings().reserve_bytes);
+    arrivals_.erase(key);
+    if (room < write.expected_bytes() && !whole_.contains(name) && !damaged_.contains(name)) {
+      return answer(reply_of(Reply::REFUSED, "has no room on its disk"), {});
+    }
+    arrivals_[key] = {.serial = ++arrival_serials_};
+  }
+  const auto arrival = arrivals_.find(key);
+  if (arrival == arrivals_.end() || arrival->second.next_offset != write.offset()) {
+    return answer(reply_of(Reply::REFUSED, "has missed a part of the piece"), {});
+  }
+  arrival->second.next_offset += payload.size();
+  if (write.last()) return complete(key, write.offset(), std::move(payload), std::move(answer));
+  disk_.write(name, write.offset(), std::make_shared<const Bytes>(std::move(payload)),
+              unless_failed(key, answer, [answer] { answer(reply_of(Reply::DONE), {}); }));
+}
+
+void Shelf::complete(const ArrivalKey& key, uint64_t offset, Bytes tail, Calls::Answer answer) {
+  Piece piece;
+  try {
+    piece = describe(key.first, PieceIndex::parse(tail));
+    if (piece.bytes != offset + tail.size()) throw Corrupt("the index is another piece's");
+  } catch (const Corrupt& error) {
+    arrivals_.erase(key);
+    return answer(reply_of(Reply::REFUSED, error.what()), {});
+  }
+  const auto confirm = [this, key, piece, answer] {
+    arrivals_.erase(key);
+    whole_[piece.name] = piece;
+    damaged_.erase(piece.name);
+    announce_change();
+    answer(reply_of(Reply::DONE), {});
+  };
+  const auto write_index = [=, this, tail = std::make_shared<const Bytes>(std::move(tail))] {
+    disk_.write(key.first, offset, tail, unless_failed(key, answer, [=, this] {
+                  disk_.sync(key.first, unless_failed(key, answer, confirm));
+                }));
+  };
+  if (offset == 0) return write_index();
+  disk_.sync(key.first, unless_failed(key, answer, write_index));
+}
+
+Disk::Done Shelf::unless_failed(const ArrivalKey& key, Calls::Answer answer, std::function<void()> next) {
+  return from_disk([this, key, serial = arrivals_.at(key).serial, answer = std::move(answer),
+                    next = std::move(next)](std::error_code error) {
+    const auto arrival = arrivals_.find(key);
+    if (arrival == arrivals_.end() || arrival->second.serial != serial) {
+      return answer(reply_of(Reply::REFUSED, "has given the piece up"), {});
+    }
+    if (!error) return next();
+    abandon(key.first);
+    answer(reply_of(Reply::REFUSED, "cannot write to its disk: " + error.message()), {});
+  });
+}
+
+/// Frees the room of a file that could not be written, unless it has been a whole piece: a write that
+/// was to mend or repeat a copy must not cost what is left of it.
+void Shelf::abandon(const std::string& name) {
+  std::erase_if(arrivals_, [&](const auto& arrival) { return arrival.first.first == name; });
+  if (scanned_ && !whole_.contains(name) && !damaged_.contains(name))
+    disk_.remove(name, [](std::error_code) {});
+}
+
+void Shelf::read_index(const std::string& name, const vault_wire::ReadIndex& read, Calls::Answer answer) {
+  load_index(name, read.bytes(), [=, this](Reply::Status status, const PieceIndex& index) {
+    if (status != Reply::DONE) return answer(report(name, status), {});
+    if (index.seal() != read.seal()) return answer(reply_of(Reply::MISSING), {});
+    answer(reply_of(Reply::DONE), index.serialise());
+  });
+}
+
+void Shelf::read(const std::string& name, Read read, ModelPtr model, Calls::Answer answer) {
+  uint64_t stored_bytes = 0, plain_bytes = 0;
+  for (const Read::Entry& entry : read.entries()) {
+    stored_bytes += entry.stored_bytes();
+    plain_bytes += entry.plain_bytes();
+  }
+  if (stored_bytes > plain_bytes || plain_bytes > max_blob_bytes) {
+    return answer(reply_of(Reply::REFUSED, "is asked for too much"), {});
+  }
+  const auto respond = lifetime_.guard([this, name, answer](std::optional<Served> served) {
+    if (!served) return answer(report(name, Reply::DAMAGED), {});
+    answer(std::move(served->reply), std::move(served->payload));
+  });
+  disk_.read(name, read.offset(), stored_bytes, from_disk([=, this](std::error_code error, Bytes stored) {
+               if (error) return answer(report(name, status_of(error)), {});
+               in_background(
+                   calls_.loop(),
+                   [read, model, stored = std::move(stored)]() mutable {
+                     return serve(read, std::move(stored), model.get());
+                   },
+                   respond);
+             }));
+}
+
+void Shelf::load_index(const std::string& name, uint64_t file_bytes, IndexDone done) {
+  const auto parse = from_disk([done](std::error_code error, const Bytes& tail) {
+    if (error) return done(status_of(error), {});
+    PieceIndex index;
+    try {
+      index = PieceIndex::parse(tail);
+    } catch (const Corrupt&) {
+      return done(Reply::DAMAGED, {});
+    }
+    done(Reply::DONE, std::move(index));
+  });
+  const size_t last = std::min<uint64_t>(file_bytes, PieceIndex::trailer_bytes);
+  disk_.read(name, file_bytes - last, last, from_disk([=, this](std::error_code error, const Bytes& trailer) {
+               if (error) return done(status_of(error), {});
+               size_t tail_bytes = 0;
+               try {
+                 tail_bytes = PieceIndex::tail_bytes(trailer, file_bytes);
+               } catch (const Corrupt&) {
+                 return done(Reply::DAMAGED, {});
+               }
+               disk_.read(name, file_bytes - tail_bytes, tail_bytes, parse);
+             }));
+}
+
+void Shelf::inventory(Vault::Done<std::vector<Piece>> done) {
+  disk_.list(std::string(vault_folder),
+             from_disk([this, done](std::error_code, const std::vector<Disk::Entry>& files) {
+               const auto seen = after_calls(files.size() + 1, [this, done] {
+                 scanned_ = true;
+                 std::vector<Piece> pieces;
+                 for (const auto& [name, piece] : whole_) pieces.push_back(piece);
+                 done(std::move(pieces));
+               });
+               // Disk operations keep their order, so whatever is known to be whole was there to be listed.
+               std::erase_if(whole_, [&](const auto& known) {
+                 const auto file = std::ranges::lower_bound(files, known.first, {}, &Disk::Entry::path);
+                 return file == files.end() || file->path != known.first || file->bytes < known.second.bytes;
+               });
+               for (const Disk::Entry& file : files) recognise(file, seen);
+               seen();
+             }));
+}
+
+/// Adds a file to `whole_` if it is a whole piece. An earlier process may have died before its last sync.
+void Shelf::recognise(const Disk::Entry& file, std::function<void()> done) {
+  const std::string name = file.path;
+  if (whole_.contains(name) || damaged_.contains(name) || !id_in_name(name)) return done();
+  load_index(name, file.bytes, [=, this](Reply::Status status, const PieceIndex& index) {
+    if (status != Reply::DONE) return done();
+    disk_.sync(name, from_disk([this, piece = describe(name, index), done](std::error_code error) {
+                 if (!error && !damaged_.contains(piece.name)) whole_[piece.name] = piece;
+                 done();
+               }));
+  });
+}
+
+void Shelf::remove_if(uint64_t run, std::function<bool(const std::string&)> unwanted,
+                      std::function<void()> done) {
+  disk_.list(run_folder(run), from_disk([=, this](std::error_code, std::vector<Disk::Entry> files) {
+               std::erase_if(files, [&](const Disk::Entry& file) { return !unwanted(file.path); });
+               const auto removed = after_calls(files.size() + 1, done);
+               for (const Disk::Entry& file : files) {
+                 std::erase_if(arrivals_,
+                               [&](const auto& arrival) { return arrival.first.first == file.path; });
+                 disk_.remove(file.path, from_disk([this, name = file.path, removed](std::error_code) {
+                                whole_.erase(name);
+                                damaged_.erase(name);
+                                announce_change();
+                                removed();
+                              }));
+               }
+               removed();
+             }));
+}
+
+Piece Shelf::describe(const std::string& name, const PieceIndex& index) const {
+  return {name, index.file_bytes(), index.seal(), index.box(), {calls_.settings().name}};
+}
+
+Reply Shelf::report(const std::string& name, Reply::Status fault) {
+  if (fault == Reply::DAMAGED && damaged_.insert(name).second)
+    spdlog::warn("this node's copy of {} is damaged", name);
+  if (fault != Reply::REFUSED && whole_.erase(name) != 0) announce_change();
+  return reply_of(fault, "cannot read its copy");
+}
+
+void Shelf::announce_change() {
+  if (changed_) calls_.loop().after({}, lifetime_.guard(changed_));
+}
+
+}  // namespace halo

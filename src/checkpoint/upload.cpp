@@ -1,0 +1,134 @@
+#include "checkpoint/upload.hpp"
+
+#include <algorithm>
+
+namespace halo {
+namespace {
+
+constexpr size_t window_chunks = 4;
+
+}  // namespace
+
+Upload::Upload(Calls& calls, std::string name, uint64_t expected_bytes, const Holders& targets,
+               Vault::Done<Result> done)
+    : VaultJob(calls),
+      expected_bytes_(expected_bytes),
+      done_(std::move(done)),
+      result_{.piece = {.name = std::move(name)}},
+      bytes_per_second_(calls.settings().bytes_per_second) {
+  for (const Holder& holder : targets) targets_.push_back({holder});
+}
+
+void Upload::add(StoredEntry entry, std::function<void()> taken) {
+  index_.entries.push_back(entry.entry);
+  queue_.push_back({std::move(entry.bytes), std::move(taken)});
+  pump();
+}
+
+void Upload::finish() {
+  finishing_ = true;
+  pump();
+}
+
+void Upload::hurry() {
+  bytes_per_second_ = 0;
+  pump();
+}
+
+void Upload::pump() {
+  while (done_) {
+    const auto any = [&](auto condition) {
+      return std::ranges::any_of(targets_,
+                                 [&](const Target& to) { return !to.failed && condition(to.unanswered); });
+    };
+    if (!any([&](size_t unanswered) { return !index_sent_ || unanswered != 0; })) return end();
+    if (index_sent_ || any([](size_t unanswered) { return unanswered >= window_chunks; })) return;
+
+    fill_chunk();
+    if (chunk_.size() < calls_.settings().chunk_bytes && !finishing_) return;
+    if (chunk_.empty()) {
+      index_sent_ = true;
+      return send(index_.serialise(), true);
+    }
+    if (must_wait_for_pace()) return;
+    send(std::exchange(chunk_, {}), false);
+  }
+}
+
+void Upload::fill_chunk() {
+  const size_t chunk_bytes = calls_.settings().chunk_bytes;
+  while (!queue_.empty() && chunk_.size() < chunk_bytes) {
+    chunk_.reserve(std::min<uint64_t>(chunk_bytes, expected_bytes_) + vault_wire::envelope_room_bytes);
+    const ByteView rest = ByteView(queue_.front().bytes).subspan(taken_from_front_);
+    const size_t count = std::min(rest.size(), chunk_bytes - chunk_.size());
+    chunk_.append(rest.first(count));
+    taken_from_front_ += count;
+    if (count < rest.size()) return;
+    if (queue_.front().taken) tell(std::move(queue_.front().taken));
+    queue_.pop_front();
+    taken_from_front_ = 0;
+  }
+}
+
+bool Upload::must_wait_for_pace() {
+  if (bytes_per_second_ == 0) return false;
+  const Duration now = calls_.loop().now();
+  if (now >= next_send_) {
+    const auto takes = std::chrono::duration_cast<Duration>(
+        std::chrono::duration<double>(static_cast<double>(chunk_.size()) / bytes_per_second_));
+    next_send_ = std::max(next_send_ + takes, now);  // makes up for a late wake-up, by one chunk at most
+    return false;
+  }
+  if (!std::exchange(sleeping_, true)) {
+    calls_.loop().after(next_send_ - now, lifetime_.guard([this] {
+      sleeping_ = false;
+      pump();
+    }));
+  }
+  return true;
+}
+
+void Upload::send(Bytes payload, bool last) {
+  vault_wire::Request request;
+  request.set_piece(result_.piece.name);
+  request.mutable_write()->set_offset(offset_);
+  request.mutable_write()->set_expected_bytes(expected_bytes_);
+  request.mutable_write()->set_last(last);
+  offset_ += payload.size();
+  for (Target& target : targets_) {
+    if (target.failed) continue;
+    Bytes own;
+    if (&target == &targets_.back()) {
+      own.swap(payload);
+    } else {
+      own.reserve(payload.size() + vault_wire::envelope_room_bytes);
+      own.append(payload);
+    }
+    ++target.unanswered;
+    calls_.call(target.holder, request, std::move(own),
+                lifetime_.guard([this, &target](const vault_wire::Reply& reply, const Bytes&) {
+                  answered(target, reply);
+                }));
+  }
+}
+
+void Upload::answered(Target& target, const vault_wire::Reply& reply) {
+  --target.unanswered;
+  if (reply.status() != vault_wire::Reply::DONE && !std::exchange(target.failed, true)) {
+    result_.failed.push_back(target.holder.name);
+    result_.reason = target.holder.name + " " + reply.reason();
+  }
+  pump();
+}
+
+void Upload::end() {
+  result_.piece.bytes = index_.file_bytes();
+  result_.piece.seal = index_.seal();
+  result_.piece.box = index_.box();
+  for (const Target& target : targets_) {
+    if (!target.failed) result_.piece.holders.push_back(target.holder.name);
+  }
+  tell(std::exchange(done_, nullptr), result_);
+}
+
+}  // namespace halo

@@ -1,0 +1,62 @@
+// Streams one piece to a few holders at once, in aligned chunks, at a set pace and with a small window.
+#pragma once
+
+#include <deque>
+
+#include "checkpoint/calls.hpp"
+
+namespace halo {
+
+class Upload : public VaultJob {
+ public:
+  struct Result {
+    Piece piece;  ///< its holders are the targets that have synced it
+    std::vector<std::string> failed;
+    std::string reason;  ///< for the last of those
+  };
+
+  /// `done` comes after `finish`, or as soon as every target has failed.
+  Upload(Calls& calls, std::string name, uint64_t expected_bytes, const Holders& targets,
+         Vault::Done<Result> done);
+
+  /// Appends an entry. `taken` is told once its memory has been freed.
+  void add(StoredEntry entry, std::function<void()> taken);
+  void finish();
+  void hurry() override;
+
+ private:
+  struct Target {
+    Holder holder;
+    size_t unanswered = 0;
+    bool failed = false;
+  };
+  struct Queued {
+    Bytes bytes;
+    std::function<void()> taken;
+  };
+
+  void pump();
+  void fill_chunk();
+  bool must_wait_for_pace();
+  void send(Bytes payload, bool last);
+  void answered(Target& target, const vault_wire::Reply& reply);
+  void end();
+
+  uint64_t expected_bytes_;
+  Vault::Done<Result> done_;
+  std::vector<Target> targets_;
+  Result result_;
+  PieceIndex index_;
+
+  std::deque<Queued> queue_;
+  size_t taken_from_front_ = 0;
+  Bytes chunk_;
+  uint64_t offset_ = 0;
+  bool finishing_ = false, index_sent_ = false;
+
+  double bytes_per_second_;
+  Duration next_send_{};
+  bool sleeping_ = false;
+};
+
+}  // namespace halo

@@ -1,0 +1,78 @@
+#include "checkpoint/wire.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/checksum.hpp"
+
+namespace halo::vault_wire {
+namespace {
+
+template <class T>
+T take_last(Bytes& bytes) {
+  if (bytes.size() < sizeof(T)) throw Corrupt("a message is too short");
+  const auto value = load<T>(bytes.end() - sizeof(T));
+  bytes.resize(bytes.size() - sizeof(T));
+  return value;
+}
+
+}  // namespace
+
+Bytes encode(const Envelope& envelope, Bytes payload) {
+  const std::string text = envelope.SerializeAsString();
+  payload.reserve(payload.size() + text.size() + sizeof(uint32_t) + sizeof(uint64_t));
+  payload.append(view_of(text));
+  put(payload, static_cast<uint32_t>(text.size()));
+  put(payload, checksum(payload));
+  return payload;
+}
+
+Message decode(Bytes bytes) {
+  Message message;
+  message.checksum = take_last<uint64_t>(bytes);
+  if (message.checksum != checksum(bytes)) throw Corrupt("a message was damaged on its way");
+  const auto length = take_last<uint32_t>(bytes);
+  if (length > bytes.size() ||
+      !message.envelope.ParseFromArray(bytes.end() - length, static_cast<int>(length))) {
+    throw Corrupt("a message has no envelope");
+  }
+  bytes.resize(bytes.size() - length);
+  message.payload = std::move(bytes);
+  return message;
+}
+
+uint64_t checksum_in(ByteView encoded) { return load<uint64_t>(encoded.last(sizeof(uint64_t)).data()); }
+
+Reply reply_of(Reply::Status status, const std::string& reason) {
+  Reply reply;
+  reply.set_status(status);
+  reply.set_reason(reason);
+  return reply;
+}
+
+Box to_wire(const halo::Box& box) {
+  Box wire;
+  for (const Vec3& corner : {box.low, box.high}) {
+    for (size_t axis = 0; axis < 3; ++axis) wire.add_corners(corner[axis]);
+  }
+  return wire;
+}
+
+Digest to_wire(const halo::Digest& digest) {
+  Digest wire;
+  wire.set_high(digest.high);
+  wire.set_low(digest.low);
+  return wire;
+}
+
+halo::Box from_wire(const Box& box) {
+  const auto& at = box.corners();
+  if (at.size() != 6 || std::any_of(at.begin(), at.end(), [](double value) { return std::isnan(value); })) {
+    throw Corrupt("a box does not have six numbers");
+  }
+  return {{at[0], at[1], at[2]}, {at[3], at[4], at[5]}};
+}
+
+halo::Digest from_wire(const Digest& digest) { return {digest.high(), digest.low()}; }
+
+}  // namespace halo::vault_wire
