@@ -36,14 +36,6 @@ struct LocalCopy {
   Overlap overlap;
 };
 
-/// The stencil waits for memory, so wider vectors than AVX2's gain nothing.
-Simd widest_useful() {
-#if defined(__x86_64__)
-  if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2")) return Simd::avx2;
-#endif
-  return Simd::scalar;
-}
-
 /// Cuts a range along z, and then y, until each part fits a parcel.
 void split_for_parcels(const VoxelRange& range, std::vector<VoxelRange>& parts) {
   if (range.count() * sizeof(double) <= max_parcel_bytes * 3 / 4) {
@@ -230,7 +222,7 @@ Vec3 GridSet::gradient(uint32_t grid, Vec3 position) const {
 
 void GridSet::diffuse(Workers& workers) {
   for (std::vector<Patch>& patches : grids_->patches) {
-    for (Patch& patch : patches) patch.diffuse(workers, widest_useful());
+    for (Patch& patch : patches) patch.diffuse(workers, detail::widest_simd());
   }
 }
 

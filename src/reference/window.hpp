@@ -1,0 +1,54 @@
+// Checks part of a run that no one machine could hold, by recomputing a window of space.
+//
+// In one step, nothing farther away than influence_per_step can affect a place. So the state in a window
+// follows from the state n steps earlier in the window grown by n times that. The reference steps this
+// part alone, and sheds its outer layer, which has become wrong, after each step.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "agents/parcel.hpp"
+
+namespace halo {
+
+/// Infinite if the model declares no longest move.
+double influence_per_step(const Model& model);
+
+/// The points within `reach` of `centre` on every axis, also round periodic walls. No two boxes overlap.
+std::vector<Box> cube_around(const Domain& domain, Vec3 centre, double reach);
+
+/// Calls `take` once for each parcel of one state that touches `boxes`.
+using ParcelSource =
+    std::function<void(const std::vector<Box>& boxes, const std::function<void(ByteView parcel)>& take)>;
+
+/// Two states of one run.
+struct Stretch {
+  ModelPtr model;
+  uint64_t seed = 0;
+  uint64_t from_step = 0, to_step = 0;
+  ParcelSource earlier;  ///< a save or an import; none for the model's own first state
+  ParcelSource later;
+};
+
+struct Window {
+  Vec3 centre;
+  double half_side = 0;
+  /// If this is narrower than influence can cross, a difference may be the margin's fault.
+  double margin = 0;
+  /// Rather than hold more agents than this, the check throws BadInput.
+  uint64_t most_agents = UINT64_MAX;
+};
+
+struct WindowResult {
+  uint64_t agents = 0, letters = 0, voxels = 0;  ///< that the later state has in the window
+  uint64_t updates = 0;                          ///< that the reference made
+  std::string difference;                        ///< the first; empty if every bit agrees
+};
+
+/// Throws Corrupt for a bad parcel, and whatever the sources throw.
+WindowResult check_window(const Stretch& stretch, const Window& window);
+
+}  // namespace halo

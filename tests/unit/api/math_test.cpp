@@ -1,0 +1,78 @@
+#include <gtest/gtest.h>
+
+#include <bit>
+#include <cmath>
+#include <cstdint>
+#include <halo/math.hpp>
+#include <vector>
+
+namespace halo {
+namespace {
+
+struct Function {
+  const char* name;
+  double (*ours)(double);
+  long double (*precise)(long double);
+  double low, high;
+  uint64_t pinned;  ///< a hash of the bits of all its results
+};
+
+constexpr int points = 10000;
+
+double argument(const Function& function, int i) {
+  return function.low + (function.high - function.low) * (i + 0.5) / points;
+}
+
+const std::vector<Function> functions = {
+    {"exp", halo::exp, expl, -700, 700, 0xbc664f3a68f7a5d0},
+    {"exp2", halo::exp2, exp2l, -1000, 1000, 0xb9cbc25b6135b610},
+    {"expm1", halo::expm1, expm1l, -2, 2, 0xe055dc2b16f7334d},
+    {"log", halo::log, logl, 0, 1000, 0x404eed33c5b20625},
+    {"log2", halo::log2, log2l, 0, 1000, 0x1b1aa6af68e287bf},
+    {"log10", halo::log10, log10l, 0, 1000, 0x48b90d604b24cefc},
+    {"log1p", halo::log1p, log1pl, -1, 2, 0x1ade5eb79872733c},
+    {"cbrt", halo::cbrt, cbrtl, -1000, 1000, 0x26f562bade3f6b12},
+    {"sin", halo::sin, sinl, -1e4, 1e4, 0x43b33771e7b9de6c},
+    {"cos", halo::cos, cosl, -1e4, 1e4, 0xc7691f0d7342db98},
+    {"tan", halo::tan, tanl, -10, 10, 0xcf9d25adad065a2c},
+    {"asin", halo::asin, asinl, -1, 1, 0xbb86087b213f6780},
+    {"acos", halo::acos, acosl, -1, 1, 0xaf3c3589105db40a},
+    {"atan", halo::atan, atanl, -50, 50, 0x35219dbb318b8e4f},
+    {"sinh", halo::sinh, sinhl, -50, 50, 0x5b77ae65907aa749},
+    {"cosh", halo::cosh, coshl, -50, 50, 0xd7406de62f138cf1},
+    {"tanh", halo::tanh, tanhl, -10, 10, 0xb7097f422a3de792},
+    {"erf", halo::erf, erfl, -5, 5, 0xbe0ea7c5ca186c3a},
+    {"tgamma", halo::tgamma, tgammal, 0, 100, 0xc1d345d630f2e876},
+    {"lgamma", halo::lgamma, lgammal, 3, 1000, 0x731bbb5e3b92d3d0},
+    {"pow", [](double x) { return halo::pow(x, 2.75); }, [](long double x) { return powl(x, 2.75); }, 0, 100,
+     0x345df2a49eafe280},
+    {"atan2", [](double y) { return halo::atan2(y, -3); }, [](long double y) { return atan2l(y, -3); }, -9, 9,
+     0x491ab73bbc13d133},
+    {"hypot", [](double x) { return halo::hypot(x, 3); }, [](long double x) { return hypotl(x, 3); }, -9, 9,
+     0x3340ba4ba7520d76},
+};
+
+TEST(Math, IsWithinOneUnitInTheLastPlace) {
+  for (const Function& function : functions) {
+    for (int i = 0; i < points; ++i) {
+      const double x = argument(function, i);
+      const long double precise = function.precise(x);
+      ASSERT_LE(std::abs(function.ours(x) - precise), 0x1p-52L * std::abs(precise))
+          << function.name << " " << x;
+    }
+  }
+}
+
+// If this fails, digests of the same run differ between this machine or version of SLEEF and others.
+TEST(Math, GivesThePinnedBits) {
+  for (const Function& function : functions) {
+    uint64_t hash = 0;
+    for (int i = 0; i < points; ++i) {
+      hash = (hash ^ std::bit_cast<uint64_t>(function.ours(argument(function, i)))) * 0x100000001b3;
+    }
+    EXPECT_EQ(hash, function.pinned) << function.name;
+  }
+}
+
+}  // namespace
+}  // namespace halo
