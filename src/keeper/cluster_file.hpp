@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "platform/network.hpp"
@@ -30,6 +31,9 @@ struct ClusterFile {
   std::filesystem::path keys;  ///< the folder of the cluster's keys
 };
 
+/// Where init_cluster puts the keys, beside the file.
+constexpr std::string_view keys_folder = "keys";
+
 /// What `halo cluster init` is told.
 struct ClusterPlan {
   std::vector<Address> nodes;  ///< at least the keepers: the first `keepers` of these
@@ -39,7 +43,7 @@ struct ClusterPlan {
   bool encrypt_bulk = true;
 };
 
-/// Writes a new cluster file at `path`, and new keys in the folder `keys` beside it.
+/// Writes a new cluster file at `path`, and new keys beside it.
 /// Throws BadInput if the plan cannot work, or if either exists already.
 ClusterFile init_cluster(const ClusterPlan& plan, const std::filesystem::path& path);
 

@@ -12,6 +12,19 @@
 
 namespace halo {
 
+class RealLoop;
+
+struct KeeperOptions {
+  std::filesystem::path data_folder;  ///< the node's; the keeper uses the folder `keeper` in it
+  EtcdPorts etcd;                     ///< unless zero, these override the cluster file's
+  std::string listen_host;            ///< the IP address that etcd binds, if not the advertised one
+};
+
+/// For every node of a cluster. The node's address is `network`'s. etcd is found by $HALO_ETCD, then
+/// beside this program, then on $PATH; it dies with the thread that runs `loop`.
+std::unique_ptr<Keeper> make_cluster_keeper(RealLoop& loop, Network& network, const ClusterFile& file,
+                                            const KeeperOptions& options);
+
 /// For a run on one node: a store in memory, and the anchor on the node's own disk.
 /// Every start is a new generation.
 std::unique_ptr<Keeper> make_solo_keeper(Loop& loop, Disk& disk);

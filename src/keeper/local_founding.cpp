@@ -1,0 +1,91 @@
+// What the commands do to the keepers' folders of a local run, all of which they can see at once.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <fstream>
+#include <sstream>
+
+#include "keeper/keepers.hpp"
+#include "keeper/record.hpp"
+#include "platform/real/real_disk.hpp"
+
+namespace halo {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace keeping;
+
+/// The newest record in any of the folders, and the highest promise.
+Saved newest_saved(std::span<const fs::path> data_folders) {
+  Saved newest;
+  std::optional<fs::path> damaged;
+  for (const fs::path& folder : data_folders) {
+    const std::ifstream file(folder / saved_path, std::ios::binary);
+    if (!file) continue;
+    std::ostringstream bytes;
+    bytes << file.rdbuf();
+    try {
+      const Saved saved = decode_saved(view_of(bytes.view()));
+      if (saved.promised() > newest.promised()) *newest.mutable_promised() = saved.promised();
+      if (saved.record().version() > newest.record().version()) *newest.mutable_record() = saved.record();
+    } catch (const Corrupt&) {
+      damaged = folder / saved_path;
+    }
+  }
+  if (damaged && !newest.has_record()) {
+    throw Corrupt(fmt::format("{} is damaged, and there is no other copy", damaged->string()));
+  }
+  return newest;
+}
+
+void write_durably(const fs::path& folder, const Saved& saved) {
+  RealLoop loop;
+  RealDisk disk(loop, folder);
+  disk.replace(saved_path, encode_saved(saved), [&](std::error_code error) {
+    if (error) throw fs::filesystem_error("cannot write", folder / saved_path, error);
+    loop.stop();
+  });
+  loop.run();
+}
+
+/// Gives the first `holders` folders a record that outranks all earlier ones, then clears the others.
+void reseed(const ClusterFile& file, size_t holders, std::span<const fs::path> data_folders) {
+  HALO_CHECK(holders <= data_folders.size());
+  const Saved newest = newest_saved(data_folders);
+  if (newest.has_record()) {
+    Saved saved;
+    saved.set_cluster(file.identity);
+    saved.mutable_promised()->set_round(newest.promised().round() + 1);
+    Record& record = *saved.mutable_record();
+    *record.mutable_version()->mutable_ballot() = saved.promised();
+    *record.mutable_anchor() = newest.record().anchor();
+    record.set_generation(newest.record().generation());
+    for (const auto& keeper : file.keepers) *record.add_witnesses() = make_seat(keeper.address, 0);
+    for (const fs::path& folder : data_folders.first(holders)) write_durably(folder, saved);
+  }
+  for (size_t i = 0; i < data_folders.size(); ++i) {
+    fs::remove(data_folders[i] / hints_path);
+    if (i >= holders || !newest.has_record()) fs::remove_all((data_folders[i] / saved_path).parent_path());
+  }
+}
+
+}  // namespace
+
+std::optional<Anchor> newest_anchor(std::span<const fs::path> data_folders) {
+  const Saved newest = newest_saved(data_folders);
+  if (newest.record().anchor().generation() == 0) return std::nullopt;
+  return from_stored(newest.record().anchor());
+}
+
+ClusterFile found_local_cluster(const fs::path& path, const std::vector<Address>& nodes,
+                                std::span<const fs::path> data_folders) {
+  fs::remove(path);
+  fs::remove_all(path.parent_path() / keys_folder);
+  ClusterFile file = init_cluster({.nodes = nodes, .etcd_members = 1, .encrypt_bulk = false}, path);
+  reseed(file, file.keepers.size(), data_folders);
+  return file;
+}
+
+void found_solo(std::span<const fs::path> data_folders) { reseed({}, 1, data_folders); }
+
+}  // namespace halo

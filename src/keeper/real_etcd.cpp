@@ -1,0 +1,232 @@
+#include "keeper/real_etcd.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <cstdlib>
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "base/error.hpp"
+
+namespace halo::keeping {
+namespace {
+
+namespace fs = std::filesystem;
+namespace ip = boost::asio::ip;
+using nlohmann::json;
+using namespace std::chrono_literals;
+
+constexpr uintmax_t max_log_bytes = 4 << 20;
+
+std::string unbracketed(const std::string& host) {
+  return host.starts_with('[') ? host.substr(1, host.size() - 2) : host;
+}
+
+/// etcd binds only IP addresses, so on a host that goes by name it listens on all of them.
+std::string bindable(const std::string& host) {
+  boost::system::error_code not_an_address;
+  ip::make_address(unbracketed(host), not_an_address);
+  if (!not_an_address) return host;
+  return host == "localhost" ? "127.0.0.1" : "0.0.0.0";
+}
+
+std::string port_of(const std::string& url) { return url.substr(url.rfind(':') + 1); }
+
+/// etcd's JSON has 64-bit numbers as strings, and leaves out those that are zero.
+uint64_t number_in(const json& object, const char* key) {
+  const auto found = object.find(key);
+  if (found == object.end() || !found->is_string()) return 0;
+  return std::strtoull(found->get_ref<const std::string&>().c_str(), nullptr, 10);
+}
+
+bool succeeded(const std::optional<json>& reply) { return reply && reply->contains("header"); }
+
+Health health_from(const json& list) {
+  Health health;
+  health.set_store_id(number_in(list["header"], "cluster_id"));
+  for (const json& member : list.value("members", json::array())) {
+    Listed& listed = *health.add_listed();
+    listed.set_id(number_in(member, "ID"));
+    listed.set_peer_url(member.value("/peerURLs/0"_json_pointer, ""));
+    listed.set_learner(member.value("isLearner", false));
+  }
+  return health;
+}
+
+class RealClient final : public Etcd::Client {
+ public:
+  RealClient(RealLoop& loop, Keys keys, const View& view)
+      : first_(static_cast<size_t>(getpid())),
+        store_(loop, {std::move(keys), spread({view.endpoints().begin(), view.endpoints().end()}),
+                      view.store_id()}) {}
+
+  Store& store() override { return store_; }
+  void set_endpoints(std::vector<std::string> endpoints) override {
+    if (endpoints != endpoints_) store_.set_endpoints(spread(std::move(endpoints)));
+  }
+
+ private:
+  /// Nodes begin with different members, which then share the work of their connections.
+  std::vector<Address> spread(std::vector<Address> endpoints) {
+    endpoints_ = endpoints;
+    if (endpoints.empty()) return endpoints;
+    std::ranges::rotate(endpoints, endpoints.begin() + static_cast<ptrdiff_t>(first_ % endpoints.size()));
+    return endpoints;
+  }
+
+  size_t first_;
+  std::vector<Address> endpoints_;
+  EtcdStore store_;
+};
+
+}  // namespace
+
+fs::path find_etcd() {
+  std::vector<fs::path> places;
+  if (const char* chosen = std::getenv("HALO_ETCD")) places.emplace_back(chosen);
+  places.push_back(fs::read_symlink("/proc/self/exe").parent_path() / "etcd");
+  const char* path = std::getenv("PATH");
+  std::istringstream folders(path != nullptr ? path : "");
+  for (std::string folder; std::getline(folders, folder, ':');) places.push_back(fs::path(folder) / "etcd");
+  for (const fs::path& place : places) {
+    if (access(place.c_str(), X_OK) == 0 && fs::is_regular_file(place)) return fs::absolute(place);
+  }
+  throw BadInput("etcd is missing: run scripts/build, or set HALO_ETCD to the path of etcd 3.4");
+}
+
+RealEtcd::RealEtcd(RealLoop& loop, const Address& node, const ClusterFile& file, const KeeperOptions& options)
+    : loop_(loop),
+      program_(find_etcd()),
+      folder_(fs::absolute(options.data_folder) / "keeper"),
+      keys_(keys_in(file.keys)),
+      host_(host_of(node)),
+      listen_host_(bindable(options.listen_host.empty() ? host_ : options.listen_host)),
+      alone_(file.etcd_members == 1),
+      ports_(options.etcd) {
+  const auto listed = std::ranges::find(file.keepers, node, &ClusterFile::Keeper::address);
+  if (listed == file.keepers.end()) return;
+  if (ports_.client == 0) ports_.client = listed->etcd.client;
+  if (ports_.peer == 0) ports_.peer = listed->etcd.peer;
+}
+
+Urls RealEtcd::offer() {
+  // If someone takes a free port before etcd does, the member ends and the next offer has others.
+  const ip::tcp::endpoint any_port(ip::make_address(unbracketed(listen_host_)), 0);
+  const ip::tcp::acceptor client(loop_.context(), any_port);
+  const ip::tcp::acceptor peer(loop_.context(), any_port);
+  Urls urls;
+  urls.set_client(fmt::format("{}:{}", host_, ports_.client != 0 ? ports_.client : client.local_endpoint().port()));
+  urls.set_peer(fmt::format("https://{}:{}", host_, ports_.peer != 0 ? ports_.peer : peer.local_endpoint().port()));
+  return urls;
+}
+
+std::vector<std::string> RealEtcd::command(const Member& member, uint64_t token) const {
+  const Keys keys = keys_for_host(keys_, unbracketed(host_), folder_ / "etcd");
+  std::vector<std::string> words{program_};
+  const auto set = [&](std::string_view flag, const auto& value) {
+    words.push_back(fmt::format("--{}={}", flag, value));
+  };
+  set("name", fmt::format("{:016x}", member.ticket()));
+  set("data-dir", (folder_ / "etcd" / "data").string());
+  set("initial-cluster", member.initial_cluster());
+  set("initial-cluster-token", token);
+  set("initial-cluster-state", member.joins() ? "existing" : "new");
+  set("initial-advertise-peer-urls", member.urls().peer());
+  set("advertise-client-urls", "https://" + member.urls().client());
+  set("listen-peer-urls", fmt::format("https://{}:{}", listen_host_, port_of(member.urls().peer())));
+  set("listen-client-urls", fmt::format("https://{}:{}", listen_host_, port_of(member.urls().client())));
+  for (const std::string side : {"", "peer-"}) {
+    set(side + "cert-file", keys.certificate.string());
+    set(side + "key-file", keys.private_key.string());
+    set(side + "trusted-ca-file", keys.authority.string());
+    set(side + "client-cert-auth", true);
+  }
+  // A machine may call from another of its addresses; holding the cluster's key is what counts.
+  set("experimental-peer-skip-client-san-verification", true);
+
+  // No member ever reads its folder back, so syncing it would only make etcd wait behind the saves.
+  set("unsafe-no-fsync", true);
+  // The steward changes one member at a time, and founds the store anew if a quorum is lost.
+  set("strict-reconfig-check", false);
+  // A member that is alone has no peer to wait for, and its first election is most of its start-up.
+  set("heartbeat-interval", alone_ ? 20 : 100);
+  set("election-timeout", alone_ ? 100 : 1000);
+  set("pre-vote", true);
+
+  set("auto-compaction-mode", "periodic");
+  set("auto-compaction-retention", "30s");
+  set("snapshot-count", 5000);
+  set("max-snapshots", 2);
+  set("max-wals", 2);
+  set("quota-backend-bytes", 1 << 30);
+  set("logger", "zap");
+  set("log-level", "error");
+  return words;
+}
+
+void RealEtcd::start(const Member& member, uint64_t token, std::function<void(const std::string&)> ended) {
+  stop();
+  try {
+    fs::remove_all(folder_ / "etcd");
+    fs::create_directories(folder_ / "etcd");
+    child_.emplace(command(member, token), folder_ / "etcd.log");
+    own_member_.emplace(loop_, EtcdStore::Options{keys_, {member.urls().client()}});
+    watch_child(std::move(ended));
+  } catch (const std::exception& error) {
+    const std::string why = fmt::format("cannot start etcd on {}: {}", host_, error.what());
+    loop_.after({}, running_.guard([ended = std::move(ended), why] { ended(why); }));
+  }
+}
+
+void RealEtcd::watch_child(std::function<void(const std::string&)> ended) {
+  const fs::path log = folder_ / "etcd.log";
+  if (const auto ending = child_->ending()) {
+    return ended(fmt::format("etcd on {} {}; see {}", host_, *ending, log.string()));
+  }
+  std::error_code ignored;
+  if (fs::file_size(log, ignored) > max_log_bytes) fs::resize_file(log, 0, ignored);
+  loop_.after(100ms, running_.guard([this, ended = std::move(ended)] { watch_child(ended); }));
+}
+
+void RealEtcd::stop() {
+  running_.cancel();
+  own_member_.reset();
+  if (!child_) return;
+  child_.reset();
+  std::error_code ignored;
+  fs::remove_all(folder_ / "etcd", ignored);
+}
+
+void RealEtcd::probe(Store::Reply<Health> reply) {
+  if (!own_member_) return loop_.after({}, [reply = std::move(reply)] { reply(std::nullopt); });
+  // A write whose condition never holds: it needs a quorum and room, and changes nothing.
+  static const json never = json::parse(R"({
+    "compare": [{"key": "AA==", "target": "VERSION", "result": "LESS", "version": 0}],
+    "success": [{"request_put": {"key": "AA=="}}]})");
+  own_member_->call("/v3/kv/txn", never, [this, reply = std::move(reply)](const std::optional<json>& written) {
+    if (!succeeded(written)) return reply(std::nullopt);
+    own_member_->call("/v3/cluster/member/list", json::object(), [reply](const std::optional<json>& list) {
+      reply(succeeded(list) ? std::optional(health_from(*list)) : std::nullopt);
+    });
+  });
+}
+
+void RealEtcd::change(const std::string& endpoint, const Change& change, std::function<void(bool)> done) {
+  changer_.emplace(loop_, EtcdStore::Options{keys_, {endpoint}, change.store_id});
+  auto answered = [done = std::move(done)](const std::optional<json>& reply) { done(succeeded(reply)); };
+  if (change.kind == Change::Kind::add_learner) {
+    const json learner = {{"peerURLs", json::array({change.member.peer_url()})}, {"isLearner", true}};
+    return changer_->call("/v3/cluster/member/add", learner, answered);
+  }
+  const char* path = change.kind == Change::Kind::promote ? "/v3/cluster/member/promote" : "/v3/cluster/member/remove";
+  changer_->call(path, {{"ID", std::to_string(change.member.id())}}, answered);
+}
+
+std::unique_ptr<Etcd::Client> RealEtcd::connect(const View& view) {
+  return std::make_unique<RealClient>(loop_, keys_, view);
+}
+
+}  // namespace halo::keeping

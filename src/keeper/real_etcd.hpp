@@ -1,0 +1,47 @@
+// etcd itself: this node's member as a child process, and clients of its JSON API.
+#pragma once
+
+#include <optional>
+
+#include "keeper/child_process.hpp"
+#include "keeper/etcd.hpp"
+#include "keeper/keepers.hpp"
+#include "platform/real/etcd_store.hpp"
+
+namespace halo::keeping {
+
+/// Throws BadInput if there is none.
+std::filesystem::path find_etcd();
+
+class RealEtcd final : public Etcd {
+ public:
+  RealEtcd(RealLoop& loop, const Address& node, const ClusterFile& file, const KeeperOptions& options);
+  ~RealEtcd() override { stop(); }
+
+  Urls offer() override;
+  void start(const Member& member, uint64_t token, std::function<void(const std::string&)> ended) override;
+  void stop() final;
+  void probe(Store::Reply<Health> reply) override;
+  void change(const std::string& endpoint, const Change& change, std::function<void(bool)> done) override;
+  std::unique_ptr<Client> connect(const View& view) override;
+
+ private:
+  std::vector<std::string> command(const Member& member, uint64_t token) const;
+  void watch_child(std::function<void(const std::string&)> ended);
+
+  RealLoop& loop_;
+  const std::filesystem::path program_;
+  const std::filesystem::path folder_;
+  const Keys keys_;
+  const std::string host_;
+  const std::string listen_host_;
+  const bool alone_;
+  EtcdPorts ports_;
+
+  std::optional<ChildProcess> child_;
+  std::optional<EtcdStore> own_member_;
+  std::optional<EtcdStore> changer_;
+  Lifetime running_;
+};
+
+}  // namespace halo::keeping

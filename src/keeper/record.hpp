@@ -1,0 +1,57 @@
+// The order of records, the quorums that agree on them, and their form on disk.
+#pragma once
+
+#include <compare>
+#include <map>
+#include <set>
+#include <string>
+
+#include "keeper/keeper.hpp"
+#include "keeper/keeping.pb.h"
+#include "platform/network.hpp"
+
+namespace halo::keeping {
+
+using Seats = google::protobuf::RepeatedPtrField<Seat>;
+
+std::strong_ordering operator<=>(const Ballot& a, const Ballot& b);
+std::strong_ordering operator<=>(const Version& a, const Version& b);
+std::strong_ordering operator<=>(const StoredAnchor& a, const StoredAnchor& b);
+inline bool operator==(const Ballot& a, const Ballot& b) { return (a <=> b) == 0; }
+inline bool operator==(const Version& a, const Version& b) { return (a <=> b) == 0; }
+bool operator==(const Seat& a, const Seat& b);
+
+Seat make_seat(const Address& address, uint64_t incarnation);
+StoredAnchor to_stored(Anchor anchor);
+Anchor from_stored(const StoredAnchor& stored);
+
+/// The witnesses' addresses, those of the outgoing ones included.
+std::set<Address> witnesses_of(const Record& record);
+
+/// Who has answered, and from which of its lives.
+struct Answer {
+  uint64_t incarnation = 0;
+  bool blank = false;  ///< found no record on its disk
+};
+using Answers = std::map<Address, Answer>;
+
+/// How many of `witnesses` must answer when some speak only from a disk that they found at start-up:
+/// so many that they share two with any majority, since one of the two may have an old disk.
+size_t disk_quorum(size_t witnesses);
+
+/// True if `answers` hold a majority of the very lives that were seated, whose memory cannot be old,
+/// or else a disk quorum. Any two quorums thus share a witness that has forgotten nothing.
+bool is_quorum(const Seats& witnesses, const Answers& answers);
+
+/// The same for both the witnesses and the outgoing ones.
+bool is_quorum(const Record& record, const Answers& answers);
+
+/// Paths in a node's data folder.
+inline const std::string saved_path = "keeper/state";
+inline const std::string hints_path = "keeper/witnesses";
+
+Bytes encode_saved(const Saved& saved);
+/// Throws Corrupt.
+Saved decode_saved(ByteView bytes);
+
+}  // namespace halo::keeping
