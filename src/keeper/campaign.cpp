@@ -15,7 +15,8 @@ constexpr uint64_t overruling_leap = 1000;
 
 bool strike(Seats& seats, const std::set<std::string>& gone) {
   const auto kept_end = std::remove_if(seats.begin(), seats.end(), [&](const Seat& seat) {
-    return gone.contains(seat.address()) || gone.contains(seat.address().substr(0, seat.address().rfind(':')));
+    return gone.contains(seat.address()) ||
+           gone.contains(seat.address().substr(0, seat.address().rfind(':')));
   });
   const bool struck = kept_end != seats.end();
   seats.erase(kept_end, seats.end());
@@ -122,7 +123,8 @@ std::string Campaign::obstacle() const {
       blank.push_back(address);
     }
   }
-  if (newest_.witnesses().empty()) return "every node that held the newest saved step's record is declared gone";
+  if (newest_.witnesses().empty())
+    return "every node that held the newest saved step's record is declared gone";
   if (silent.empty() && blank.size() < 2) return "the keepers are choosing a steward";
   if (newest_.generation() == 0) return fmt::format("waiting for {} to start", fmt::join(silent, ", "));
 

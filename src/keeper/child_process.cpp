@@ -29,7 +29,7 @@ constexpr int cannot_execute = 127;
 /// fork would make every page of a node's gigabytes copy-on-write, and may be refused for their size.
 [[gnu::noinline]] pid_t spawn(char* const* arguments, int log) {
   const pid_t parent = getpid();
-  const pid_t pid = vfork();  // NOLINT(clang-analyzer-security.insecureAPI.vfork)
+  const pid_t pid = vfork();                     // NOLINT(clang-analyzer-security.insecureAPI.vfork)
   if (pid == 0) become(arguments, log, parent);  // NOLINT(clang-analyzer-unix.Vfork)
   return pid;
 }

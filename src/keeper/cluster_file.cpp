@@ -8,7 +8,6 @@
 #include <fstream>
 #include <random>
 #include <set>
-#include <sstream>
 
 #include "base/error.hpp"
 #include "platform/real/keys.hpp"
@@ -43,16 +42,16 @@ uint16_t port_after(uint16_t first, int64_t offset) {
 }
 
 std::string to_toml(const ClusterFile& file) {
-  const auto quoted = [](const std::string& text) { return (std::ostringstream() << toml::value(text)).str(); };
   std::string text = fmt::format(
-      "# Give this file and its keys to every node and client. Whoever has the keys can run code on the nodes.\n"
-      "identity = {}\nkeys = {}\netcd_members = {}\nencrypt_bulk = {}\n\n"
+      "# Give this file and its keys to every node and client. Whoever has the keys can run code on the "
+      "nodes.\n"
+      "identity = {:?}\nkeys = {:?}\netcd_members = {}\nencrypt_bulk = {}\n\n"
       "# The nodes that found the cluster. Others find it through them, and need not be listed.\n"
       "# A port of 0 means any free one.",
-      quoted(file.identity), quoted(std::string(keys_folder)), file.etcd_members, file.encrypt_bulk);
+      file.identity, keys_folder, file.etcd_members, file.encrypt_bulk);
   for (const auto& keeper : file.keepers) {
-    text += fmt::format("\n[[keeper]]\naddress = {}\netcd_client_port = {}\netcd_peer_port = {}\n",
-                        quoted(keeper.address), keeper.etcd.client, keeper.etcd.peer);
+    text += fmt::format("\n[[keeper]]\naddress = {:?}\netcd_client_port = {}\netcd_peer_port = {}\n",
+                        keeper.address, keeper.etcd.client, keeper.etcd.peer);
   }
   return text;
 }
@@ -82,9 +81,9 @@ ClusterFile from_toml(const toml::table& table) {
   for (const toml::node& node : *keepers) {
     const toml::table& keeper = *node.as_table();
     allow_only(keeper, {"address", "etcd_client_port", "etcd_peer_port"});
-    file.keepers.push_back({setting<std::string>(keeper, "address", ""),
-                            {setting<uint16_t>(keeper, "etcd_client_port", 0),
-                             setting<uint16_t>(keeper, "etcd_peer_port", 0)}});
+    file.keepers.push_back(
+        {setting<std::string>(keeper, "address", ""),
+         {setting<uint16_t>(keeper, "etcd_client_port", 0), setting<uint16_t>(keeper, "etcd_peer_port", 0)}});
   }
   validate(file);
   return file;
@@ -96,8 +95,8 @@ std::string host_of(const Address& address) {
   const size_t colon = address.rfind(':');
   const char* end = address.data() + address.size();
   uint16_t port = 0;
-  if (colon == 0 || colon == Address::npos || std::from_chars(address.data() + colon + 1, end, port).ptr != end ||
-      port == 0) {
+  if (colon == 0 || colon == Address::npos ||
+      std::from_chars(address.data() + colon + 1, end, port).ptr != end || port == 0) {
     throw BadInput(fmt::format("'{}' is not an address: write HOST:PORT", address));
   }
   return address.substr(0, colon);
@@ -110,15 +109,19 @@ ClusterFile init_cluster(const ClusterPlan& plan, const fs::path& path) {
   file.encrypt_bulk = plan.encrypt_bulk;
   file.keys = fs::absolute(path).parent_path() / keys_folder;
   for (const Address& address : plan.nodes) {
-    const auto beside = [host = host_of(address)](const auto& other) { return host_of(other.address) == host; };
+    const auto beside = [host = host_of(address)](const auto& other) {
+      return host_of(other.address) == host;
+    };
     if (file.keepers.size() == plan.keepers) continue;
     const int64_t offset = 2 * std::ranges::count_if(file.keepers, beside);
-    file.keepers.push_back({address, {port_after(plan.etcd.client, offset), port_after(plan.etcd.peer, offset)}});
+    file.keepers.push_back(
+        {address, {port_after(plan.etcd.client, offset), port_after(plan.etcd.peer, offset)}});
   }
   file.etcd_members = plan.etcd_members != 0 ? plan.etcd_members : (file.keepers.size() - 1) / 2 * 2 + 1;
   validate(file);
   for (const fs::path& taken : {path, file.keys}) {
-    if (fs::exists(taken)) throw BadInput(taken.string() + " exists already: choose another folder, or remove it");
+    if (fs::exists(taken))
+      throw BadInput(taken.string() + " exists already: choose another folder, or remove it");
   }
 
   fs::create_directories(file.keys);
@@ -129,14 +132,16 @@ ClusterFile init_cluster(const ClusterPlan& plan, const fs::path& path) {
 
 ClusterFile read_cluster_file(const fs::path& path) {
   if (!fs::is_regular_file(path)) {
-    throw BadInput(fmt::format("there is no cluster file at {}: `halo cluster init` writes one", path.string()));
+    throw BadInput(
+        fmt::format("there is no cluster file at {}: `halo cluster init` writes one", path.string()));
   }
   try {
     ClusterFile file = from_toml(toml::parse_file(path.string()));
     file.keys = fs::absolute(path).parent_path() / file.keys;
     return file;
   } catch (const toml::parse_error& error) {
-    throw BadInput(fmt::format("{}, line {}: {}", path.string(), error.source().begin.line, error.description()));
+    throw BadInput(
+        fmt::format("{}, line {}: {}", path.string(), error.source().begin.line, error.description()));
   } catch (const BadInput& error) {
     throw BadInput(fmt::format("{}: {}", path.string(), error.what()));
   }

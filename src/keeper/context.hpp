@@ -26,7 +26,12 @@ constexpr size_t max_witnesses = 5;
 class Context {
  public:
   Context(Loop& loop, Network& network, Disk& disk, Etcd& etcd, ClusterFile file, uint64_t seed)
-      : loop(loop), network(network), disk(disk), etcd(etcd), file(std::move(file)), random_(seed),
+      : loop(loop),
+        network(network),
+        disk(disk),
+        etcd(etcd),
+        file(std::move(file)),
+        random_(seed),
         seat(make_seat(network.address(), draw())) {}
 
   /// A random number that is not zero.

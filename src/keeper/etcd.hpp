@@ -39,7 +39,8 @@ class Etcd {
   /// Answers, unless the member is stopped first: with nothing unless it has just committed something.
   virtual void probe(Store::Reply<Health> reply) = 0;
 
-  /// Answers, unless another change is begun first: false if the change was refused, or may not have been made.
+  /// Answers, unless another change is begun first: false if the change was refused, or may not have been
+  /// made.
   virtual void change(const std::string& endpoint, const Change& change, std::function<void(bool)> done) = 0;
 
   virtual std::unique_ptr<Client> connect(const View& view) = 0;

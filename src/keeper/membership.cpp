@@ -95,7 +95,8 @@ bool Membership::found(Record& record) {
   record.clear_store_id();
   record.mutable_members()->Assign(members.begin(), members.end());
   for (Member& member : *record.mutable_members()) member.set_initial_cluster(initial_cluster(members));
-  spdlog::info("founding generation {} of the store with {} etcd members", record.generation(), members.size());
+  spdlog::info("founding generation {} of the store with {} etcd members", record.generation(),
+               members.size());
   return true;
 }
 
@@ -131,8 +132,10 @@ void Membership::reconfigure(const Record& record) {
     if (health == nullptr) continue;
     for (const Listed& listed : health->listed()) {
       const std::string& endpoint = member.urls().client();
-      if (!has_peer_url(record, listed.peer_url())) return request(endpoint, {Etcd::Change::Kind::remove, record.store_id(), listed});
-      if (listed.learner()) return request(endpoint, {Etcd::Change::Kind::promote, record.store_id(), listed});
+      if (!has_peer_url(record, listed.peer_url()))
+        return request(endpoint, {Etcd::Change::Kind::remove, record.store_id(), listed});
+      if (listed.learner())
+        return request(endpoint, {Etcd::Change::Kind::promote, record.store_id(), listed});
     }
   }
   if (settled && std::cmp_less(record.members_size(), context_.file.etcd_members)) {
@@ -155,7 +158,8 @@ void Membership::add_learner(const Record& record, const std::string& endpoint) 
   }
 }
 
-void Membership::request(const std::string& endpoint, const Etcd::Change& change, std::optional<Member> learner) {
+void Membership::request(const std::string& endpoint, const Etcd::Change& change,
+                         std::optional<Member> learner) {
   requesting_ = true;
   context_.etcd.change(endpoint, change, lifetime_.guard([this, learner = std::move(learner)](bool made) {
     requesting_ = false;

@@ -15,7 +15,9 @@ bool share_machine(const Address& a, const Address& b) {
 
 }  // namespace
 
-void Peers::add(const Address& address) { peers_.try_emplace(address, Peer{.heard_at = context_.loop.now()}); }
+void Peers::add(const Address& address) {
+  peers_.try_emplace(address, Peer{.heard_at = context_.loop.now()});
+}
 
 void Peers::update(const Record& record) {
   std::set<Address> needed = witnesses_of(record);

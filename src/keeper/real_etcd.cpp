@@ -118,8 +118,10 @@ Urls RealEtcd::offer() {
   const ip::tcp::acceptor client(loop_.context(), any_port);
   const ip::tcp::acceptor peer(loop_.context(), any_port);
   Urls urls;
-  urls.set_client(fmt::format("{}:{}", host_, ports_.client != 0 ? ports_.client : client.local_endpoint().port()));
-  urls.set_peer(fmt::format("https://{}:{}", host_, ports_.peer != 0 ? ports_.peer : peer.local_endpoint().port()));
+  urls.set_client(
+      fmt::format("{}:{}", host_, ports_.client != 0 ? ports_.client : client.local_endpoint().port()));
+  urls.set_peer(
+      fmt::format("https://{}:{}", host_, ports_.peer != 0 ? ports_.peer : peer.local_endpoint().port()));
   return urls;
 }
 
@@ -206,12 +208,14 @@ void RealEtcd::probe(Store::Reply<Health> reply) {
   static const json never = json::parse(R"({
     "compare": [{"key": "AA==", "target": "VERSION", "result": "LESS", "version": 0}],
     "success": [{"request_put": {"key": "AA=="}}]})");
-  own_member_->call("/v3/kv/txn", never, [this, reply = std::move(reply)](const std::optional<json>& written) {
-    if (!succeeded(written)) return reply(std::nullopt);
-    own_member_->call("/v3/cluster/member/list", json::object(), [reply](const std::optional<json>& list) {
-      reply(succeeded(list) ? std::optional(health_from(*list)) : std::nullopt);
-    });
-  });
+  own_member_->call(
+      "/v3/kv/txn", never, [this, reply = std::move(reply)](const std::optional<json>& written) {
+        if (!succeeded(written)) return reply(std::nullopt);
+        own_member_->call("/v3/cluster/member/list", json::object(),
+                          [reply](const std::optional<json>& list) {
+                            reply(succeeded(list) ? std::optional(health_from(*list)) : std::nullopt);
+                          });
+      });
 }
 
 void RealEtcd::change(const std::string& endpoint, const Change& change, std::function<void(bool)> done) {
@@ -221,7 +225,8 @@ void RealEtcd::change(const std::string& endpoint, const Change& change, std::fu
     const json learner = {{"peerURLs", json::array({change.member.peer_url()})}, {"isLearner", true}};
     return changer_->call("/v3/cluster/member/add", learner, answered);
   }
-  const char* path = change.kind == Change::Kind::promote ? "/v3/cluster/member/promote" : "/v3/cluster/member/remove";
+  const char* path =
+      change.kind == Change::Kind::promote ? "/v3/cluster/member/promote" : "/v3/cluster/member/remove";
   changer_->call(path, {{"ID", std::to_string(change.member.id())}}, answered);
 }
 

@@ -11,8 +11,9 @@ Recovery::Recovery(Loop& loop, Network& network, const std::vector<Address>& con
       contacts_(contacts.begin(), contacts.end()),
       gone_(std::move(gone)),
       progress_(std::move(progress)) {
-  network_.listen(Lane::keeper, {lifetime_.guard([this](const Address&, const Bytes& bytes) { heard(bytes); }),
-                                 [](const Address&) {}});
+  network_.listen(
+      Lane::keeper,
+      {lifetime_.guard([this](const Address&, const Bytes& bytes) { heard(bytes); }), [](const Address&) {}});
   declare();
 }
 

@@ -1,0 +1,222 @@
+// One test for each row of the table in docs/faults.md.
+#include <gmock/gmock.h>
+
+#include <optional>
+
+#include "keeper/recovery.hpp"
+#include "unit/keeper/simulated_cluster.hpp"
+
+namespace halo::keeping {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+using testing::SizeIs;
+
+class Scenario : public testing::TestWithParam<int> {
+ protected:
+  SimulatedCluster& begin(size_t nodes, size_t etcd_members = 3) {
+    cluster_.emplace(GetParam(), nodes, 3, etcd_members);
+    EXPECT_TRUE(cluster_->progresses(nodes - 1));
+    cluster_->world.run_for(5s);
+    return *cluster_;
+  }
+
+  /// Each seed aims at another node, since any of them may be the steward.
+  size_t node(size_t offset) const { return (GetParam() + offset) % std::min<size_t>(cluster_->nodes.size(), 3); }
+
+  bool recover(std::vector<std::string> gone, size_t contact) {
+    auto done = std::make_shared<bool>(false);
+    cluster_->world.add_client("operator").install([=](sim::Process& process) {
+      process.emplace<Recovery>(process.loop(), process.network(), std::vector{SimulatedCluster::address(contact)},
+                                gone, [=](const std::string& obstacle) { *done = obstacle.empty(); });
+    });
+    return cluster_->world.run_until([=] { return *done; }, 30s);
+  }
+
+  void TearDown() override { EXPECT_THAT(cluster_->violations, IsEmpty()); }
+
+ private:
+  std::optional<SimulatedCluster> cluster_;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Scenario, testing::Range(0, 6));
+
+TEST_P(Scenario, RestartedMemberRejoinsAsLearnerInTheSameGeneration) {
+  SimulatedCluster& cluster = begin(3);
+  for (size_t i = 0; i < 3; ++i) {
+    cluster[node(i)].crash();
+    cluster[node(i)].start();
+    EXPECT_TRUE(cluster.world.run_until([&] { return cluster.etcd.promotions() == i + 1; }, 30s));
+    EXPECT_TRUE(cluster.progresses(node(i)));
+  }
+  EXPECT_EQ(cluster.etcd.foundings(), 1U);
+  EXPECT_THAT(cluster.etcd.voters(), SizeIs(3));
+}
+
+TEST_P(Scenario, SecuresWithOneKeeperOfThreeDead) {
+  SimulatedCluster& cluster = begin(3);
+  cluster[node(0)].cut_power();
+  EXPECT_TRUE(cluster.progresses(node(1), 15s));
+  EXPECT_EQ(cluster.etcd.foundings(), 1U);
+}
+
+TEST_P(Scenario, KeepersGoneForGoodAreReplacedOneAfterAnother) {
+  SimulatedCluster& cluster = begin(9);
+  for (size_t i = 0; i < 3; ++i) {
+    cluster[node(i)].cut_power();
+    cluster.world.run_for(25s);
+    EXPECT_THAT(cluster.etcd.voters(), SizeIs(3));
+  }
+  EXPECT_EQ(cluster.etcd.foundings(), 1U);
+
+  cluster.cut_all_power();
+  for (size_t i = 3; i < 9; ++i) cluster[i].start();
+  for (size_t i = 3; i < 9; ++i) EXPECT_TRUE(cluster.progresses(i));
+}
+
+TEST_P(Scenario, LostQuorumOfEtcdIsFoundedAnew) {
+  SimulatedCluster& cluster = begin(3);
+  cluster.etcd.kill_member(cluster[node(0)]);
+  cluster.etcd.kill_member(cluster[node(1)]);
+  EXPECT_TRUE(cluster.world.run_until([&] { return cluster.nodes[0].generation == 2; }, 10s));
+  EXPECT_TRUE(cluster.progresses(0));
+}
+
+TEST_P(Scenario, PowerCutEverywhereWithOneDiskOldOrEmpty) {
+  SimulatedCluster& cluster = begin(2 + GetParam() % 4);
+  const sim::Drive::Image old = cluster[node(0)].drive().durable();
+  for (const sim::Drive::Image& image : {old, sim::Drive::Image()}) {
+    EXPECT_TRUE(cluster.progresses(0));
+    cluster.cut_all_power();
+    cluster[node(0)].drive().restore(image);
+    for (auto& each : cluster.nodes) each.machine->start();
+    EXPECT_TRUE(cluster.progresses(node(0)));
+  }
+  EXPECT_GE(cluster.nodes[node(0)].generation, 3U);
+}
+
+TEST_P(Scenario, PowerCutEverywhereWithOneMachineGoneAndOneDiskOld) {
+  SimulatedCluster& cluster = begin(4 + GetParam() % 3);
+  const sim::Drive::Image old = cluster[node(1)].drive().durable();
+  EXPECT_TRUE(cluster.progresses(0));
+  cluster.cut_all_power();
+  cluster[node(1)].drive().restore(old);
+  for (size_t i = 0; i < cluster.nodes.size(); ++i) {
+    if (i != node(0)) cluster[i].start();
+  }
+  EXPECT_TRUE(cluster.progresses(node(1)));
+}
+
+TEST_P(Scenario, OldDiskAndOneThatMissedTheAnchorWaitForTheThird) {
+  SimulatedCluster& cluster = begin(3);
+  const sim::Drive::Image old = cluster[node(1)].drive().durable();
+  cluster[node(0)].cut_power();
+  EXPECT_TRUE(cluster.progresses(node(2)));
+  cluster.cut_all_power();
+  cluster[node(1)].drive().restore(old);
+  cluster[node(0)].start();
+  cluster[node(1)].start();
+  EXPECT_FALSE(cluster.progresses(node(0), 120s));
+  EXPECT_EQ(cluster.nodes[node(0)].generation, 0U);
+  EXPECT_THAT(cluster.nodes[node(0)].waiting, HasSubstr("no answer from " + cluster.address(node(2))));
+
+  cluster[node(2)].start();
+  EXPECT_TRUE(cluster.progresses(node(0)));
+  EXPECT_EQ(cluster.nodes[node(0)].waiting, "");
+}
+
+TEST_P(Scenario, TwoEmptyDisksOfThreeWaitForTheOperator) {
+  SimulatedCluster& cluster = begin(3);
+  cluster.cut_all_power();
+  cluster[node(0)].drive().restore({});
+  cluster[node(1)].drive().restore({});
+  for (auto& each : cluster.nodes) each.machine->start();
+  EXPECT_FALSE(cluster.progresses(node(2), 60s));
+  EXPECT_THAT(cluster.nodes[node(2)].waiting, HasSubstr("an empty disk on"));
+
+  EXPECT_TRUE(recover({cluster.address(node(0)), cluster.address(node(1))}, node(0)));
+  for (size_t i = 0; i < 3; ++i) EXPECT_TRUE(cluster.progresses(i));
+}
+
+TEST_P(Scenario, OperatorDeclaresAllOfEtcdGone) {
+  SimulatedCluster& cluster = begin(8);
+  for (size_t i = 0; i < 3; ++i) cluster[i].cut_power();
+  cluster.world.run_for(1s);
+  EXPECT_FALSE(cluster.progresses(7, 60s));
+  for (size_t i = 3; i < 8; ++i) EXPECT_THAT(cluster.nodes[i].waiting, HasSubstr("halo cluster recover"));
+
+  EXPECT_TRUE(recover({"node0", "node1", "node2:1"}, 7));
+  EXPECT_TRUE(cluster.progresses(7));
+}
+
+TEST_P(Scenario, MinoritySecuresNothingEvenWithEtcdsMajority) {
+  SimulatedCluster& cluster = begin(5);
+  cluster.world.partition({&cluster[node(0)], &cluster[node(1)]});
+  cluster.world.run_for(1s);
+  const size_t secured_before = cluster.nodes[node(0)].secured;
+  EXPECT_TRUE(cluster.progresses(4));
+  EXPECT_EQ(cluster.nodes[4].generation, 2U);
+  EXPECT_EQ(cluster.nodes[node(0)].secured, secured_before);
+  EXPECT_THAT(cluster.nodes[node(0)].waiting, Not(IsEmpty()));
+
+  cluster.world.heal();
+  EXPECT_TRUE(cluster.progresses(node(0), 60s));
+}
+
+TEST_P(Scenario, PausedStewardAndAWitnessThatForgotItsPromiseAreNoQuorum) {
+  SimulatedCluster& cluster = begin(3, 1);
+  const sim::Drive::Image old = cluster[node(1)].drive().durable();
+  cluster[node(0)].pause();
+  cluster.world.partition({&cluster[node(0)]});
+  cluster.etcd.kill_member(cluster[node(1)]);
+  cluster.etcd.kill_member(cluster[node(2)]);
+  EXPECT_TRUE(cluster.world.run_until([&] { return cluster.nodes[node(2)].generation == 2; }, 30s));
+
+  cluster.world.heal();
+  cluster.world.partition({&cluster[node(2)]});
+  cluster[node(1)].crash();
+  cluster[node(1)].drive().restore(old);
+  cluster[node(1)].start();
+  cluster[node(0)].resume();
+  EXPECT_FALSE(cluster.progresses(node(0), 60s));
+  cluster.world.heal();
+  EXPECT_TRUE(cluster.progresses(node(0), 60s));
+}
+
+TEST_P(Scenario, BrokenLinkBetweenTwoKeepersStopsNeither) {
+  SimulatedCluster& cluster = begin(3);
+  cluster.world.cut(cluster[node(0)], cluster[node(1)]);
+  cluster.world.run_for(30s);
+  for (size_t i = 0; i < 3; ++i) EXPECT_TRUE(cluster.progresses(i));
+}
+
+TEST_P(Scenario, WitnessWithAFullDiskIsDropped) {
+  SimulatedCluster& cluster = begin(3);
+  cluster[node(0)].drive().capacity_bytes = 0;
+  cluster.world.run_for(10s);
+  EXPECT_TRUE(cluster.progresses(node(0)));
+  EXPECT_THAT(witnesses_of(cluster.saved(node(1)).record()), Not(Contains(cluster.address(node(0)))));
+}
+
+TEST(ManyNodes, AllLearnEachGenerationAndNoneHasConnectionsToAll) {
+  SimulatedCluster cluster(1, 2000);
+  for (size_t i = 1; i < cluster.nodes.size(); ++i) cluster.nodes[i].secures = false;
+  const auto all_know = [&](uint64_t generation) {
+    return std::ranges::all_of(cluster.nodes, [&](const auto& node) { return node.generation == generation; });
+  };
+  cluster.world.run_for(10s);
+  EXPECT_TRUE(all_know(1));
+  cluster[0].cut_power();
+  cluster[1].cut_power();
+  cluster.world.run_for(20s);
+  cluster.nodes[0].generation = cluster.nodes[1].generation = 2;
+  EXPECT_TRUE(all_know(2));
+  for (auto& node : cluster.nodes) EXPECT_LT(node.machine->process().network().connections(), 1900U);
+  EXPECT_THAT(cluster.violations, IsEmpty());
+}
+
+}  // namespace
+}  // namespace halo::keeping

@@ -1,0 +1,128 @@
+// Keepers in the simulator, on nodes that do nothing but secure anchors and check what comes of it.
+#pragma once
+
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "keeper/record.hpp"
+#include "keeper/simulated_etcd.hpp"
+
+namespace halo::keeping {
+
+using namespace std::chrono_literals;
+
+class SimulatedCluster {
+ public:
+  struct Node {
+    sim::Machine* machine = nullptr;
+    uint64_t generation = 0;  ///< as its present process knows it
+    std::string waiting;
+    size_t secured = 0;
+    bool secures = true;
+  };
+
+  SimulatedCluster(uint64_t seed, size_t node_count, size_t keepers = 3, size_t etcd_members = 3)
+      : world(seed), nodes(node_count) {
+    spdlog::set_level(std::getenv("HALO_TEST_LOG") != nullptr ? spdlog::level::info : spdlog::level::off);
+    file_.identity = "test";
+    file_.etcd_members = etcd_members;
+    for (size_t i = 0; i < std::min(keepers, node_count); ++i) file_.keepers.push_back({address(i)});
+    for (size_t i = 0; i < node_count; ++i) {
+      nodes[i].machine = &world.add_machine(address(i));
+      nodes[i].machine->install([this, i](sim::Process& process) { run(nodes[i], process); });
+    }
+  }
+
+  static Address address(size_t node) { return "node" + std::to_string(node) + ":1"; }
+  sim::Machine& operator[](size_t node) { return *nodes[node].machine; }
+
+  /// True if the node secures a few more anchors within `limit`.
+  bool progresses(size_t node, Duration limit = 30s) {
+    const size_t goal = nodes[node].secured + 3;
+    return world.run_until([&] { return nodes[node].secured >= goal; }, limit);
+  }
+
+  void cut_all_power() {
+    for (Node& node : nodes) node.machine->cut_power();
+  }
+
+  /// What the node's disk holds; empty if nothing.
+  Saved saved(size_t node) {
+    const Bytes* bytes = nodes[node].machine->drive().find(saved_path);
+    return bytes == nullptr ? Saved() : decode_saved(*bytes);
+  }
+
+  sim::World world;
+  SimulatedEtcd etcd{world};
+  std::vector<Node> nodes;
+  std::vector<std::string> violations;
+
+ private:
+  struct Life {
+    Node& node;
+    sim::Process& process;
+    Keeper& keeper;
+  };
+
+  void run(Node& node, sim::Process& process) {
+    node.generation = 0;
+    node.waiting.clear();
+    Life& life = process.emplace<Life>(node, process, etcd.make_keeper(process, file_));
+    life.keeper.start({[this, &node](uint64_t generation, Store&, const Anchor& carried) {
+                         if (generation <= node.generation) violations.emplace_back("a generation went back");
+                         node.generation = generation;
+                         founded(generation, to_stored(carried));
+                       },
+                       [&node](const std::string& reason) { node.waiting = reason; }});
+    secure_soon(life);
+  }
+
+  /// Every node acts as if it were the coordinator of the last generation that it has heard of.
+  void secure_soon(Life& life) {
+    life.process.loop().after(world.random().within({10ms, 1500ms}), [this, &life] {
+      if (life.node.generation == 0 || !life.node.secures) return secure_soon(life);
+      ++revision_;
+      const Anchor anchor{life.node.generation, revision_, std::to_string(revision_)};
+      life.keeper.secure(anchor, [this, &life, anchor](bool done) {
+        if (done) secured(life.node, to_stored(anchor));
+        secure_soon(life);
+      });
+    });
+  }
+
+  void founded(uint64_t generation, const StoredAnchor& carried) {
+    const auto [known, is_new] = carried_.try_emplace(generation, carried);
+    if (std::is_neq(known->second <=> carried)) violations.emplace_back("a generation was founded twice");
+    if (carried.generation() != 0 && carried.value() != std::to_string(carried.revision())) {
+      violations.emplace_back("an anchor's value changed");
+    }
+    if (is_new) check_carried();
+  }
+
+  void secured(Node& node, const StoredAnchor& anchor) {
+    ++node.secured;
+    StoredAnchor& newest = secured_[anchor.generation()];
+    if (anchor > newest) newest = anchor;
+    check_carried();
+  }
+
+  /// Whichever came first, the anchor or the later generation: this also finds one that was not fenced.
+  void check_carried() {
+    for (const auto& [generation, carried] : carried_) {
+      const auto later = secured_.lower_bound(generation);
+      if (later == secured_.begin() || carried >= std::prev(later)->second) continue;
+      return violations.push_back("generation " + std::to_string(generation) + " lost a secured anchor");
+    }
+  }
+
+  ClusterFile file_;
+  Store::Revision revision_ = 0;
+  std::map<uint64_t, StoredAnchor> carried_;  ///< by generation
+  std::map<uint64_t, StoredAnchor> secured_;  ///< the newest of each generation
+};
+
+}  // namespace halo::keeping
