@@ -41,7 +41,8 @@ class SimulatedEtcd::Host final : public Etcd {
 
   void probe(Store::Reply<Health> reply) override {
     const Peer* peer = own_peer();
-    if (peer == nullptr || process_.loop().now() < ready_at_ || !etcd_.commits(etcd_.clusters_[token_], *peer)) {
+    if (peer == nullptr || process_.loop().now() < ready_at_ ||
+        !etcd_.commits(etcd_.clusters_[token_], *peer)) {
       return process_.loop().after(200ms, [reply] { reply(std::nullopt); });
     }
     Health health;
@@ -94,8 +95,8 @@ class SimulatedEtcd::Host final : public Etcd {
 
 Keeper& SimulatedEtcd::make_keeper(sim::Process& process, const ClusterFile& file) {
   Host& host = process.emplace<Host>(*this, process);
-  return *process.emplace<std::unique_ptr<Keeper>>(
-      make_agreed_keeper(process.loop(), process.network(), process.disk(), host, file, world_.random().bits()));
+  return *process.emplace<std::unique_ptr<Keeper>>(make_agreed_keeper(
+      process.loop(), process.network(), process.disk(), host, file, world_.random().bits()));
 }
 
 SimulatedEtcd::Cluster& SimulatedEtcd::cluster_for(const Member& member, uint64_t token) {
@@ -148,7 +149,8 @@ bool SimulatedEtcd::apply(Cluster& cluster, const Etcd::Change& change) {
     listed.set_learner(true);
     return true;
   }
-  const auto peer = std::ranges::find(cluster.peers, change.member.id(), [](const Peer& p) { return p.listed.id(); });
+  const auto peer =
+      std::ranges::find(cluster.peers, change.member.id(), [](const Peer& p) { return p.listed.id(); });
   if (peer == cluster.peers.end()) return false;
   if (change.kind == Etcd::Change::Kind::promote) {
     if (!peer->runs() || !peer->listed.learner()) return false;

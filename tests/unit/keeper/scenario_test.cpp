@@ -25,13 +25,16 @@ class Scenario : public testing::TestWithParam<int> {
   }
 
   /// Each seed aims at another node, since any of them may be the steward.
-  size_t node(size_t offset) const { return (GetParam() + offset) % std::min<size_t>(cluster_->nodes.size(), 3); }
+  size_t node(size_t offset) const {
+    return (GetParam() + offset) % std::min<size_t>(cluster_->nodes.size(), 3);
+  }
 
   bool recover(std::vector<std::string> gone, size_t contact) {
     auto done = std::make_shared<bool>(false);
     cluster_->world.add_client("operator").install([=](sim::Process& process) {
-      process.emplace<Recovery>(process.loop(), process.network(), std::vector{SimulatedCluster::address(contact)},
-                                gone, [=](const std::string& obstacle) { *done = obstacle.empty(); });
+      process.emplace<Recovery>(process.loop(), process.network(),
+                                std::vector{SimulatedCluster::address(contact)}, gone,
+                                [=](const std::string& obstacle) { *done = obstacle.empty(); });
     });
     return cluster_->world.run_until([=] { return *done; }, 30s);
   }
@@ -205,7 +208,8 @@ TEST(ManyNodes, AllLearnEachGenerationAndNoneHasConnectionsToAll) {
   SimulatedCluster cluster(1, 2000);
   for (size_t i = 1; i < cluster.nodes.size(); ++i) cluster.nodes[i].secures = false;
   const auto all_know = [&](uint64_t generation) {
-    return std::ranges::all_of(cluster.nodes, [&](const auto& node) { return node.generation == generation; });
+    return std::ranges::all_of(cluster.nodes,
+                               [&](const auto& node) { return node.generation == generation; });
   };
   cluster.world.run_for(10s);
   EXPECT_TRUE(all_know(1));

@@ -40,9 +40,13 @@ class Schedule {
         [&] { cluster.etcd.kill_member(machine); },
         [&] { cluster.world.cut(machine, other); },
         [&] { cluster.world.partition({&machine}); },
-        [&] { cluster.world.partition({&machine, &other}); },
+        [&] {
+          cluster.world.partition({&machine, &other});
+        },
         [&] { (random_.chance(0.5) ? machine.faults.mute : machine.faults.deaf) = true; },
-        [&] { machine.faults.delay = random_.within({0s, 3s}); },
+        [&] {
+          machine.faults.delay = random_.within({0s, 3s});
+        },
         [&] { machine.faults.disk_slowdown = 500; },
         [&] { machine.faults.clock_rate = 0.7 + 0.6 * random_.fraction(); },
         [&] { machine.drive().capacity_bytes = 0; },
