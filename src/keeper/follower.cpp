@@ -9,8 +9,9 @@ namespace halo::keeping {
 namespace {
 
 constexpr Duration ask_interval = 2s;
-constexpr Duration answer_patience = 1s;
-constexpr Duration quiet_trouble = 2 * ask_interval;  // Shorter trouble is not worth the operator's notice.
+constexpr Duration answer_patience = 1500ms;
+constexpr Duration quiet_trouble = 5s;  // Shorter trouble is not worth the operator's notice.
+constexpr Duration obstacle_lasts = 2 * max_witnesses * answer_patience;  // one turn of the contacts
 constexpr Duration secure_interval = 500ms;
 constexpr int secure_attempts = 20;
 
@@ -20,7 +21,6 @@ Follower::Follower(Context& context, Keeper::Listener listener)
     : context_(context),
       listener_(std::move(listener)),
       turn_(context.draw() >> 32),
-      answered_at_(context.loop.now()),
       usable_at_(context.loop.now()) {
   auto loaded = [this](std::error_code error, const Bytes& bytes) {
     View found;
@@ -41,7 +41,7 @@ std::vector<Address> Follower::contacts() const {
 void Follower::tick(bool informed) {
   report();
   if (informed || context_.loop.now() < ask_at_) return;
-  if (contact_.empty() || context_.since(answered_at_) > ask_interval + answer_patience) try_another();
+  if (contact_.empty() || unanswered_) try_another();
   ask();
 }
 
@@ -51,6 +51,7 @@ void Follower::try_another() {
 }
 
 void Follower::ask() {
+  unanswered_ = true;
   ask_at_ = context_.loop.now() + answer_patience;
   Ask ask;
   ask.set_generation(generation_);
@@ -64,14 +65,15 @@ void Follower::broken(const Address& address) {
 }
 
 void Follower::heard(const Address& from, const View& view) {
-  answered_at_ = context_.loop.now();
-  obstacle_ = view.waiting();
+  if (!view.waiting().empty()) {
+    explained_at_ = context_.loop.now();
+    obstacle_ = view.waiting();
+  }
   const bool led = !view.steward().empty();
   if (led || hints_.witnesses().empty()) note_witnesses(view);
   if (from == contact_) {
-    // A witness without a steward may be the one that is cut off.
+    unanswered_ = !led;  // A witness without a steward may be the one that is cut off.
     if (led) ask_at_ = context_.loop.now() + ask_interval;
-    if (!led) contact_.clear();
   }
   if (led) steward_ = view.steward();
   if (view.generation() != 0 && view.generation() >= generation_) use_store(view);
@@ -86,6 +88,7 @@ void Follower::note_witnesses(const View& view) {
 void Follower::use_store(const View& view) {
   if (view.generation() > generation_ && !view.has_carried()) return;
   usable_at_ = context_.loop.now();
+  obstacle_.clear();
   report();
   if (view.generation() == generation_) {
     return client_->set_endpoints({view.endpoints().begin(), view.endpoints().end()});
@@ -98,7 +101,7 @@ void Follower::use_store(const View& view) {
 void Follower::report() {
   std::string reason;
   if (context_.since(usable_at_) > quiet_trouble) {
-    const bool explained = context_.since(answered_at_) <= quiet_trouble && !obstacle_.empty();
+    const bool explained = context_.since(explained_at_) <= obstacle_lasts && !obstacle_.empty();
     reason = explained ? obstacle_ : fmt::format("no keeper answers: tried {}", fmt::join(contacts(), ", "));
   }
   if (reason == reported_) return;

@@ -52,7 +52,8 @@ class Follower {
   Address contact_;
   size_t turn_;
   Duration ask_at_{};
-  Duration answered_at_;
+  bool unanswered_ = false;
+  Duration explained_at_{};
   Duration usable_at_;
   std::string obstacle_;
   std::string reported_;

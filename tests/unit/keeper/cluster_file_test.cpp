@@ -1,0 +1,64 @@
+#include "keeper/cluster_file.hpp"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "base/error.hpp"
+#include "unit/keeper/scratch_folder.hpp"
+
+namespace halo {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+TEST(ClusterFile, ReadsWhatInitWrote) {
+  const ScratchFolder scratch;
+  const ClusterPlan plan{.nodes = {"a:1", "a:2", "[::1]:3", "d:4"}, .etcd = {100, 101}, .encrypt_bulk = false};
+  const ClusterFile written = init_cluster(plan, scratch.path / "cluster.toml");
+  const ClusterFile file = read_cluster_file(scratch.path / "cluster.toml");
+  EXPECT_EQ(file.identity, written.identity);
+  EXPECT_EQ(file.keys, scratch.path / "keys");
+  EXPECT_EQ(file.etcd_members, 3U);
+  EXPECT_FALSE(file.encrypt_bulk);
+  ASSERT_EQ(file.keepers.size(), 3U);
+  EXPECT_EQ(file.keepers[1].etcd.client, 102);
+  EXPECT_EQ(file.keepers[2].address, "[::1]:3");
+  EXPECT_EQ(file.keepers[2].etcd.peer, 101);
+}
+
+TEST(ClusterFile, TwoNodesRunOneMember) {
+  const ScratchFolder scratch;
+  EXPECT_EQ(init_cluster({.nodes = {"a:1", "b:1"}}, scratch.path / "cluster.toml").etcd_members, 1U);
+}
+
+TEST(ClusterFile, InitReplacesNeitherFileNorKeys) {
+  const ScratchFolder scratch;
+  init_cluster({.nodes = {"a:1"}}, scratch.path / "cluster.toml");
+  EXPECT_THROW(init_cluster({.nodes = {"a:1"}}, scratch.path / "cluster.toml"), BadInput);
+  EXPECT_THROW(init_cluster({.nodes = {"a:1"}}, scratch.path / "other.toml"), BadInput);
+}
+
+TEST(ClusterFile, MistakesAreNamed) {
+  const ScratchFolder scratch;
+  const std::string keeper = "\n[[keeper]]\naddress = 'a:1'\n";
+  const std::pair<std::string, std::string> cases[] = {
+      {"identity = ", "line 1"},
+      {"identity = 'x'", "no [[keeper]]"},
+      {keeper, "`identity` is missing"},
+      {"identity = 'x'\netcd_member = 3" + keeper, "`etcd_member` is not a setting"},
+      {"identity = 'x'\netcd_members = 2" + keeper, "1, 3 or 5"},
+      {"identity = 'x'" + keeper + keeper, "named twice"},
+      {"identity = 'x'" + keeper + "etcd_peer_port = 70000", "`etcd_peer_port`"},
+      {"identity = 'x'\n[[keeper]]\naddress = 'a:70000'", "HOST:PORT"},
+  };
+  for (const auto& [text, complaint] : cases) {
+    std::ofstream(scratch.path / "cluster.toml") << text;
+    EXPECT_THAT([&] { read_cluster_file(scratch.path / "cluster.toml"); },
+                ThrowsMessage<BadInput>(HasSubstr(complaint)));
+  }
+}
+
+}  // namespace
+}  // namespace halo
