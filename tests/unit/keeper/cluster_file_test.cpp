@@ -15,7 +15,8 @@ using testing::ThrowsMessage;
 
 TEST(ClusterFile, ReadsWhatInitWrote) {
   const ScratchFolder scratch;
-  const ClusterPlan plan{.nodes = {"a:1", "a:2", "[::1]:3", "d:4"}, .etcd = {100, 101}, .encrypt_bulk = false};
+  const ClusterPlan plan{
+      .nodes = {"a:1", "a:2", "[::1]:3", "d:4"}, .etcd = {100, 101}, .encrypt_bulk = false};
   const ClusterFile written = init_cluster(plan, scratch.path / "cluster.toml");
   const ClusterFile file = read_cluster_file(scratch.path / "cluster.toml");
   EXPECT_EQ(file.identity, written.identity);

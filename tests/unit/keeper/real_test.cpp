@@ -51,13 +51,15 @@ class RealKeepers : public testing::Test {
 
   void start_all() {
     for (size_t i = 0; i < addresses_.size(); ++i) start(i);
-    ASSERT_TRUE(eventually([&] { return std::ranges::all_of(nodes_, [](auto& n) { return n.second.store; }); }));
+    ASSERT_TRUE(
+        eventually([&] { return std::ranges::all_of(nodes_, [](auto& n) { return n.second.store; }); }));
   }
 
   void start(size_t i) {
     const ClusterFile file = read_cluster_file(file_path());
     Node& node = nodes_[i];
-    node.network = std::make_unique<TcpNetwork>(loop_, TcpNetwork::Options{keys_in(file.keys), addresses_[i]});
+    node.network =
+        std::make_unique<TcpNetwork>(loop_, TcpNetwork::Options{keys_in(file.keys), addresses_[i]});
     node.keeper = make_cluster_keeper(loop_, *node.network, file, {folders_[i]});
     listen(node);
   }
@@ -97,7 +99,8 @@ class RealKeepers : public testing::Test {
       state->reset();
       node.store->commit({.puts = {{"key", value}}}, [&node, state, value](auto outcome) {
         if (!outcome) return void(*state = false);
-        node.keeper->secure({node.generation, outcome->revision, value}, [state](bool done) { *state = done; });
+        node.keeper->secure({node.generation, outcome->revision, value},
+                            [state](bool done) { *state = done; });
       });
       return false;
     });

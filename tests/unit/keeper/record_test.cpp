@@ -27,7 +27,8 @@ TEST(Quorum, AnyTwoShareASeatedWitnessOrTwoOfAnyKind) {
       for (const Answers& b : quorums) {
         int weight = 0;
         for (const auto& [address, answer] : a) {
-          if (b.contains(address)) weight += answer.incarnation == 1 && b.at(address).incarnation == 1 ? 2 : 1;
+          if (b.contains(address))
+            weight += answer.incarnation == 1 && b.at(address).incarnation == 1 ? 2 : 1;
         }
         ASSERT_GE(weight, 2);
       }
