@@ -17,7 +17,7 @@ halo_add_layer(reference halo_agents)
 
 halo_add_layer(platform halo_base OpenSSL::SSL Threads::Threads nlohmann_json::nlohmann_json)
 
-halo_add_layer(keeper halo_platform)
+halo_add_layer(keeper halo_platform tomlplusplus::tomlplusplus)
 
 halo_add_layer(exchange halo_step halo_platform)
 

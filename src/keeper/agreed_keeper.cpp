@@ -139,6 +139,7 @@ class AgreedKeeper final : public Keeper {
       witness_.promise(canvass.ballot());
       leader_ = {from, context_.loop.now()};
     }
+    if (campaign_ && witness_.blank() && !campaign_->knows(canvass.known())) campaign_->ask(from);
     // Also when only asked: a witness whose disk fails can be part of no quorum, and must not seem so.
     witness_.sync([this, from, canvass, led] {
       Vote vote;

@@ -7,7 +7,8 @@ View view_of_record(const Record& record, const Address& steward, const std::str
   for (const Address& address : witnesses_of(record)) view.add_witnesses(address);
   view.set_steward(steward);
   // The store's id is written only after the founding was agreed, so it vouches for the generation.
-  if (steward.empty() || record.store_id() == 0) {
+  // A steward's first record only repeats what it found, perhaps of a store that is long dead.
+  if (steward.empty() || record.store_id() == 0 || record.version().serial() == 1) {
     view.set_waiting(obstacle);
     return view;
   }

@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration ballot_patience = 10s;
 
+/// Keepers that are all empty may be a new cluster, or replacements that a surviving witness will call.
+constexpr Duration first_founding_delay = 1500ms;
+
 /// The declared witnesses may have known later rounds and generations than any survivor does.
 constexpr uint64_t overruling_leap = 1000;
 
@@ -26,7 +29,11 @@ bool strike(Seats& seats, const std::set<std::string>& gone) {
 }  // namespace
 
 Campaign::Campaign(Context& context, Witness& witness, std::set<std::string> gone, uint64_t highest_round)
-    : context_(context), witness_(witness), gone_(std::move(gone)), highest_round_(highest_round) {
+    : context_(context),
+      witness_(witness),
+      gone_(std::move(gone)),
+      stood_at_(context.loop.now()),
+      highest_round_(highest_round) {
   adopt(witness.record());
   begin_round(std::nullopt);
 }
@@ -90,6 +97,7 @@ std::optional<Record> Campaign::count(const Address& from, const Vote& vote) {
   }
   voters_[from] = {{vote.incarnation(), vote.blank()}, context_.loop.now()};
   if (!is_quorum(newest_, answers())) return std::nullopt;
+  if (!newest_.has_version() && context_.since(stood_at_) < first_founding_delay) return std::nullopt;
 
   if (!ballot_) {
     Ballot ballot;

@@ -21,6 +21,9 @@ class Campaign {
 
   /// Asks again. Call it every tick.
   void canvass();
+  /// Asks a node that may be no witness of the newest record seen, but knows a newer one.
+  void ask(const Address& address);
+  bool knows(const Version& version) const { return version <= newest_.version(); }
 
   /// Once the ballot has won: the record to go on from, with the ballot as its version.
   std::optional<Record> count(const Address& from, const Vote& vote);
@@ -36,12 +39,12 @@ class Campaign {
 
   void begin_round(std::optional<Ballot> ballot);
   void adopt(Record record);
-  void ask(const Address& address);
   Answers answers() const;
 
   Context& context_;
   Witness& witness_;
   const std::set<std::string> gone_;
+  const Duration stood_at_;
   Record newest_;
   bool overruled_ = false;  ///< the operator has struck witnesses from `newest_`
   uint64_t highest_round_;

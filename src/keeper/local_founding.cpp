@@ -52,20 +52,18 @@ void write_durably(const fs::path& folder, const Saved& saved) {
 void reseed(const ClusterFile& file, size_t holders, std::span<const fs::path> data_folders) {
   HALO_CHECK(holders <= data_folders.size());
   const Saved newest = newest_saved(data_folders);
-  if (newest.has_record()) {
-    Saved saved;
-    saved.set_cluster(file.identity);
-    saved.mutable_promised()->set_round(newest.promised().round() + 1);
-    Record& record = *saved.mutable_record();
-    *record.mutable_version()->mutable_ballot() = saved.promised();
-    *record.mutable_anchor() = newest.record().anchor();
-    record.set_generation(newest.record().generation());
-    for (const auto& keeper : file.keepers) *record.add_witnesses() = make_seat(keeper.address, 0);
-    for (const fs::path& folder : data_folders.first(holders)) write_durably(folder, saved);
-  }
+  Saved saved;
+  saved.set_cluster(file.identity);
+  saved.mutable_promised()->set_round(newest.promised().round() + 1);
+  Record& record = *saved.mutable_record();
+  *record.mutable_version()->mutable_ballot() = saved.promised();
+  *record.mutable_anchor() = newest.record().anchor();
+  record.set_generation(newest.record().generation());
+  for (const auto& keeper : file.keepers) *record.add_witnesses() = make_seat(keeper.address, 0);
+  for (const fs::path& folder : data_folders.first(holders)) write_durably(folder, saved);
   for (size_t i = 0; i < data_folders.size(); ++i) {
     fs::remove(data_folders[i] / hints_path);
-    if (i >= holders || !newest.has_record()) fs::remove_all((data_folders[i] / saved_path).parent_path());
+    if (i >= holders) fs::remove_all((data_folders[i] / saved_path).parent_path());
   }
 }
 

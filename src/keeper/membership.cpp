@@ -82,7 +82,12 @@ std::vector<Member> Membership::volunteers(const Record& record) {
 
 bool Membership::found(Record& record) {
   std::vector<Member> members = volunteers(record);
-  if (members.empty()) return false;
+  if (members.empty()) {
+    const bool was_offered = record.store_id() != 0;
+    record.clear_store_id();
+    record.clear_members();
+    return was_offered;
+  }
   members.resize(std::min(members.size(), context_.file.etcd_members));
 
   lifetime_.cancel();

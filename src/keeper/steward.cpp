@@ -47,7 +47,7 @@ void Steward::advance() {
   bool changed = take_requests();
   changed |= plan_witnesses();
   changed |= membership_.plan(record_);
-  if (!changed) return;
+  if (!changed && record_.version().serial() > 1) return;
   record_.mutable_version()->set_serial(record_.version().serial() + 1);
   agreed_ = false;
   for (const Address& address : peers_.addresses()) write(address);

@@ -93,12 +93,14 @@ TEST_P(Scenario, PowerCutEverywhereWithOneDiskOldOrEmpty) {
   const sim::Drive::Image old = cluster[node(0)].drive().durable();
   for (const sim::Drive::Image& image : {old, sim::Drive::Image()}) {
     EXPECT_TRUE(cluster.progresses(0));
+    const uint64_t dead_generation = cluster.nodes[0].generation;
     cluster.cut_all_power();
     cluster[node(0)].drive().restore(image);
     for (auto& each : cluster.nodes) each.machine->start();
+    cluster.world.run_until([&] { return cluster.nodes[0].generation != 0; }, 30s);
+    EXPECT_GT(cluster.nodes[0].generation, dead_generation);
     EXPECT_TRUE(cluster.progresses(node(0)));
   }
-  EXPECT_GE(cluster.nodes[node(0)].generation, 3U);
 }
 
 TEST_P(Scenario, PowerCutEverywhereWithOneMachineGoneAndOneDiskOld) {
@@ -155,6 +157,19 @@ TEST_P(Scenario, OperatorDeclaresAllOfEtcdGone) {
   EXPECT_TRUE(cluster.progresses(7));
 }
 
+TEST_P(Scenario, EmptyReplacementsOfAllKeepersDoNotFoundASecondCluster) {
+  SimulatedCluster& cluster = begin(5);
+  for (size_t i = 0; i < 3; ++i) {
+    cluster[i].crash();
+    cluster[i].drive().restore({});
+  }
+  cluster.world.run_for(5s);
+  for (size_t i = 0; i < 3; ++i) cluster[i].start();
+  EXPECT_FALSE(cluster.progresses(0, 60s));
+  EXPECT_TRUE(recover({"node0", "node1", "node2"}, 0));
+  EXPECT_TRUE(cluster.progresses(0));
+}
+
 TEST_P(Scenario, MinoritySecuresNothingEvenWithEtcdsMajority) {
   SimulatedCluster& cluster = begin(5);
   cluster.world.partition({&cluster[node(0)], &cluster[node(1)]});
@@ -203,6 +218,29 @@ TEST_P(Scenario, WitnessWithAFullDiskIsDropped) {
   cluster.world.run_for(10s);
   EXPECT_TRUE(cluster.progresses(node(0)));
   EXPECT_THAT(witnesses_of(cluster.saved(node(1)).record()), Not(Contains(cluster.address(node(0)))));
+}
+
+// The steward is cut off from the other two witnesses just as it writes that more are to join. The
+// write then reaches a majority of the new witnesses, but not of the old.
+TEST_P(Scenario, NewWitnessesCannotOutvoteTheOldOnesWhoNeverHeardOfThem) {
+  SimulatedCluster& cluster = begin(5);
+  cluster[3].crash();
+  cluster[4].crash();
+  cluster.world.run_for(10s);
+  cluster.world.on_send = [&, cut = false](sim::Machine& from, const Address&, Lane, ByteView bytes) mutable {
+    Envelope envelope;
+    envelope.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+    if (cut || envelope.write().record().witnesses_size() <= 3) return;
+    cut = true;
+    cluster.world.partition({&from, &cluster[3], &cluster[4]});
+  };
+  // With the old witnesses' disks slow, both newcomers are ready by the time of the next write.
+  for (size_t i = 0; i < 3; ++i) cluster[i].faults.disk_slowdown = 500;
+  cluster[3].start();
+  cluster[4].start();
+  cluster.world.run_for(90s);
+  cluster.world.heal();
+  for (size_t i = 0; i < 5; ++i) EXPECT_TRUE(cluster.progresses(i, 60s));
 }
 
 TEST(ManyNodes, AllLearnEachGeneration) {

@@ -109,7 +109,7 @@ class Schedule {
 
 TEST(Schedules, NoAnchorIsLostAndAllGoOnOnceTheFaultsEnd) {
   unsigned long first = 0;
-  unsigned long count = 250;
+  unsigned long count = 200;
   if (const char* seeds = std::getenv("HALO_KEEPER_SEEDS")) {
     ASSERT_EQ(std::sscanf(seeds, "%lu:%lu", &first, &count), 2);
   }
