@@ -173,6 +173,7 @@ void RealEtcd::start(const Member& member, uint64_t token, std::function<void(co
   stop();
   try {
     fs::remove_all(folder_ / "etcd");
+    fs::remove(folder_ / "etcd.log");
     fs::create_directories(folder_ / "etcd");
     child_.emplace(command(member, token), folder_ / "etcd.log");
     own_member_.emplace(loop_, EtcdStore::Options{keys_, {member.urls().client()}});

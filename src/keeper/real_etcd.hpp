@@ -3,9 +3,9 @@
 
 #include <optional>
 
-#include "keeper/child_process.hpp"
 #include "keeper/etcd.hpp"
 #include "keeper/keepers.hpp"
+#include "platform/real/child_process.hpp"
 #include "platform/real/etcd_store.hpp"
 
 namespace halo::keeping {
