@@ -1,17 +1,199 @@
 #include "balance/balancer.hpp"
 
+#include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace halo {
+namespace {
 
-Balancer::Balancer(const Domain& domain, std::vector<Capacity> nodes, bool may_move)
-    : domain_(domain), nodes_(std::move(nodes)), may_move_(may_move) {}
+// What things are taken to cost.
+constexpr double first_seconds_per_byte = 3e-9;  // of a hand-over, until one has been measured
+constexpr double fixed_share = 0.1;              // of a node's bytes: what even the least hand-over costs
+constexpr double fixed_bytes = 1e6;
+constexpr double ghost_share = 0.4;     // of what the agent itself costs
+constexpr double box_seconds = 200e-6;  // for the frames and blocks of one more box
+
+constexpr double least_gain = 0.02;     // of a step
+constexpr double plain_gain = 0.3;      // so much is not noise, whatever the counts say
+constexpr double lasting_steps = 1000;  // how long a first move, or a better shape, is trusted to pay
+constexpr uint64_t review_steps = 200;  // a balanced layout's shape is questioned this often
+constexpr double most_patience = 256;
+
+// Shares of a node's memory.
+constexpr double urgent_fill = 0.85;
+constexpr double hopeless_fill = 0.95;
+
+double memory_of(const Capacity& node) { return std::max(1.0, static_cast<double>(node.memory_bytes)); }
+
+}  // namespace
+
+struct Balancer::Horizon {
+  Loads at_move;  ///< when a new layout could start
+  Loads later;    ///< well into that layout's life
+};
+
+Balancer::Balancer(const Domain& domain, std::vector<Capacity> nodes, bool may_move,
+                   std::vector<Planner> planners)
+    : radius_(domain.radius()),
+      planners_(may_move && nodes.size() > 1 ? std::move(planners) : std::vector<Planner>()),
+      forecast_(std::move(nodes)),
+      seconds_per_byte_(first_seconds_per_byte) {}
 
 Advice Balancer::advise(const Layout& layout, const Survey& survey) {
-  HALO_CHECK(layout.nodes == nodes_.size() && survey.loads.size() == nodes_.size());
-  return {.steps_to_next_survey = may_move_ ? 20U : 100U};
+  HALO_CHECK(layout.nodes == forecast_.nodes().size() && survey.loads.size() == layout.nodes);
+  if (!move_step_) move_step_ = review_step_ = survey.step;
+  if (agents_after_move_.empty()) {
+    for (const LoadSummary& load : survey.loads) agents_after_move_.push_back(load.total(&Patch::agents));
+  }
+  forecast_.observe(layout, std::exchange(moved_, false), survey.step, survey.loads);
+  Advice advice{.steps_to_next_survey = steps_to_next_survey(survey)};
+  if (survey.steps_left <= survey.lead_steps) return advice;
+
+  const auto lead = static_cast<double>(survey.lead_steps);
+  const double life =
+      std::max(std::min(0.5 * steps_since_move(survey), 100.0), lead + advice.steps_to_next_survey);
+  const Horizon horizon{forecast_.loads_after(lead),
+                        forecast_.loads_after(std::min<double>(lead + life, survey.steps_left))};
+  // The slowest of many nodes is slow by this many standard errors through chance alone.
+  const Outlook now = outlook(layout, horizon, std::sqrt(2 * std::log(layout.nodes)));
+  std::optional<Proposal> best = choose(layout, now, horizon, survey);
+  advice.bytes_needed = bytes_needed(survey, !best && now.fill > 1);
+  if (best && advice.bytes_needed == 0) {
+    note_move(*best, now, survey);
+    advice.layout = std::move(best->layout);
+    advice.steps_to_next_survey = steps_to_next_survey(survey);
+  }
+  return advice;
 }
 
-void Balancer::handed_over(double /*seconds*/) {}
+void Balancer::handed_over(double seconds) {
+  if (!(seconds > 0) || last_hand_over_bytes_ == 0) return;
+  seconds_per_byte_ = std::sqrt(seconds_per_byte_ * seconds / last_hand_over_bytes_);
+}
+
+/// Each node's time is lowered by `doubts` standard errors.
+Balancer::Outlook Balancer::outlook(const Layout& layout, const Horizon& horizon, double doubts) const {
+  const std::vector<Burden> later = burdens(layout, horizon.later, radius_);
+  const std::vector<Burden> at_move = burdens(layout, horizon.at_move, 0);
+  Outlook outlook;
+  for (NodeIndex node = 0; node < layout.nodes; ++node) {
+    const Capacity& capacity = forecast_.nodes()[node];
+    const Burden& move = at_move[node];
+    const double seconds = later[node].work / capacity.power() * std::exp(-doubts * forecast_.doubt(node));
+    outlook.slowest_seconds = std::max(outlook.slowest_seconds, seconds);
+    outlook.border_seconds +=
+        (ghost_share * later[node].ghost_work / capacity.power() + box_seconds * move.boxes) / layout.nodes;
+    outlook.fill = std::max(outlook.fill, std::max(later[node].bytes, move.bytes) / memory_of(capacity));
+    if (move.bytes_in > 0) {
+      outlook.hand_over_fill =
+          std::max(outlook.hand_over_fill, (move.bytes + move.bytes_out) / memory_of(capacity));
+    }
+    outlook.hand_over_bytes = std::max(
+        outlook.hand_over_bytes, move.bytes_in + move.bytes_out + fixed_share * move.bytes + fixed_bytes);
+  }
+  return outlook;
+}
+
+/// Only those whose hand-over fits in memory.
+std::vector<Balancer::Proposal> Balancer::proposals(const Layout& layout, const Horizon& horizon) const {
+  std::vector<Proposal> found;
+  for (const Planner planner : planners_) {
+    for (const double stride : {1.0, 0.4, 0.15}) {
+      Layout next = planner({layout, horizon.later, forecast_.nodes(), stride});
+      const Outlook next_outlook = outlook(next, horizon);
+      if (next_outlook.hand_over_fill > 1) continue;
+      found.push_back({std::move(next), next_outlook});
+      break;
+    }
+  }
+  return found;
+}
+
+double Balancer::profit(const Outlook& now, const Outlook& next, const Survey& survey) const {
+  const auto left = static_cast<double>(survey.steps_left - survey.lead_steps);
+  const double lasting = std::min(left, lasting_steps);
+  const double paying = moves_ == 0 ? lasting : std::min(left, steps_since_move(survey) / patience_);
+  const double balance_gain = now.slowest_seconds - next.slowest_seconds;
+  const double border_gain = now.border_seconds - next.border_seconds;
+  const double cost = 2 * seconds_per_byte_ * next.hand_over_bytes;
+  const double profit =
+      balance_gain * paying + border_gain * std::max(paying, lasting / 4 / patience_) - cost;
+  return balance_gain + border_gain > least_gain * now.slowest_seconds ? profit : std::min(profit, 0.0);
+}
+
+std::optional<Balancer::Proposal> Balancer::choose(const Layout& layout, const Outlook& now,
+                                                   const Horizon& horizon, const Survey& survey) {
+  const bool urgent = now.fill > urgent_fill;
+  const double even_seconds = Situation{layout, horizon.later, forecast_.nodes()}.even_seconds();
+  const bool balanced = now.slowest_seconds <= (1 + least_gain) * even_seconds;
+  if (balanced && !urgent && survey.step < review_step_ + review_steps) return std::nullopt;
+  review_step_ = survey.step;
+
+  std::vector<Proposal> found = proposals(layout, horizon);
+  std::erase_if(found, [&](const Proposal& next) {
+    if (urgent) return next.outlook.fill > now.fill - 0.02;
+    return next.outlook.fill > urgent_fill || profit(now, next.outlook, survey) <= 0;
+  });
+  if (found.empty()) return std::nullopt;
+  return std::move(*std::ranges::max_element(found, {}, [&](const Proposal& next) {
+    return std::pair(-std::max(next.outlook.fill, urgent_fill), profit(now, next.outlook, survey));
+  }));
+}
+
+void Balancer::note_move(const Proposal& proposal, const Outlook& now, const Survey& survey) {
+  bool explained = now.slowest_seconds > (1 + plain_gain) * proposal.outlook.slowest_seconds;
+  for (size_t node = 0; node < survey.loads.size(); ++node) {
+    const double before = agents_after_move_[node];
+    explained |=
+        std::abs(survey.loads[node].total(&Patch::agents) - before) > 0.01 * before + 3 * std::sqrt(before);
+  }
+  patience_ = explained ? 1 : std::min(4 * patience_, most_patience);
+  agents_after_move_.clear();
+  last_hand_over_bytes_ = proposal.outlook.hand_over_bytes;
+  move_step_ = survey.step + survey.lead_steps;
+  moved_ = true;
+  ++moves_;
+}
+
+/// `stuck` says that a node is expected to overflow, and that no layout helps.
+uint64_t Balancer::bytes_needed(const Survey& survey, bool stuck) const {
+  double memory = 0, bytes = 0, fullest = 0;
+  for (size_t node = 0; node < survey.loads.size(); ++node) {
+    const double held = survey.loads[node].total(&Patch::bytes);
+    memory += memory_of(forecast_.nodes()[node]);
+    bytes += held;
+    fullest = std::max(fullest, held / memory_of(forecast_.nodes()[node]));
+  }
+  if (bytes < hopeless_fill * memory && !(stuck && fullest > urgent_fill)) return 0;
+  const double later = total(forecast_.loads_after(static_cast<double>(survey.steps_left)), &Load::bytes);
+  const double needed = planners_.empty() ? fullest * memory : memory;
+  return static_cast<uint64_t>(std::min(std::max(later, needed) / Situation::planned_fill, 0x1p63));
+}
+
+/// Soon after a move, and whenever a node's time or memory changes fast; otherwise ever more seldom.
+uint64_t Balancer::steps_to_next_survey(const Survey& survey) const {
+  const std::vector<Capacity>& nodes = forecast_.nodes();
+  std::vector<double> slowing(nodes.size()), filling(nodes.size());
+  double slowest = 1e-6;
+  for (const Load& load : forecast_.loads_after(0)) {
+    slowing[load.owner] += load.growth * load.work / nodes[load.owner].power();
+    filling[load.owner] += load.growth * load.bytes / memory_of(nodes[load.owner]);
+  }
+  for (size_t node = 0; node < nodes.size(); ++node) {
+    slowest = std::max(slowest, survey.loads[node].total(&Patch::seconds) / nodes[node].threads);
+  }
+  const double for_time =
+      planners_.empty() ? 100 : 0.02 * slowest / std::max(std::ranges::max(slowing), 1e-12);
+  const double for_memory = 0.04 / std::max(std::ranges::max(filling), 1e-12);
+  // A survey costs the coordinator time for each node, and short steps are noisy.
+  const double fewest = std::clamp((0.03 + 4e-4 * nodes.size()) / slowest, 8.0, 200.0);
+  const double steps = std::max(fewest, std::min({for_time, 0.5 * steps_since_move(survey), 80.0}));
+  return static_cast<uint64_t>(std::max(1.0, std::min(steps, for_memory)));
+}
+
+double Balancer::steps_since_move(const Survey& survey) const {
+  return static_cast<double>(std::max(survey.step, *move_step_) - *move_step_);
+}
 
 }  // namespace halo

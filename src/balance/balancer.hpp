@@ -1,4 +1,9 @@
 // Decides when boundaries move, and where to. Loads in, layout out: it has no clock and does no I/O.
+//
+// Each planner proposes a layout for the load that is expected some steps ahead. A proposal is adopted
+// once the time that it would have saved since the last move exceeds twice its cost, which is the best
+// rhythm for a load that drifts steadily. Differences that noise could explain do not count, and moves
+// that no change in the agents explains make the next one wait longer. Short memory overrides all that.
 #pragma once
 
 #include <cstdint>
@@ -6,6 +11,8 @@
 #include <vector>
 
 #include "balance/capacity.hpp"
+#include "balance/forecast.hpp"
+#include "balance/planners.hpp"
 #include "balance/summary.hpp"
 #include "space/layout.hpp"
 
@@ -34,7 +41,8 @@ class Balancer {
   static constexpr uint64_t steps_to_first_survey = 4;
 
   /// Unless it `may_move`, it only watches memory.
-  Balancer(const Domain& domain, std::vector<Capacity> nodes, bool may_move = true);
+  Balancer(const Domain& domain, std::vector<Capacity> nodes, bool may_move = true,
+           std::vector<Planner> planners = {shift_cuts, cut_afresh, hand_out_boxes});
 
   /// `layout` is the one under which the survey was taken.
   Advice advise(const Layout& layout, const Survey& survey);
@@ -43,9 +51,44 @@ class Balancer {
   void handed_over(double seconds);
 
  private:
-  Domain domain_;
-  std::vector<Capacity> nodes_;
-  bool may_move_;
+  /// What a layout would mean for the expected load.
+  struct Outlook {
+    double slowest_seconds = 0;  ///< of a step
+    double border_seconds = 0;   ///< what ghosts and extra boxes add to the mean step
+    double fill = 0;             ///< of the fullest node's memory
+    double hand_over_fill = 0;   ///< the same during the hand-over, among nodes that receive
+    double hand_over_bytes = 0;  ///< of the busiest node, with an allowance for the fixed cost
+  };
+
+  struct Proposal {
+    Layout layout;
+    Outlook outlook;
+  };
+
+  struct Horizon;
+
+  Outlook outlook(const Layout& layout, const Horizon& horizon, double doubts = 0) const;
+  std::vector<Proposal> proposals(const Layout& layout, const Horizon& horizon) const;
+  /// Seconds saved, less the cost, if `next` replaces `now`.
+  double profit(const Outlook& now, const Outlook& next, const Survey& survey) const;
+  std::optional<Proposal> choose(const Layout& layout, const Outlook& now, const Horizon& horizon,
+                                 const Survey& survey);
+  void note_move(const Proposal& proposal, const Outlook& now, const Survey& survey);
+  uint64_t bytes_needed(const Survey& survey, bool stuck) const;
+  uint64_t steps_to_next_survey(const Survey& survey) const;
+  double steps_since_move(const Survey& survey) const;
+
+  double radius_;
+  std::vector<Planner> planners_;
+  Forecast forecast_;
+  bool moved_ = false;  // since the last survey
+  uint64_t moves_ = 0;
+  std::optional<uint64_t> move_step_;  // of the last move, or else of the first survey
+  uint64_t review_step_ = 0;           // when the planners were last asked
+  double patience_ = 1;
+  std::vector<double> agents_after_move_;  // of each node
+  double seconds_per_byte_;                // of Outlook::hand_over_bytes
+  double last_hand_over_bytes_ = 0;
 };
 
 }  // namespace halo

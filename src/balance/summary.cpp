@@ -64,9 +64,9 @@ double bin_edge(const Box& box, size_t axis, size_t bin) {
 }
 
 /// The share of the node's load that lies below each bin's lower edge.
-using Profile = std::array<std::array<double, bins>, 3>;
+using Marginals = std::array<std::array<double, bins>, 3>;
 
-void choose_cut(Draft& draft, const Profile& below, double share) {
+void choose_cut(Draft& draft, const Marginals& below, double share) {
   const Box& box = draft.patch.box;
   const auto offer = [&](size_t axis, size_t bin, double error) {
     const double cut = bin_edge(box, axis, bin);
@@ -86,7 +86,7 @@ void choose_cut(Draft& draft, const Profile& below, double share) {
 /// `whole` holds the node's totals.
 Draft draft_of(const Box& box, std::span<const Source* const> sources, const Patch& whole) {
   Draft draft{.patch = {box}};
-  Profile below{};
+  Marginals below{};
   double draft_share = 0;
   for (const Source* source : sources) {
     const Vec3 shares = source->shares_in(box);
@@ -99,6 +99,7 @@ Draft draft_of(const Box& box, std::span<const Source* const> sources, const Pat
     draft.sources.push_back(source);
     draft.patch.seconds += seconds;
     draft.patch.bytes += bytes;
+    draft.patch.agents += inside * static_cast<double>(source->load().agents);
     draft_share += share;
     for (size_t axis = 0; axis < 3; ++axis) {
       const double before = source->share_below(axis, box.low[axis]);
@@ -116,14 +117,10 @@ bool plausible(double amount) { return amount >= 0 && amount < 1e30; }
 
 }  // namespace
 
-double LoadSummary::seconds() const {
-  return std::accumulate(patches.begin(), patches.end(), 0.0,
-                         [](double sum, const Patch& patch) { return sum + patch.seconds; });
-}
-
-double LoadSummary::bytes() const {
-  return std::accumulate(patches.begin(), patches.end(), 0.0,
-                         [](double sum, const Patch& patch) { return sum + patch.bytes; });
+double LoadSummary::total(double Patch::*amount) const {
+  double sum = 0;
+  for (const Patch& patch : patches) sum += patch.*amount;
+  return sum;
 }
 
 Bytes LoadSummary::serialise() const {
@@ -137,7 +134,7 @@ LoadSummary LoadSummary::parse(ByteView bytes) {
   for (Reader in(bytes); in.left() > 0;) {
     const auto patch = in.get<Patch>();
     if (patch.box.empty() || !std::isfinite(length(patch.box.size())) || !plausible(patch.seconds) ||
-        !plausible(patch.bytes)) {
+        !plausible(patch.bytes) || !plausible(patch.agents)) {
       throw Corrupt("a summary of loads has an impossible patch");
     }
     summary.patches.push_back(patch);

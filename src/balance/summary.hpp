@@ -14,6 +14,7 @@ struct Patch {
   Box box;
   double seconds = 0;  ///< of one thread, for one step
   double bytes = 0;    ///< of memory
+  double agents = 0;
 };
 
 struct LoadSummary {
@@ -22,8 +23,7 @@ struct LoadSummary {
 
   std::vector<Patch> patches;  ///< disjoint, and each inside one box of the region
 
-  double seconds() const;
-  double bytes() const;
+  double total(double Patch::*amount) const;
 
   Bytes serialise() const;
   /// Throws Corrupt.

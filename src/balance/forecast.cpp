@@ -1,0 +1,153 @@
+#include "balance/forecast.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace halo {
+namespace {
+
+constexpr double first_noise = 0.12;  // of one survey's times, until it has been measured
+constexpr double least_noise = 0.005;
+constexpr double drift_variance = 2e-6;  // of a node's time in one step, with no cause that counts show
+constexpr double moved_error = 0.15;     // of the expected cost of space that changed hands
+/// Work is taken to grow as this power of the agents in a box, since crowded agents cost more.
+constexpr double crowding = 1.3;
+constexpr double few_agents = 50;    // fewer say little about growth
+constexpr double most_growth = 1.4;  // no forecast multiplies agents by more than e to this
+
+double square(double value) { return value * value; }
+
+double median(std::vector<double> values) {
+  if (values.empty()) return 0;
+  std::ranges::sort(values);
+  return 0.5 * (values[(values.size() - 1) / 2] + values[values.size() / 2]);
+}
+
+double mean_growth(const Loads& loads) {
+  double sum = 0;
+  for (const Load& load : loads) sum += load.growth * load.agents;
+  return sum / (total(loads, &Load::agents) + 1);
+}
+
+}  // namespace
+
+Forecast::Forecast(std::vector<Capacity> nodes)
+    : nodes_(std::move(nodes)), beliefs_(nodes_.size()), noise_variance_(square(first_noise)) {}
+
+void Forecast::observe(const Layout& layout, bool moved, uint64_t step,
+                       std::span<const LoadSummary> summaries) {
+  Loads measured;
+  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+    for (const Patch& patch : summaries[node].patches) {
+      measured.push_back({patch.box, patch.seconds * nodes_[node].speed, patch.bytes, patch.agents, 0, node});
+    }
+  }
+  std::vector<Loads> leaves = loads_by_leaf(layout.tree, measured);
+  const double steps = static_cast<double>(std::max(step, step_ + 1) - step_);
+  const std::vector<Comparison> comparisons = compare(layout, moved, steps, leaves);
+
+  // What slows all nodes alike is no reason to move, so surprises are taken from their median.
+  std::vector<double> surprises;
+  for (const Comparison& node : comparisons) {
+    if (node.telling()) surprises.push_back(std::log(node.measured / node.expected));
+  }
+  const double common = median(surprises);
+  if (!moved) learn_noise(surprises);
+  std::vector<double> factors(nodes_.size(), 1);
+  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+    const Comparison& comparison = comparisons[node];
+    if (comparison.telling()) {
+      factors[node] =
+          weigh(node, comparison, std::log(comparison.measured / comparison.expected) - common, steps);
+    } else {
+      beliefs_[node].time_variance = noise_variance_;
+    }
+  }
+
+  loads_.clear();
+  for (const Loads& leaf : leaves) loads_.insert(loads_.end(), leaf.begin(), leaf.end());
+  for (Load& load : loads_) load.work *= factors[load.owner];
+  step_ = step;
+}
+
+/// Also gives the new loads their growth.
+std::vector<Forecast::Comparison> Forecast::compare(const Layout& layout, bool moved, double steps,
+                                                    std::vector<Loads>& leaves) const {
+  const std::vector<Loads> before = loads_by_leaf(layout.tree, loads_);
+  std::vector<Comparison> comparisons(nodes_.size());
+  for (BoxTree::Index leaf = 0; leaf < leaves.size(); ++leaf) {
+    const NodeIndex owner = layout.tree[leaf].value;
+    const double grown = loads_.empty() ? 0
+                                        : std::log((total(leaves[leaf], &Load::agents) + few_agents) /
+                                                   (total(before[leaf], &Load::agents) + few_agents));
+    // After a move the earlier count is only an estimate, and a poor guide over a few steps.
+    const double growth =
+        std::lerp(mean_growth(before[leaf]), grown / steps, steps / (steps + (moved ? 200 : 3)));
+    for (Load& load : leaves[leaf]) load.growth = growth;
+
+    Comparison& comparison = comparisons[owner];
+    comparison.measured += total(leaves[leaf], &Load::work);
+    const double factor =
+        std::exp(grown + (crowding - 1) * std::clamp(growth * steps, -most_growth, most_growth));
+    for (const Load& load : before[leaf]) {
+      comparison.expected += factor * load.work;
+      comparison.change += std::abs(factor - 1) * load.work;
+      if (load.owner != owner) comparison.new_work += factor * load.work;
+    }
+  }
+  return comparisons;
+}
+
+void Forecast::learn_noise(std::vector<double> surprises) {
+  if (surprises.size() < 2) return;
+  const double common = median(surprises);
+  for (double& surprise : surprises) surprise = std::abs(surprise - common);
+  // A high quantile, since it is the slowest node that counts, but not so high that real change counts.
+  std::ranges::sort(surprises);
+  const double deviation = std::max(least_noise, surprises[surprises.size() * 3 / 4] / 1.15);
+  const double old_variance = noise_variance_;
+  noise_variance_ = std::lerp(noise_variance_, square(deviation), std::max(0.2, 1.0 / ++noise_samples_));
+  if (noise_samples_ > 1) return;
+  for (Belief& belief : beliefs_) belief.time_variance *= noise_variance_ / old_variance;
+}
+
+double Forecast::weigh(NodeIndex node, const Comparison& comparison, double surprise, double steps) {
+  Belief& belief = beliefs_[node];
+  const double new_share = comparison.new_work / comparison.expected;
+  const double unrelated_variance = belief.time_variance + drift_variance * steps +
+                                    square(0.5 * comparison.change / comparison.expected) +
+                                    square(moved_error * new_share);
+  double variance = unrelated_variance + square(new_share) * belief.speed_variance;
+
+  const double speed_gain = belief.speed_variance * new_share / (variance + noise_variance_);
+  const double old_speed = nodes_[node].speed;
+  nodes_[node].speed *= std::exp(std::clamp(-speed_gain * surprise, -0.5, 0.5));
+  belief.speed_variance *= 1 - speed_gain * new_share;
+  belief.speed_variance =
+      std::min(Belief().speed_variance, belief.speed_variance + 10 * drift_variance * steps);
+
+  // One great surprise may be a hiccup, but two in a row are a change.
+  const double deviations = surprise / std::sqrt(variance + noise_variance_);
+  if (std::abs(deviations) > 2 && deviations * belief.last_surprise > 5) variance += square(surprise);
+  belief.last_surprise = deviations;
+
+  const double gain = variance / (variance + noise_variance_);
+  belief.time_variance = (1 - gain) * variance;
+  return std::exp((gain - 1) * surprise) * nodes_[node].speed / old_speed;
+}
+
+Loads Forecast::loads_after(double steps) const {
+  Loads loads = loads_;
+  for (Load& load : loads) {
+    const double growth = std::clamp(load.growth * steps, -most_growth, most_growth);
+    load.work *= std::exp(crowding * growth);
+    load.bytes *= std::exp(growth);
+    load.agents *= std::exp(growth);
+  }
+  return loads;
+}
+
+double Forecast::doubt(NodeIndex node) const { return std::sqrt(beliefs_[node].time_variance); }
+
+}  // namespace halo

@@ -1,0 +1,79 @@
+// Loads that are hard to balance, for a toy cluster.
+#pragma once
+
+#include <numbers>
+
+#include "unit/balance/toy_cluster.hpp"
+
+namespace halo::scenarios {
+
+inline Box cube_at(Vec3 centre, double side) {
+  const Vec3 half{side / 2, side / 2, side / 2};
+  return {centre - half, centre + half};
+}
+
+inline Load spheres(double side) { return crowd({{}, {side, side, side}}, side * side * side * 250 / 216); }
+
+inline ToyCluster even(size_t nodes = 27, double side = 120) {
+  return {.side = side, .nodes = std::vector<Capacity>(nodes), .crowds = [=](double) {
+            return Loads{spheres(side)};
+          }};
+}
+
+/// A cube in one corner grows tenfold, and its agents come to cost four times as much.
+inline ToyCluster tumour(size_t nodes = 27, double side = 120, double tumour_side = 40,
+                         double grow_steps = 2000) {
+  ToyCluster cluster = even(nodes, side);
+  cluster.crowds = [=](double step) {
+    const Load first = spheres(tumour_side);
+    const double fold = std::pow(10, std::min(step / grow_steps, 1.0));
+    Load more = crowd(first.box, (fold - 1) * first.agents);
+    more.work = (fold * (2 + fold) / 3 - 1) * first.work;
+    return Loads{spheres(side), more};
+  };
+  return cluster;
+}
+
+/// A third of all agents circle the world every `period` steps.
+inline ToyCluster hot_spot(size_t nodes = 27, double side = 120, double period = 2000) {
+  ToyCluster cluster = even(nodes, side);
+  cluster.crowds = [=](double step) {
+    const double angle = 2 * std::numbers::pi * step / period;
+    const Vec3 centre = side * Vec3{0.5 + 0.25 * std::cos(angle), 0.5 + 0.25 * std::sin(angle), 0.5};
+    return Loads{spheres(side), crowd(cube_at(centre, 0.4 * side), 0.5 * spheres(side).agents)};
+  };
+  return cluster;
+}
+
+/// A thin sheet in empty space, whose strips grow between threefold and thirtyfold.
+inline ToyCluster sheet(size_t nodes = 27, double side = 400) {
+  ToyCluster cluster = even(nodes, side);
+  cluster.crowds = [=](double step) {
+    Loads strips;
+    for (double strip = 0; strip < 8; ++strip) {
+      const Box box{{side * strip / 8, 0, 0}, {side * (strip + 1) / 8, side, 8 + step / 100}};
+      strips.push_back(crowd(box, 4000 * nodes * std::pow(3 + 27 * strip / 7, step / 2000)));
+    }
+    return strips;
+  };
+  return cluster;
+}
+
+/// One cell, off centre, doubles every 80 steps in a world that stays mostly empty.
+inline ToyCluster one_cell(size_t nodes = 27, double side = 1000) {
+  ToyCluster cluster = even(nodes, side);
+  cluster.crowds = [=](double step) {
+    const double agents = std::exp2(step / 80);
+    return Loads{crowd(cube_at(side * Vec3{0.45, 0.4, 0.55}, std::cbrt(agents)), agents)};
+  };
+  return cluster;
+}
+
+/// Everything but one eighth of the world dies at step 500.
+inline ToyCluster collapse(size_t nodes = 27, double side = 240) {
+  ToyCluster cluster = even(nodes, side);
+  cluster.crowds = [=](double step) { return Loads{spheres(step < 500 ? side : side / 2)}; };
+  return cluster;
+}
+
+}  // namespace halo::scenarios
