@@ -9,7 +9,8 @@ namespace cortex {
 
 /// The part of its parent's supply that reaches a segment.
 inline constexpr float supply_passed_on = 0.998F;
-/// How much farther a cone goes for one signal on fully expressed receptors.
+/// How much farther one signal takes a cone that is near its end. Were there no such limit, a cone beside
+/// a cell body could store up reach, and its forks would multiply it.
 inline constexpr float reach_per_signal = 2;
 inline constexpr float background_signal = 0.01F;
 /// A segment that is held farther than this from its shaft slowly takes the new shape.
@@ -47,7 +48,7 @@ inline void take_up_signals(Self<Segment> self, const Tissue& tissue) {
     const float affinity = self->receptors[uptake->layer];
     self->bound[uptake->layer] += affinity;
     self->attraction += affinity * uptake->bearing;
-    self->reach += affinity * reach_per_signal;
+    if (self->reach < oblique_reach) self->reach += affinity * reach_per_signal;
     ++self->signals_taken;
     self.observe(tissue.signals_taken_up);
   }
