@@ -83,6 +83,11 @@ Drive::Image Drive::durable() const {
   return image;
 }
 
+std::shared_ptr<const Bytes> Drive::durable(const std::string& path) const {
+  const auto found = files_.find(path);
+  return found == files_.end() ? nullptr : found->second.synced;
+}
+
 void Drive::restore(const Image& image) {
   files_.clear();
   used_bytes_ = 0;

@@ -29,6 +29,8 @@ class Drive {
 
   /// All that is certain to outlive a power cut now.
   Image durable() const;
+  /// The same of one file; nullptr if it was never synced.
+  std::shared_ptr<const Bytes> durable(const std::string& path) const;
   /// Swaps the contents: an earlier durable() makes an old disk, and {} an empty one.
   void restore(const Image& image);
   /// Each write since its file's last sync is kept, lost or torn; a file never synced may vanish.

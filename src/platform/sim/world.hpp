@@ -45,6 +45,7 @@ class World {
   StoreService& store() { return stores_.front(); }
   /// Another store, empty; see StoreService::connect.
   StoreService& add_store() { return stores_.emplace_back(*this); }
+  StoreService& newest_store() { return stores_.back(); }
 
   Duration now() const { return now_; }
   Random& random() { return random_; }

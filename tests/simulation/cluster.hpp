@@ -1,0 +1,50 @@
+// The real Node and the real keepers' protocol on simulated machines, with taps for faults to aim by.
+#pragma once
+
+#include "disk_auditor.hpp"
+#include "keeper/simulated_etcd.hpp"
+#include "truth.hpp"
+
+namespace halo::simulation {
+
+/// The points in a run that a fault can be aimed at.
+enum class Moment : uint8_t {
+  step,       ///< a frame of an ordinary step is sent
+  tally,      ///< a frame that counts far migrants or forwards their letters
+  hand_over,  ///< a frame that moves blocks
+  introduce,  ///< a frame that opens an epoch or a layout
+  copy,       ///< a message of a save, a restore or a repair
+  control,    ///< a message between a node and its coordinator or a client
+  commit,     ///< the coordinator has had a record agreed, and starts to secure it
+  secured,    ///< it has, and may now announce it
+  announced,  ///< a client has heard of a saved step
+};
+constexpr size_t moment_count = 9;
+
+class Cluster {
+ public:
+  Cluster(const Scenario& scenario, const Truth& truth, Findings& findings);
+
+  /// nullptr if no running node thinks that it is.
+  sim::Machine* coordinator() const;
+  std::vector<Address> addresses() const;
+  void reach(Moment moment, sim::Machine& actor) const;
+
+  std::function<void(Moment, sim::Machine& actor)> on_moment;
+  sim::World world;
+  keeping::SimulatedEtcd etcd{world};
+  DiskAuditor auditor;
+  std::vector<sim::Machine*> machines;
+
+ private:
+  class TappedKeeper;
+  void start_node(sim::Process& process);
+
+  const Scenario& scenario_;
+  const Truth& truth_;
+  Findings& findings_;
+  ClusterFile file_;
+  std::vector<const Node*> nodes_;  ///< by machine; valid while it is running
+};
+
+}  // namespace halo::simulation

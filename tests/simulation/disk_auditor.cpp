@@ -1,0 +1,67 @@
+#include "disk_auditor.hpp"
+
+namespace halo::simulation {
+namespace {
+
+/// Models, imports and chapters of history cannot be recomputed. A blob is named by its SHA-256.
+bool is_irreplaceable(const std::string& path, const SaveId& id) {
+  constexpr size_t hash_digits = 64;
+  return id.epoch == 0 || path.size() - path.find_last_not_of("0123456789abcdef") > hash_digits;
+}
+
+}  // namespace
+
+DiskAuditor::DiskAuditor(sim::World& world, const Scenario& scenario, Findings& findings)
+    : world_(world), scenario_(scenario), findings_(findings) {}
+
+void DiskAuditor::audit(const Anchor& anchor) {
+  if (std::tie(anchor.generation, anchor.revision) <= std::tie(newest_generation_, newest_revision_)) return;
+  newest_generation_ = anchor.generation;
+  newest_revision_ = anchor.revision;
+  const Record record = decode_record(anchor.value);
+  if (record.runs().empty()) return;
+  RunFiles files = RunFiles::of(*find_run(record));
+  for (const Manifest& save : files.saves) saved_steps_.insert(save.id.step);
+
+  std::map<std::string, std::vector<uint64_t>> sizes_on_disks;
+  for (sim::Machine& machine : world_.machines()) {
+    for (const auto& [path, bytes] : machine.drive().durable()) sizes_on_disks[path].push_back(bytes->size());
+  }
+  const size_t wanted = std::max(scenario_.definition.copies(), 2U);
+  for (const Piece* piece : files.pieces()) {
+    const size_t copies = std::ranges::count(sizes_on_disks[piece->name], piece->bytes);
+    findings_.expect(copies + destroyed_copies_[piece->name] >= wanted,
+                     "{} is agreed on, but is durable on {} of {} machines", piece->name, copies, wanted);
+  }
+}
+
+bool DiskAuditor::has_sound_copy(sim::Machine& machine, const std::string& path) const {
+  const std::shared_ptr<const Bytes> bytes = machine.drive().durable(path);
+  return bytes && !damaged_.contains(bytes);
+}
+
+bool DiskAuditor::can_spare(sim::Machine& machine, const std::string& path) const {
+  return std::ranges::all_of(machine.drive().durable(), [&](const auto& file) {
+    const std::string& name = file.first;
+    const std::optional<SaveId> id = id_in_name(name);
+    if (!id || (!path.empty() && name != path)) return true;
+    if (scenario_.loses_saves && !is_irreplaceable(name, *id)) return true;
+    return std::ranges::any_of(world_.machines(), [&](sim::Machine& other) {
+      return &other != &machine && has_sound_copy(other, name);
+    });
+  });
+}
+
+void DiskAuditor::note_loss(sim::Machine& machine, const sim::Drive::Image& image) {
+  for (const auto& [path, bytes] : machine.drive().durable()) {
+    const auto kept = image.find(path);
+    if (kept == image.end() || kept->second != bytes) ++destroyed_copies_[path];
+  }
+}
+
+void DiskAuditor::note_damage(sim::Machine& machine, const std::string& path) {
+  damaged_.insert(machine.drive().durable(path));
+  ++destroyed_copies_[path];
+}
+
+}  // namespace halo::simulation

@@ -1,0 +1,43 @@
+// Looks at the simulated disks themselves, to see that what is called saved is durable and stays so.
+#pragma once
+
+#include <set>
+
+#include "cluster/record.hpp"
+#include "findings.hpp"
+#include "keeper/keeper.hpp"
+#include "scenario.hpp"
+
+namespace halo::simulation {
+
+class DiskAuditor {
+ public:
+  DiskAuditor(sim::World& world, const Scenario& scenario, Findings& findings);
+
+  /// A record has been secured, or carried into a new generation. Every piece that it lists must be synced
+  /// on as many machines as the run asks for, but for the copies that faults have destroyed.
+  void audit(const Anchor& anchor);
+  /// Whether a record that passed the audit has listed this step.
+  bool has_seen_saved(uint64_t step) const { return saved_steps_.contains(step); }
+
+  /// Whether losing this file, or without one the whole disk, leaves enough for the promises to apply.
+  bool can_spare(sim::Machine& machine, const std::string& path = "") const;
+  /// To be told before the machine's disk goes back to `image`.
+  void note_loss(sim::Machine& machine, const sim::Drive::Image& image = {});
+  /// To be told after a bit of the file was flipped.
+  void note_damage(sim::Machine& machine, const std::string& path);
+
+ private:
+  bool has_sound_copy(sim::Machine& machine, const std::string& path) const;
+
+  sim::World& world_;
+  const Scenario& scenario_;
+  Findings& findings_;
+  uint64_t newest_generation_ = 0;
+  Store::Revision newest_revision_ = 0;
+  std::set<uint64_t> saved_steps_;
+  std::map<std::string, size_t> destroyed_copies_;
+  std::set<std::shared_ptr<const Bytes>> damaged_;
+};
+
+}  // namespace halo::simulation

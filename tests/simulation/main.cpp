@@ -1,0 +1,149 @@
+// halo_simulate: runs seeded schedules of faults against the real code (journal/simulation.md).
+// Each has a process of its own, so that a crash or an endless loop is one more finding.
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "schedule.hpp"
+
+namespace halo::simulation {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Findings, violation, paths, trace)
+
+namespace {
+
+struct Options {
+  std::vector<uint64_t> seeds;
+  size_t jobs = std::max(1U, std::thread::hardware_concurrency());
+  rlim_t cpu_limit_s = 600;
+  bool twice = false;
+  bool paths = false;
+};
+
+class Campaign {
+ public:
+  explicit Campaign(Options options) : options_(std::move(options)) {}
+
+  bool run() {
+    for (const uint64_t seed : options_.seeds) {
+      for (int round = 0; round < (options_.twice ? 2 : 1); ++round) {
+        if (children_.size() == options_.jobs) collect();
+        launch(seed);
+      }
+    }
+    while (!children_.empty()) collect();
+    if (options_.paths) print_paths();
+    fmt::print("{} schedules, {} failures\n", options_.seeds.size(), failures_);
+    return failures_ == 0;
+  }
+
+ private:
+  struct Child {
+    uint64_t seed;
+    std::FILE* report;
+  };
+  struct Reach {
+    uint64_t schedules = 0;
+    uint64_t times = 0;
+  };
+
+  void launch(uint64_t seed) {
+    std::FILE* report = std::tmpfile();
+    std::fflush(stdout);
+    const pid_t child = report != nullptr ? ::fork() : -1;
+    if (child < 0) throw std::system_error(errno, std::generic_category());
+    if (child > 0) {
+      children_[child] = {seed, report};
+      return;
+    }
+    const rlimit limit{options_.cpu_limit_s, options_.cpu_limit_s + 1};
+    ::setrlimit(RLIMIT_CPU, &limit);
+    fmt::print(report, "{}", nlohmann::json(run_schedule(seed, false)).dump());
+    std::fflush(report);
+    std::_Exit(0);
+  }
+
+  void collect() {
+    int status = 0;
+    const Child child = children_.extract(::wait(&status)).mapped();
+    std::rewind(child.report);
+    Findings findings;
+    if (status == 0) findings = nlohmann::json::parse(child.report);
+    std::fclose(child.report);
+    findings.expect(status == 0, "the process ended: {}",
+                    WIFSIGNALED(status) ? ::strsignal(WTERMSIG(status)) : "with an error");
+    const uint64_t first_trace = traces_.try_emplace(child.seed, findings.trace).first->second;
+    findings.expect(findings.trace == first_trace, "it did not replay exactly");
+    for (const auto& [path, times] : findings.paths) {
+      ++reached_[path].schedules;
+      reached_[path].times += times;
+    }
+    if (findings.violation.empty()) return;
+    ++failures_;
+    fmt::print("seed {}: {}\n", child.seed, findings.violation);
+  }
+
+  void print_paths() const {
+    fmt::print("schedules      times  path\n");
+    for (const auto& [path, reach] : reached_)
+      fmt::print("{:9} {:10}  {}\n", reach.schedules, reach.times, path);
+  }
+
+  Options options_;
+  std::map<pid_t, Child> children_;
+  std::map<uint64_t, uint64_t> traces_;
+  std::map<std::string, Reach> reached_;
+  size_t failures_ = 0;
+};
+
+void add_range(const std::string& range, std::vector<uint64_t>& seeds) {
+  const size_t dots = range.find("..");
+  const uint64_t last = std::stoull(dots == std::string::npos ? range : range.substr(dots + 2));
+  for (uint64_t seed = std::stoull(range); seed <= last; ++seed) seeds.push_back(seed);
+}
+
+void add_file(const std::string& path, std::vector<uint64_t>& seeds) {
+  std::ifstream file(path);
+  for (std::string line; std::getline(file, line);) {
+    std::istringstream words(line);
+    for (uint64_t seed = 0; words >> seed;) seeds.push_back(seed);
+  }
+}
+
+int replay(uint64_t seed) {
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  const Findings findings = run_schedule(seed, true);
+  fmt::print("{}\n", findings.violation.empty() ? "every promise was kept" : findings.violation);
+  return findings.violation.empty() ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace halo::simulation
+
+int main(int count, char** arguments) {
+  using namespace halo::simulation;
+  Options options;
+  std::optional<uint64_t> replayed;
+  CLI::App app("Runs the cluster under seeded schedules of faults, and checks its promises.");
+  app.add_option_function<std::string>(
+      "--seeds", [&](const std::string& range) { add_range(range, options.seeds); },
+      "A..B; seeds from 1000000000 have 1,000 nodes, and from 2000000000 have 2,000");
+  app.add_option_function<std::string>(
+         "--seed-file", [&](const std::string& path) { add_file(path, options.seeds); },
+         "more seeds; # starts a comment")
+      ->check(CLI::ExistingFile);
+  app.add_option("--jobs", options.jobs, "schedules at once")->check(CLI::PositiveNumber);
+  app.add_option("--cpu-limit", options.cpu_limit_s,
+                 "seconds after which a schedule counts as an endless loop");
+  app.add_flag("--twice", options.twice, "check that each seed replays exactly");
+  app.add_flag("--paths", options.paths, "print how often each fault and each rare path was reached");
+  app.add_option("--replay", replayed, "run one seed in this process, with every fault and log line");
+  CLI11_PARSE(app, count, arguments);
+  if (replayed) return replay(*replayed);
+  return Campaign(options).run() ? 0 : 1;
+}

@@ -1,0 +1,163 @@
+#include "nemesis.hpp"
+
+namespace halo::simulation {
+namespace {
+
+constexpr std::array<const char*, moment_count> moment_names = {
+    "a step",   "a tally",          "a hand-over",    "an introduction", "a copy", "a control message",
+    "a commit", "a secured record", "an announcement"};
+
+keeping::Saved witnessed_by(sim::Machine& machine) {
+  const std::shared_ptr<const Bytes> bytes = machine.drive().durable(keeping::saved_path);
+  try {
+    return bytes ? keeping::decode_saved(*bytes) : keeping::Saved();
+  } catch (const Corrupt&) {
+    return {};
+  }
+}
+
+}  // namespace
+
+Nemesis::Nemesis(const Scenario& scenario, Cluster& cluster, Users& users, Findings& findings)
+    : cluster_(cluster),
+      world_(cluster.world),
+      random_(world_.random()),
+      users_(users),
+      findings_(findings),
+      machines_needed_(std::max(scenario.definition.copies(), 2U)),
+      left_(scenario.faults) {
+  list_process_faults();
+  list_network_faults();
+  list_disk_faults();
+  list_other_faults();
+  // Each schedule has only some kinds of fault, so that those meet more often.
+  for (Fault& fault : faults_) fault.weight *= random_.chance(0.5) ? 20 : 1;
+  cluster_.on_moment = [this](Moment moment, Machine& actor) { on_moment(moment, actor); };
+  take_aim();
+}
+
+void Nemesis::take_aim() {
+  aim_.reset();
+  aiming_.cancel();
+  if (is_spent()) return;
+  const Moment moment = static_cast<Moment>(random_.below(moment_count));
+  const bool is_frequent = moment <= Moment::control;
+  moments_to_skip_ = random_.below(is_frequent ? 1 + random_.below(20 * cluster_.machines.size()) : 3);
+  aim_ = moment;
+  const Duration patience = random_.chance(0.25) ? 2s : 40s;
+  world_.after(random_.within({0s, patience}), aiming_.guard([this] { strike(anyone(), "any time"); }));
+}
+
+void Nemesis::on_moment(Moment moment, Machine& actor) {
+  // Some moments never come in some scenarios, and must not let the run slip by unharmed.
+  const bool gives_up = aim_ && moment == Moment::announced && random_.chance(0.1);
+  if (gives_up || (aim_ == moment && moments_to_skip_-- == 0)) {
+    strike(actor, moment_names[static_cast<size_t>(moment)]);
+  }
+}
+
+void Nemesis::strike(Machine& actor, const char* occasion) {
+  aim_.reset();
+  Machine* coordinator = cluster_.coordinator();
+  Machine& victim = actor.listens() && random_.chance(0.5)          ? actor
+                    : coordinator != nullptr && random_.chance(0.4) ? *coordinator
+                                                                    : anyone();
+  for (Machine* machine : {&victim, &anyone()})
+    old_images_[machine->index()].push_back(machine->drive().durable());
+
+  int total_weight = 0;
+  for (const Fault& fault : faults_) total_weight += fault.weight;
+  auto draw = static_cast<int>(random_.below(total_weight));
+  const Fault& fault =
+      *std::ranges::find_if(faults_, [&](const Fault& one) { return (draw -= one.weight) < 0; });
+  if (fault.cause(victim)) {
+    spdlog::debug("FAULT: {}, on {}, at {}", fault.name, victim.address(), occasion);
+    findings_.count(fmt::format("fault: {}", fault.name));
+    findings_.count(fmt::format("fault at {}", occasion));
+    if (&victim == coordinator) findings_.count("fault on the coordinator");
+    --left_;
+  }
+  take_aim();
+}
+
+Duration Nemesis::outage() {
+  const std::array<Duration, 4> longest = {100ms, 3s, 15s, 60s};
+  return random_.within({0s, random_.pick(longest)});
+}
+
+sim::Machine& Nemesis::anyone() { return *random_.pick(cluster_.machines); }
+
+void Nemesis::later(Loop::Task undo) { world_.after(outage(), std::move(undo)); }
+
+void Nemesis::start(Machine& machine) {
+  if (&machine == destroyed_ || machine.running()) return;
+  spdlog::debug("FAULT ENDS: {} starts", machine.address());
+  machine.start();
+}
+
+void Nemesis::relent() {
+  spdlog::debug("FAULTS END");
+  left_ = 0;
+  take_aim();
+  world_.heal();
+  for (Machine* machine : cluster_.machines) {
+    machine->faults = {};
+    machine->drive().capacity_bytes = sim::Drive().capacity_bytes;
+    machine->resume();
+    start(*machine);
+  }
+}
+
+void Nemesis::cut_power_everywhere() {
+  for (Machine* machine : cluster_.machines) machine->cut_power();
+  Machine& unlucky = anyone();
+  if (random_.chance(0.5)) {
+    old_images_[unlucky.index()].emplace_back();
+    if (swap_disk(unlucky, random_.pick(old_images_[unlucky.index()]))) {
+      findings_.count("fault: power cut everywhere, with one disk old or empty");
+    }
+  }
+  const Duration longest = outage();
+  for (Machine* machine : cluster_.machines) {
+    world_.after(random_.within({0s, longest}), [this, machine] { start(*machine); });
+  }
+}
+
+bool Nemesis::may_forget(Machine& machine) {
+  const keeping::Saved known = witnessed_by(machine);
+  if (!known.has_record() && !known.has_promised()) return true;
+  if (destroyed_ != nullptr && destroyed_ == behind_) return false;
+  if (behind_ != nullptr && behind_ != &machine) {
+    const keeping::Version version = witnessed_by(*behind_).record().version();
+    if (version <= forgotten_.record().version() || version.ballot() < forgotten_.promised()) return false;
+    forgotten_.Clear();
+  }
+  if (known.promised() > forgotten_.promised()) *forgotten_.mutable_promised() = known.promised();
+  if (known.record().version() > forgotten_.record().version()) *forgotten_.mutable_record() = known.record();
+  behind_ = &machine;
+  return true;
+}
+
+bool Nemesis::swap_disk(Machine& machine, const sim::Drive::Image& image) {
+  if (&machine == destroyed_ || !cluster_.auditor.can_spare(machine) || !may_forget(machine)) return false;
+  spdlog::debug("FAULT: the disk of {} goes back to {} files", machine.address(), image.size());
+  cluster_.auditor.note_loss(machine, image);
+  machine.cut_power();
+  machine.drive().restore(image);
+  later([this, &machine] { start(machine); });
+  return true;
+}
+
+bool Nemesis::flip_bit(Machine& machine) {
+  const sim::Drive::Image files = machine.drive().durable();
+  if (files.empty()) return false;
+  const std::string& path = random_.pick(files).first;
+  if (path == keeping::saved_path ? !may_forget(machine) : !cluster_.auditor.can_spare(machine, path))
+    return false;
+  if (!machine.drive().flip_bit(path, random_)) return false;
+  spdlog::debug("FAULT: a bit flips in {}", path);
+  cluster_.auditor.note_damage(machine, path);
+  return true;
+}
+
+}  // namespace halo::simulation

@@ -1,0 +1,67 @@
+// Causes faults, often several at once, each aimed at a moment of the run and undone some time later.
+//
+// It keeps within what the promises cover, and only that limits it: the last copy of what cannot be
+// recomputed is spared, and a witness's disk goes back only once the last one that did has caught up.
+#pragma once
+
+#include "cluster.hpp"
+#include "keeper/record.hpp"
+#include "users.hpp"
+
+namespace halo::simulation {
+
+class Nemesis {
+ public:
+  Nemesis(const Scenario& scenario, Cluster& cluster, Users& users, Findings& findings);
+
+  bool is_spent() const { return left_ == 0; }
+  /// Ends all faults. A destroyed machine stays away.
+  void relent();
+  /// Also after relent().
+  void cut_power_everywhere();
+
+ private:
+  using Machine = sim::Machine;
+  struct Fault {
+    const char* name;
+    int weight;
+    /// Returns false if it would go beyond the promises, or makes no sense just now.
+    std::function<bool(Machine& victim)> cause;
+  };
+
+  void list_process_faults();
+  void list_network_faults();
+  void list_disk_faults();
+  void list_other_faults();
+  void add(const char* name, int weight, std::function<void(Machine&)> cause,
+           std::function<void(Machine&)> undo);
+
+  void take_aim();
+  void on_moment(Moment moment, Machine& actor);
+  void strike(Machine& actor, const char* occasion);
+  Duration outage();
+  Machine& anyone();
+  void later(Loop::Task undo);
+  void start(Machine& machine);
+  bool may_forget(Machine& machine);
+  bool swap_disk(Machine& machine, const sim::Drive::Image& image);
+  bool flip_bit(Machine& machine);
+
+  Cluster& cluster_;
+  sim::World& world_;
+  sim::Random& random_;
+  Users& users_;
+  Findings& findings_;
+  size_t machines_needed_;
+  std::vector<Fault> faults_;
+  size_t left_;
+  std::optional<Moment> aim_;
+  size_t moments_to_skip_ = 0;
+  Lifetime aiming_;
+  std::map<size_t, std::vector<sim::Drive::Image>> old_images_;  ///< by machine
+  Machine* destroyed_ = nullptr;
+  Machine* behind_ = nullptr;  ///< the last witness whose disk went back
+  keeping::Saved forgotten_;   ///< the most that it had known
+};
+
+}  // namespace halo::simulation

@@ -1,0 +1,135 @@
+// Every kind of fault, with how often it is drawn.
+#include "nemesis.hpp"
+
+namespace halo::simulation {
+
+void Nemesis::add(const char* name, int weight, std::function<void(Machine&)> cause,
+                  std::function<void(Machine&)> undo) {
+  faults_.push_back({name, weight, [=, this](Machine& victim) {
+                       cause(victim);
+                       if (undo) {
+                         later([name, undo, &victim] {
+                           spdlog::debug("FAULT ENDS: {}, on {}", name, victim.address());
+                           undo(victim);
+                         });
+                       }
+                       return true;
+                     }});
+}
+
+void Nemesis::list_process_faults() {
+  const auto restart = [this](Machine& victim) { start(victim); };
+  add("crash", 6, &Machine::crash, restart);
+  add("power cut", 6, &Machine::cut_power, restart);
+  add("pause", 6, &Machine::pause, &Machine::resume);
+  add("power cut everywhere", 3, [this](Machine&) { cut_power_everywhere(); }, {});
+  add("etcd member killed", 2, [this](Machine& victim) { cluster_.etcd.kill_member(victim); }, {});
+  add(
+      "slow processor", 1, [](Machine& victim) { victim.faults.compute_slowdown = 100; },
+      [](Machine& victim) { victim.faults.compute_slowdown = 1; });
+  add(
+      "restart with a skewed clock", 2,
+      [this](Machine& victim) {
+        victim.crash();
+        victim.faults.clock_rate = 0.7 + 0.7 * random_.fraction();
+      },
+      restart);
+  add("every absent node starts", 2,
+      [this](Machine&) {
+        world_.after({}, [this] {
+          for (Machine* machine : cluster_.machines) start(*machine);
+        });
+      },
+      {});
+}
+
+void Nemesis::list_network_faults() {
+  const auto heal = [this](Machine&) { world_.heal(); };
+  const auto add_flag = [this](const char* name, bool Machine::Faults::*flag) {
+    add(
+        name, 2, [flag](Machine& victim) { victim.faults.*flag = true; },
+        [flag](Machine& victim) { victim.faults.*flag = false; });
+  };
+  add_flag("nothing gets out", &Machine::Faults::mute);
+  add_flag("nothing gets in", &Machine::Faults::deaf);
+  add_flag("cut from the store", &Machine::Faults::cut_from_store);
+  add(
+      "one machine cut off", 3, [this](Machine& victim) { world_.partition({&victim}); }, heal);
+  add(
+      "partition", 3,
+      [this](Machine& victim) {
+        std::vector<Machine*> side = {&victim};
+        for (Machine& other : world_.machines()) {
+          if (side.size() < 50 && random_.chance(0.35)) side.push_back(&other);
+        }
+        world_.partition(side);
+      },
+      heal);
+  add(
+      "one pair cut", 3,
+      [this](Machine& victim) {
+        Machine& other = anyone();
+        world_.cut(victim, other);
+        world_.cut(other, victim);
+      },
+      heal);
+  add(
+      "one pair cut one way", 3, [this](Machine& victim) { world_.cut(victim, anyone()); }, heal);
+  add(
+      "delay", 2,
+      [this](Machine& victim) {
+        victim.faults.delay = random_.within({0s, 4s});
+      },
+      [](Machine& victim) { victim.faults.delay = {}; });
+  add("connections reset", 5,
+      [this](Machine& victim) { victim.process().network().reset_connections(random_.fraction()); }, {});
+}
+
+void Nemesis::list_disk_faults() {
+  add(
+      "full disk", 3, [](Machine& victim) { victim.drive().capacity_bytes = victim.drive().used_bytes(); },
+      [](Machine& victim) { victim.drive().capacity_bytes = sim::Drive().capacity_bytes; });
+  add(
+      "slow disk", 2, [](Machine& victim) { victim.faults.disk_slowdown = 500; },
+      [](Machine& victim) { victim.faults.disk_slowdown = 1; });
+  faults_.push_back({"flipped bit", 5, [this](Machine& victim) { return flip_bit(victim); }});
+  faults_.push_back({"empty disk", 4, [this](Machine& victim) { return swap_disk(victim, {}); }});
+  faults_.push_back({"old disk", 4, [this](Machine& victim) {
+                       return swap_disk(victim, random_.pick(old_images_[victim.index()]));
+                     }});
+  faults_.push_back({"machine destroyed", 2, [this](Machine& victim) {
+                       if (destroyed_ != nullptr ||
+                           cluster_.machines.size() <= machines_needed_ + users_.drains())
+                         return false;
+                       if (!swap_disk(victim, {})) return false;
+                       destroyed_ = &victim;
+                       return true;
+                     }});
+}
+
+void Nemesis::list_other_faults() {
+  add("store calls fail", 3,
+      [this](Machine&) {
+        sim::StoreService& store = world_.newest_store();
+        store.failure_rate = random_.fraction();
+        later([&store] { store.failure_rate = 0; });
+      },
+      {});
+  add("a lease expires early", 2,
+      [this](Machine&) {
+        StoreState& store = world_.newest_store().state();
+        const std::vector<Store::LeaseId> leases = store.leases();
+        if (!leases.empty()) store.revoke(random_.pick(leases));
+      },
+      {});
+  add("a client restarts", 2, [this](Machine&) { users_.restart_a_client(); }, {});
+  add("stop and resume", 2, [this](Machine&) { users_.stop_and_resume(); }, {});
+  faults_.push_back({"drain", 2, [this](Machine& victim) {
+                       const size_t unusable = users_.drains() + (destroyed_ != nullptr ? 1 : 0);
+                       if (cluster_.machines.size() <= machines_needed_ + unusable) return false;
+                       users_.drain(victim);
+                       return true;
+                     }});
+}
+
+}  // namespace halo::simulation

@@ -1,0 +1,83 @@
+#include "scenario.hpp"
+
+#include <fmt/format.h>
+
+#include "cluster/record.hpp"
+
+namespace halo::simulation {
+namespace {
+
+uint64_t one_of(sim::Random& random, std::initializer_list<uint64_t> choices) { return random.pick(choices); }
+
+Settings draw_settings(sim::Random& random, size_t nodes) {
+  const bool is_large = nodes > 100;
+  const uint64_t side = is_large ? 60 : one_of(random, {6, 8, 12, 16});
+  const uint64_t agents = is_large             ? 20'000
+                          : random.chance(0.1) ? random.below(8)
+                                               : side * side * side / 10 + 40;
+  return {{"side", std::to_string(side)},
+          {"agents", std::to_string(agents)},
+          {"jump", std::to_string(is_large ? one_of(random, {0, 1, 1}) : one_of(random, {0, 1, 1, 5}))},
+          {"periodic", std::to_string(random.below(2))},
+          {"talk", std::to_string(random.below(2))},
+          {"scent", std::to_string(random.below(2))}};
+}
+
+RunDefinition draw_definition(sim::Random& random, size_t nodes) {
+  const bool is_large = nodes > 100;
+  RunDefinition definition;
+  definition.set_model_name("gossips");
+  for (const auto& [key, value] : draw_settings(random, nodes)) (*definition.mutable_settings())[key] = value;
+  definition.set_seed(random.bits());
+  definition.set_steps(is_large ? 10 : random.chance(0.1) ? 100 + random.below(100) : 10 + random.below(40));
+  if (random.chance(0.9)) definition.set_save_every(is_large ? 4 : one_of(random, {0, 1, 1, 2, 3, 5, 8}));
+  if (random.chance(0.2)) definition.add_keep_steps(1 + random.below(definition.steps()));
+  if (random.chance(0.1)) definition.set_keep_every(10);
+  if (nodes > 4 && random.chance(0.15)) definition.set_copies(3);
+  definition.set_codec(static_cast<RunDefinition::Codec>(random.below(3)));
+  definition.set_balance_off(random.chance(0.2));
+  definition.set_block_agents(one_of(random, {0, 8, 40}));
+  if (!is_large && random.chance(0.5)) definition.set_random_layout_every(one_of(random, {1, 2, 3, 7}));
+  return definition;
+}
+
+}  // namespace
+
+Scenario::Scenario(uint64_t chosen_seed) : seed(chosen_seed) {
+  sim::Random random(~seed);
+  const bool is_large = seed >= first_large_seed;
+  nodes = is_large              ? 1000 * std::min<size_t>(seed / first_large_seed, 2)
+          : random.chance(0.02) ? 34 + random.below(10)  // more than one level of the tree
+                                : one_of(random, {2, 3, 3, 4, 4, 5, 5, 6, 7, 9});
+  keepers = std::min(nodes, one_of(random, {3, 3, 5}));
+  if (nodes > keepers && random.chance(0.3))
+    late_nodes = 1 + random.below(std::min<size_t>(nodes - keepers, 3));
+  definition = draw_definition(random, nodes - late_nodes);
+  imports = !is_large && random.chance(0.15);
+  if (imports) definition.set_import_hash("the reference's first state");
+  if (random.chance(0.15)) extra_steps = 1 + random.below(5);
+
+  node_options.modelled_seconds_per_agent = 1e-4;
+  node_options.expected_nodes = random.chance(0.5) ? nodes - late_nodes : 0;
+  node_options.vault.chunk_bytes = 4096 * one_of(random, {1, 256});
+  node_options.vault.piece_bytes = 4096 * one_of(random, {1, 8192});
+  node_options.vault.bytes_per_second = random.chance(0.3) ? 50e3 : 48e6;
+
+  conditions.latency.most = 1ms * one_of(random, {1, 1, 5, 40});
+  conditions.compute.most = 1ms * one_of(random, {2, 20, 60, 150});
+  conditions.disk.most = 1ms * one_of(random, {2, 10, 50});
+  faults = is_large ? 1 + random.below(3) : random.chance(0.03) ? 0 : 1 + random.below(14);
+  loses_saves = random.chance(0.25);
+}
+
+std::string Scenario::describe() const {
+  std::string settings;
+  for (const auto& [key, value] : settings_of(definition)) settings += fmt::format(" {}={}", key, value);
+  RunDefinition rest = definition;
+  rest.clear_settings();
+  return fmt::format("seed {}: {} nodes ({} late, {} keepers), {} faults{};{}; {}", seed, nodes, late_nodes,
+                     keepers, faults, loses_saves ? " that may lose saves" : "", settings,
+                     rest.ShortDebugString());
+}
+
+}  // namespace halo::simulation

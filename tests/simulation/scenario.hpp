@@ -1,0 +1,35 @@
+// All that a seed decides before the simulated cluster starts.
+#pragma once
+
+#include "cluster/node/node.hpp"
+#include "cluster/run.pb.h"
+#include "platform/sim/world.hpp"
+
+namespace halo::simulation {
+
+using namespace std::chrono_literals;
+
+/// Seeds from here on have 1,000 nodes, and from twice this 2,000.
+constexpr uint64_t first_large_seed = 1'000'000'000;
+
+struct Scenario {
+  explicit Scenario(uint64_t seed);
+
+  std::string describe() const;
+
+  uint64_t seed;
+  size_t nodes = 0;
+  size_t late_nodes = 0;  ///< the last ones, which join when a fault or the end of the faults starts them
+  size_t keepers = 3;
+  RunDefinition definition;
+  bool imports = false;
+  uint64_t extra_steps = 0;  ///< by which the finished run is extended
+  NodeOptions node_options;
+  sim::Conditions conditions;
+
+  size_t faults = 0;
+  /// Whether faults may take the last copy of a saved piece, so that it must be recomputed.
+  bool loses_saves = false;
+};
+
+}  // namespace halo::simulation

@@ -1,0 +1,90 @@
+#include "schedule.hpp"
+
+#include <spdlog/sinks/base_sink.h>
+
+#include <ranges>
+
+#include "nemesis.hpp"
+
+namespace halo::simulation {
+namespace {
+
+constexpr Duration longest_time_under_faults = 15min;
+constexpr Duration time_to_finish = 20min;
+
+/// The text without its names and numbers, so that messages from one place in the code count as one.
+std::string pattern_of(std::string_view text) {
+  constexpr size_t longest = 100;
+  std::string pattern;
+  for (const auto letters : std::views::split(text, ' ')) {
+    const std::string word(letters.begin(), letters.end());
+    const bool has_digit = word.find_first_of("0123456789") != std::string::npos;
+    if (!has_digit || !pattern.ends_with("# ")) pattern += (has_digit ? "#" : word) + ' ';
+  }
+  return pattern.substr(0, std::min(pattern.size() - 1, longest));
+}
+
+/// The nodes log whatever unusual they do, so their logs tell which rare paths were reached.
+class LogTap final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+ public:
+  LogTap(Findings& findings, bool narrate) : findings_(findings), narrate_(narrate) {}
+  const sim::World* world = nullptr;
+
+ private:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    const std::string_view text(message.payload.data(), message.payload.size());
+    if (message.level >= spdlog::level::info) findings_.count("log: " + pattern_of(text));
+    if (!narrate_ || world == nullptr) return;
+    const sim::Process* process = world->current();
+    fmt::print("{:9.4f} {:10} {}\n", seconds_of(world->now()),
+               process != nullptr ? process->machine().address() : "", text);
+  }
+  void flush_() override {}
+
+  Findings& findings_;
+  bool narrate_;
+};
+
+void play(const Scenario& scenario, Cluster& cluster, Users& users, Nemesis& nemesis, Findings& findings) {
+  sim::World& world = cluster.world;
+  const auto run_until = [&](auto goal, Duration limit) {
+    return world.run_until([&] { return !findings.violation.empty() || goal(); }, limit);
+  };
+  run_until([&] { return nemesis.is_spent() || users.are_satisfied(); }, longest_time_under_faults);
+  run_until([&] { return users.are_satisfied(); }, world.random().within({0s, 40s}));
+  nemesis.relent();
+  findings.expect(run_until([&] { return users.are_satisfied(); }, time_to_finish), "the run never finished");
+  if (scenario.loses_saves || !findings.violation.empty()) return;
+
+  if (world.random().chance(0.2)) nemesis.cut_power_everywhere();
+  bool verified = false;
+  users.verify([&] { verified = true; });
+  findings.expect(run_until([&] { return verified; }, time_to_finish),
+                  "the saved steps could not be read back");
+}
+
+}  // namespace
+
+Findings run_schedule(uint64_t seed, bool narrate) {
+  Findings findings;
+  const auto tap = std::make_shared<LogTap>(findings, narrate);
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("", tap));
+  spdlog::set_level(narrate ? spdlog::level::debug : spdlog::level::info);
+
+  const Scenario scenario(seed);
+  if (narrate) fmt::print("{}\n", scenario.describe());
+  const Truth truth(scenario);
+  Cluster cluster(scenario, truth, findings);
+  tap->world = &cluster.world;
+  Users users(scenario, cluster, truth, findings);
+  Nemesis nemesis(scenario, cluster, users, findings);
+  play(scenario, cluster, users, nemesis, findings);
+
+  spdlog::debug("ended after {} events", cluster.world.events());
+  spdlog::set_level(spdlog::level::off);
+  cluster.on_moment = nullptr;
+  findings.trace = cluster.world.trace();
+  return findings;
+}
+
+}  // namespace halo::simulation

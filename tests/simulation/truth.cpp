@@ -1,0 +1,42 @@
+#include "truth.hpp"
+
+#include "cluster/record.hpp"
+#include "model/load.hpp"
+
+namespace halo::simulation {
+namespace {
+
+Truth::State state_of(const Reference& reference) {
+  const Reference::Ledger& ledger = reference.ledger();
+  Truth::State state{.digest = reference.digest().hex()};
+  state.row.set_step(ledger.step);
+  state.row.set_agents(ledger.agents);
+  state.row.set_births(ledger.births);
+  state.row.set_deaths(ledger.deaths);
+  state.row.set_letters_sent(ledger.letters_sent);
+  state.row.set_letters_dropped(ledger.letters_dropped);
+  for (const Observations::Value& value : reference.observations().values()) {
+    state.row.mutable_observed()->Add(value.numbers.begin(), value.numbers.end());
+  }
+  return state;
+}
+
+}  // namespace
+
+Truth::Truth(const Scenario& scenario)
+    : model(load_model(std::filesystem::path(HALO_BUILD_DIR "/lib/halo/test_models/gossips.so"),
+                       settings_of(scenario.definition))) {
+  sim::Random random(scenario.seed);
+  while (plugin.size() < 6000) put(plugin, random.bits());
+
+  Reference reference(model, scenario.definition.seed());
+  reference.generate();
+  if (scenario.imports) first_parcel = pack(model->world, reference.state());
+  states.push_back(state_of(reference));
+  while (states.size() <= scenario.definition.steps() + scenario.extra_steps) {
+    reference.step();
+    states.push_back(state_of(reference));
+  }
+}
+
+}  // namespace halo::simulation

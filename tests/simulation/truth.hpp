@@ -1,0 +1,24 @@
+// What the reference says of every step of a scenario.
+#pragma once
+
+#include "reference/reference.hpp"
+#include "scenario.hpp"
+
+namespace halo::simulation {
+
+struct Truth {
+  struct State {
+    LedgerRow row;
+    std::string digest;
+  };
+
+  explicit Truth(const Scenario& scenario);
+
+  ModelPtr model;
+  /// Stands for the plug-in, so that a thousand nodes can share one loaded model.
+  Bytes plugin;
+  Bytes first_parcel;
+  std::vector<State> states;  ///< by step
+};
+
+}  // namespace halo::simulation

@@ -1,0 +1,118 @@
+#include "users.hpp"
+
+namespace halo::simulation {
+
+Users::Users(const Scenario& scenario, Cluster& cluster, const Truth& truth, Findings& findings)
+    : scenario_(scenario),
+      cluster_(cluster),
+      truth_(truth),
+      findings_(findings),
+      submitter_(cluster.world.add_client("submitter")),
+      steering_(make_client(cluster, cluster.world.add_client("operator").process())) {
+  for (const char* name : {"watcher-1", "watcher-2"})
+    watchers_.emplace_back(name, cluster, truth, history_, findings);
+  submit();
+}
+
+bool Users::are_satisfied() const {
+  return std::ranges::all_of(
+      watchers_, [this](const Watcher& one) { return one.done_at() == truth_.states.size() - 1; });
+}
+
+void Users::submit() {
+  submitter_.crash();
+  submitter_.start();
+  Submission submission{scenario_.definition, truth_.plugin};
+  if (scenario_.imports) {
+    submission.model = truth_.model;
+    submission.next_parcel = [parcel = truth_.first_parcel]() mutable { return std::exchange(parcel, {}); };
+  }
+  make_client(cluster_, submitter_.process())
+      .submit(std::move(submission), [this](const Answer<RunStatus>& answer) {
+        if (answer.refusal) {
+          findings_.expect(!answer.refusal->bad_input, "the submission was refused: {}",
+                           answer.refusal->text);
+          findings_.count("a submission is given up and repeated");
+          return cluster_.world.after(1s, [this] { submit(); });
+        }
+        const uint64_t earlier = std::exchange(run_, answer.value.run());
+        findings_.expect(earlier == 0 || earlier == run_, "a repeated submission made a second run");
+        if (earlier != 0) return;
+        for (Watcher& watcher : watchers_) watcher.restart();
+        steer();
+      });
+}
+
+/// Works from the status each time, because a request that was given up may still take effect.
+void Users::steer() {
+  const auto again = [this](const auto& /*answer*/) { cluster_.world.after(1s, [this] { steer(); }); };
+  if (std::exchange(wants_stop_, false)) return steering_.stop(run_, again);
+  steering_.status([this, again](const Answer<ClusterStatus>& answer) {
+    if (answer.refusal) return again(answer);
+    findings_.expect(answer.value.runs_size() == 1, "the cluster has {} runs", answer.value.runs_size());
+    if (answer.value.runs().empty()) return;
+    const RunStatus& status = answer.value.runs(0);
+    const uint64_t last_step = truth_.states.size() - 1;
+    if (status.phase() == RUN_STOPPED) return steering_.resume(run_, 0, again);
+    if (status.phase() == RUN_DONE && status.definition().steps() < last_step) {
+      findings_.count("a finished run is extended");
+      return steering_.resume(run_, last_step, again);
+    }
+    again(answer);
+  });
+}
+
+void Users::restart_a_client() {
+  cluster_.world.after({}, [this] {
+    sim::Random& random = cluster_.world.random();
+    run_ == 0 || random.chance(0.3) ? submit() : random.pick(watchers_).restart();
+  });
+}
+
+void Users::stop_and_resume() { wants_stop_ = true; }
+
+void Users::drain(const sim::Machine& machine) {
+  ++drains_;
+  cluster_.world.after({}, [this, &machine] {
+    steering_.drain(machine.address(), [this](const Answer<ClusterStatus>& answer) {
+      if (!answer.refusal) findings_.count("a node is drained");
+    });
+  });
+}
+
+void Users::verify(std::function<void()> done) {
+  submitter_.crash();
+  submitter_.start();
+  Client& client = make_client(cluster_, submitter_.process());
+  client.catalogue(run_, [=, this, &client](const Answer<RunCatalogue>& answer) {
+    if (answer.refusal) return cluster_.world.after(1s, [=, this] { verify(done); });
+    std::vector<Manifest> saves = RunFiles::of(answer.value.run).saves;
+    findings_.expect(!saves.empty() && saves.back().id.step == history_.back(),
+                     "the last saved step is not kept");
+    for (const uint64_t step : scenario_.definition.keep_steps()) {
+      findings_.expect(std::ranges::any_of(saves, [&](const Manifest& save) { return save.id.step == step; }),
+                       "step {} was to be kept", step);
+    }
+    verify_saves(client, answer.value.holders, std::move(saves), done);
+  });
+}
+
+void Users::verify_saves(Client& client, HoldersPtr holders, std::vector<Manifest> saves,
+                         std::function<void()> done) {
+  if (saves.empty()) return done();
+  const Manifest save = std::move(saves.back());
+  saves.pop_back();
+  verification_ = client.vault().verify(
+      save.pieces, truth_.model, holders, [=, this, &client](const CheckResult& result) {
+        if (!result.unreadable.empty()) {
+          // Its holder may still be starting. If it never can be read, the schedule runs out of time.
+          spdlog::debug("cannot read {}", result.unreadable.front());
+          return cluster_.world.after(5s, [=, this] { verify(done); });
+        }
+        findings_.expect(result.digest.hex() == truth_.states.at(save.id.step).digest,
+                         "step {} reads back with another digest", save.id.step);
+        verify_saves(client, holders, saves, done);
+      });
+}
+
+}  // namespace halo::simulation

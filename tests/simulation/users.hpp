@@ -1,0 +1,44 @@
+// The people at the cluster: one who submits and steers the run, and two who watch it from other nodes.
+#pragma once
+
+#include "watcher.hpp"
+
+namespace halo::simulation {
+
+class Users {
+ public:
+  Users(const Scenario& scenario, Cluster& cluster, const Truth& truth, Findings& findings);
+
+  /// Whether both watchers have heard that the run is done, with any extension.
+  bool are_satisfied() const;
+
+  /// A watcher goes on from where it was; the submitter, not knowing what became of it, submits again.
+  void restart_a_client();
+  void stop_and_resume();
+  void drain(const sim::Machine& machine);
+  size_t drains() const { return drains_; }
+
+  /// Reads every copy of every kept step back through a new client, and compares the digests.
+  void verify(std::function<void()> done);
+
+ private:
+  void submit();
+  void steer();
+  void verify_saves(Client& client, HoldersPtr holders, std::vector<Manifest> saves,
+                    std::function<void()> done);
+
+  const Scenario& scenario_;
+  Cluster& cluster_;
+  const Truth& truth_;
+  Findings& findings_;
+  std::vector<uint64_t> history_;
+  std::deque<Watcher> watchers_;
+  sim::Machine& submitter_;
+  Client& steering_;
+  uint64_t run_ = 0;
+  bool wants_stop_ = false;
+  size_t drains_ = 0;
+  Vault::JobPtr verification_;
+};
+
+}  // namespace halo::simulation
