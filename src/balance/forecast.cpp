@@ -8,6 +8,8 @@ namespace halo {
 namespace {
 
 constexpr double first_noise = 0.12;  // of one survey's times, until it has been measured
+constexpr double noise_steps = 60;  // surveys closer together than this largely repeat each other's noise
+constexpr double first_spread = 0.15;  // of the cost of an agent from node to node, before any is known
 constexpr double least_noise = 0.005;
 constexpr double drift_variance = 2e-6;  // of a node's time in one step, with no cause that counts show
 constexpr double moved_error = 0.15;     // of the expected cost of space that changed hands
@@ -33,7 +35,7 @@ double mean_growth(const Loads& loads) {
 }  // namespace
 
 Forecast::Forecast(std::vector<Capacity> nodes)
-    : nodes_(std::move(nodes)), beliefs_(nodes_.size()), noise_variance_(square(first_noise)) {}
+    : nodes_(std::move(nodes)), beliefs_(nodes_.size(), {.time_variance = square(first_spread)}), noise_variance_(square(first_noise)) {}
 
 void Forecast::observe(const Layout& layout, bool moved, uint64_t step,
                        std::span<const LoadSummary> summaries) {
@@ -53,7 +55,7 @@ void Forecast::observe(const Layout& layout, bool moved, uint64_t step,
     if (node.telling()) surprises.push_back(std::log(node.measured / node.expected));
   }
   const double common = median(surprises);
-  if (!moved) learn_noise(surprises);
+  if (!moved && !loads_.empty()) learn_noise(surprises);
   std::vector<double> factors(nodes_.size(), 1);
   for (NodeIndex node = 0; node < nodes_.size(); ++node) {
     const Comparison& comparison = comparisons[node];
@@ -61,7 +63,7 @@ void Forecast::observe(const Layout& layout, bool moved, uint64_t step,
       factors[node] =
           weigh(node, comparison, std::log(comparison.measured / comparison.expected) - common, steps);
     } else {
-      beliefs_[node].time_variance = noise_variance_;
+      beliefs_[node].time_variance = square(first_spread);
     }
   }
 
@@ -88,6 +90,8 @@ std::vector<Forecast::Comparison> Forecast::compare(const Layout& layout, bool m
 
     Comparison& comparison = comparisons[owner];
     comparison.measured += total(leaves[leaf], &Load::work);
+    // At first all agents are expected to cost the same. The scale does not matter.
+    if (loads_.empty()) comparison.expected += total(leaves[leaf], &Load::agents);
     const double factor =
         std::exp(grown + (crowding - 1) * std::clamp(growth * steps, -most_growth, most_growth));
     for (const Load& load : before[leaf]) {
@@ -106,10 +110,7 @@ void Forecast::learn_noise(std::vector<double> surprises) {
   // A high quantile, since it is the slowest node that counts, but not so high that real change counts.
   std::ranges::sort(surprises);
   const double deviation = std::max(least_noise, surprises[surprises.size() * 3 / 4] / 1.15);
-  const double old_variance = noise_variance_;
   noise_variance_ = std::lerp(noise_variance_, square(deviation), std::max(0.2, 1.0 / ++noise_samples_));
-  if (noise_samples_ > 1) return;
-  for (Belief& belief : beliefs_) belief.time_variance *= noise_variance_ / old_variance;
 }
 
 double Forecast::weigh(NodeIndex node, const Comparison& comparison, double surprise, double steps) {
@@ -118,9 +119,11 @@ double Forecast::weigh(NodeIndex node, const Comparison& comparison, double surp
   const double unrelated_variance = belief.time_variance + drift_variance * steps +
                                     square(0.5 * comparison.change / comparison.expected) +
                                     square(moved_error * new_share);
+  const double repetition = 1 + noise_steps / steps;
+  const double noise = repetition * noise_variance_;
   double variance = unrelated_variance + square(new_share) * belief.speed_variance;
 
-  const double speed_gain = belief.speed_variance * new_share / (variance + noise_variance_);
+  const double speed_gain = belief.speed_variance * new_share / (variance + noise);
   const double old_speed = nodes_[node].speed;
   nodes_[node].speed *= std::exp(std::clamp(-speed_gain * surprise, -0.5, 0.5));
   belief.speed_variance *= 1 - speed_gain * new_share;
@@ -129,10 +132,11 @@ double Forecast::weigh(NodeIndex node, const Comparison& comparison, double surp
 
   // One great surprise may be a hiccup, but two in a row are a change.
   const double deviations = surprise / std::sqrt(variance + noise_variance_);
-  if (std::abs(deviations) > 2 && deviations * belief.last_surprise > 5) variance += square(surprise);
+  if (std::abs(deviations) > 3 && deviations * belief.last_surprise > 9) variance += repetition * square(surprise);
+  if (loads_.empty()) variance += square(std::max(0.0, std::abs(surprise) - 3 * first_spread));
   belief.last_surprise = deviations;
 
-  const double gain = variance / (variance + noise_variance_);
+  const double gain = variance / (variance + noise);
   belief.time_variance = (1 - gain) * variance;
   return std::exp((gain - 1) * surprise) * nodes_[node].speed / old_speed;
 }

@@ -34,7 +34,7 @@ class Forecast {
  private:
   /// All of logarithms.
   struct Belief {
-    double time_variance = 1;
+    double time_variance = 0;
     double speed_variance = 0.1;
     double last_surprise = 0;  ///< in standard deviations
   };
