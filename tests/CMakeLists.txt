@@ -1,4 +1,5 @@
 find_package(GTest REQUIRED)
+include(GoogleTest)
 
 # Models that exist only to be tested.
 file(GLOB sources CONFIGURE_DEPENDS models/*.cpp)
@@ -16,6 +17,6 @@ foreach(layer ${folders})
     target_include_directories(${layer}_test PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
     target_compile_definitions(${layer}_test PRIVATE HALO_BUILD_DIR="${PROJECT_BINARY_DIR}")
     target_link_libraries(${layer}_test PRIVATE halo_${layer} halo_model halo_reference GTest::gmock_main)
-    add_test(NAME ${layer} COMMAND ${layer}_test)
+    gtest_discover_tests(${layer}_test TEST_PREFIX ${layer}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120 NO_PRETTY_VALUES)
   endif()
 endforeach()

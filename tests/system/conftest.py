@@ -1,0 +1,37 @@
+import os
+import shutil
+
+import pytest
+
+from harness import BUILD
+
+pytest.register_assert_rewrite("checks")
+
+
+def pytest_addoption(parser):
+    parser.addoption("--long", action="store_true", help="also run the long campaigns")
+
+
+def pytest_configure():
+    os.environ["HALO_CACHE"] = str(BUILD / "model-cache")
+    os.environ.pop("HALO_CLUSTER", None)
+
+
+def pytest_runtest_setup(item):
+    if item.get_closest_marker("long") and not item.config.getoption("long"):
+        pytest.skip("needs --long")
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    report = (yield).get_result()
+    if report.failed:
+        item.has_failed = True
+
+
+@pytest.fixture
+def run_dir(tmp_path, request):
+    """Where a test's run goes. It is kept, with the nodes' logs, only if the test fails."""
+    yield tmp_path / "run"
+    if not hasattr(request.node, "has_failed"):
+        shutil.rmtree(tmp_path)
