@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "cli/commands.hpp"
+#include "model/parameters.hpp"
 
 namespace halo::cli {
 namespace {
@@ -29,6 +30,22 @@ void allow_many_open_files() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+std::string complaint_about_extra(const CLI::App& app) {
+  const std::string word = app.remaining(/*recurse=*/true).at(0);
+  const CLI::App* command = &app;
+  std::string path = "halo";
+  while (!command->get_subcommands().empty()) {
+    command = command->get_subcommands()[0];
+    path += " " + command->get_name();
+  }
+  std::vector<std::string> known;
+  for (const CLI::App* inner : command->get_subcommands({})) known.push_back(inner->get_name());
+  for (const CLI::Option* option : command->get_options()) known.push_back(option->get_name());
+  const std::string near = nearest_name(word, known);
+  const std::string hint = near.empty() ? "." : "; did you mean '" + near + "'?";
+  return "'" + word + "' was not expected" + hint + " See `" + path + " --help`.";
+}
+
 int run_command(int count, char** arguments) {
   CLI::App app("One agent-based simulation on many machines, with the same bits on any number of them.",
                "halo");
@@ -39,6 +56,8 @@ int run_command(int count, char** arguments) {
   app.footer("Example:\n  halo run epidemic --seed 1 --steps 1000 --dir runs/measles");
   try {
     app.parse(count, arguments);
+  } catch (const CLI::ExtrasError&) {
+    throw BadInput(complaint_about_extra(app));
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : exit_bad_input;
   }

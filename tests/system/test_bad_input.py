@@ -41,7 +41,8 @@ def test_bad_arguments_are_named_and_make_no_folder(command, arguments, words, r
 
 
 @pytest.mark.parametrize(
-    "option", ["--nodes=0", "--threads=0", "--halo-codec=zip", "--balance=yes", "--copies=1", "--memory-limit=x"]
+    "option",
+    ["--nodes=0", "--threads=0", "--halo-codec=zip", "--balance=yes", "--copies=1", "--memory-limit=x"],
 )
 def test_bad_engine_options_are_named(option, run_dir):
     refused = halo("run", *SMALL.arguments(), "--dir", run_dir, option, code=2)

@@ -93,13 +93,22 @@ def test_a_killed_run_leaves_nothing_running_and_resumes(nodes, run_dir):
     assert int(status["saved_step"]) >= first.events("saved")[-1]["step"]
     steps = int(status["saved_step"]) + 5
     second = resume(run_dir, "--steps", steps)
-    assert [row["step"] for row in joined(second.events("saved"), "ledger")] == list(range(steps - 4, steps + 1))
+    assert [row["step"] for row in joined(second.events("saved"), "ledger")] == list(
+        range(steps - 4, steps + 1)
+    )
     assert second.done["digest"] == reference(with_steps(steps)).done["digest"]
 
 
 @pytest.mark.parametrize(
     ("nodes", "victim", "fault"),
-    [(1, 0, "SIGKILL"), (2, 1, "SIGKILL"), (4, 0, "SIGKILL"), (4, 3, "SIGKILL"), (4, 0, "SIGSTOP"), (4, 2, "SIGSTOP")],
+    [
+        (1, 0, "SIGKILL"),
+        (2, 1, "SIGKILL"),
+        (4, 0, "SIGKILL"),
+        (4, 3, "SIGKILL"),
+        (4, 0, "SIGSTOP"),
+        (4, 2, "SIGSTOP"),
+    ],
 )
 def test_the_run_outlives_a_node(nodes, victim, fault, run_dir):
     with start_run(ENDLESS, run_dir, "--nodes", nodes, "--save-every", 50) as first:
@@ -144,7 +153,10 @@ def test_many_runs_at_once_do_not_meet(run_dir):
 def test_a_terminal_shows_rate_and_time_left(run_dir):
     screen, terminal = pty.openpty()
     command = [str(word) for word in (HALO, "run", *ENDLESS.arguments(), "--threads", 1, "--dir", run_dir)]
-    with subprocess.Popen(command, stdout=terminal, stderr=terminal) as process, open(screen, "rb", 0) as shown:
+    with (
+        subprocess.Popen(command, stdout=terminal, stderr=terminal) as process,
+        open(screen, "rb", 0) as shown,
+    ):
         os.close(terminal)
         try:
             seen = b""

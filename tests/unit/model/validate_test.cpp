@@ -57,9 +57,11 @@ TEST(Validate, FixedPointMustHoldTheFarWallAndThePeriod) {
 TEST(Validate, NamesWhatIsWrongWithPairSums) {
   expect_refusal("largest_term", [](World& world) { world.pair_sum({.largest_term = 0}); });
   expect_refusal("8 pair sums", [](World& world) { world.pair_sums.resize(9, world.pair_sums[0]); });
-  expect_refusal("HALO_MODEL", [](World& world) { world.pair_sums[0].terms[0].other_kind = detail::unlisted; });
+  expect_refusal("HALO_MODEL",
+                 [](World& world) { world.pair_sums[0].terms[0].other_kind = detail::unlisted; });
   expect_refusal("within world.radius", [](World& world) { world.pair_sums[0].terms[0].range = 1.5; });
-  expect_refusal("two terms for Cell and Fibre", [](World& world) { world.pair_sums[0].antisymmetric = true; });
+  expect_refusal("two terms for Cell and Fibre",
+                 [](World& world) { world.pair_sums[0].antisymmetric = true; });
 }
 
 TEST(Validate, NamesWhatIsWrongWithObservables) {
