@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <halo/world.hpp>
 
+#include "agents/parcel.hpp"
+
 namespace halo {
 
 using Voxel = std::array<int32_t, 3>;
@@ -40,5 +42,22 @@ double source_value(const GridSettings& settings, const GridRule& rule, Voxel vo
 
 /// Throws std::out_of_range unless no sum of such deposits can overflow or divide by zero.
 void check_deposit(double amount, double uptake);
+
+/// Calls visit(first voxel, width) for each row along x.
+template <class Visit>
+void for_each_row(const VoxelRange& range, Visit visit) {
+  if (range.count() == 0) return;
+  const auto width = static_cast<size_t>(range.high[0] - range.low[0]);
+  for (int32_t z = range.low[2]; z < range.high[2]; ++z) {
+    for (int32_t y = range.low[1]; y < range.high[1]; ++y) visit(Voxel{range.low[0], y, z}, width);
+  }
+}
+
+template <class Visit>
+void for_each_voxel(const VoxelRange& range, Visit visit) {
+  for_each_row(range, [&](Voxel voxel, size_t /*width*/) {
+    for (; voxel[0] < range.high[0]; ++voxel[0]) visit(voxel);
+  });
+}
 
 }  // namespace halo

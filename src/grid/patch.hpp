@@ -54,21 +54,4 @@ class Patch {
   bool diffused_ = false;
 };
 
-/// Calls visit(first voxel, width) for each row along x.
-template <class Visit>
-void for_each_row(const VoxelRange& range, Visit visit) {
-  if (range.count() == 0) return;
-  const auto width = static_cast<size_t>(range.high[0] - range.low[0]);
-  for (int32_t z = range.low[2]; z < range.high[2]; ++z) {
-    for (int32_t y = range.low[1]; y < range.high[1]; ++y) visit(Voxel{range.low[0], y, z}, width);
-  }
-}
-
-template <class Visit>
-void for_each_voxel(const VoxelRange& range, Visit visit) {
-  for_each_row(range, [&](Voxel voxel, size_t /*width*/) {
-    for (; voxel[0] < range.high[0]; ++voxel[0]) visit(voxel);
-  });
-}
-
 }  // namespace halo

@@ -34,12 +34,12 @@ PlainGrid::PlainGrid(const World& world, uint32_t index, const std::vector<Box>&
       if (held) held_[axis].push_back(i);
     }
   }
-  for_each_voxel([&](Voxel voxel) { sources_.push_back(source_value(*settings_, rule_, voxel)); });
+  for_each_held([&](Voxel voxel) { sources_.push_back(source_value(*settings_, rule_, voxel)); });
   values_.resize(sources_.size());
 }
 
 template <class Visit>
-void PlainGrid::for_each_voxel(Visit visit) const {
+void PlainGrid::for_each_held(Visit visit) const {
   for (const int32_t z : held_[2]) {
     for (const int32_t y : held_[1]) {
       for (const int32_t x : held_[0]) visit(Voxel{x, y, z});
@@ -54,18 +54,15 @@ size_t PlainGrid::slot(Voxel voxel) const {
 }
 
 void PlainGrid::generate() {
-  for_each_voxel([&](Voxel voxel) { values_[slot(voxel)] = initial_value(*settings_, rule_, voxel); });
+  for_each_held([&](Voxel voxel) { values_[slot(voxel)] = initial_value(*settings_, rule_, voxel); });
 }
 
 void PlainGrid::load(const GridPart& part) {
   const double* next = part.values;
-  for (int32_t z = part.range.low[2]; z < part.range.high[2]; ++z) {
-    for (int32_t y = part.range.low[1]; y < part.range.high[1]; ++y) {
-      for (int32_t x = part.range.low[0]; x < part.range.high[0]; ++x, ++next) {
-        if (const size_t at = slot({x, y, z}); at != not_held) values_[at] = *next;
-      }
-    }
-  }
+  for_each_voxel(part.range, [&](Voxel voxel) {
+    if (const size_t at = slot(voxel); at != not_held) values_[at] = *next;
+    ++next;
+  });
 }
 
 double PlainGrid::value(Voxel voxel) const {
@@ -145,7 +142,7 @@ void PlainGrid::step() {
   std::vector<double> next;
   for (int i = 0; i < rule_.sub_steps; ++i) {
     next.clear();
-    for_each_voxel([&](Voxel voxel) { next.push_back(sub_step(voxel)); });
+    for_each_held([&](Voxel voxel) { next.push_back(sub_step(voxel)); });
     values_.swap(next);
   }
   for (const auto& [at, deposits] : deposits_) {

@@ -43,7 +43,7 @@ class PlainGrid {
   Location locate(Vec3 position) const;
   size_t slot(Voxel voxel) const;
   template <class Visit>
-  void for_each_voxel(Visit visit) const;
+  void for_each_held(Visit visit) const;
   template <class Read>
   double blend_along(size_t axis, const Location& at, Voxel from, Read read) const;
   double sub_step(Voxel voxel) const;

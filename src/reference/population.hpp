@@ -1,11 +1,17 @@
 // All agents of one kind, in no particular order.
 #pragma once
 
+#include <algorithm>
 #include <cstring>
+#include <vector>
 
 #include "agents/parcel.hpp"
 
 namespace halo {
+
+inline bool any_contains(const std::vector<Box>& boxes, Vec3 position) {
+  return std::ranges::any_of(boxes, [&](const Box& box) { return box.contains(position); });
+}
 
 struct Population {
   size_t record_bytes = 0;

@@ -16,7 +16,7 @@ class Reference::Founders final : public detail::Nursery {
 
   void add(uint32_t kind, Id id, Vec3 position, const void* record) override {
     const std::optional<Vec3> placed = reference_.model_->domain.place(position);
-    if (!placed || !reference_.holds(*placed)) return;
+    if (!placed || !any_contains(reference_.part_, *placed)) return;
     reference_.kinds_[kind].add(id, *placed, record);
     ++reference_.ledger_.agents;
   }
@@ -37,16 +37,12 @@ Reference::Reference(ModelPtr model, uint64_t seed, std::vector<Box> part)
   for (uint32_t grid = 0; grid < world.grids.size(); ++grid) grids_.emplace_back(world, grid, part_);
 }
 
-bool Reference::holds(Vec3 position) const {
-  return std::ranges::any_of(part_, [&](const Box& box) { return box.contains(position); });
-}
-
-void Reference::generate(bool agents) {
+void Reference::generate(bool agents, uint64_t most_agents) {
   for (PlainGrid& grid : grids_) grid.generate();
   if (!agents) return;
   const Model& model = *model_;
   Founders founders(*this);
-  for (uint64_t plot = 0; plot < model.world.plot_count(); ++plot) {
+  for (uint64_t plot = 0; plot < model.world.plot_count() && ledger_.agents <= most_agents; ++plot) {
     const Box box = model.world.plot_box(plot);
     const auto touches = [&](const Box& held) {
       return model.domain.near(box, held, model.domain.resolution());
@@ -64,10 +60,10 @@ void Reference::generate(bool agents) {
 
 void Reference::load(const ParcelView& parcel, uint64_t step) {
   ledger_.step = step;
-  for (size_t kind = 0; kind < kinds_.size(); ++kind) {
+  for (size_t kind = 0; kind < parcel.kinds.size(); ++kind) {
     const AgentColumns& agents = parcel.kinds[kind];
     for (size_t i = 0; i < agents.count; ++i) {
-      if (!holds(agents.position(i))) continue;
+      if (!any_contains(part_, agents.position(i))) continue;
       kinds_[kind].add(agents.ids[i], agents.position(i), agents.records + i * kinds_[kind].record_bytes);
       ++ledger_.agents;
     }
@@ -75,19 +71,21 @@ void Reference::load(const ParcelView& parcel, uint64_t step) {
   const size_t letter_bytes = model_->world.letter_bytes();
   for (size_t at = 0; at < parcel.letters.size(); at += letter_bytes) {
     const ByteView letter = parcel.letters.subspan(at, letter_bytes);
-    if (holds(halo::load<Letter>(letter.data()).place)) letters_.append(letter);
+    if (any_contains(part_, halo::load<Letter>(letter.data()).place)) letters_.append(letter);
   }
   for (const GridPart& part : parcel.grids) grids_[part.grid].load(part);
 }
 
-void Reference::step() {
+void Reference::step_within(const std::vector<Box>& boxes) {
   ledger_ = {.step = ledger_.step + 1};
   observations_.clear();
   sort_letters();
 
   Turn turn(*this);
   for (uint32_t kind = 0; kind < kinds_.size(); ++kind) {
-    for (uint32_t agent = 0; agent < kinds_[kind].size(); ++agent) turn.run_rule(kind, agent);
+    for (uint32_t agent = 0; agent < kinds_[kind].size(); ++agent) {
+      if (any_contains(boxes, kinds_[kind].position(agent))) turn.run_rule(kind, agent);
+    }
   }
   turn.finish();
 

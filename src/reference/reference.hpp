@@ -31,12 +31,15 @@ class Reference {
   Reference(ModelPtr model, uint64_t seed, std::vector<Box> part);
 
   /// Makes the first state: the grids, and with `agents` the model's own population. Throws ModelFailure.
-  void generate(bool agents = true);
+  /// Gives up, between plots, once there are more than `most_agents`.
+  void generate(bool agents = true, uint64_t most_agents = UINT64_MAX);
   /// Adds a parcel to the state, which is thereby said to be state `step`.
   void load(const ParcelView& parcel, uint64_t step = 0);
 
   /// Makes the next state. Throws ModelFailure, after which the state is of no use.
-  void step();
+  void step() { step_within({model_->domain.box()}); }
+  /// The same, but agents outside `boxes` are only seen: they do not act, and are gone afterwards.
+  void step_within(const std::vector<Box>& boxes);
 
   const Ledger& ledger() const { return ledger_; }
   /// What was observed in the step that made this state.
@@ -50,7 +53,6 @@ class Reference {
   class Turn;
   class Founders;
 
-  bool holds(Vec3 position) const;
   void sort_letters();
   void drop_letters_to_the_dead();
 

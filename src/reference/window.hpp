@@ -2,7 +2,8 @@
 //
 // In one step, nothing farther away than influence_per_step can affect a place. So the state in a window
 // follows from the state n steps earlier in the window grown by n times that. The reference steps this
-// part alone, and sheds its outer layer, which has become wrong, after each step.
+// part alone, and sheds a layer with each step. Agents too near the edge to see all that they should do not
+// act, so no rule is ever run on a state that the real run did not have.
 #pragma once
 
 #include <functional>

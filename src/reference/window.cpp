@@ -1,0 +1,188 @@
+#include "reference/window.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "agents/moves.hpp"
+#include "reference/reference.hpp"
+
+namespace halo {
+namespace {
+
+/// Every agent, letter and voxel in a window: a digest of each, by a name that a person can use.
+class Contents {
+ public:
+  Contents(const World& world, std::vector<Box> boxes) : world_(world), boxes_(std::move(boxes)) {}
+
+  void add(const ParcelView& parcel) {
+    for (size_t kind = 0; kind < parcel.kinds.size(); ++kind) add_agents(kind, parcel.kinds[kind]);
+    for (size_t at = 0; at < parcel.letters.size(); at += world_.letter_bytes()) {
+      add_letter(parcel.letters.subspan(at, world_.letter_bytes()));
+    }
+    for (const GridPart& part : parcel.grids) {
+      const auto [low, high] = part.range;
+      const ptrdiff_t row = high[0] - low[0], plane = row * (high[1] - low[1]);
+      add_voxels(part.grid, part.range, [&, low = low](Voxel at) {
+        return part.values[(at[0] - low[0]) + (at[1] - low[1]) * row + (at[2] - low[2]) * plane];
+      });
+    }
+  }
+
+  void add_voxels(uint32_t grid, const VoxelRange& among, const std::function<double(Voxel)>& value_at) {
+    for (const Box& box : boxes_) {
+      for_each_voxel(intersection(among, voxels_in(world_, grid, box)), [&](Voxel at) {
+        const double value = value_at(at);
+        note(fmt::format("voxel ({}, {}, {}) of grid '{}'", at[0], at[1], at[2], world_.grids[grid].name),
+             {.grids = {{grid, {at, {at[0] + 1, at[1] + 1, at[2] + 1}}, &value}}});
+        ++counts.voxels;
+      });
+    }
+  }
+
+  std::string first_difference_from(const Contents& expected) const {
+    for (const auto& [name, digest] : expected.items_) {
+      const auto found = items_.find(name);
+      if (found == items_.end()) return name + " is missing from the saved window";
+      if (found->second != digest) return name + " differs from the reference's";
+    }
+    for (const auto& [name, digest] : items_) {
+      if (!expected.items_.contains(name)) return name + " should not be in the saved window";
+    }
+    return {};
+  }
+
+  WindowResult counts;
+
+ private:
+  /// Adds, so that a duplicate shows too.
+  void note(const std::string& name, const ParcelView& item) { items_[name] += digest_of(world_, item); }
+
+  void add_agents(size_t kind, const AgentColumns& agents) {
+    const Schema& schema = world_.kinds[kind];
+    ParcelView one{.kinds = std::vector<AgentColumns>(world_.kinds.size())};
+    for (size_t i = 0; i < agents.count; ++i) {
+      if (!any_contains(boxes_, agents.position(i))) continue;
+      one.kinds[kind] = {
+          1, agents.ids + i, agents.x + i, agents.y + i, agents.z + i, agents.records + i * schema.bytes};
+      note(fmt::format("agent {} ({})", to_string(agents.ids[i]), schema.name), one);
+      ++counts.agents;
+    }
+  }
+
+  void add_letter(ByteView bytes) {
+    const auto letter = load<Letter>(bytes.data());
+    if (!any_contains(boxes_, letter.place)) return;
+    note(fmt::format("message {} from {} to {}", letter.sequence, to_string(letter.from),
+                     to_string(letter.to)),
+         {.letters = bytes});
+    ++counts.letters;
+  }
+
+  const World& world_;
+  std::vector<Box> boxes_;
+  std::map<std::string, Digest> items_;
+};
+
+double longest_side(const GridRule& rule) {
+  return std::max({rule.spacing.x, rule.spacing.y, rule.spacing.z});
+}
+
+/// How far from its agent a rule reads: to a neighbour, or to the centre of the next voxel.
+double sight(const Model& model) {
+  double farthest = model.world.radius;
+  for (uint32_t grid = 0; grid < model.world.grids.size(); ++grid) {
+    farthest = std::max(farthest, 1.5 * longest_side(grid_rule(model.world, grid)));
+  }
+  return farthest + model.domain.slack();
+}
+
+void check_size(const Reference& reference, const Window& window) {
+  if (reference.ledger().agents <= window.most_agents) return;
+  throw BadInput(fmt::format(
+      "a window with a margin of {:g} holds more than {} agents; check fewer steps, or narrow the margin",
+      window.margin, window.most_agents));
+}
+
+Contents recompute(const Stretch& stretch, const Window& window, uint64_t& updates) {
+  const Model& model = *stretch.model;
+  const double per_step = window.margin / static_cast<double>(stretch.to_step - stretch.from_step);
+  const auto grown_by = [&](double margin) {
+    return cube_around(model.domain, window.centre, window.half_side + margin);
+  };
+  Reference reference(stretch.model, stretch.seed, grown_by(window.margin));
+  reference.generate(!stretch.earlier, window.most_agents);
+  reference.load({}, stretch.from_step);  // the part may be empty
+  if (stretch.earlier) {
+    stretch.earlier(grown_by(window.margin), [&](ByteView parcel) {
+      reference.load(unpack(model.world, parcel), stretch.from_step);
+      check_size(reference, window);
+    });
+  }
+  const double blind_shell = std::min(sight(model), per_step);
+  for (uint64_t left = stretch.to_step - stretch.from_step; left > 0; --left) {
+    check_size(reference, window);
+    reference.step_within(grown_by(static_cast<double>(left) * per_step - blind_shell));
+    updates += reference.ledger().agents;
+  }
+
+  Contents contents(model.world, grown_by(0));
+  ParcelView state = reference.state();
+  state.grids.clear();
+  contents.add(state);
+  for (uint32_t grid = 0; grid < model.world.grids.size(); ++grid) {
+    contents.add_voxels(grid, {{}, model.world.grids[grid].voxels},
+                        [&](Voxel at) { return reference.grid(grid).value(at); });
+  }
+  return contents;
+}
+
+}  // namespace
+
+double influence_per_step(const Model& model) {
+  const World& world = model.world;
+  // How far from its agent a rule has an effect. A letter goes to a neighbour, which then moves.
+  double effect = model.domain.longest_move() + (world.messages.empty() ? 0 : world.radius);
+  double diffusion = 0;
+  for (uint32_t grid = 0; grid < world.grids.size(); ++grid) {
+    const GridRule rule = grid_rule(world, grid);
+    effect = std::max(effect, 0.5 * longest_side(rule));
+    diffusion = std::max(diffusion, rule.sub_steps * longest_side(rule));
+  }
+  return std::max(sight(model) + effect, diffusion) + 4 * model.domain.slack();
+}
+
+std::vector<Box> cube_around(const Domain& domain, Vec3 centre, double reach) {
+  std::vector<Box> boxes{domain.box()};
+  for (size_t axis = 0; axis < 3; ++axis) {
+    const double low = centre[axis] - reach, high = centre[axis] + reach;
+    const double period = domain.period()[axis];
+    if (domain.periodic(axis) && 2 * reach + domain.slack() >= period) continue;
+    std::vector<Box> clipped;
+    for (const Box& box : boxes) {
+      for (const double shift :
+           domain.periodic(axis) ? std::vector{-period, 0.0, period} : std::vector{0.0}) {
+        Box part = box;
+        part.low[axis] = std::max(box.low[axis], low + shift);
+        part.high[axis] = std::min(box.high[axis], high + shift);
+        if (!part.empty()) clipped.push_back(part);
+      }
+    }
+    boxes = std::move(clipped);
+  }
+  return boxes;
+}
+
+WindowResult check_window(const Stretch& stretch, const Window& window) {
+  HALO_CHECK(stretch.from_step < stretch.to_step);
+  const World& world = stretch.model->world;
+  const std::vector<Box> boxes = cube_around(stretch.model->domain, window.centre, window.half_side);
+  Contents saved(world, boxes);
+  stretch.later(boxes, [&](ByteView parcel) { saved.add(unpack(world, parcel)); });
+  WindowResult result = saved.counts;
+  result.difference = saved.first_difference_from(recompute(stretch, window, result.updates));
+  return result;
+}
+
+}  // namespace halo
