@@ -101,12 +101,10 @@ Tally Region::settle(std::vector<Delivery> deliveries) {
   deliveries.push_back({Delivery::Type::letters, 0, loaded_letters_});
 
   take_in_migrants(deliveries);
-  if ((state_ % steps_between_replans == 0 || blocks_.overfull()) && blocks_.replan(*layout_)) {
-    blocks_.link(*layout_, state_, workers_);
-  }
-  spread_ghosts(deliveries);
   Tally tally{.observations = Observations(model_->world)};
-  if (!model_->world.messages.empty()) tally.letters_dropped = deliver_letters(deliveries);
+  tally.letters_dropped = deliver_letters(deliveries);
+  if (state_ % steps_between_replans == 0 || blocks_.overfull()) replan();
+  spread_ghosts(deliveries);
   grids_->finish_step();
 
   for_each_outbox([&](Outbox& outbox) {
@@ -118,6 +116,15 @@ Tally Region::settle(std::vector<Delivery> deliveries) {
   });
   loaded_letters_ = {};
   return tally;
+}
+
+// Letters must have been delivered: until then each knows only its recipient's block, which may be cut here.
+void Region::replan() {
+  Bytes letters;
+  for (const auto& block : blocks_.all()) letters.append(block->letters);
+  if (!blocks_.replan(*layout_)) return;
+  blocks_.link(*layout_, state_, workers_);
+  deliver_letters(std::array{Delivery{Delivery::Type::letters, 0, letters}});
 }
 
 void Region::take_in_migrants(std::span<const Delivery> deliveries) {
@@ -173,6 +180,7 @@ void Region::spread_ghosts(std::span<const Delivery> deliveries) {
 }
 
 uint64_t Region::deliver_letters(std::span<const Delivery> deliveries) {
+  if (model_->world.messages.empty()) return 0;
   Array<Departure> departures;
   for_each_outbox([&](const Outbox& outbox) { departures.append(outbox.departures); });
   const AddressBook addresses(std::move(departures));

@@ -1,0 +1,254 @@
+// Steppers on simulated nodes, with no coordinator, held to the reference at every step.
+#include "exchange/stepper.hpp"
+
+#include <gmock/gmock.h>
+
+#include "balance/first_layout.hpp"
+#include "exchange/frame.hpp"
+#include "platform/sim/world.hpp"
+#include "reference/reference.hpp"
+#include "support/medley_cases.hpp"
+
+namespace halo {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+struct State {
+  Digest digest;
+  uint64_t agents = 0, births = 0, deaths = 0, letters_sent = 0, letters_dropped = 0;
+  Observations observations;
+
+  std::string text() const {
+    std::ostringstream out;
+    out << digest.hex() << " agents " << agents << " +" << births << " -" << deaths << " letters "
+        << letters_sent << " -" << letters_dropped << std::hexfloat;
+    for (const Observations::Value& value : observations.values()) {
+      for (const double number : value.numbers) out << ' ' << number;
+    }
+    return out.str();
+  }
+};
+
+struct Shape {
+  uint32_t nodes = 1;
+  size_t threads = 1;
+  StepperSettings settings;
+  uint64_t layout_seed = 0;  ///< 0 for equal boxes
+  uint64_t steps_per_layout = 0;
+};
+
+class Nodes {
+ public:
+  Nodes(const ModelPtr& model, const Shape& shape) : model_(model), shape_(shape), world_(shape.layout_seed) {
+    for (NodeIndex node = 0; node < shape.nodes; ++node) {
+      sim::Process& process = world_.add_machine(std::to_string(node)).process();
+      StepperSettings settings = shape.settings;
+      settings.self = node;
+      settings.seed = seed;
+      settings.modelled_seconds_per_agent = 1e-7;
+      steppers.push_back(&process.emplace<Stepper>(process.loop(), std::make_shared<Workers>(shape.threads),
+                                                   model, layout_at(0), settings, hooks_for(process)));
+      process.network().listen(Lane::halo, {[stepper = steppers.back()](const Address&, Bytes frame) {
+                                              stepper->receive(std::move(frame));
+                                            },
+                                            [](const Address&) {}});
+    }
+  }
+
+  /// Runs until nothing more happens. Starts from the first state unless given the parcels of `first`.
+  void run(uint64_t last, uint64_t first = 0, const std::vector<Bytes>& parcels = {}) {
+    Plan plan{.through_step = last};
+    for (uint64_t step = first; step <= last; ++step) {
+      plan.captures.push_back(step);
+      plan.surveys.push_back(step);
+      if (shape_.steps_per_layout != 0 && step % shape_.steps_per_layout == 0)
+        plan.layouts.push_back({step, layout_at(step + 1)});
+    }
+    for (Stepper* stepper : steppers) {
+      if (first == 0) stepper->generate();
+      for (const Bytes& parcel : parcels) stepper->load(parcel, {});
+      stepper->follow(plan);
+      stepper->start(first);
+    }
+    world_.run_for(1h);
+  }
+
+  static constexpr uint64_t seed = 7;
+  std::vector<Stepper*> steppers;
+  std::map<uint64_t, State> states;
+  std::map<uint64_t, std::vector<Bytes>> saved;
+  std::vector<Stepper::Failure> failures;
+  uint64_t halo_bytes = 0, ghosts = 0;
+  /// May damage a frame, or return false to lose it.
+  std::function<bool(Bytes&)> on_frame = [](Bytes&) { return true; };
+
+ private:
+  std::shared_ptr<const Layout> layout_at(uint64_t step) const {
+    const Domain& domain = model_->domain;
+    return std::make_shared<Layout>(shape_.layout_seed == 0
+                                        ? equal_boxes(domain, shape_.nodes)
+                                        : random_layout(domain, shape_.nodes, shape_.layout_seed + step));
+  }
+
+  Stepper::Hooks hooks_for(sim::Process& process) {
+    return {.send =
+                [&](NodeIndex to, Bytes frame) {
+                  if (on_frame(frame))
+                    process.network().send(std::to_string(to), Lane::halo, std::move(frame));
+                },
+            .stepped =
+                [this](const StepReport& report) {
+                  State& state =
+                      states.try_emplace(report.step, State{.observations = Observations(model_->world)})
+                          .first->second;
+                  state.agents += report.agents;
+                  state.births += report.births;
+                  state.deaths += report.deaths;
+                  state.letters_sent += report.letters_sent;
+                  state.letters_dropped += report.letters_dropped;
+                  state.observations.merge(report.observations);
+                  halo_bytes += report.halo_bytes_sent;
+                  ghosts += report.ghosts_sent;
+                },
+            .captured =
+                [this](uint64_t step, std::vector<Bytes> parcels) {
+                  for (Bytes& parcel : parcels) {
+                    states[step].digest += digest_of(model_->world, unpack(model_->world, parcel));
+                    saved[step].push_back(std::move(parcel));
+                  }
+                },
+            .surveyed = [](uint64_t, const std::vector<BlockLoad>&) {},
+            .failed = [this](const Stepper::Failure& failure) { failures.push_back(failure); }};
+  }
+
+  ModelPtr model_;
+  Shape shape_;
+  sim::World world_;
+};
+
+std::vector<State> reference_states(const ModelPtr& model, uint64_t steps) {
+  Reference reference(model, Nodes::seed);
+  reference.generate();
+  std::vector<State> states;
+  for (uint64_t step = 0; step <= steps; ++step) {
+    if (step != 0) reference.step();
+    const Reference::Ledger& ledger = reference.ledger();
+    states.push_back({reference.digest(), ledger.agents, ledger.births, ledger.deaths, ledger.letters_sent,
+                      ledger.letters_dropped, reference.observations()});
+  }
+  return states;
+}
+
+void expect_same(const ModelPtr& model, const std::vector<State>& expected, const Shape& shape) {
+  SCOPED_TRACE(testing::Message() << shape.nodes << " nodes, " << shape.threads << " threads, layout "
+                                  << shape.layout_seed << ", blocks of " << shape.settings.block_agents);
+  Nodes nodes(model, shape);
+  nodes.run(expected.size() - 1);
+  for (const Stepper::Failure& failure : nodes.failures) FAIL() << failure.text;
+  for (uint64_t step = 0; step < expected.size(); ++step) {
+    ASSERT_EQ(nodes.states[step].text(), expected[step].text()) << "state " << step;
+  }
+}
+
+class AwkwardStates : public testing::TestWithParam<medley::Case> {
+ protected:
+  ModelPtr model = GetParam().load();
+  std::vector<State> expected = reference_states(model, GetParam().steps);
+};
+
+TEST_P(AwkwardStates, EqualTheReferenceOnOneNode) {
+  expect_same(model, expected, {});
+  expect_same(model, expected, {.threads = 3, .settings = {.block_agents = 40, .simd = Simd::avx2}});
+  expect_same(model, expected, {.threads = 32, .settings = {.block_agents = 300, .simd = Simd::scalar}});
+}
+
+TEST_P(AwkwardStates, EqualTheReferenceOnEqualBoxes) {
+  expect_same(model, expected, {.nodes = 2, .settings = {.codec = HaloCodec::raw}});
+  expect_same(model, expected,
+              {.nodes = 8, .threads = 2, .settings = {.codec = HaloCodec::delta, .block_agents = 60}});
+  expect_same(model, expected, {.nodes = 37});
+}
+
+TEST_P(AwkwardStates, EqualTheReferenceWhileRandomLayoutsChange) {
+  expect_same(model, expected, {.nodes = 3, .layout_seed = 100, .steps_per_layout = 1});
+  expect_same(model, expected,
+              {.nodes = 13, .settings = {.block_agents = 30}, .layout_seed = 200, .steps_per_layout = 3});
+}
+
+TEST_P(AwkwardStates, GoOnFromACaptureOnOtherNodes) {
+  const uint64_t last = expected.size() - 1;
+  Nodes before(model, {.nodes = 4, .layout_seed = 300});
+  before.run(last / 2);
+  Nodes after(model, {.nodes = 5, .layout_seed = 400});
+  after.run(last, last / 2, before.saved[last / 2]);
+  EXPECT_EQ(after.states[last].text(), expected[last].text());
+}
+
+INSTANTIATE_TEST_SUITE_P(Medley, AwkwardStates, testing::ValuesIn(medley::cases()),
+                         testing::PrintToStringParamName());
+
+ModelPtr small_spheres() {
+  return load_model(HALO_BUILD_DIR "/lib/halo/models/spheres.so", {{"side", "48"}});
+}
+
+TEST(Stepper, RegionsWithAShellAndAnInteriorEqualTheReference) {
+  const ModelPtr model = small_spheres();
+  expect_same(model, reference_states(model, 18), {.nodes = 8, .settings = {.block_agents = 1000}});
+}
+
+TEST(Stepper, DeltasShrinkTheHaloAndChangeNothing) {
+  Nodes raw(small_spheres(), {.nodes = 2, .settings = {.codec = HaloCodec::raw}});
+  Nodes delta(small_spheres(), {.nodes = 2, .settings = {.codec = HaloCodec::delta}});
+  raw.run(10);
+  delta.run(10);
+  EXPECT_EQ(raw.states[10].text(), delta.states[10].text());
+  EXPECT_GT(raw.halo_bytes, 32 * raw.ghosts);
+  EXPECT_LT(2 * delta.halo_bytes, raw.halo_bytes);
+}
+
+TEST(Stepper, StallsRatherThanStepOnAMissingFrame) {
+  Nodes nodes(small_spheres(), {.nodes = 2});
+  nodes.on_frame = [](Bytes& frame) { return peek_frame(frame).step < 3 || peek_frame(frame).sender == 0; };
+  nodes.run(8);
+  EXPECT_EQ(nodes.steppers[0]->working_on(), 3);
+  EXPECT_THAT(nodes.steppers[0]->waiting_for(), testing::ElementsAre(1));
+  EXPECT_LE(nodes.steppers[1]->working_on(), 4);
+}
+
+TEST(Stepper, NoticesThatAFrameWasLost) {
+  Nodes nodes(small_spheres(), {.nodes = 2});
+  nodes.on_frame = [](Bytes& frame) { return peek_frame(frame).step != 3 || peek_frame(frame).sender == 0; };
+  nodes.run(8);
+  ASSERT_EQ(nodes.failures.size(), 1);
+  EXPECT_THAT(nodes.failures[0].text, HasSubstr("lost"));
+}
+
+TEST(Stepper, RefusesADamagedFrame) {
+  Nodes nodes(small_spheres(), {.nodes = 2});
+  nodes.on_frame = [](Bytes& frame) {
+    if (peek_frame(frame).step == 2) frame[frame.size() / 2] ^= std::byte{1};
+    return true;
+  };
+  nodes.run(8);
+  ASSERT_FALSE(nodes.failures.empty());
+  EXPECT_EQ(nodes.failures[0].cause, Stepper::Failure::Cause::frame);
+  EXPECT_FALSE(nodes.states.contains(2));
+}
+
+TEST(Stepper, IgnoresAFrameOfAnotherEpoch) {
+  Nodes nodes(small_spheres(), {.nodes = 2, .settings = {.epoch = 5}});
+  nodes.on_frame = [](Bytes& frame) {
+    FrameHeader header = peek_frame(frame);
+    header.epoch -= header.step == 2 ? 1 : 0;
+    seal_frame(header, frame);
+    return true;
+  };
+  nodes.run(8);
+  EXPECT_TRUE(nodes.states.contains(1));
+  EXPECT_FALSE(nodes.states.contains(2));
+}
+
+}  // namespace
+}  // namespace halo
