@@ -54,6 +54,7 @@ TEST_P(Scenario, RestartedMemberRejoinsAsLearnerInTheSameGeneration) {
     cluster[node(i)].start();
     EXPECT_TRUE(cluster.world.run_until([&] { return cluster.etcd.promotions() == i + 1; }, 30s));
     EXPECT_TRUE(cluster.progresses(node(i)));
+    cluster.world.run_for(2s);  // The steward has to hear of the promotion too.
   }
   EXPECT_EQ(cluster.etcd.foundings(), 1U);
   EXPECT_THAT(cluster.etcd.voters(), SizeIs(3));
