@@ -29,8 +29,8 @@ void init(const InitOptions& options) {
     if (node.find(':') == Address::npos || node.ends_with(']')) node += fmt::format(":{}", usual_node_port);
   }
   const ClusterFile file = init_cluster(plan, options.out);
-  fmt::print("Wrote {} and the keys in {}. Copy both to every machine, then start these keepers:\n", options.out,
-             file.keys.string());
+  fmt::print("Wrote {} and the keys in {}. Copy both to every machine, then start these keepers:\n",
+             options.out, file.keys.string());
   for (const ClusterFile::Keeper& keeper : file.keepers) {
     fmt::print("  halo node --cluster {} --address {} --dir DATA\n", options.out, keeper.address);
   }
@@ -63,12 +63,14 @@ void add_init_command(CLI::App& cluster) {
       ->type_name("HOST[:PORT]")
       ->required();
   command.add_option("--out", options.out, "The cluster file; the keys go beside it")->type_name("PATH");
-  add_number(command, "--keepers", options.plan.keepers, "How many of them run etcd: 3 (the default) or 5", 1, 5);
-  add_number(command, "--etcd-client-port", options.plan.etcd.client, "7410 unless given; 0 for any free port", 0,
-             UINT16_MAX);
+  add_number(command, "--keepers", options.plan.keepers, "How many of them run etcd: 3 (the default) or 5", 1,
+             5);
+  add_number(command, "--etcd-client-port", options.plan.etcd.client,
+             "7410 unless given; 0 for any free port", 0, UINT16_MAX);
   add_number(command, "--etcd-peer-port", options.plan.etcd.peer, "7411 unless given; 0 for any free port", 0,
              UINT16_MAX);
-  command.add_flag("--plain-bulk", options.plain_bulk, "Authenticate halos and checkpoints, but do not encrypt them");
+  command.add_flag("--plain-bulk", options.plain_bulk,
+                   "Authenticate halos and checkpoints, but do not encrypt them");
 }
 
 void add_recover_command(CLI::App& cluster) {

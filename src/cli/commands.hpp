@@ -14,6 +14,7 @@ void add_model_commands(CLI::App& app);
 void add_node_command(CLI::App& app);
 void add_client_commands(CLI::App& app);
 void add_status_command(CLI::App& app);
+void add_cluster_commands(CLI::App& app);
 
 constexpr uint64_t most_steps = uint64_t{1} << 48;
 constexpr uint64_t most_threads = 4096;

@@ -53,6 +53,7 @@ int run_command(int count, char** arguments) {
   app.require_subcommand(0, 1);
   add_reference_command(app);
   add_model_commands(app);
+  add_cluster_commands(app);
   app.footer("Example:\n  halo run epidemic --seed 1 --steps 1000 --dir runs/measles");
   try {
     app.parse(count, arguments);

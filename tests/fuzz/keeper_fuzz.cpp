@@ -20,12 +20,14 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const ClusterFile file{.identity = "fuzz", .keepers = {{"a:1"}, {"b:1"}, {"c:1"}}};
   for (const ClusterFile::Keeper& keeper : file.keepers) {
     world.add_machine(keeper.address).install([&](sim::Process& process) {
-      etcd.make_keeper(process, file).start({[](uint64_t, Store&, const Anchor&) {}, [](const std::string&) {}});
+      etcd.make_keeper(process, file)
+          .start({[](uint64_t, Store&, const Anchor&) {}, [](const std::string&) {}});
     });
   }
   world.run_for(2s);
   Network& intruder = world.add_client("intruder").process().network();
-  for (const ClusterFile::Keeper& keeper : file.keepers) intruder.send(keeper.address, Lane::keeper, Bytes(input));
+  for (const ClusterFile::Keeper& keeper : file.keepers)
+    intruder.send(keeper.address, Lane::keeper, Bytes(input));
   world.run_for(4s);
   return 0;
 }

@@ -1,0 +1,105 @@
+# etcd's members with old disks
+
+## The problem
+
+Raft assumes that a member's disk keeps what it confirmed. A machine restored from a snapshot, or a disk
+whose cache lied, breaks that, and the member cannot tell. `experiments/etcd_alone.py` shows it on
+etcd 3.4.23: with member 2 down, members 0 and 1 confirm `saved=200`; the power goes; member 1 comes back
+with an older folder and forms a quorum with member 2. A linearizable read then gives **100**. For halo that
+would be a step announced twice, and its checkpoint deleted as unknown.
+
+## The design
+
+**No member ever starts on a folder that it finds.** Each start is a new member on an empty folder. With a
+live quorum, the old member is removed, and the new one added as a learner and promoted. Without one, etcd
+is founded anew, empty, as the next *generation*. All that must outlive that is one value, the *anchor*,
+which the coordinator secures before it tells a client anything.
+
+The anchor cannot be kept in etcd, which is what it rebuilds. It lies in a small *record* on the disks of up
+to five *witnesses*, with the generation and the list of etcd's members. The record is a Paxos register with
+one writer, the *steward*. This is the one piece of agreement that we wrote ourselves, and only because we
+know of no library that allows for a disk going back. Leases, watches, elections and epochs stay in etcd.
+
+## Why it is safe
+
+Paxos needs one thing: any two quorums share a witness that remembers what it promised and accepted.
+
+1. A process draws an *incarnation* when it starts, and never stores it. The record seats witnesses by
+   address and incarnation. A seated witness has been running ever since, so its memory is not old.
+   A majority of seated witnesses is a quorum.
+2. A restarted witness speaks from a disk. It counts only towards a *disk quorum*: 2 of 2, 3 of 3, 3 of 4,
+   4 of 5. That shares two witnesses with every other quorum, and at most one of them has an old disk.
+   An empty or damaged disk is an old one that shows it, so two of those count as one.
+3. The same rule holds for writes as for reads (see the first wrong guess below).
+4. Seating a restarted witness, dropping a dead one and adding a spare are all one operation: a change of
+   witnesses by joint consensus. A candidate needs the quorum of the newest record that it sees, so one
+   that starts from a stale list is led to the present one.
+
+Anchors and generations pass through the same sequence of records. The record that founds generation g+1
+holds every anchor secured before it, and after it an anchor of generation g is refused. So two founders
+cannot both win, and an old etcd that wakes up with a quorum of its own can commit but cannot announce.
+Members of different generations refuse each other by etcd's cluster id, and so do clients.
+
+No step depends on a clock. Timeouts only decide who acts and when. They can therefore be short, and
+founding anew is the answer to everything that goes wrong inside etcd, a full quota included.
+
+## What cannot be had
+
+With three machines, `secure` must work on two, say A and B. After a power cut A and C return, and B does
+not. Either B is gone and A is good, or A is old and B is only slow. A and C see the same in both cases.
+So three machines wait for the third or for `halo cluster recover`. Going on after some grace period would
+have been convenient, and would lose a saved step in the second case.
+
+Two things make this rare. Witnesses are cheap, so any live node becomes one, up to five, although only three
+run etcd; from four on, a machine gone *and* a disk old are survived with no operator. And a dead witness is
+dropped within seconds, so a cluster of three that has been running as two restarts as two.
+
+## Wrong guesses
+
+These were found by reasoning, before any code:
+- *Only the founder needs the larger quorum.* An old disk also forgets its promises. With steward A paused,
+  B takes over with C; C restarts on an old disk; A wakes and writes to A and C. Both succeed.
+- *A restarted witness can catch up by asking the others, and then count again.* With five, its lost promise
+  may still sit in a candidate's tally while the others have not yet promised. Treating it as a new witness
+  closes that, and needs no mechanism of its own.
+- *Keepers that are all empty are a new cluster.* They may be three replacements, beside two surviving
+  witnesses. They now wait 1.5 s, in which a survivor's call reaches them. This is a guard, not a proof.
+
+The tests with real etcd found one more: after a power cut, nodes were first handed the dead generation,
+with its long outdated anchor, because a new steward begins by repeating the record that it found.
+
+## Start-up
+
+Time from starting etcd to its first write, without TLS; nine starts each, on a busy machine (load 15):
+
+| Members | Heartbeat, election | Median | Range |
+| --- | --- | --- | --- |
+| 3 | 100, 1,000 ms | 2.34 s | 1.14-2.54 s |
+| 1 | 100, 1,000 ms | 0.73 s | 0.15-1.06 s |
+| 1 | 20, 100 ms | 0.12 s | 0.09-0.15 s |
+| 1, no fsync | 20, 100 ms | 0.11 s | 0.08-0.15 s |
+
+So `halo run` uses one member with short timers, which cannot hurt a member that has no peers. If it dies,
+the next generation is founded on another node. Clusters use three, so that losing one costs no generation.
+Members run with `--unsafe-no-fsync`. It gains nothing at start-up, but a folder that is never read back
+need not be synced, and etcd then cannot be held up behind a checkpoint on the same disk.
+
+## Evidence
+
+`keeper_test` runs the real protocol in the simulator: 60 faults a schedule on 2 to 8 nodes, with every node
+securing anchors all the time. The check is that each generation carries every anchor that any earlier one
+ever secured, also afterwards, and that all nodes go on once the faults end.
+5,000 schedules (`HALO_KEEPER_SEEDS=1000:5000`; 26,012 foundings, 15,802 promotions, 32,000 old or empty
+disks) found no violation and no hang. To see what that is worth, bugs were planted one at a time:
+
+| Planted bug | Of 250 schedules | Other tests that fail |
+| --- | --- | --- |
+| A majority of disks is a quorum | 7 | the quorum's proof by enumeration, four scenarios |
+| An anchor of an ended generation is accepted | 240 | eight scenarios |
+| A write counts before it is synced | 3 | none |
+| Every empty disk counts | 0 (they roll back one disk at a time) | one scenario |
+| Witnesses change without joint consensus | 0 | none at first; a scenario was added |
+| A witness breaks its promise | 0 | none at first; a test was added |
+
+The last two rows are the lesson. Stewards step down by timeout long before those rules matter, so random
+faults hardly ever reach them, and they need tests aimed at the very message.
