@@ -97,15 +97,7 @@ class ToyRun {
   }
 
   void hand_over(Layout next, const Loads& crowds) {
-    const std::vector<Loads> leaves = loads_by_leaf(result_.layout.tree, crowds);
-    Loads owned;
-    for (BoxTree::Index leaf = 0; leaf < leaves.size(); ++leaf) {
-      for (Load load : leaves[leaf]) {
-        load.owner = result_.layout.tree[leaf].value;
-        owned.push_back(load);
-      }
-    }
-    const std::vector<Burden> nodes = burdens(next, owned, 0);
+    const std::vector<Burden> nodes = burdens(next, owned(result_.layout, crowds), 0);
     double seconds = 0;
     for (NodeIndex node = 0; node < nodes.size(); ++node) {
       const Burden& burden = nodes[node];
@@ -132,6 +124,18 @@ class ToyRun {
 };
 
 }  // namespace
+
+Loads owned(const Layout& layout, const Loads& crowds) {
+  const std::vector<Loads> leaves = loads_by_leaf(layout.tree, crowds);
+  Loads loads;
+  for (BoxTree::Index leaf = 0; leaf < leaves.size(); ++leaf) {
+    for (Load load : leaves[leaf]) {
+      load.owner = layout.tree[leaf].value;
+      loads.push_back(load);
+    }
+  }
+  return loads;
+}
 
 ToyCluster::Result ToyCluster::run(uint64_t seed) const { return ToyRun(*this, seed).run(); }
 

@@ -19,6 +19,9 @@ inline Load crowd(const Box& box, double agents, double cost = 1) {
   return {box, 60e-9 * cost * agents, 300 * agents, agents};
 }
 
+/// The crowds, cut up as the layout has them.
+Loads owned(const Layout& layout, const Loads& crowds);
+
 struct ToyCluster {
   double side = 120;
   std::vector<Capacity> nodes = std::vector<Capacity>(27);

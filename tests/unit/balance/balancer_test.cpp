@@ -1,0 +1,137 @@
+#include "balance/balancer.hpp"
+
+#include <gtest/gtest.h>
+
+#include "unit/balance/scenarios.hpp"
+
+namespace halo {
+namespace {
+
+using namespace scenarios;
+
+double last_imbalance(const ToyCluster::Result& run) { return run.imbalances.back(); }
+
+ToyCluster with_memory(ToyCluster cluster, uint64_t bytes) {
+  for (Capacity& node : cluster.nodes) node.memory_bytes = bytes;
+  return cluster;
+}
+
+TEST(Balancer, FollowsATumourCheaply) {
+  ToyCluster cluster = tumour();
+  const ToyCluster::Result run = cluster.run();
+  EXPECT_LT(run.imbalance(0.5), 1.10);
+  EXPECT_LT(run.imbalance(0.99), 1.5);
+  EXPECT_LT(run.hand_over_seconds, 0.05 * run.seconds);
+  cluster.planners = {};
+  EXPECT_GT(cluster.run().seconds, 4 * run.seconds);
+}
+
+TEST(Balancer, FollowsAMovingHotSpot) { EXPECT_LT(hot_spot().run().imbalance(0.5), 1.15); }
+
+TEST(Balancer, CutsASheetInEmptySpaceIntoCompactRegions) {
+  const ToyCluster::Result run = sheet().run();
+  EXPECT_LT(run.imbalance(0.5), 1.10);
+  EXPECT_LT(run.ghost_share, 0.08);
+}
+
+TEST(Balancer, FindsAndSharesOutWhatGrowsFromOneCell) { EXPECT_LT(last_imbalance(one_cell().run()), 1.3); }
+
+TEST(Balancer, RecoversSoonFromACollapse) {
+  const ToyCluster::Result run = collapse().run();
+  EXPECT_GT(run.imbalances[500], 7);
+  EXPECT_LT(run.imbalances[650], 1.25);
+}
+
+TEST(Balancer, CountsTimeAndNotAgents) {
+  ToyCluster cluster = even();
+  const Load corner = spheres(40);
+  cluster.crowds = [=](double) { return Loads{spheres(120), {corner.box, 4 * corner.work}}; };
+  const ToyCluster::Result run = cluster.run();
+  EXPECT_GT(run.imbalances[0], 4);
+  EXPECT_LT(run.imbalances[300], 1.15);
+}
+
+TEST(Balancer, EvensOutSlowMachinesEarly) {
+  for (const double speed : {1 / 1.3, 0.5}) {
+    ToyCluster cluster = even();
+    cluster.true_speeds.assign(27, 1);
+    cluster.true_speeds[3] = cluster.true_speeds[13] = speed;
+    const ToyCluster::Result run = cluster.run();
+    EXPECT_LT(run.imbalances[200], 1.15) << speed;
+    EXPECT_LT(last_imbalance(run), 1.07) << speed;
+  }
+}
+
+TEST(Balancer, GivesMoreToMachinesWithMoreCores) {
+  ToyCluster cluster = even(5);
+  cluster.nodes[1].threads = 4;
+  cluster.nodes[4].threads = 8;
+  const ToyCluster::Result run = cluster.run();
+  EXPECT_NEAR(volume_of(run.layout, 4) / (120 * 120 * 120), 8.0 / 15, 0.03);
+  EXPECT_LT(run.move_steps.at(0), 20U);
+}
+
+TEST(Balancer, DoesNotChaseNoise) {
+  for (const auto& [noise, noise_steps] : {std::pair(0.03, 10), {0.2, 3}, {0.15, 50}}) {
+    ToyCluster cluster = even();
+    cluster.noise = noise;
+    cluster.noise_steps = noise_steps;
+    double seconds = 0, seconds_when_off = 0;
+    for (uint64_t seed = 1; seed <= 8; ++seed) seconds += cluster.run(seed).seconds;
+    cluster.planners = {};
+    for (uint64_t seed = 1; seed <= 8; ++seed) seconds_when_off += cluster.run(seed).seconds;
+    EXPECT_LT(seconds, 1.01 * seconds_when_off) << noise;
+  }
+}
+
+TEST(Balancer, DoesNotMoveWhenTooFewStepsAreLeftToRepayIt) {
+  ToyCluster cluster = even(27, 360);
+  cluster.nodes[0].threads = 2;
+  cluster.noise = 0;
+  EXPECT_FALSE(cluster.run().move_steps.empty());
+  cluster.steps = 60;
+  EXPECT_TRUE(cluster.run().move_steps.empty());
+}
+
+TEST(Balancer, ActsBeforeMemoryIsFullEvenIfTimeIsEven) {
+  ToyCluster cluster = with_memory(even(), 60e6);
+  const Load corner = spheres(40);
+  cluster.crowds = [=](double step) {
+    return Loads{spheres(120), crowd(corner.box, (std::pow(10, step / 2000) - 1) * corner.agents, 1e-3)};
+  };
+  const ToyCluster::Result run = cluster.run();
+  EXPECT_EQ(run.bytes_needed, 0U);
+  EXPECT_LT(run.fill, 1);
+}
+
+TEST(Balancer, DoesNotOverfillAFastNodeWithLittleMemory) {
+  ToyCluster cluster = with_memory(even(8), 200e6);
+  cluster.nodes[2] = {.threads = 16, .memory_bytes = 150'000'000};
+  const ToyCluster::Result run = cluster.run();
+  EXPECT_FALSE(run.move_steps.empty());
+  EXPECT_LT(run.fill, 1);
+}
+
+TEST(Balancer, SaysWhatIsNeededBeforeTheClusterOverflows) {
+  ToyCluster cluster = with_memory(tumour(), 28e6);
+  for (const bool balancing : {true, false}) {
+    if (!balancing) cluster.planners = {};
+    const ToyCluster::Result run = cluster.run();
+    EXPECT_GT(run.bytes_needed, 800e6);
+    EXPECT_LT(run.fill, 1);
+    if (balancing) {
+      EXPECT_GT(run.imbalances.size(), 1000U);
+    }
+  }
+}
+
+TEST(Balancer, MovesLittleForOneHotRegionAmongHundreds) {
+  ToyCluster cluster = with_memory(tumour(216, 720, 120), 1800e6);
+  cluster.seconds_per_byte = 5e-9;
+  const ToyCluster::Result run = cluster.run();
+  EXPECT_LT(run.imbalance(0.5), 1.2);
+  EXPECT_LT(run.bytes_moved, 0.5 * spheres(720).bytes);
+}
+
+}  // namespace
+}  // namespace halo
