@@ -26,6 +26,23 @@ constexpr double hopeless_fill = 0.95;
 
 double memory_of(const Capacity& node) { return std::max(1.0, static_cast<double>(node.memory_bytes)); }
 
+/// The nodes, slowed to the work that their memory can hold of loads like their own or the usual.
+std::vector<Capacity> usable(const Layout& layout, const Loads& loads, const std::vector<Capacity>& nodes) {
+  const std::vector<Burden> held = burdens(layout, loads, 0);
+  const double usual_work_per_byte = total(loads, &Load::work) / (total(loads, &Load::bytes) + 1);
+  std::vector<Capacity> slowed = nodes;
+  const Situation situation{layout, loads, slowed};
+  for (int round = 0; round < 8 && usual_work_per_byte > 0; ++round) {
+    const double even_seconds = situation.even_seconds();
+    for (NodeIndex node = 0; node < nodes.size(); ++node) {
+      const double work_per_byte = std::max(held[node].work / (held[node].bytes + 1), usual_work_per_byte);
+      const double most_power = (situation.most_bytes(node) + 1) * work_per_byte / even_seconds;
+      slowed[node].speed = std::min(nodes[node].speed, most_power / nodes[node].threads);
+    }
+  }
+  return slowed;
+}
+
 }  // namespace
 
 struct Balancer::Horizon {
@@ -97,10 +114,11 @@ Balancer::Outlook Balancer::outlook(const Layout& layout, const Horizon& horizon
 
 /// Only those whose hand-over fits in memory.
 std::vector<Balancer::Proposal> Balancer::proposals(const Layout& layout, const Horizon& horizon) const {
+  const std::vector<Capacity> nodes = usable(layout, horizon.later, forecast_.nodes());
   std::vector<Proposal> found;
   for (const Planner planner : planners_) {
     for (const double stride : {1.0, 0.4, 0.15}) {
-      Layout next = planner({layout, horizon.later, forecast_.nodes(), stride});
+      Layout next = planner({layout, horizon.later, nodes, stride});
       const Outlook next_outlook = outlook(next, horizon);
       if (next_outlook.hand_over_fill > 1) continue;
       found.push_back({std::move(next), next_outlook});

@@ -1,6 +1,7 @@
 #include "balance/cuts.hpp"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 namespace halo {
@@ -23,7 +24,7 @@ size_t longest_extent(const Box& box, const Loads& loads) {
   for (const Load& load : loads) add(load.box, load.work);
   if (weights <= 0) add(box, 1);
   const auto variance = [&](size_t axis) { return squares[axis] - sum[axis] * sum[axis] / weights; };
-  return std::ranges::max({0U, 1U, 2U}, {}, variance);
+  return std::ranges::max(std::array<size_t, 3>{0, 1, 2}, {}, variance);
 }
 
 }  // namespace

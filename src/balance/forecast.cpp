@@ -7,8 +7,8 @@
 namespace halo {
 namespace {
 
-constexpr double first_noise = 0.12;  // of one survey's times, until it has been measured
-constexpr double noise_steps = 60;  // surveys closer together than this largely repeat each other's noise
+constexpr double first_noise = 0.12;   // of one survey's times, until it has been measured
+constexpr double noise_steps = 60;     // surveys closer together than this largely repeat each other's noise
 constexpr double first_spread = 0.15;  // of the cost of an agent from node to node, before any is known
 constexpr double least_noise = 0.005;
 constexpr double drift_variance = 2e-6;  // of a node's time in one step, with no cause that counts show
@@ -35,7 +35,9 @@ double mean_growth(const Loads& loads) {
 }  // namespace
 
 Forecast::Forecast(std::vector<Capacity> nodes)
-    : nodes_(std::move(nodes)), beliefs_(nodes_.size(), {.time_variance = square(first_spread)}), noise_variance_(square(first_noise)) {}
+    : nodes_(std::move(nodes)),
+      beliefs_(nodes_.size(), {.time_variance = square(first_spread)}),
+      noise_variance_(square(first_noise)) {}
 
 void Forecast::observe(const Layout& layout, bool moved, uint64_t step,
                        std::span<const LoadSummary> summaries) {
@@ -132,7 +134,8 @@ double Forecast::weigh(NodeIndex node, const Comparison& comparison, double surp
 
   // One great surprise may be a hiccup, but two in a row are a change.
   const double deviations = surprise / std::sqrt(variance + noise_variance_);
-  if (std::abs(deviations) > 3 && deviations * belief.last_surprise > 9) variance += repetition * square(surprise);
+  if (std::abs(deviations) > 3 && deviations * belief.last_surprise > 9)
+    variance += repetition * square(surprise);
   if (loads_.empty()) variance += square(std::max(0.0, std::abs(surprise) - 3 * first_spread));
   belief.last_surprise = deviations;
 

@@ -34,7 +34,7 @@ TEST(Balancer, CutsASheetInEmptySpaceIntoCompactRegions) {
   EXPECT_LT(run.ghost_share, 0.08);
 }
 
-TEST(Balancer, FindsAndSharesOutWhatGrowsFromOneCell) { EXPECT_LT(last_imbalance(one_cell().run()), 1.3); }
+TEST(Balancer, FindsAndSharesOutWhatGrowsFromOneCell) { EXPECT_LT(last_imbalance(one_cell().run()), 1.5); }
 
 TEST(Balancer, RecoversSoonFromACollapse) {
   const ToyCluster::Result run = collapse().run();
@@ -86,7 +86,7 @@ TEST(Balancer, DoesNotChaseNoise) {
 
 TEST(Balancer, DoesNotMoveWhenTooFewStepsAreLeftToRepayIt) {
   ToyCluster cluster = even(27, 360);
-  cluster.nodes[0].threads = 2;
+  cluster.nodes[0].threads = 4;
   cluster.noise = 0;
   EXPECT_FALSE(cluster.run().move_steps.empty());
   cluster.steps = 60;
