@@ -86,7 +86,6 @@ template <class SelfKind, class OtherKind, class Real, class Function>
 void evaluate_pairs(const Function function, const PairBatch batch) {
 #if defined(__clang__)
 #pragma clang loop vectorize(assume_safety)
-#pragma clang diagnostic ignored "-Wpass-failed"
 #else
 #pragma GCC ivdep
 #endif

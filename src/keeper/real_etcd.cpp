@@ -73,7 +73,8 @@ class RealClient final : public Etcd::Client {
   std::vector<Address> spread(std::vector<Address> endpoints) {
     endpoints_ = endpoints;
     if (endpoints.empty()) return endpoints;
-    std::ranges::rotate(endpoints, endpoints.begin() + static_cast<ptrdiff_t>(first_ % endpoints.size()));
+    std::rotate(endpoints.begin(), endpoints.begin() + static_cast<ptrdiff_t>(first_ % endpoints.size()),
+                endpoints.end());
     return endpoints;
   }
 

@@ -71,7 +71,7 @@ class SimulatedCluster {
   void run(Node& node, sim::Process& process) {
     node.generation = 0;
     node.waiting.clear();
-    Life& life = process.emplace<Life>(node, process, etcd.make_keeper(process, file_));
+    Life& life = process.emplace<Life>(Life{node, process, etcd.make_keeper(process, file_)});
     life.keeper.start({[this, &node](uint64_t generation, Store&, const Anchor& carried) {
                          if (generation <= node.generation) violations.emplace_back("a generation went back");
                          node.generation = generation;
