@@ -5,3 +5,8 @@ foreach(source ${sources})
   install(TARGETS model_${name} DESTINATION lib/halo/models)
   add_dependencies(halo model_${name})
 endforeach()
+
+# The models' headers, for the tests that look inside their agents.
+add_library(halo_models INTERFACE)
+target_include_directories(halo_models INTERFACE ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(halo_models INTERFACE halo_api)

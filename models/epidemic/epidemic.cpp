@@ -1,21 +1,21 @@
 // Measles among people who wander at random. On average it follows the SIR equations.
 #include <halo/halo.hpp>
 
-enum class Health : uint8_t { susceptible, infected, recovered };
+enum Health : uint8_t { susceptible, infected, recovered };
 
 struct Person {
-  Health health = Health::susceptible;
+  Health health = susceptible;
   HALO_VISIBLE(health)
 };
 
-bool is_infected(halo::Neighbour<Person> other) { return other->health == Health::infected; }
+bool is_infected(halo::Neighbour<Person> other) { return other->health == infected; }
 
 struct Epidemic {
   double scale = 1;
   double infection = 0.2851;
   double recovery = 0.00521;
   double speed = 5.7859;
-  halo::Observable susceptible, infected, recovered;
+  std::array<halo::Observable, 3> counts;
 
   void parameters(halo::Parameters& parameters) {
     parameters.add("scale", scale, {0.1, 1e7}, "multiplies the volume and the number of people");
@@ -31,33 +31,24 @@ struct Epidemic {
     world.radius = 3.242;
     world.longest_move = speed;
     world.plot_side = 100;
-    susceptible = world.count("susceptible");
-    infected = world.count("infected");
-    recovered = world.count("recovered");
+    counts = {world.count("susceptible"), world.count("infected"), world.count("recovered")};
   }
 
   void populate(halo::Plot& plot) const {
     for (auto n = plot.share(std::llround(2000 * scale)); n > 0; --n) {
-      plot.add(Person{Health::susceptible}, plot.random_position());
+      plot.add(Person{susceptible}, plot.random_position());
     }
     for (auto n = plot.share(std::llround(10 * scale)); n > 0; --n) {
-      plot.add(Person{Health::infected}, plot.random_position());
+      plot.add(Person{infected}, plot.random_position());
     }
   }
 
   void step(halo::Self<Person> self) const {
-    switch (self->health) {
-      case Health::susceptible:
-        self.observe(susceptible);
-        if (self.chance(infection) && self.neighbours().any(is_infected)) self->health = Health::infected;
-        break;
-      case Health::infected:
-        self.observe(infected);
-        if (self.chance(recovery)) self->health = Health::recovered;
-        break;
-      case Health::recovered:
-        self.observe(recovered);
+    self.observe(counts[self->health]);
+    if (self->health == susceptible && self.chance(infection) && self.neighbours().any(is_infected)) {
+      self->health = infected;
     }
+    if (self->health == infected && self.chance(recovery)) self->health = recovered;
     self.move_by(speed * self.random_direction());
   }
 };

@@ -1,0 +1,110 @@
+"""Each shipped model does what its README says, and still gives the bits that it gave when it was frozen."""
+
+import numpy as np
+import pytest
+
+from checks import joined
+from harness import Scenario, reference, run
+
+# Benchmarks are comparable only while these hold. A change of the engine must never change them.
+PINNED = {
+    Scenario("spheres", 20, "side=18"): "ba8cd24d6464a814805afc9992c9655c",
+    Scenario("spheres", 20, "side=18 precision=double"): "4f884ff0e84d776a8b833731e1141c6b",
+    Scenario("tumour", 30, "side=18 grow_steps=25"): "c2681dfd3e52f9fcb58b0b1352141535",
+    Scenario("jumpers", 20, "side=18 jump=8"): "1e101ef501799c96116d6b25c2af60c7",
+    Scenario("jumpers", 20, "side=18 jump=0"): "e326259be1f400712a6591264a5410be",
+    Scenario("epidemic", 120): "26d0079ce37d3df5365435cc86209028",
+    Scenario("clustering", 20, "scale=0.1"): "9ae71fe4e05afe3a5c006bf9bf410bb1",
+    Scenario("cortex", 400, "scale=0.005"): "c58f5beb026e8fb93b723a3088a8cb9a",
+    Scenario("wide_spheres", 10, "side=12"): "50df596575377f5807f2971a82b4a99f",
+    Scenario("churning_spheres", 10, "side=12"): "dc09bb597f35fea4cc12f6a0d8f531f7",
+    Scenario("plain_spheres", 10, "side=12"): "fa976650cc3120dd85a37d26852d508a",
+}
+
+
+def series_of(events):
+    """The ledger's columns and the observables, as arrays in which place t is the step that reads state t."""
+    ledger = joined(events, "ledger")
+    columns = {name: [row[name] for row in ledger] for name in ("agents", "births", "deaths")}
+    return {name: np.array(values) for name, values in (columns | joined(events, "observables")).items()}
+
+
+def measure(scenario, folder):
+    return series_of(run(scenario, folder, "--threads", 4, "--save-every", 0).events("saved"))
+
+
+@pytest.mark.smoke
+@pytest.mark.parametrize("scenario", PINNED, ids=str)
+def test_digests_are_pinned(scenario):
+    assert reference(scenario).done["digest"] == PINNED[scenario]
+
+
+@pytest.mark.parametrize(
+    "scenario",
+    [
+        Scenario("spheres", 201, "side=60"),
+        Scenario("spheres", 201, "side=60 precision=double", seed=2),
+        Scenario("plain_spheres", 201, "side=60", seed=3),
+    ],
+    ids=str,
+)
+def test_spheres_relax_to_the_known_energies(scenario, run_dir):
+    series = measure(scenario, run_dir)
+    assert set(series["agents"]) == {250_000}
+    assert series["energy"][[100, 200]] / 250_000 == pytest.approx([0.01629, 0.00758], rel=0.02)
+
+
+def test_tumour_grows_tenfold_and_stops(run_dir):
+    series = measure(Scenario("tumour", 220, "side=36 grow_steps=200"), run_dir)
+    tumour_cells = 2000 + np.cumsum(series["births"])
+    assert tumour_cells[[99, 199]] == pytest.approx([2000 * 10**0.5, 20_000], rel=0.08)
+    assert series["births"][199] > 0
+    assert not series["births"][200:].any()
+    assert not series["deaths"].any()
+
+
+@pytest.mark.parametrize("jump", [40, 3, 0])
+def test_jumpers_jump_divide_and_die_at_their_rates(jump, run_dir):
+    series = measure(Scenario("jumpers", 200, f"side=36 jump={jump}"), run_dir)
+    rates = {"jumps": 0.01, "lured_jumps": 0.005, "births": 0.001, "deaths": 0.001}
+    measured = {name: series[name].sum() / series["agents"].sum() for name in rates}
+    assert measured == pytest.approx(rates, rel=0.04)
+
+
+def sir(steps, beta=0.06719, gamma=0.00521, sub_steps=100):
+    """The fractions that are susceptible, infected and recovered in each state."""
+    s, i, states = 2000 / 2010, 10 / 2010, []
+    for _ in range(steps):
+        states.append((s, i, 1 - s - i))
+        for _ in range(sub_steps):
+            s, i = s - beta * s * i / sub_steps, i + (beta * s - gamma) * i / sub_steps
+    return np.array(states).T
+
+
+def test_epidemic_follows_the_sir_equations():
+    scenarios = [Scenario("epidemic", 1000, seed=seed) for seed in range(1, 21)]
+    runs = [series_of(reference(scenario).events("state")) for scenario in scenarios]
+    counts = [[series[name] for name in ("susceptible", "infected", "recovered")] for series in runs]
+    error = np.mean(counts, axis=0) / 2010 - sir(1000)
+    assert np.sqrt(np.mean(error**2)) < 0.02
+
+
+@pytest.mark.parametrize("scale", [0.125, pytest.param(1, marks=pytest.mark.long)])
+def test_clustering_sorts_the_two_types(scale, run_dir):
+    series = measure(Scenario("clustering", 6001, f"scale={scale}"), run_dir)
+    first, last = series["mixed_pairs"][[0, 6000]] / series["pairs"][[0, 6000]]
+    assert first == pytest.approx(0.5, abs=0.02)
+    assert last <= 0.1
+
+
+@pytest.mark.parametrize(
+    ("scale", "seed"), [(0.02, 1), (0.02, 2), (0.1, 3), pytest.param(2, 4, marks=pytest.mark.long)]
+)
+def test_cortex_reaches_its_size_and_loses_no_signal(scale, seed, run_dir):
+    series = measure(Scenario("cortex", 1001, f"scale={scale}", seed), run_dir)
+    assert series["agents"][999] == pytest.approx(scale * 1e6, rel=0.15)
+    assert series["agents"][999] > 10 * series["agents"][0]
+
+    assert series["signals_taken_up"].sum() > 0
+    gone = series["signals_taken_up"] + series["signals_decayed"]
+    assert np.array_equal(np.cumsum(series["signals_released"] - gone)[:-1], series["signals_alive"][1:])
