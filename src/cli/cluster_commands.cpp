@@ -87,7 +87,7 @@ void add_recover_command(CLI::App& cluster) {
 
 void add_cluster_commands(CLI::App& app) {
   CLI::App& cluster = *app.add_subcommand("cluster", "Set up a cluster of many machines, or rescue one");
-  cluster.require_subcommand(1);
+  cluster.require_subcommand(1)->footer("Example:\n  halo cluster init host1 host2 host3");
   add_init_command(cluster);
   add_recover_command(cluster);
 }
