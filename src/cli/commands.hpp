@@ -10,6 +10,7 @@ namespace halo::cli {
 
 void add_run_commands(CLI::App& app);
 void add_reference_command(CLI::App& app);
+void add_check_command(CLI::App& app);
 void add_model_commands(CLI::App& app);
 void add_node_command(CLI::App& app);
 void add_client_commands(CLI::App& app);

@@ -1,7 +1,13 @@
 #include "grid/extent.hpp"
 
+#include <cmath>
+
 namespace halo {
 namespace {
+
+Vec3 last_point_in(const Box& box) {
+  return {std::nextafter(box.high.x, 0.0), std::nextafter(box.high.y, 0.0), std::nextafter(box.high.z, 0.0)};
+}
 
 VoxelRange shifted(VoxelRange range, size_t axis, int32_t by) {
   range.low[axis] += by;
@@ -21,7 +27,7 @@ VoxelRange grown(VoxelRange range, int32_t by) {
 
 Extent::Extent(const World& world, uint32_t grid, const GridRule& rule, const Box& box)
     : owned(voxels_in(world, grid, box)) {
-  VoxelRange touched{Spot(rule, box.low).voxel, Spot(rule, box.high).voxel};
+  VoxelRange touched{Spot(rule, box.low).voxel, Spot(rule, last_point_in(box)).voxel};
   for (int32_t& high : touched.high) ++high;
   held = grown(touched, 1);
   // Another box touches at most our outermost voxels, and holds at most a margin more.

@@ -7,7 +7,10 @@
 namespace halo {
 
 CellList::CellList(const Domain& domain, const Population& agents, Search search)
-    : domain_(domain), agents_(agents), starts_(std::bit_ceil(agents.size()) + 1), entries_(agents.size()) {
+    : domain_(domain),
+      agents_(agents),
+      starts_(std::bit_ceil(agents.size() + 3) + 1),
+      entries_(agents.size()) {
   // With one cell for the whole world, every agent is looked at.
   for (size_t axis = 0; axis < 3 && search == Search::cells; ++axis) {
     const double fit = domain.size()[axis] / (domain.radius() + domain.slack());
@@ -46,12 +49,13 @@ CellList::Adjacent CellList::adjacent(Vec3 position, size_t axis) const {
 
 void CellList::neighbours(Id self, Vec3 position, std::vector<detail::Sighting>& found) const {
   found.clear();
-  const auto look_in = [&](uint64_t cell) {
-    for (size_t i = starts_[bucket_of(cell)]; i < starts_[bucket_of(cell) + 1]; ++i) {
+  const auto look_in = [&](uint64_t first_cell, uint64_t last_cell) {
+    const size_t end = starts_[bucket_of(last_cell) + 1];
+    for (size_t i = starts_[bucket_of(first_cell)]; i < end; ++i) {
       const Entry& other = entries_[i];
       const Vec3 offset = domain_.offset(position, other.position);
-      if (dot(offset, offset) < domain_.radius() * domain_.radius() && other.cell == cell &&
-          agents_.ids[other.agent] != self) {
+      if (dot(offset, offset) < domain_.radius() * domain_.radius() && first_cell <= other.cell &&
+          other.cell <= last_cell && agents_.ids[other.agent] != self) {
         found.push_back({offset, dot(offset, offset), other.agent});
       }
     }
@@ -59,7 +63,13 @@ void CellList::neighbours(Id self, Vec3 position, std::vector<detail::Sighting>&
   const Adjacent x = adjacent(position, 0), y = adjacent(position, 1), z = adjacent(position, 2);
   for (size_t k = 0; k < z.count; ++k) {
     for (size_t j = 0; j < y.count; ++j) {
-      for (size_t i = 0; i < x.count; ++i) look_in(cell_at(x.cells[i], y.cells[j], z.cells[k]));
+      const uint64_t row = cell_at(0, y.cells[j], z.cells[k]);
+      const uint64_t first = row + x.cells[0], last = row + x.cells[x.count - 1];
+      if (first <= last && bucket_of(first) <= bucket_of(last)) {
+        look_in(first, last);  // nothing wraps, so the three cells lie side by side
+      } else {
+        for (size_t i = 0; i < x.count; ++i) look_in(row + x.cells[i], row + x.cells[i]);
+      }
     }
   }
   std::ranges::sort(found, {}, [&](const detail::Sighting& seen) { return agents_.ids[seen.index]; });

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <cstdlib>
 #include <deque>
 #include <random>
 
@@ -175,7 +176,9 @@ void compare_with_reference(uint64_t seed, int most_voxels, size_t threads) {
 }
 
 TEST(GridSet, EqualsTheReferenceOnRandomLayouts) {
-  for (uint64_t seed = 0; seed < 300 && !HasFailure(); ++seed) compare_with_reference(seed, 4 + seed % 24, 1);
+  const uint64_t layouts = std::getenv("HALO_LONG") == nullptr ? 300 : 10000;
+  for (uint64_t seed = 0; seed < layouts && !HasFailure(); ++seed)
+    compare_with_reference(seed, 4 + seed % 24, 1);
 }
 
 TEST(GridSet, EqualsTheReferenceOnThreads) {

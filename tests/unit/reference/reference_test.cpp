@@ -66,6 +66,14 @@ TEST(Reference, TheMedleyHasBirthsDeathsAndLettersToTheDead) {
   EXPECT_GT(ledger.letters_sent, 5 * ledger.letters_dropped);
 }
 
+// Changes only if the meaning of a step does, and must be the same with every compiler and processor.
+TEST(Reference, GivesThePinnedDigest) {
+  Reference reference(medley::Case{}.load(), 1);
+  reference.generate();
+  for (int step = 0; step < 20; ++step) reference.step();
+  EXPECT_EQ(reference.digest().hex(), "24fb4eef11118615ded0077dc77614dc");
+}
+
 void run_faulty(const std::string& fault) {
   Reference reference(load_model(HALO_BUILD_DIR "/lib/halo/test_models/faulty.so", {{"fault", fault}}), 1);
   reference.generate();

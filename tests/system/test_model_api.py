@@ -1,0 +1,56 @@
+"""What docs/api.md promises a model's author: its example, the compiler's complaints, and `halo check`."""
+
+import re
+
+import pytest
+
+from harness import ROOT, halo, plugin_for_tests, processes_using
+
+KIND_TEMPLATE = """
+#include <halo/halo.hpp>
+struct Dot {{ {fields} }};
+struct Dots {{
+  void setup(halo::World& world) {{ world.size = {{8, 8, 8}}; }}
+  void step(halo::Self<Dot> self) const {{ {rule} }}
+}};
+HALO_MODEL(Dots, Dot)
+"""
+
+
+@pytest.mark.parametrize(
+    ("fields", "rule", "complaint"),
+    [
+        ("int age = 0; int size = 0; HALO_PRIVATE(age)", "", "list every field once"),
+        ("int age = 0; HALO_VISIBLE(age) HALO_PRIVATE(age)", "", "list every field once"),
+        ("int ages[3]; HALO_PRIVATE(ages)", "", "std::array instead of a C array"),
+        ("std::vector<int> ages; HALO_PRIVATE(ages)", "", "must be a plain struct"),
+        ("int* age = nullptr; HALO_PRIVATE(age)", "", "a field must be a number"),
+        ("int age = 0; HALO_PRIVATE(age)", "self->age = self.neighbours()[0]->age;", "no member named"),
+        ("int age = 0; HALO_VISIBLE(age)", "self.neighbours()[0]->age = 1;", "read-only|const-qualified"),
+    ],
+)
+def test_a_kind_that_breaks_the_rules_does_not_compile(fields, rule, complaint, tmp_path):
+    source = tmp_path / "dots.cpp"
+    source.write_text(KIND_TEMPLATE.format(fields=fields, rule=rule))
+    assert re.search(complaint, halo("describe", source, code=2).errors)
+
+
+def test_the_example_in_the_guide_lives_and_passes_the_check(tmp_path):
+    source = tmp_path / "pond.cpp"
+    source.write_text(re.search(r"```cpp\n(.*?)```", (ROOT / "docs/api.md").read_text(), re.DOTALL)[1])
+    (state,) = halo("reference", source, "--seed", 1, "--steps", 100, "--json").events("state")
+    assert sum(row["births"] for row in state["ledger"]) > 0
+    assert sum(row["deaths"] for row in state["ledger"]) > 0
+    assert halo("check", source).output.count("equals the reference") == 4
+
+
+def test_check_finds_the_step_in_which_a_static_variable_matters(tmp_path):
+    checked = halo("check", plugin_for_tests("impure"), "--steps", 5, code=1, env={"TMPDIR": str(tmp_path)})
+    assert "first differs from the reference in step 3" in checked.output
+    assert "static" in checked.errors
+    assert not list(tmp_path.iterdir())
+    assert not processes_using(tmp_path)
+
+
+def test_check_asks_for_a_smaller_case():
+    assert "--set" in halo("check", "spheres", code=2).errors
