@@ -6,7 +6,7 @@
 namespace cortex {
 
 struct Cortex {
-  /// Measured: a sheet of this area has just over a million agents after 1,000 steps.
+  /// Measured: a sheet of this area has a million agents after 1,000 steps.
   static constexpr double area_per_million = 242'000;
   static constexpr double area_per_progenitor = 256;
   static constexpr double area_per_pioneer = 1024;

@@ -91,6 +91,6 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("folder", type=Path, help="what `halo export --format csv` wrote")
     parser.add_argument("picture", type=Path, help="the file to write, such as cortex.png")
-    parser.add_argument("--depth", type=float, default=36, help="of the slice, in micrometres")
+    parser.add_argument("--depth", type=float, default=30, help="of the slice, in micrometres")
     arguments = parser.parse_args()
     draw(arguments.folder, arguments.picture, arguments.depth)

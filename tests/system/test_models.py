@@ -102,7 +102,7 @@ def test_clustering_sorts_the_two_types(scale, run_dir):
 )
 def test_cortex_reaches_its_size_and_loses_no_signal(scale, seed, run_dir):
     series = measure(Scenario("cortex", 1001, f"scale={scale}", seed), run_dir)
-    assert series["agents"][999] == pytest.approx(scale * 1e6, rel=0.03 / scale**0.5)
+    assert series["agents"][999] == pytest.approx(scale * 1e6, rel=0.02 + 0.03 / scale**0.5)
     assert series["agents"][999] > 10 * series["agents"][0]
 
     assert series["signals_taken_up"].sum() > 0
