@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <cstring>
 #include <span>
+#include <string>
 #include <string_view>
 #include <type_traits>
 
@@ -28,6 +29,7 @@ inline Bytes bytes_of(std::string_view text) { return Bytes(view_of(text)); }
 inline std::string_view text_of(ByteView bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
+inline std::string string_of(ByteView bytes) { return std::string(text_of(bytes)); }
 
 /// Reads a value from memory of any alignment.
 template <class T>

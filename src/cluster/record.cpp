@@ -12,8 +12,6 @@ namespace {
 constexpr char format_version = 1;
 constexpr size_t max_plain_bytes = size_t{64} << 20;
 
-std::string string_of(const Bytes& bytes) { return std::string(text_of(bytes)); }
-
 }  // namespace
 
 std::string encode_record(const Record& record) {

@@ -91,8 +91,6 @@ class Client {
 
   /// The saves that are listed are not deleted while this client lives and can be heard.
   void catalogue(uint64_t run, Done<RunCatalogue> done);
-  /// Has the copies replaced that reading has found damaged or missing.
-  void report(const std::vector<CopyFault>& faults, Done<ClusterStatus> done);
   Vault& vault();
 
  private:

@@ -5,21 +5,17 @@
 // but its vault, which the coordinator trusts only as far as the node's inventory goes.
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <string>
 
-#include "agents/model.hpp"
 #include "checkpoint/vault.hpp"
+#include "cluster/services.hpp"
 #include "keeper/keeper.hpp"
 #include "platform/disk.hpp"
 #include "platform/loop.hpp"
 #include "platform/network.hpp"
 
 namespace halo {
-
-/// Throws BadInput or Corrupt.
-using ModelLoader = std::function<ModelPtr(ByteView plugin, const Settings& settings)>;
 
 struct NodeOptions {
   std::string name;     ///< unique in the cluster; by default the address

@@ -1,0 +1,87 @@
+// Finds the coordinator in the store, or becomes it.
+//
+// The role is one key under a lease. Only its holder talks to the store while all is well: the other
+// nodes look there only while they hear no coordinator. Safety does not rest on the lease, since every
+// change to the record is conditional on the key's revision.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "cluster/timing.hpp"
+#include "cluster/wire.hpp"
+#include "platform/store.hpp"
+
+namespace halo {
+
+/// Serves one generation of the store.
+class Election {
+ public:
+  /// None may destroy the election.
+  struct Hooks {
+    std::function<void(const wire::Term&, const Address& coordinator)> found;
+    std::function<void(const wire::Term&)> won;
+    std::function<void()> lost;
+  };
+
+  /// Starts in doubt.
+  Election(Loop& loop, Store& store, uint64_t generation, Address self, Hooks hooks);
+
+  /// The coordinator is not being heard: looks in the store until `trust` is called.
+  void doubt();
+  /// The coordinator has been heard, and has this many members.
+  void trust(size_t nodes);
+  /// Gives up the role, and lets others stand first.
+  void resign();
+  /// From now on, lets others stand first.
+  void stand_back() { standing_back_ = true; }
+
+  /// While this node leads: the nodes that have said that they reach the store, but not this node.
+  const std::vector<Address>& complainants() const { return complainants_; }
+
+ private:
+  void look_later();
+  void look();
+  void consider(const Store::Listing& listing);
+  void complain(Store::Revision term);
+  void stand(Store::Revision replaced);
+  void lead(Store::LeaseId lease, Store::Revision revision);
+  void renew();
+  void read_complaints();
+  void step_down();
+  wire::Term term_at(Store::Revision revision) const;
+
+  struct Office {
+    Store::LeaseId lease = 0;
+    Store::Revision revision = 0;
+    Duration renewed{};
+    bool new_complaints = false;
+    std::unique_ptr<Ticker> ticker;
+    std::unique_ptr<Store::Watch> watch;
+    Lifetime lifetime;
+  };
+
+  Loop& loop_;
+  Store& store_;
+  uint64_t generation_;
+  Address self_;
+  Hooks hooks_;
+
+  size_t nodes_ = 0;
+  bool in_doubt_ = true;
+  bool looking_ = true;
+  uint32_t looks_ = 0;
+  Store::Revision seen_term_ = 0;  ///< 0 while the role is vacant
+  Duration seen_since_{};          ///< in this spell of doubt
+  Store::Revision complained_of_ = 0;
+  bool standing_back_ = false;
+  Duration resigned_until_{};
+
+  std::optional<Office> office_;
+  std::vector<Address> complainants_;
+  Lifetime lifetime_;
+};
+
+}  // namespace halo

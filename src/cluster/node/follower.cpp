@@ -1,0 +1,102 @@
+#include "cluster/node/follower.hpp"
+
+namespace halo {
+namespace {
+
+/// How much later than its interval a pulse may come before the store is asked who leads.
+constexpr Duration pulse_allowance = 1500ms;
+
+KeepOrder decode(const wire::Housekeeping::Keep& keep) {
+  KeepOrder order{.moment = wire::decode(keep.moment()), .blobs = {keep.blobs().begin(), keep.blobs().end()}};
+  for (const wire::SaveId& save : keep.saves()) order.saves.push_back(wire::decode(save));
+  return order;
+}
+
+}  // namespace
+
+Follower::Follower(const Services& services, Hooks hooks)
+    : services_(services), hooks_(std::move(hooks)), ticker_(services.loop, tick_period, [this] { tick(); }) {
+  services_.vault.on_change(lifetime_.guard([this] { inventory_stale_ = true; }));
+  take_inventory();
+}
+
+void Follower::follow(const wire::Term& term, const Address& coordinator) {
+  if (tie_ && tie_->term == term) return;
+  tie_ = Tie{.term = term, .coordinator = coordinator};
+  beat();
+}
+
+void Follower::leave() { tie_.reset(); }
+
+Address Follower::coordinator() const { return in_touch() ? tie_->coordinator : Address(); }
+
+bool Follower::in_touch() const {
+  return tie_ && tie_->heard &&
+         services_.loop.now() - *tie_->heard < heartbeat_interval(tie_->nodes) + pulse_allowance;
+}
+
+void Follower::beat() {
+  if (taking_inventory_) return;
+  inventory_stale_ ? take_inventory() : send();
+}
+
+void Follower::receive(const wire::Pulse& pulse) {
+  if (!tie_ || !(pulse.term() == tie_->term)) return;
+  tie_->heard = services_.loop.now();
+  tie_->roll_call = pulse.roll_call();
+  tie_->inventory = pulse.inventory();
+  tie_->nodes = pulse.nodes();
+  if (std::exchange(tie_->refusal, pulse.refusal()) != pulse.refusal() && !pulse.refusal().empty()) {
+    spdlog::warn("{}: {}", services_.name, pulse.refusal());
+  }
+  if (pulse.has_housekeeping()) tidy(pulse.housekeeping());
+  hooks_.heard(pulse);
+  if (pulse.answer_now()) beat();
+}
+
+void Follower::broken(const Address& peer) {
+  if (tie_ && peer == tie_->coordinator) tie_->heard.reset();
+}
+
+void Follower::tick() {
+  if (!in_touch()) hooks_.unheard();
+  if (!tie_) return;
+  const Duration interval = tie_->heard ? heartbeat_interval(tie_->nodes) : 2 * tick_period;
+  if (services_.loop.now() - sent_ >= interval - tick_period / 2) beat();
+}
+
+void Follower::take_inventory() {
+  taking_inventory_ = true;
+  inventory_stale_ = false;
+  services_.vault.inventory(lifetime_.guard([this](const std::vector<Piece>& pieces) {
+    taking_inventory_ = false;
+    inventory_.set_version(inventory_.version() + 1);
+    inventory_.clear_copies();
+    for (const Piece& piece : pieces) {
+      wire::Heartbeat::Copy& copy = *inventory_.add_copies();
+      copy.set_name(piece.name);
+      copy.set_seal(piece.seal);
+    }
+    send();
+  }));
+}
+
+void Follower::send() {
+  if (!tie_) return;
+  sent_ = services_.loop.now();
+  wire::Heartbeat heartbeat;
+  *heartbeat.mutable_term() = tie_->term;
+  heartbeat.set_roll_call(tie_->roll_call);
+  heartbeat.set_housekeeping(tie_->housekeeping);
+  if (tie_->inventory != inventory_.version()) *heartbeat.mutable_inventory() = inventory_;
+  hooks_.describe(heartbeat);
+  wire::send(services_.network, tie_->coordinator, std::move(heartbeat));
+}
+
+void Follower::tidy(const wire::Housekeeping& housekeeping) {
+  tie_->housekeeping = housekeeping.version();
+  for (const auto& keep : housekeeping.keep()) services_.vault.keep_only(decode(keep), [] {});
+  for (const uint64_t run : housekeeping.forget()) services_.vault.forget(run, [] {});
+}
+
+}  // namespace halo

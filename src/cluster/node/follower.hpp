@@ -1,0 +1,68 @@
+// A node's tie to its coordinator: sends heartbeats with the vault's inventory, and obeys the answers.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "cluster/services.hpp"
+#include "cluster/timing.hpp"
+#include "cluster/wire.hpp"
+
+namespace halo {
+
+class Follower {
+ public:
+  struct Hooks {
+    /// Fills in what the node is and does.
+    std::function<void(wire::Heartbeat&)> describe;
+    /// Called before the pulse is answered.
+    std::function<void(const wire::Pulse&)> heard;
+    /// Called again and again while the coordinator is silent.
+    std::function<void()> unheard;
+  };
+
+  Follower(const Services& services, Hooks hooks);
+
+  void follow(const wire::Term& term, const Address& coordinator);
+  /// Follows no one, until told to again.
+  void leave();
+  /// Empty if none is being heard.
+  Address coordinator() const;
+
+  /// Sends a heartbeat without waiting for its time.
+  void beat();
+  void receive(const wire::Pulse& pulse);
+  void broken(const Address& peer);
+
+ private:
+  void tick();
+  void take_inventory();
+  void send();
+  void tidy(const wire::Housekeeping& housekeeping);
+  bool in_touch() const;
+
+  struct Tie {
+    wire::Term term;
+    Address coordinator;
+    uint64_t roll_call = 0;
+    uint64_t inventory = 0;  ///< the version that the coordinator has
+    uint64_t housekeeping = 0;
+    size_t nodes = 0;
+    std::optional<Duration> heard;
+    std::string refusal;
+  };
+
+  const Services& services_;
+  Hooks hooks_;
+  std::optional<Tie> tie_;
+  Duration sent_{};
+
+  wire::Heartbeat::Inventory inventory_;
+  bool inventory_stale_ = true;
+  bool taking_inventory_ = false;
+
+  Ticker ticker_;
+  Lifetime lifetime_;
+};
+
+}  // namespace halo

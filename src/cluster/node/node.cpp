@@ -1,0 +1,213 @@
+#include "cluster/node/node.hpp"
+
+#include <atomic>
+
+#include "cluster/coordinator/coordinator.hpp"
+#include "cluster/node/election.hpp"
+#include "cluster/node/follower.hpp"
+#include "cluster/node/participant.hpp"
+#include "exchange/frame.hpp"
+#include "model/load.hpp"
+
+namespace halo {
+namespace {
+
+NodeOptions with_defaults(NodeOptions options, const Network& network) {
+  if (options.name.empty()) options.name = network.address();
+  if (options.machine.empty()) options.machine = options.name;
+  if (!options.load_model) {
+    options.load_model = [](ByteView plugin, const Settings& settings) { return load_model(plugin, settings); };
+  }
+  options.vault.name = options.name;
+  return options;
+}
+
+}  // namespace
+
+/// Routes what arrives to the part that it is for.
+class Node::Parts {
+ public:
+  Parts(Loop& loop, Network& network, Disk& disk, Keeper& keeper, NodeOptions options)
+      : options_(with_defaults(std::move(options), network)),
+        incarnation_(options_.incarnation + loop.now().count()),
+        disk_(disk),
+        keeper_(keeper),
+        vault_(loop, network, &disk, options_.vault),
+        models_(options_.load_model),
+        services_{options_.name, loop, network, vault_, models_},
+        workers_(std::make_shared<Workers>(options_.threads)),
+        follower_(services_, {.describe = [this](wire::Heartbeat& heartbeat) { describe(heartbeat); },
+                              .heard = [this](const wire::Pulse& pulse) { obey(pulse); },
+                              .unheard =
+                                  [this] {
+                                    if (election_) election_->doubt();
+                                  }}),
+        ticker_(loop, tick_period, [this] { tick(); }) {
+    listen(Lane::control, &Parts::receive_control);
+    listen(Lane::halo, &Parts::receive_frame);
+    keeper.start({.ready = lifetime_.guard([this](uint64_t generation, Store& store, const Anchor& carried) {
+                    use_store(generation, store, carried);
+                  }),
+                  .waiting = lifetime_.guard([this](const std::string& reason) { store_trouble_ = reason; })});
+  }
+
+  std::atomic<bool> crashed = false;
+  bool is_coordinator() const { return coordinator_ != nullptr; }
+
+ private:
+  void listen(Lane lane, void (Parts::*receive)(const Address&, Bytes)) {
+    const auto received = [this, receive](const Address& from, Bytes message) {
+      try {
+        (this->*receive)(from, std::move(message));
+      } catch (const Corrupt& error) {
+        spdlog::warn("{}: refused a message from {}: {}", options_.name, from, error.what());
+      }
+    };
+    services_.network.listen(
+        lane, {lifetime_.guard(received), lifetime_.guard([this, lane](const Address& peer) { broken(peer, lane); })});
+  }
+
+  void use_store(uint64_t generation, Store& store, const Anchor& carried) {
+    coordinator_.reset();
+    follower_.leave();
+    Election::Hooks hooks{
+        .found = [this](const wire::Term& term, const Address& address) { follower_.follow(term, address); },
+        .won = [this, &store, carried](const wire::Term& term) { take_office({store, keeper_, term, carried.value}); },
+        .lost =
+            [this] {
+              services_.log("is no longer the coordinator");
+              coordinator_.reset();
+              follower_.leave();
+            }};
+    election_.emplace(services_.loop, store, generation, services_.network.address(), std::move(hooks));
+  }
+
+  void take_office(const Office& office) {
+    services_.log("is the coordinator");
+    coordinator_ = std::make_unique<Coordinator>(services_, office, options_.expected_nodes);
+    follower_.follow(office.term, services_.network.address());
+  }
+
+  void receive_control(const Address& from, Bytes bytes) {
+    wire::Envelope message = wire::open(bytes);
+    if (message.has_pulse()) return follower_.receive(message.pulse());
+    if (message.has_begin()) return begin(message.begin());
+    if (message.has_probe()) return probed(from, message.probe());
+    if (message.has_request() && !coordinator_) return redirect(from, message.request());
+    if (message.has_plan() && participant_) return participant_->follow(message.plan());
+    if (message.has_report() && parent_of(message.report().sender())) {
+      if (participant_) participant_->relay(message.report());
+      return;
+    }
+    if (coordinator_) coordinator_->receive(from, std::move(message));
+  }
+
+  /// A peer may begin an epoch before this node does, but then gets no further than its first frames.
+  void receive_frame(const Address& from, Bytes frame) {
+    const uint64_t epoch = peek_frame(frame).epoch;
+    if (participant_ && epoch == participant_->epoch()) return participant_->receive_frame(from, std::move(frame));
+    if (epoch <= latest_epoch_ || epoch < early_epoch_) return;
+    if (std::exchange(early_epoch_, epoch) != epoch) early_frames_.clear();
+    early_frames_.emplace_back(from, std::move(frame));
+  }
+
+  void broken(const Address& peer, Lane lane) {
+    if (participant_) participant_->broken(peer, lane);
+    if (lane != Lane::control) return;
+    follower_.broken(peer);
+    if (coordinator_) coordinator_->broken(peer);
+  }
+
+  void begin(const wire::Begin& begin) {
+    if (begin.epoch() <= latest_epoch_) return;
+    latest_epoch_ = begin.epoch();
+    participant_.emplace(services_, options_, workers_, begin, [this] { follower_.beat(); });
+    if (early_epoch_ > latest_epoch_) return;
+    for (auto& [from, frame] : std::exchange(early_frames_, {})) {
+      if (early_epoch_ == latest_epoch_) participant_->receive_frame(from, std::move(frame));
+    }
+  }
+
+  void obey(const wire::Pulse& pulse) {
+    if (election_) election_->trust(pulse.nodes());
+    leaving_ |= pulse.leave();
+    if (leaving_ && election_) election_->stand_back();
+    latest_epoch_ = std::max(latest_epoch_, pulse.ended_epoch());
+    if (early_epoch_ <= pulse.ended_epoch()) early_frames_.clear();
+    if (participant_ && participant_->epoch() <= pulse.ended_epoch() && !crashed) {
+      participant_->hang_up();
+      participant_.reset();
+    }
+  }
+
+  void probed(const Address& from, const wire::Probe& probe) {
+    if (!probe.is_answer()) {
+      wire::Probe answer;
+      answer.set_is_answer(true);
+      return wire::send(services_.network, from, std::move(answer));
+    }
+    if (participant_) participant_->probe_answered(from);
+  }
+
+  void redirect(const Address& client, const wire::Request& request) {
+    wire::Response response;
+    response.set_id(request.id());
+    response.set_outcome(wire::Response::ELSEWHERE);
+    response.set_coordinator(follower_.coordinator());
+    response.set_text(store_trouble_);
+    wire::send(services_.network, client, std::move(response));
+  }
+
+  void tick() {
+    if (participant_) crashed ? participant_->crashed() : participant_->tick();
+    if (coordinator_ && coordinator_->should_resign(election_->complainants())) election_->resign();
+  }
+
+  void describe(wire::Heartbeat& heartbeat) const {
+    heartbeat.set_incarnation(incarnation_);
+    heartbeat.set_leaving(leaving_);
+    heartbeat.set_loaded_run(models_.run());
+    NodeStatus& status = *heartbeat.mutable_status();
+    status.set_name(options_.name);
+    status.set_address(services_.network.address());
+    status.set_machine(options_.machine);
+    status.set_rack(options_.rack);
+    status.set_threads(static_cast<uint32_t>(options_.threads));
+    status.set_memory_limit_bytes(options_.memory_limit_bytes);
+    status.set_free_disk_bytes(disk_.free_bytes());
+    if (participant_) participant_->describe(heartbeat);
+  }
+
+  const NodeOptions options_;
+  const uint64_t incarnation_;
+  Disk& disk_;
+  Keeper& keeper_;
+  Vault vault_;
+  ModelCache models_;
+  const Services services_;
+  std::shared_ptr<Workers> workers_;
+  std::string store_trouble_;
+  bool leaving_ = false;
+
+  uint64_t latest_epoch_ = 0;  ///< that has begun here, or is known to have ended
+  uint64_t early_epoch_ = 0;
+  std::vector<std::pair<Address, Bytes>> early_frames_;
+
+  Follower follower_;
+  std::optional<Election> election_;
+  std::optional<Participant> participant_;
+  std::unique_ptr<Coordinator> coordinator_;
+  Ticker ticker_;
+  Lifetime lifetime_;
+};
+
+Node::Node(Loop& loop, Network& network, Disk& disk, Keeper& keeper, NodeOptions options)
+    : parts_(std::make_unique<Parts>(loop, network, disk, keeper, std::move(options))) {}
+
+Node::~Node() = default;
+
+void Node::note_crash() noexcept { parts_->crashed = true; }
+
+bool Node::is_coordinator() const { return parts_->is_coordinator(); }
+
+}  // namespace halo

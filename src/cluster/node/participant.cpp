@@ -1,0 +1,254 @@
+#include "cluster/node/participant.hpp"
+
+#include "balance/summary.hpp"
+#include "cluster/memory.hpp"
+
+namespace halo {
+namespace {
+
+HaloCodec codec_of(const RunDefinition& definition) {
+  if (definition.codec() == RunDefinition::RAW) return HaloCodec::raw;
+  return definition.codec() == RunDefinition::DELTA ? HaloCodec::delta : HaloCodec::automatic;
+}
+
+Simd simd_of(const RunDefinition& definition) {
+  if (definition.instructions() == RunDefinition::SCALAR) return Simd::scalar;
+  return definition.instructions() == RunDefinition::AVX2 ? Simd::avx2 : Simd::avx512;
+}
+
+std::shared_ptr<const Layout> parse_layout(const std::string& bytes) {
+  return std::make_shared<const Layout>(Layout::parse(view_of(bytes)));
+}
+
+}  // namespace
+
+Participant::Participant(const Services& services, const NodeOptions& options, std::shared_ptr<Workers> workers,
+                         const wire::Begin& begin, std::function<void()> troubled)
+    : services_(services),
+      options_(options),
+      troubled_(std::move(troubled)),
+      save_id_{begin.run(), begin.step(), begin.epoch()},
+      redundancy_{begin.copies(), begin.definition().share_machines()},
+      holders_(wire::decode(begin.holders())),
+      coordinator_(begin.coordinator()),
+      link_watch_(services) {
+  try {
+    join_tree(begin);
+    make_stepper(begin, std::move(workers));
+    adopt(begin.plan());
+    load_state(begin);
+  } catch (const Corrupt& error) {
+    give_up(wire::Trouble::PASSING, error.what());
+  } catch (const std::exception& error) {
+    give_up(wire::Trouble::FATAL, fmt::format("node {} cannot load the model: {}", services.name, error.what()));
+  }
+}
+
+void Participant::join_tree(const wire::Begin& begin) {
+  layouts_.push_back({0, parse_layout(begin.layout())});
+  const uint32_t nodes = layouts_.front().layout->nodes;
+  self_ = std::ranges::find(*holders_, services_.name, &Holder::name) - holders_->begin();
+  if (nodes > holders_->size() || self_ >= nodes) throw Corrupt("an epoch does not list its nodes");
+  const std::optional<NodeIndex> parent = parent_of(self_);
+  tree_peers_.push_back(parent ? address_of(*parent) : coordinator_);
+  children_ = children_of(self_, nodes);
+  for (const NodeIndex child : children_) tree_peers_.push_back(address_of(child));
+  if (!children_.empty()) send_to_children(wire::seal(begin));
+}
+
+void Participant::make_stepper(const wire::Begin& begin, std::shared_ptr<Workers> workers) {
+  const RunDefinition& definition = begin.definition();
+  if (services_.models.run() != begin.run()) {
+    if (begin.plugin().empty()) throw Corrupt("an epoch began without its model");
+    services_.models.load(begin.run(), begin.plugin(), definition);
+  }
+  model_ = services_.models.model();
+  services_.vault.set_model(begin.run(), model_);
+  reporter_.emplace(services_, model_->world,
+                    Reporter::Place{begin.epoch(), begin.step(), self_, children_, tree_peers_.front(),
+                                    memory_budget(options_.memory_limit_bytes)});
+  const StepperSettings settings{.run = begin.run(),
+                                 .epoch = begin.epoch(),
+                                 .seed = definition.seed(),
+                                 .self = self_,
+                                 .codec = codec_of(definition),
+                                 .block_agents = definition.block_agents(),
+                                 .simd = simd_of(definition),
+                                 .modelled_seconds_per_agent = options_.modelled_seconds_per_agent};
+  Stepper::Hooks hooks{
+      .send =
+          [this](NodeIndex to, Bytes frame) {
+            halo_peers_.insert(address_of(to));
+            services_.network.send(address_of(to), Lane::halo, std::move(frame));
+          },
+      .stepped = [this](StepReport report) { stepped(std::move(report)); },
+      .captured = [this](uint64_t step, std::vector<Bytes> parcels) { save(step, std::move(parcels)); },
+      .surveyed = [this](uint64_t, const std::vector<BlockLoad>& blocks) { survey(blocks); },
+      .failed = [this](const Stepper::Failure& failure) { stepper_failed(failure); }};
+  stepper_.emplace(services_.loop, std::move(workers), model_, layouts_.front().layout, settings,
+                   std::move(hooks));
+}
+
+void Participant::load_state(const wire::Begin& begin) {
+  if (begin.source().empty()) {
+    stepper_->generate();
+    return stepper_->start(begin.step());
+  }
+  Manifest source = Manifest::parse(view_of(begin.source()));
+  const bool imported = source.id.epoch == 0;
+  if (imported) stepper_->generate(false);
+  RestoreOrder order{.pieces = std::move(source.pieces),
+                     .region = layouts_.front().layout->region(self_),
+                     .holders = holders_,
+                     .deliver = [this](Bytes parcel, std::function<void()> freed) {
+                       stepper_->load(std::move(parcel), std::move(freed));
+                     }};
+  restoring_ = services_.vault.restore(std::move(order), [this](const RestoreResult& result) {
+    for (const CopyFault& fault : result.faults) services_.log("{}", fault.text());
+    if (!result.failure.empty()) return give_up(wire::Trouble::PASSING, result.failure);
+    stepper_->start(save_id_.step);
+    restoring_.reset();
+  });
+}
+
+void Participant::follow(const wire::Plan& plan) {
+  if (trouble_ || plan.epoch() != epoch()) return;
+  if (!children_.empty()) send_to_children(wire::seal(plan));
+  try {
+    adopt(plan);
+  } catch (const Corrupt& error) {
+    give_up(wire::Trouble::PASSING, error.what());
+  }
+}
+
+void Participant::adopt(const wire::Plan& message) {
+  if (message.serial() != plans_++) throw Corrupt("a plan was lost on its way");
+  Plan plan{.through_step = message.through_step(),
+            .captures = {message.captures().begin(), message.captures().end()},
+            .surveys = {message.surveys().begin(), message.surveys().end()}};
+  for (const auto& change : message.layouts()) {
+    plan.layouts.push_back({change.step(), parse_layout(change.layout())});
+    if (plan.layouts.back().layout->nodes != layouts_.back().layout->nodes) {
+      throw Corrupt("a new layout is for other nodes");
+    }
+    layouts_.push_back(plan.layouts.back());
+  }
+  through_step_ = plan.through_step;
+  hurry_step_ = message.hurry_step();
+  if (saving_ && save_id_.step <= hurry_step_) saving_->hurry();
+  reporter_->expect(through_step_);
+  stepper_->follow(plan);
+}
+
+void Participant::relay(const wire::Report& report) {
+  if (trouble_ || report.epoch() != epoch()) return;
+  try {
+    reporter_->relay(report);
+  } catch (const Corrupt& error) {
+    give_up(wire::Trouble::PASSING, error.what());
+  }
+}
+
+void Participant::receive_frame(const Address& from, Bytes frame) {
+  halo_peers_.insert(from);
+  if (!trouble_) stepper_->receive(std::move(frame));
+}
+
+void Participant::stepped(StepReport report) {
+  reached_step_ = report.step;
+  memory_bytes_ = report.memory_bytes;
+  link_watch_.progressed();
+  while (layouts_.size() > 1 && layouts_[1].step < report.step) layouts_.pop_front();
+  const double budget = static_cast<double>(memory_budget(options_.memory_limit_bytes));
+  if (static_cast<double>(memory_bytes_) > fullness_to_abort * budget) {
+    return give_up(wire::Trouble::FATAL,
+                   fmt::format("at step {} node {} holds {:.1f} MiB of state, and has memory for {:.1f} MiB: "
+                               "add machines or memory, then resume",
+                               report.step, services_.name, mebibytes(memory_bytes_), mebibytes(budget)));
+  }
+  reporter_->add_step(std::move(report));
+}
+
+void Participant::save(uint64_t step, std::vector<Bytes> parcels) {
+  save_id_.step = step;
+  saving_ = services_.vault.save(
+      {save_id_, self_, model_, std::move(parcels), holders_, redundancy_},
+      [this, step, memory_bytes = memory_bytes_](const SaveResult& result) {
+        if (!result.failure.empty()) {
+          return give_up(wire::Trouble::PASSING, fmt::format("step {} was not saved: {}", step, result.failure));
+        }
+        reporter_->add_save(result.part, memory_bytes);
+        saving_.reset();
+      });
+  if (step <= hurry_step_) saving_->hurry();
+}
+
+void Participant::survey(const std::vector<BlockLoad>& blocks) {
+  reporter_->add_survey(summarise(layouts_.front().layout->region(self_), blocks).serialise());
+}
+
+void Participant::stepper_failed(const Stepper::Failure& failure) {
+  const bool passing = failure.cause == Stepper::Failure::Cause::frame;
+  give_up(passing ? wire::Trouble::PASSING : wire::Trouble::FATAL, failure.text);
+}
+
+void Participant::broken(const Address& peer, Lane lane) {
+  const bool in_use = lane == Lane::halo ? halo_peers_.contains(peer) : std::ranges::count(tree_peers_, peer) > 0;
+  if (!in_use) return;
+  give_up(wire::Trouble::BROKEN_LINK, fmt::format("the link from {} to {} broke", services_.name, peer), peer);
+}
+
+void Participant::tick() {
+  if (trouble_) return;
+  std::vector<Address> awaited;
+  for (const NodeIndex node : stepper_->waiting_for()) awaited.push_back(address_of(node));
+  if (const std::optional<Address> peer = link_watch_.check(awaited)) {
+    give_up(wire::Trouble::UNREACHABLE, fmt::format("{} cannot reach {}", services_.name, *peer), *peer);
+  }
+}
+
+void Participant::crashed() {
+  if (trouble_) return;
+  const uint64_t step = stepper_->working_on();
+  give_up(wire::Trouble::CRASH, fmt::format("the model crashed node {} in step {}", services_.name, step));
+  trouble_->set_step(step);
+}
+
+void Participant::give_up(wire::Trouble::Kind kind, const std::string& text, const Address& peer) {
+  if (trouble_) return;
+  services_.log("cannot go on with epoch {}: {}", epoch(), text);
+  trouble_.emplace();
+  trouble_->set_kind(kind);
+  trouble_->set_text(text);
+  trouble_->set_peer(peer);
+  restoring_.reset();
+  saving_.reset();
+  stepper_.reset();
+  services_.loop.after({}, lifetime_.guard([this] { troubled_(); }));
+}
+
+void Participant::hang_up() {
+  for (const Address& peer : halo_peers_) services_.network.disconnect(peer, Lane::halo);
+  if (services_.network.address() == coordinator_) return;
+  for (const Address& peer : tree_peers_) {
+    if (peer != coordinator_) services_.network.disconnect(peer, Lane::control);
+  }
+}
+
+void Participant::send_to_children(const Bytes& message) {
+  for (const NodeIndex child : children_) services_.network.send(address_of(child), Lane::control, message);
+}
+
+void Participant::describe(wire::Heartbeat& heartbeat) const {
+  heartbeat.set_epoch(epoch());
+  if (trouble_) {
+    *heartbeat.mutable_trouble() = *trouble_;
+    return;
+  }
+  reporter_->describe(*heartbeat.mutable_status());
+  heartbeat.mutable_status()->set_state(reached_step_ ? NodeStatus::STEPPING : NodeStatus::RESTORING);
+  const bool may_step = !reached_step_ || *reached_step_ < through_step_;
+  heartbeat.set_busy(restoring_ || saving_ || (may_step && stepper_->waiting_for().empty()));
+}
+
+}  // namespace halo

@@ -1,0 +1,85 @@
+// One node's part in one epoch: restores its region, steps it as the plans allow, and saves it.
+//
+// It mends nothing. At the first sign of trouble it stops, and says why in every heartbeat until the
+// coordinator ends the epoch.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <set>
+
+#include "cluster/node/link_watch.hpp"
+#include "cluster/node/node.hpp"
+#include "cluster/node/reporter.hpp"
+#include "cluster/wire.hpp"
+#include "exchange/stepper.hpp"
+
+namespace halo {
+
+class Participant {
+ public:
+  /// Passes `begin` on down the tree. `troubled` is called at most once, and never from inside a call.
+  Participant(const Services& services, const NodeOptions& options, std::shared_ptr<Workers> workers,
+              const wire::Begin& begin, std::function<void()> troubled);
+
+  uint64_t epoch() const { return save_id_.epoch; }
+
+  void follow(const wire::Plan& plan);
+  void relay(const wire::Report& report);
+  void receive_frame(const Address& from, Bytes frame);
+  void probe_answered(const Address& peer) { link_watch_.answered(peer); }
+  void broken(const Address& peer, Lane lane);
+  void tick();
+  void crashed();
+
+  /// Closes the epoch's connections, so that the next does not inherit one that is dead or clogged.
+  void hang_up();
+
+  void describe(wire::Heartbeat& heartbeat) const;
+
+ private:
+  void join_tree(const wire::Begin& begin);
+  void make_stepper(const wire::Begin& begin, std::shared_ptr<Workers> workers);
+  void load_state(const wire::Begin& begin);
+  void adopt(const wire::Plan& plan);
+  void stepped(StepReport report);
+  void save(uint64_t step, std::vector<Bytes> parcels);
+  void survey(const std::vector<BlockLoad>& blocks);
+  void stepper_failed(const Stepper::Failure& failure);
+  void give_up(wire::Trouble::Kind kind, const std::string& text, const Address& peer = {});
+  void send_to_children(const Bytes& message);
+  const Address& address_of(NodeIndex node) const { return (*holders_)[node].address; }
+
+  const Services& services_;
+  const NodeOptions& options_;
+  std::function<void()> troubled_;
+  std::optional<wire::Trouble> trouble_;
+
+  SaveId save_id_;  ///< of the epoch's first state, then of its latest save
+  Redundancy redundancy_;
+  HoldersPtr holders_;
+  Address coordinator_;
+  NodeIndex self_ = 0;
+  std::vector<NodeIndex> children_;
+  std::vector<Address> tree_peers_;  ///< the parent first
+  std::set<Address> halo_peers_;
+
+  ModelPtr model_;
+  std::deque<Plan::LayoutChange> layouts_;  ///< the one in force, then those to come
+  uint64_t plans_ = 0;
+  uint64_t through_step_ = 0;
+  uint64_t hurry_step_ = 0;
+  std::optional<uint64_t> reached_step_;
+  uint64_t memory_bytes_ = 0;
+
+  LinkWatch link_watch_;
+  std::optional<Reporter> reporter_;
+  std::optional<Stepper> stepper_;
+  Vault::JobPtr restoring_;
+  Vault::JobPtr saving_;
+  Lifetime lifetime_;
+};
+
+}  // namespace halo

@@ -1,0 +1,140 @@
+#include "cluster/node/reporter.hpp"
+
+#include "cluster/costs.hpp"
+#include "cluster/timing.hpp"
+#include "cluster/wire.hpp"
+
+namespace halo {
+namespace {
+
+constexpr Duration batch_period = 40ms;
+/// The weight of the latest step in a node's recent times.
+constexpr double recent_weight = 0.1;
+
+std::vector<NodeIndex> sources_of(const Reporter::Place& place) {
+  std::vector<NodeIndex> sources = place.children;
+  sources.push_back(place.self);
+  return sources;
+}
+
+StepSplit split_of(const StepTimes& times) {
+  StepSplit split;
+  split.set_compute(times.compute);
+  split.set_codec(times.codec);
+  split.set_waiting(times.waiting);
+  split.set_hand_over(times.hand_over);
+  split.set_capture(times.capture);
+  split.set_total(times.total);
+  return split;
+}
+
+}  // namespace
+
+Reporter::Reporter(const Services& services, const World& world, Place place)
+    : services_(services),
+      world_(world),
+      place_(std::move(place)),
+      merger_(world, place_.first_step, sources_of(place_)),
+      next_step_(place_.first_step),
+      halo_bytes_counted_(services.network.sent_bytes(Lane::halo)) {
+  own_.set_step(place_.first_step);
+}
+
+void Reporter::add_step(StepReport report) {
+  StepTotal total{sum_of(report), std::move(report.observations)};
+  if (report.step == place_.first_step) {
+    total.observations = Observations(world_);
+  } else {
+    const double weight = std::max(recent_weight, 1.0 / static_cast<double>(report.step - place_.first_step));
+    StepSplit recent;
+    add_split(recent, own_.recent_step(), 1 - weight);
+    add_split(recent, total.sum.seconds(), weight);
+    *own_.mutable_recent_step() = recent;
+  }
+  own_.set_step(report.step);
+  own_.set_agents(report.agents);
+  own_.set_memory_bytes(report.memory_bytes);
+  merger_.add(place_.self, std::move(total));
+  send_soon();
+}
+
+wire::StepSum Reporter::sum_of(const StepReport& report) {
+  wire::StepSum sum;
+  sum.set_step(report.step);
+  sum.set_agents(report.agents);
+  sum.set_births(report.births);
+  sum.set_deaths(report.deaths);
+  sum.set_letters_sent(report.letters_sent);
+  sum.set_letters_dropped(report.letters_dropped);
+  sum.set_ghosts(report.ghosts_sent);
+  sum.set_hand_over_bytes(report.hand_over_bytes_sent);
+  sum.set_memory_bytes(report.memory_bytes);
+  sum.set_fullest(static_cast<double>(report.memory_bytes) / static_cast<double>(place_.memory_budget));
+  *sum.mutable_seconds() = split_of(report.times);
+  sum.set_longest_hand_over(report.times.hand_over);
+
+  // Halo bytes are counted at the sockets, where hand-overs pass too, and frames may still be queued.
+  halo_bytes_counted_ += report.hand_over_bytes_sent;
+  const uint64_t sent = std::max(services_.network.sent_bytes(Lane::halo), halo_bytes_counted_);
+  sum.set_halo_bytes(sent - std::exchange(halo_bytes_counted_, sent));
+
+  window_compute_ += report.times.compute;
+  if (report.step % window_steps == 0) {
+    sum.set_window_compute(window_compute_);
+    sum.set_window_slowest(std::exchange(window_compute_, 0));
+  }
+  return sum;
+}
+
+void Reporter::add_survey(ByteView summary) {
+  wire::Report::Survey& survey = *batch_.add_surveys();
+  survey.set_node(place_.self);
+  survey.set_summary(string_of(summary));
+  send();
+}
+
+void Reporter::add_save(const Manifest& manifest, uint64_t memory_bytes) {
+  wire::Report::SavePart& part = *batch_.add_parts();
+  part.set_node(place_.self);
+  part.set_manifest(string_of(manifest.serialise()));
+  part.set_memory_bytes(memory_bytes);
+  send();
+}
+
+void Reporter::relay(const wire::Report& report) {
+  merger_.add(report);
+  batch_.mutable_surveys()->MergeFrom(report.surveys());
+  batch_.mutable_parts()->MergeFrom(report.parts());
+  send_soon();
+}
+
+void Reporter::describe(NodeStatus& status) const { status.MergeFrom(own_); }
+
+void Reporter::send_soon() {
+  const uint64_t steps = merger_.complete_steps();
+  if (steps == 0 && batch_.surveys().empty() && batch_.parts().empty()) return;
+  const bool past_half_way = steps > 0 && next_step_ + 2 * steps > through_step_;
+  const Duration wait = next_batch_ - services_.loop.now();
+  if (past_half_way || wait <= Duration::zero()) return send();
+  if (std::exchange(timer_set_, true)) return;
+  services_.loop.after(wait, lifetime_.guard([this] {
+    timer_set_ = false;
+    send_soon();
+  }));
+}
+
+void Reporter::send() {
+  next_batch_ = services_.loop.now() + batch_period;
+  batch_.set_epoch(place_.epoch);
+  batch_.set_sender(place_.self);
+  for (StepTotal& step : merger_.take_complete()) {
+    Bytes observations;
+    step.observations.write(observations);
+    step.sum.set_observations(string_of(observations));
+    *batch_.add_steps() = std::move(step.sum);
+    ++next_step_;
+  }
+  wire::send(services_.network, place_.parent, std::exchange(batch_, {}));
+}
+
+}  // namespace halo

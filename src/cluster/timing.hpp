@@ -1,0 +1,63 @@
+// The times by which nodes judge each other. A wrong judgement costs time, and never an answer.
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "platform/loop.hpp"
+
+namespace halo {
+
+using namespace std::chrono_literals;
+
+/// Grows with the cluster, so that the coordinator hears about a thousand heartbeats a second at most.
+constexpr Duration heartbeat_interval(size_t nodes) {
+  return std::clamp<Duration>(static_cast<int64_t>(nodes) * 2ms, 1s, 2s);
+}
+
+/// A node that has not been heard for this long is dropped.
+constexpr Duration longest_silence(size_t nodes) { return heartbeat_interval(nodes) + 3500ms; }
+
+/// How often time-outs are looked at.
+constexpr Duration tick_period = 250ms;
+
+/// A request that cannot be granted yet is answered after this long, to show that it was heard.
+constexpr Duration longest_hold = 1s;
+
+/// Calls `task` every `period` for as long as it lives. The task may destroy it.
+class Ticker {
+ public:
+  Ticker(Loop& loop, Duration period, Loop::Task task) : loop_(loop), period_(period) { arm(std::move(task)); }
+
+ private:
+  void arm(Loop::Task task) {
+    loop_.after(period_, lifetime_.guard([this, task = std::move(task)] {
+      arm(task);
+      task();
+    }));
+  }
+
+  Loop& loop_;
+  Duration period_;
+  Lifetime lifetime_;
+};
+
+/// Time during which this process was running. Its own pause must not look like the silence of others.
+class AwakeClock {
+ public:
+  explicit AwakeClock(Loop& loop) : loop_(loop), last_(loop.now()) {}
+
+  /// Must be asked at every tick.
+  Duration now() const {
+    const Duration time = loop_.now();
+    awake_ += std::min(time - std::exchange(last_, time), 2 * tick_period);
+    return awake_;
+  }
+
+ private:
+  Loop& loop_;
+  mutable Duration last_;
+  mutable Duration awake_{};
+};
+
+}  // namespace halo

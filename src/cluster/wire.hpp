@@ -1,0 +1,40 @@
+// Sends and reads the messages of the control lane.
+#pragma once
+
+#include <string>
+
+#include "checkpoint/placement.hpp"
+#include "cluster/wire.pb.h"
+#include "platform/network.hpp"
+
+namespace halo::wire {
+
+Bytes seal(Heartbeat message);
+Bytes seal(Pulse message);
+Bytes seal(Begin message);
+Bytes seal(Plan message);
+Bytes seal(Report message);
+Bytes seal(Probe message);
+Bytes seal(Request message);
+Bytes seal(Response message);
+
+template <class Message>
+void send(Network& network, const Address& to, Message message) {
+  network.send(to, Lane::control, seal(std::move(message)));
+}
+
+/// Throws Corrupt, also for a message of another version.
+Envelope open(ByteView bytes);
+
+inline bool operator==(const Term& a, const Term& b) {
+  return a.generation() == b.generation() && a.revision() == b.revision();
+}
+
+SaveId encode(const halo::SaveId& id);
+halo::SaveId decode(const SaveId& id);
+
+using HolderList = google::protobuf::RepeatedPtrField<Holder>;
+HolderList encode(const Holders& holders);
+HoldersPtr decode(const HolderList& holders);
+
+}  // namespace halo::wire
