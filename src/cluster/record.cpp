@@ -92,25 +92,31 @@ bool keeps(const RunDefinition& definition, uint64_t step) {
          std::ranges::find(definition.keep_steps(), step) != definition.keep_steps().end();
 }
 
+std::optional<uint64_t> last_saved_step(const RunRecord& run) {
+  return run.has_last_saved() ? std::optional(run.last_saved().step()) : std::nullopt;
+}
+
+uint64_t announcements_in(const History& history) {
+  return (history.chapters().empty() ? 0 : history.chapters().rbegin()->end()) + history.recent_size();
+}
+
 RunStatus status_of(const RunRecord& run) {
   RunStatus status;
   status.set_run(run.id());
   *status.mutable_definition() = run.definition();
   status.set_phase(run.phase());
   status.set_reason(run.reason());
-  status.set_step(run.definition().first_step());
-  for (const std::string& bytes : run.saves()) {
-    const Manifest save = Manifest::parse(view_of(bytes));
-    status.add_kept_steps(save.id.step);
-    status.set_step(save.id.step);
-    status.set_saved_step(save.id.step);
-    status.set_agents(save.agents);
-    status.set_digest(save.digest.hex());
+  status.set_step(last_saved_step(run).value_or(run.definition().first_step()));
+  if (run.has_last_saved()) {
+    status.set_saved_step(run.last_saved().step());
+    status.set_agents(run.last_saved().agents());
+    status.set_digest(run.last_saved().digest());
+    status.set_copies(run.last_saved().copies());
+    status.set_machines(run.last_saved().machines());
   }
+  for (const std::string& save : run.saves()) status.add_kept_steps(Manifest::parse(view_of(save)).id.step);
   *status.mutable_figures() = figures_of(run.costs());
-  const History& history = run.history();
-  status.set_announcements((history.chapters().empty() ? 0 : history.chapters().rbegin()->end()) +
-                           history.recent_size());
+  status.set_announcements(announcements_in(run.history()));
   return status;
 }
 

@@ -41,6 +41,9 @@ Settings settings_of(const RunDefinition& definition);
 Redundancy redundancy_of(const RunDefinition& definition, size_t nodes);
 bool keeps(const RunDefinition& definition, uint64_t step);
 
+std::optional<uint64_t> last_saved_step(const RunRecord& run);
+/// How many there have been.
+uint64_t announcements_in(const History& history);
 /// All that the record alone can tell. Throws Corrupt.
 RunStatus status_of(const RunRecord& run);
 

@@ -27,7 +27,9 @@ constexpr Duration longest_hold = 1s;
 /// Calls `task` every `period` for as long as it lives. The task may destroy it.
 class Ticker {
  public:
-  Ticker(Loop& loop, Duration period, Loop::Task task) : loop_(loop), period_(period) { arm(std::move(task)); }
+  Ticker(Loop& loop, Duration period, Loop::Task task) : loop_(loop), period_(period) {
+    arm(std::move(task));
+  }
 
  private:
   void arm(Loop::Task task) {

@@ -34,7 +34,8 @@ Envelope open(ByteView bytes) {
     throw Corrupt("a control message cannot be read");
   }
   if (envelope.version() != current_version) {
-    throw Corrupt(fmt::format("a control message has version {}, not {}", envelope.version(), current_version));
+    throw Corrupt(
+        fmt::format("a control message has version {}, not {}", envelope.version(), current_version));
   }
   return envelope;
 }
@@ -67,8 +68,8 @@ HoldersPtr decode(const HolderList& list) {
   auto holders = std::make_shared<Holders>();
   holders->reserve(list.size());
   for (const Holder& holder : list) {
-    holders->push_back(
-        {holder.name(), holder.address(), holder.machine(), holder.rack(), holder.free_bytes(), holder.leaving()});
+    holders->push_back({holder.name(), holder.address(), holder.machine(), holder.rack(), holder.free_bytes(),
+                        holder.leaving()});
   }
   return holders;
 }

@@ -104,7 +104,8 @@ void Election::lead(Store::LeaseId lease, Store::Revision revision) {
   office.revision = revision;
   office.renewed = loop_.now();
   office.ticker = std::make_unique<Ticker>(loop_, renewal_period, [this] { renew(); });
-  office.watch = store_.watch(complaint_prefix, office.lifetime.guard([this] { office_->new_complaints = true; }));
+  office.watch =
+      store_.watch(complaint_prefix, office.lifetime.guard([this] { office_->new_complaints = true; }));
   hooks_.won(term_at(revision));
 }
 

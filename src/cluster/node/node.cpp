@@ -16,7 +16,9 @@ NodeOptions with_defaults(NodeOptions options, const Network& network) {
   if (options.name.empty()) options.name = network.address();
   if (options.machine.empty()) options.machine = options.name;
   if (!options.load_model) {
-    options.load_model = [](ByteView plugin, const Settings& settings) { return load_model(plugin, settings); };
+    options.load_model = [](ByteView plugin, const Settings& settings) {
+      return load_model(plugin, settings);
+    };
   }
   options.vault.name = options.name;
   return options;
@@ -45,10 +47,11 @@ class Node::Parts {
         ticker_(loop, tick_period, [this] { tick(); }) {
     listen(Lane::control, &Parts::receive_control);
     listen(Lane::halo, &Parts::receive_frame);
-    keeper.start({.ready = lifetime_.guard([this](uint64_t generation, Store& store, const Anchor& carried) {
-                    use_store(generation, store, carried);
-                  }),
-                  .waiting = lifetime_.guard([this](const std::string& reason) { store_trouble_ = reason; })});
+    keeper.start(
+        {.ready = lifetime_.guard([this](uint64_t generation, Store& store, const Anchor& carried) {
+           use_store(generation, store, carried);
+         }),
+         .waiting = lifetime_.guard([this](const std::string& reason) { store_trouble_ = reason; })});
   }
 
   std::atomic<bool> crashed = false;
@@ -63,8 +66,9 @@ class Node::Parts {
         spdlog::warn("{}: refused a message from {}: {}", options_.name, from, error.what());
       }
     };
-    services_.network.listen(
-        lane, {lifetime_.guard(received), lifetime_.guard([this, lane](const Address& peer) { broken(peer, lane); })});
+    services_.network.listen(lane,
+                             {lifetime_.guard(received),
+                              lifetime_.guard([this, lane](const Address& peer) { broken(peer, lane); })});
   }
 
   void use_store(uint64_t generation, Store& store, const Anchor& carried) {
@@ -72,7 +76,10 @@ class Node::Parts {
     follower_.leave();
     Election::Hooks hooks{
         .found = [this](const wire::Term& term, const Address& address) { follower_.follow(term, address); },
-        .won = [this, &store, carried](const wire::Term& term) { take_office({store, keeper_, term, carried.value}); },
+        .won =
+            [this, &store, carried](const wire::Term& term) {
+              take_office({store, keeper_, term, carried.value});
+            },
         .lost =
             [this] {
               services_.log("is no longer the coordinator");
@@ -105,7 +112,8 @@ class Node::Parts {
   /// A peer may begin an epoch before this node does, but then gets no further than its first frames.
   void receive_frame(const Address& from, Bytes frame) {
     const uint64_t epoch = peek_frame(frame).epoch;
-    if (participant_ && epoch == participant_->epoch()) return participant_->receive_frame(from, std::move(frame));
+    if (participant_ && epoch == participant_->epoch())
+      return participant_->receive_frame(from, std::move(frame));
     if (epoch <= latest_epoch_ || epoch < early_epoch_) return;
     if (std::exchange(early_epoch_, epoch) != epoch) early_frames_.clear();
     early_frames_.emplace_back(from, std::move(frame));

@@ -22,8 +22,9 @@ std::shared_ptr<const Layout> parse_layout(const std::string& bytes) {
 
 }  // namespace
 
-Participant::Participant(const Services& services, const NodeOptions& options, std::shared_ptr<Workers> workers,
-                         const wire::Begin& begin, std::function<void()> troubled)
+Participant::Participant(const Services& services, const NodeOptions& options,
+                         std::shared_ptr<Workers> workers, const wire::Begin& begin,
+                         std::function<void()> troubled)
     : services_(services),
       options_(options),
       troubled_(std::move(troubled)),
@@ -40,7 +41,8 @@ Participant::Participant(const Services& services, const NodeOptions& options, s
   } catch (const Corrupt& error) {
     give_up(wire::Trouble::PASSING, error.what());
   } catch (const std::exception& error) {
-    give_up(wire::Trouble::FATAL, fmt::format("node {} cannot load the model: {}", services.name, error.what()));
+    give_up(wire::Trouble::FATAL,
+            fmt::format("node {} cannot load the model: {}", services.name, error.what()));
   }
 }
 
@@ -171,15 +173,16 @@ void Participant::stepped(StepReport report) {
 
 void Participant::save(uint64_t step, std::vector<Bytes> parcels) {
   save_id_.step = step;
-  saving_ = services_.vault.save(
-      {save_id_, self_, model_, std::move(parcels), holders_, redundancy_},
-      [this, step, memory_bytes = memory_bytes_](const SaveResult& result) {
-        if (!result.failure.empty()) {
-          return give_up(wire::Trouble::PASSING, fmt::format("step {} was not saved: {}", step, result.failure));
-        }
-        reporter_->add_save(result.part, memory_bytes);
-        saving_.reset();
-      });
+  saving_ =
+      services_.vault.save({save_id_, self_, model_, std::move(parcels), holders_, redundancy_},
+                           [this, step, memory_bytes = memory_bytes_](const SaveResult& result) {
+                             if (!result.failure.empty()) {
+                               return give_up(wire::Trouble::PASSING,
+                                              fmt::format("step {} was not saved: {}", step, result.failure));
+                             }
+                             reporter_->add_save(result.part, memory_bytes);
+                             saving_.reset();
+                           });
   if (step <= hurry_step_) saving_->hurry();
 }
 
@@ -193,9 +196,11 @@ void Participant::stepper_failed(const Stepper::Failure& failure) {
 }
 
 void Participant::broken(const Address& peer, Lane lane) {
-  const bool in_use = lane == Lane::halo ? halo_peers_.contains(peer) : std::ranges::count(tree_peers_, peer) > 0;
+  const bool in_use =
+      lane == Lane::halo ? halo_peers_.contains(peer) : std::ranges::count(tree_peers_, peer) > 0;
   if (!in_use) return;
-  give_up(wire::Trouble::BROKEN_LINK, fmt::format("the link from {} to {} broke", services_.name, peer), peer);
+  give_up(wire::Trouble::BROKEN_LINK, fmt::format("the link from {} to {} broke", services_.name, peer),
+          peer);
 }
 
 void Participant::tick() {

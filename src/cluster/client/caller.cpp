@@ -1,0 +1,108 @@
+#include "cluster/client/caller.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace halo {
+namespace {
+
+constexpr Duration longest_wait_for_node = longest_hold + 3s;
+constexpr Duration longest_pause = 250ms;
+constexpr Duration time_to_mention = 10s;
+
+}  // namespace
+
+Caller::Caller(Loop& loop, Network& network, ClientOptions options)
+    : loop_(loop),
+      network_(network),
+      options_(std::move(options)),
+      clock_(loop),
+      ticker_(loop, tick_period, [this] { tick(); }) {
+  HALO_CHECK(!options_.nodes.empty());
+  target_ = options_.nodes[next_node_++];
+  const auto received = [this](const Address& from, const Bytes& bytes) {
+    wire::Envelope message;
+    try {
+      message = wire::open(bytes);
+    } catch (const Corrupt& error) {
+      return spdlog::warn("refused a message from {}: {}", from, error.what());
+    }
+    if (message.has_response()) receive(from, message.response());
+  };
+  const auto broken = [this](const Address& peer) {
+    if (peer == target_) turn_to_next();
+  };
+  network.listen(Lane::control, {lifetime_.guard(received), lifetime_.guard(broken)});
+}
+
+void Caller::call(wire::Request request, Done done) {
+  if (calls_.empty()) target_heard_ = coordinator_heard_ = clock_.now();
+  const uint64_t id = next_id_++;
+  request.set_id(id);
+  send(calls_[id] = {std::move(request), std::move(done)});
+}
+
+void Caller::tell_waiting(const std::string& reason) {
+  if (std::exchange(told_, reason) != reason && !reason.empty() && options_.waiting) options_.waiting(reason);
+}
+
+void Caller::receive(const Address& from, const wire::Response& response) {
+  const auto found = calls_.find(response.id());
+  if (found == calls_.end() || from != target_) return;
+  if (response.outcome() == wire::Response::ELSEWHERE) {
+    if (!response.text().empty()) tell_waiting(response.text());
+    const bool leads_on = !response.coordinator().empty() && response.coordinator() != from;
+    return leads_on ? turn_to(response.coordinator()) : turn_to_next();
+  }
+  attempts_ = 0;
+  target_heard_ = coordinator_heard_ = clock_.now();
+  record_version_ = std::max(record_version_, response.record_version());
+  Call call = std::move(calls_.extract(found).mapped());
+  if (response.outcome() == wire::Response::NOT_YET) {
+    if (response.run() != 0) call.request.set_run(response.run());
+    this->call(std::move(call.request), std::move(call.done));
+    return tell_waiting(response.text());
+  }
+  if (response.outcome() == wire::Response::GRANTED) return call.done({.value = response});
+  call.done({.refusal = Refusal{response.outcome() == wire::Response::BAD_INPUT, response.text()}});
+}
+
+void Caller::send(const Call& call) {
+  if (target_.empty()) return;
+  wire::Request request = call.request;
+  request.set_record_version(record_version_);
+  wire::send(network_, target_, std::move(request));
+}
+
+/// The first attempts follow each other closely, since a cluster that has just been started is soon up.
+void Caller::turn_to(Address node) {
+  target_.clear();
+  const Duration pause = std::min<Duration>(attempts_++ * 1ms, longest_pause);
+  loop_.after(pause, lifetime_.guard([this, node = std::move(node)] {
+    target_ = node;
+    target_heard_ = clock_.now();
+    for (const auto& [id, call] : calls_) send(call);
+  }));
+}
+
+void Caller::turn_to_next() { turn_to(options_.nodes[next_node_++ % options_.nodes.size()]); }
+
+void Caller::tick() {
+  const Duration now = clock_.now();
+  if (calls_.empty()) return;
+  if (!target_.empty() && now - target_heard_ > longest_wait_for_node) {
+    network_.disconnect(target_, Lane::control);
+    turn_to_next();
+  }
+  if (now - coordinator_heard_ > time_to_mention && told_.empty()) tell_waiting("no coordinator answers");
+  if (now - coordinator_heard_ <= options_.patience) return;
+  const auto impatient =
+      std::ranges::find_if(calls_, [](const auto& entry) { return !entry.second.request.has_watch(); });
+  if (impatient == calls_.end()) return;
+  const Call call = std::move(calls_.extract(impatient).mapped());
+  call.done(
+      {.refusal = Refusal{false, fmt::format("no coordinator has answered for {:.0f} s: check that the nodes "
+                                             "are running, and that they have this cluster file and its keys",
+                                             seconds_of(options_.patience))}});
+}
+
+}  // namespace halo

@@ -1,0 +1,56 @@
+// Carries a client's requests to the coordinator, whichever node that is, until each is settled.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "cluster/client/client.hpp"
+#include "cluster/timing.hpp"
+#include "cluster/wire.hpp"
+
+namespace halo {
+
+class Caller {
+ public:
+  using Done = std::function<void(Answer<wire::Response>)>;
+
+  Caller(Loop& loop, Network& network, ClientOptions options);
+
+  /// `done` may destroy the caller.
+  void call(wire::Request request, Done done);
+  /// Tells the user, unless it is empty or was the last thing told.
+  void tell_waiting(const std::string& reason);
+
+ private:
+  struct Call {
+    wire::Request request;
+    Done done;
+  };
+
+  void receive(const Address& from, const wire::Response& response);
+  void send(const Call& call);
+  void turn_to(Address node);
+  void turn_to_next();
+  void tick();
+
+  Loop& loop_;
+  Network& network_;
+  ClientOptions options_;
+  AwakeClock clock_;
+
+  std::map<uint64_t, Call> calls_;
+  uint64_t next_id_ = 1;
+  uint64_t record_version_ = 0;
+
+  size_t next_node_ = 0;
+  Address target_;         ///< empty between two attempts
+  uint32_t attempts_ = 0;  ///< since a coordinator last answered
+  Duration target_heard_{};
+  Duration coordinator_heard_{};
+  std::string told_;
+
+  Ticker ticker_;
+  Lifetime lifetime_;
+};
+
+}  // namespace halo

@@ -1,0 +1,154 @@
+#include "cluster/client/client.hpp"
+
+#include <list>
+
+#include "cluster/client/submitter.hpp"
+
+namespace halo {
+namespace {
+
+constexpr Duration pin_period = 5s;
+
+wire::Request about(uint64_t run) {
+  wire::Request request;
+  request.set_run(run);
+  return request;
+}
+
+Caller::Done with_run_status(Client::Done<RunStatus> done) {
+  return [done = std::move(done)](const Answer<wire::Response>& answer) {
+    done({answer.refusal, answer.value.run_status()});
+  };
+}
+
+Caller::Done with_cluster_status(Client::Done<ClusterStatus> done) {
+  return [done = std::move(done)](const Answer<wire::Response>& answer) {
+    done({answer.refusal, answer.value.cluster_status()});
+  };
+}
+
+}  // namespace
+
+class Client::Parts {
+ public:
+  Parts(Loop& loop, Network& network, ClientOptions options)
+      : loop(loop), caller(loop, network, std::move(options)), vault(loop, network, nullptr, {}) {}
+
+  /// Asks for what follows the announcements that `order` has had.
+  void poll(const std::shared_ptr<WatchOrder>& order, std::optional<uint64_t> known_step) {
+    wire::Request request = about(order->run);
+    request.mutable_watch()->set_from_step(order->from_step);
+    request.mutable_watch()->set_next_announcement(order->from_announcement);
+    if (known_step) request.mutable_watch()->set_known_step(*known_step);
+    caller.call(std::move(request), [this, order, known_step](const Answer<wire::Response>& answer) {
+      if (!answer.refusal) return deliver(order, known_step, answer.value);
+      if (order->ended) order->ended({answer.refusal});
+    });
+  }
+
+  void pin(const RunRecord& run) {
+    for (const Manifest& save : RunFiles::of(run).saves)
+      *pins_.mutable_pin()->add_saves() = wire::encode(save.id);
+    if (!pinning_) pinning_.emplace(loop, pin_period, [this] { caller.call(pins_, [](const auto&) {}); });
+  }
+
+  Loop& loop;
+  Caller caller;
+  Vault vault;
+  std::list<std::optional<Submitter>> submitters;
+
+ private:
+  /// Any callback may destroy the client, and then no other is made.
+  void deliver(const std::shared_ptr<WatchOrder>& order, std::optional<uint64_t> known_step,
+               const wire::Response& response) {
+    auto tell = lifetime_.guard([](const auto& callback, const auto& news) {
+      if (callback) callback(news);
+    });
+    const bool moved = response.has_step() && response.step() != known_step;
+    order->run = response.run();
+    order->from_announcement = response.next_announcement();
+    if (!response.has_run_status()) poll(order, moved ? response.step() : known_step);
+    caller.tell_waiting(response.text());
+    for (const Announcement& announcement : response.announcements()) {
+      if (announcement.has_saved()) tell(order->saved, announcement.saved());
+      if (announcement.has_recovery()) tell(order->recovery, announcement.recovery());
+    }
+    if (moved) tell(order->progress, response.step());
+    if (response.has_run_status()) tell(order->ended, Answer<RunStatus>{.value = response.run_status()});
+  }
+
+  wire::Request pins_;
+  std::optional<Ticker> pinning_;
+  Lifetime lifetime_;
+};
+
+Client::Client(Loop& loop, Network& network, ClientOptions options)
+    : parts_(std::make_unique<Parts>(loop, network, std::move(options))) {}
+
+Client::~Client() = default;
+
+void Client::submit(Submission submission, Done<RunStatus> done) {
+  auto& submitters = parts_->submitters;
+  const auto place = submitters.emplace(submitters.end());
+  place->emplace(parts_->loop, parts_->caller, parts_->vault, std::move(submission),
+                 [&submitters, place, done = std::move(done)](Answer<RunStatus> answer) {
+                   submitters.erase(place);
+                   done(std::move(answer));
+                 });
+}
+
+void Client::watch(WatchOrder order) {
+  parts_->poll(std::make_shared<WatchOrder>(std::move(order)), std::nullopt);
+}
+
+void Client::status(Done<ClusterStatus> done) {
+  wire::Request request;
+  request.mutable_status();
+  parts_->caller.call(std::move(request), with_cluster_status(std::move(done)));
+}
+
+void Client::stop(uint64_t run, Done<RunStatus> done) {
+  wire::Request request = about(run);
+  request.mutable_stop();
+  parts_->caller.call(std::move(request), with_run_status(std::move(done)));
+}
+
+void Client::resume(uint64_t run, uint64_t steps, Done<RunStatus> done) {
+  wire::Request request = about(run);
+  request.mutable_resume()->set_steps(steps);
+  parts_->caller.call(std::move(request), with_run_status(std::move(done)));
+}
+
+void Client::forget(uint64_t run, Done<ClusterStatus> done) {
+  // Repeating "the latest" could delete more than one run.
+  if (run == 0) {
+    return status([this, done = std::move(done)](const Answer<ClusterStatus>& answer) {
+      if (answer.refusal || answer.value.runs().empty()) return done(answer);
+      forget(answer.value.runs().rbegin()->run(), done);
+    });
+  }
+  wire::Request request = about(run);
+  request.mutable_forget();
+  parts_->caller.call(std::move(request), with_cluster_status(std::move(done)));
+}
+
+void Client::drain(const std::string& node, Done<ClusterStatus> done) {
+  wire::Request request;
+  request.set_drain(node);
+  parts_->caller.call(std::move(request), with_cluster_status(std::move(done)));
+}
+
+void Client::catalogue(uint64_t run, Done<RunCatalogue> done) {
+  wire::Request request = about(run);
+  request.mutable_catalogue();
+  parts_->caller.call(std::move(request),
+                      [this, done = std::move(done)](const Answer<wire::Response>& answer) {
+                        if (answer.refusal) return done({answer.refusal});
+                        parts_->pin(answer.value.run_record());
+                        done({.value = {answer.value.run_record(), wire::decode(answer.value.holders())}});
+                      });
+}
+
+Vault& Client::vault() { return parts_->vault; }
+
+}  // namespace halo

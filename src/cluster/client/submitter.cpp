@@ -1,0 +1,129 @@
+#include "cluster/client/submitter.hpp"
+
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+
+#include "base/checksum.hpp"
+
+namespace halo {
+namespace {
+
+constexpr size_t import_part_bytes = size_t{128} << 20;
+constexpr uint32_t most_failures = 10;
+constexpr Duration pause_after_failure = 2s;
+
+uint64_t fingerprint_of(const RunDefinition& definition) {
+  std::string bytes;
+  {
+    google::protobuf::io::StringOutputStream stream(&bytes);
+    google::protobuf::io::CodedOutputStream coded(&stream);
+    coded.SetSerializationDeterministic(true);
+    definition.SerializeToCodedStream(&coded);
+  }
+  return checksum(view_of(bytes));
+}
+
+std::string hash_of(ByteView plugin) {
+  constexpr size_t digits = 64;
+  const std::string name = blob_name({}, plugin);
+  return name.substr(name.size() - digits);
+}
+
+}  // namespace
+
+Submitter::Submitter(Loop& loop, Caller& caller, Vault& vault, Submission submission,
+                     Client::Done<RunStatus> done)
+    : loop_(loop),
+      caller_(caller),
+      vault_(vault),
+      submission_(std::move(submission)),
+      done_(std::move(done)) {
+  RunDefinition& definition = *run_.mutable_definition() = submission_.definition;
+  definition.set_model_hash(hash_of(submission_.plugin));
+  run_.set_fingerprint(fingerprint_of(definition));
+  loop_.after({}, lifetime_.guard([this] { prepare(); }));
+}
+
+void Submitter::prepare() {
+  const RunDefinition& definition = run_.definition();
+  if (definition.steps() < definition.first_step()) {
+    return end({Refusal{true, "the last step is before the imported one: give more steps"}});
+  }
+  if (submission_.plugin.size() > max_blob_bytes)
+    return end({Refusal{true, "the model's plug-in is too large"}});
+  wire::Request request;
+  *request.mutable_prepare()->mutable_definition() = definition;
+  request.mutable_prepare()->set_fingerprint(run_.fingerprint());
+  caller_.call(std::move(request), lifetime_.guard([this](const Answer<wire::Response>& answer) {
+    const wire::Response& response = answer.value;
+    if (answer.refusal || response.has_run_status()) return end({answer.refusal, response.run_status()});
+    if (run_.id() == 0) run_.set_id(response.run());
+    holders_ = wire::decode(response.holders());
+    redundancy_ = {response.copies(), run_.definition().share_machines()};
+    store_model();
+  }));
+}
+
+void Submitter::store_model() {
+  if (!files_.model.name.empty()) return store_import();
+  job_ = vault_.store_blob({run_.id(), 0, 0}, submission_.plugin, holders_, redundancy_,
+                           [this](const SaveResult& result) {
+                             if (!result.failure.empty()) return try_again(result.failure);
+                             files_.model = result.part.pieces.front();
+                             store_import();
+                           });
+}
+
+void Submitter::store_import() {
+  if (run_.definition().import_hash().empty()) return hand_in();
+  const SaveId id{run_.id(), run_.definition().first_step(), 0};
+  if (!files_.imported) files_.imported = Manifest{.id = id};
+  try {
+    if (parcels_.empty()) parcels_ = next_parcels();
+  } catch (const std::runtime_error& error) {
+    return end({Refusal{true, error.what()}});
+  }
+  if (parcels_.empty()) return hand_in();
+  job_ = vault_.save({id, parts_, submission_.model, parcels_, holders_, redundancy_},
+                     [this](const SaveResult& result) {
+                       if (!result.failure.empty()) return try_again(result.failure);
+                       files_.imported->merge(result.part);
+                       parcels_.clear();
+                       ++parts_;
+                       store_import();
+                     });
+  job_->hurry();
+}
+
+std::vector<Bytes> Submitter::next_parcels() {
+  std::vector<Bytes> parcels;
+  for (size_t bytes = 0; bytes < import_part_bytes && !source_ended_;) {
+    Bytes parcel = submission_.next_parcel();
+    source_ended_ = parcel.empty();
+    bytes += parcel.size();
+    if (!source_ended_) parcels.push_back(std::move(parcel));
+  }
+  return parcels;
+}
+
+/// The nodes may have changed since they were listed.
+void Submitter::try_again(const std::string& failure) {
+  const std::string text = "the run's files were not stored: " + failure;
+  if (++failures_ > most_failures) return end({Refusal{false, text}});
+  loop_.after(pause_after_failure, lifetime_.guard([this] { prepare(); }));
+  caller_.tell_waiting(text);
+}
+
+void Submitter::hand_in() {
+  files_.write_to(run_);
+  wire::Request request;
+  *request.mutable_submit()->mutable_run() = run_;
+  request.mutable_submit()->set_forget_earlier_runs(submission_.forget_earlier_runs);
+  caller_.call(std::move(request), lifetime_.guard([this](const Answer<wire::Response>& answer) {
+    end({answer.refusal, answer.value.run_status()});
+  }));
+}
+
+void Submitter::end(Answer<RunStatus> answer) { std::exchange(done_, {})(std::move(answer)); }
+
+}  // namespace halo

@@ -1,0 +1,40 @@
+// One submission: asks where to put the run's files, stores them, and only then hands in the run.
+#pragma once
+
+#include "cluster/client/caller.hpp"
+
+namespace halo {
+
+class Submitter {
+ public:
+  /// `done` may destroy the submitter.
+  Submitter(Loop& loop, Caller& caller, Vault& vault, Submission submission, Client::Done<RunStatus> done);
+
+ private:
+  void prepare();
+  void store_model();
+  void store_import();
+  std::vector<Bytes> next_parcels();
+  void try_again(const std::string& failure);
+  void hand_in();
+  void end(Answer<RunStatus> answer);
+
+  Loop& loop_;
+  Caller& caller_;
+  Vault& vault_;
+  Submission submission_;
+  Client::Done<RunStatus> done_;
+
+  RunRecord run_;
+  RunFiles files_;
+  HoldersPtr holders_;
+  Redundancy redundancy_;
+  std::vector<Bytes> parcels_;  ///< of the part that is being stored
+  bool source_ended_ = false;
+  uint32_t parts_ = 0;
+  uint32_t failures_ = 0;
+  Vault::JobPtr job_;
+  Lifetime lifetime_;
+};
+
+}  // namespace halo

@@ -1,0 +1,133 @@
+#include "cluster/coordinator/chronicle.hpp"
+
+#include "cluster/costs.hpp"
+
+namespace halo {
+namespace {
+
+constexpr size_t most_recent_bytes = size_t{64} << 10;
+/// Recoveries with no save between them are not listed for ever.
+constexpr int most_rollbacks_in_a_row = 100;
+constexpr Duration time_in_cache = 5s;
+
+uint64_t step_of(const Announcement& announcement) {
+  return announcement.has_saved() ? announcement.saved().step() : announcement.recovery().from_step();
+}
+
+using Entries = google::protobuf::RepeatedPtrField<Announcement>;
+
+/// `end` is how many announcements there are up to the last of `entries`.
+void copy_entries(const Entries& entries, uint64_t end, const wire::Request::Watch& watch,
+                  wire::Response& response) {
+  uint64_t number = end - entries.size();
+  for (const Announcement& entry : entries) {
+    if (number++ >= watch.next_announcement() && step_of(entry) >= watch.from_step()) {
+      *response.add_announcements() = entry;
+    }
+  }
+  response.set_next_announcement(std::max(end, watch.next_announcement()));
+}
+
+}  // namespace
+
+Announcer::Announcer(const Services& services, Custodian& custodian, const RunRecord& run, StoredState state,
+                     HoldersPtr holders, Redundancy redundancy, std::function<void()> changed)
+    : state_(std::move(state)) {
+  // A state with nothing in it has no pieces, and is as safe as the record.
+  const CopyCount copies = state_.manifest.pieces.empty() ? custodian.count(run) : state_.copies;
+  SavedStep& saved = *announcement_.mutable_saved() = std::move(state_.pages.told);
+  saved.set_step(step());
+  saved.set_agents(state_.agents);
+  saved.set_digest(state_.manifest.digest.hex());
+  saved.set_copies(copies.copies);
+  saved.set_machines(copies.machines);
+
+  Announcements chapter;
+  *chapter.mutable_entries() = run.history().recent();
+  *chapter.add_entries() = announcement_;
+  if (chapter.ByteSizeLong() <= most_recent_bytes) return;
+  storing_ =
+      services.vault.store_blob(state_.manifest.id, bytes_of(chapter.SerializeAsString()), std::move(holders),
+                                redundancy, [this, &custodian, changed](SaveResult result) {
+                                  failure_ = result.failure;
+                                  custodian.credit(result.part.pieces);
+                                  if (failure_.empty()) chapter_ = result.part.pieces.front();
+                                  changed();
+                                  storing_.reset();
+                                });
+}
+
+void Announcer::apply(RunRecord& run) const {
+  RunFiles files = RunFiles::of(run);
+  std::erase_if(files.saves, [&](const Manifest& save) { return !keeps(run.definition(), save.id.step); });
+  files.saves.push_back(state_.manifest);
+  files.write_to(run);
+
+  History& history = *run.mutable_history();
+  *history.add_recent() = announcement_;
+  if (chapter_) {
+    const uint64_t end = announcements_in(history);
+    History::Chapter& chapter = *history.add_chapters();
+    chapter.set_blob(string_of(serialise(*chapter_)));
+    chapter.set_end(end);
+    chapter.set_latest_step(step());
+    history.clear_recent();
+  }
+  *run.mutable_last_saved() = announcement_.saved();
+  run.mutable_last_saved()->clear_ledger();
+  *run.mutable_ownership() = state_.ownership;
+  add_costs(*run.mutable_costs(), state_.pages.costs);
+  if (step() >= run.crash_step()) run.clear_crash_step();
+}
+
+void announce_rollback(RunRecord& run, uint64_t from_step, const std::string& reason) {
+  const Entries& recent = run.history().recent();
+  const auto last_saved = std::find_if(recent.rbegin(), recent.rend(), std::mem_fn(&Announcement::has_saved));
+  if (last_saved - recent.rbegin() >= most_rollbacks_in_a_row) return;
+  Rollback& rollback = *run.mutable_history()->add_recent()->mutable_recovery();
+  rollback.set_from_step(from_step);
+  rollback.set_reason(reason);
+}
+
+Chronicle::Chronicle(const Services& services, Custodian& custodian, std::function<void()> changed)
+    : services_(services), custodian_(custodian), changed_(std::move(changed)) {}
+
+bool Chronicle::read(const RunRecord& run, const wire::Request::Watch& watch, wire::Response& response) {
+  const Duration now = services_.loop.now();
+  std::erase_if(chapters_, [&](const auto& entry) { return now - entry.second.used > time_in_cache; });
+  const History& history = run.history();
+  for (const History::Chapter& chapter : history.chapters()) {
+    if (chapter.end() <= watch.next_announcement() || chapter.latest_step() < watch.from_step()) continue;
+    const Announcements* content = open(chapter, response);
+    if (content) copy_entries(content->entries(), chapter.end(), watch, response);
+    return content != nullptr;
+  }
+  copy_entries(history.recent(), announcements_in(history), watch, response);
+  return true;
+}
+
+const Announcements* Chronicle::open(const History::Chapter& listed, wire::Response& response) {
+  Piece blob = parse_piece(view_of(listed.blob()));
+  Chapter& chapter = chapters_[blob.name];
+  chapter.used = services_.loop.now();
+  if (chapter.content) return &*chapter.content;
+  if (chapter.fetching) return nullptr;
+  if (!custodian_.locate(blob)) {
+    response.set_text(
+        fmt::format("waiting for the machines that hold the history up to step {}", listed.latest_step()));
+    return nullptr;
+  }
+  chapter.fetching = services_.vault.fetch_blob(
+      std::move(blob), custodian_.holders(),
+      [this, &chapter](const RestoreResult& result, const Bytes& bytes) {
+        Announcements content;
+        if (result.failure.empty() && content.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+          chapter.content = std::move(content);
+          changed_();
+        }
+        chapter.fetching.reset();
+      });
+  return nullptr;
+}
+
+}  // namespace halo

@@ -1,0 +1,42 @@
+// The role that one node at a time plays. It has no state that its successor would need.
+//
+//   Registry    changes the record, by compare-and-swap and then on the keepers' disks
+//   Roster      hears the nodes
+//   Custodian   looks after the copies
+//   Director    takes the run from epoch to epoch
+//   Reception   answers clients
+#pragma once
+
+#include "cluster/coordinator/reception.hpp"
+
+namespace halo {
+
+class Coordinator {
+ public:
+  /// See NodeOptions::expected_nodes.
+  Coordinator(const Services& services, const Office& office, size_t expected_nodes);
+
+  void receive(const Address& from, wire::Envelope message);
+  void broken(const Address& peer);
+
+  /// `complainants` reach the store but not this coordinator. If they are the greater part, one of them
+  /// would do better.
+  bool should_resign(const std::vector<Address>& complainants) const;
+
+ private:
+  /// Has every part look at what has changed, once for any number of calls in a row.
+  void wake();
+  void advance();
+
+  const Services& services_;
+  bool woken_ = false;
+  Lifetime lifetime_;
+  Registry registry_;
+  Roster roster_;
+  Custodian custodian_;
+  Director director_;
+  Reception reception_;
+  Ticker ticker_;
+};
+
+}  // namespace halo

@@ -1,0 +1,209 @@
+#include "cluster/coordinator/custodian.hpp"
+
+#include <set>
+
+namespace halo {
+namespace {
+
+constexpr Duration credit_time = 5s;
+constexpr Duration pin_time = 30s;
+constexpr Duration check_period = 2s;
+constexpr Duration pause_after_failed_repair = 5s;
+constexpr uint64_t every_step = std::numeric_limits<uint64_t>::max();
+
+std::string key_of(const std::string& name, uint32_t seal) { return fmt::format("{} {}", name, seal); }
+
+}  // namespace
+
+Custodian::Custodian(const Services& services, const Registry& registry, Roster& roster)
+    : services_(services), registry_(registry), roster_(roster) {}
+
+HoldersPtr Custodian::holders() const {
+  auto holders = std::make_shared<Holders>();
+  for (const auto& [name, member] : roster_.members()) holders->push_back(member.as_holder());
+  return holders;
+}
+
+void Custodian::index_copies() {
+  if (std::exchange(indexed_version_, roster_.copies_version()) == roster_.copies_version()) return;
+  copies_.clear();
+  for (const auto& [name, member] : roster_.members()) {
+    for (const auto& copy : member.inventory.copies())
+      copies_[key_of(copy.name(), copy.seal())].push_back(name);
+  }
+}
+
+bool Custodian::locate(Piece& piece) {
+  index_copies();
+  const std::string key = key_of(piece.name, piece.seal);
+  const auto listed = copies_.find(key);
+  piece.holders = listed == copies_.end() ? std::vector<std::string>() : listed->second;
+  const auto credit = credits_.find(key);
+  if (credit != credits_.end() && services_.loop.now() < credit->second.until) {
+    for (const std::string& name : credit->second.holders) {
+      if (roster_.find(name) && std::ranges::count(piece.holders, name) == 0) piece.holders.push_back(name);
+    }
+  }
+  return !piece.holders.empty();
+}
+
+bool Custodian::locate(Manifest& manifest) {
+  bool whole = true;
+  for (Piece& piece : manifest.pieces) whole &= locate(piece);
+  return whole;
+}
+
+RunFiles Custodian::files_of(const RunRecord& run) {
+  RunFiles files = RunFiles::of(run);
+  for (Piece* piece : files.pieces()) locate(*piece);
+  return files;
+}
+
+CopyCount Custodian::count(const Piece& piece) const {
+  CopyCount count;
+  std::set<std::string_view> machines;
+  for (const std::string& name : piece.holders) {
+    const Member& member = *roster_.find(name);
+    if (member.leaving) continue;
+    ++count.copies;
+    machines.insert(member.status().machine());
+  }
+  count.machines = static_cast<uint32_t>(machines.size());
+  return count;
+}
+
+CopyCount Custodian::count(const RunRecord& run) {
+  RunFiles files = files_of(run);
+  CopyCount least = count(files.model);
+  for (const Piece* piece : files.pieces()) {
+    const CopyCount one = count(*piece);
+    least = {std::min(least.copies, one.copies), std::min(least.machines, one.machines)};
+  }
+  return least;
+}
+
+/// The most copies that a piece could have.
+CopyCount Custodian::room() const {
+  Piece everywhere;
+  for (const auto& [name, member] : roster_.members()) everywhere.holders.push_back(name);
+  return count(everywhere);
+}
+
+bool Custodian::can_spare(const std::string& node) {
+  const uint32_t nodes = room().copies;
+  for (const RunRecord& run : registry_.record().runs()) {
+    RunFiles files = files_of(run);
+    for (const Piece* piece : files.pieces()) {
+      const bool enough = count(*piece).meets(redundancy_of(run.definition(), nodes));
+      if (!enough && std::ranges::count(piece->holders, node) > 0) return false;
+    }
+  }
+  return true;
+}
+
+void Custodian::credit(Piece& piece) {
+  credits_[key_of(piece.name, piece.seal)] = {std::exchange(piece.holders, {}),
+                                              services_.loop.now() + credit_time};
+}
+
+void Custodian::credit(std::vector<Piece>& pieces) {
+  for (Piece& piece : pieces) credit(piece);
+}
+
+void Custodian::pin(const SaveId& save) { pins_[save] = services_.loop.now() + pin_time; }
+
+void Custodian::advance(Pace pace) {
+  const Duration now = services_.loop.now();
+  keep_house();
+  if (pace == Pace::paused) {
+    if (std::exchange(repair_, nullptr)) checked_version_ = 0;
+    return;
+  }
+  if (repair_ && pace == Pace::hurried) repair_->hurry();
+  if (repair_ || now < next_check_ || !roster_.settled() || !roster_.roll_answered()) return;
+
+  const bool expired =
+      std::erase_if(credits_, [&](const auto& entry) { return entry.second.until < now; }) > 0;
+  const uint64_t version = roster_.copies_version() + registry_.record().version();
+  const bool confirmed = std::exchange(confirming_, false);
+  if (std::exchange(checked_version_, version) == version && !expired && !confirmed) return;
+  std::optional<Shortfall> shortfall = find_shortfall();
+  if (!shortfall) {
+    failed_repairs_ = 0;
+    next_check_ = now + check_period;
+  } else if (confirmed) {
+    repair(std::move(*shortfall));
+  } else {
+    confirming_ = true;
+    roster_.call_roll();
+  }
+}
+
+/// The model and the history are small and cannot be recomputed, so they go first and get one copy more.
+/// After a failure another shortfall has its turn.
+std::optional<Custodian::Shortfall> Custodian::find_shortfall() {
+  const CopyCount most = room();
+  std::vector<Shortfall> shortfalls;
+  const auto& runs = registry_.record().runs();
+  for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
+    RunFiles files = files_of(*run);
+    std::vector<Piece*> blobs{&files.model};
+    for (Piece& chapter : files.chapters) blobs.push_back(&chapter);
+    for (const auto& [pieces, extra] : {std::pair(blobs, 1u), std::pair(files.pieces(), 0u)}) {
+      Shortfall shortfall{{}, redundancy_of(run->definition(), most.copies)};
+      Redundancy& wanted = shortfall.redundancy;
+      wanted.copies = std::min(wanted.copies + extra, wanted.share_machines ? most.copies : most.machines);
+      for (const Piece* piece : pieces) {
+        if (!piece->holders.empty() && !count(*piece).meets(wanted)) shortfall.pieces.push_back(*piece);
+      }
+      if (!shortfall.pieces.empty()) shortfalls.push_back(std::move(shortfall));
+    }
+  }
+  if (shortfalls.empty()) return std::nullopt;
+  return std::move(shortfalls[failed_repairs_ % shortfalls.size()]);
+}
+
+void Custodian::repair(Shortfall shortfall) {
+  services_.log("copying {} pieces that have fewer than {} copies", shortfall.pieces.size(),
+                shortfall.redundancy.copies);
+  repair_ = services_.vault.repair(std::move(shortfall.pieces), holders(), shortfall.redundancy,
+                                   [this](RepairResult result) {
+                                     credit(result.pieces);
+                                     checked_version_ = 0;
+                                     if (!result.failure.empty()) {
+                                       services_.log("cannot make all copies: {}", result.failure);
+                                       ++failed_repairs_;
+                                       next_check_ = services_.loop.now() + pause_after_failed_repair;
+                                     }
+                                     repair_.reset();
+                                   });
+}
+
+/// Whatever was begun before the moment of an order, and is not in a record secured since, is of no use
+/// to this coordinator or to any later one.
+void Custodian::keep_house() {
+  const Record& record = registry_.record();
+  const Duration now = services_.loop.now();
+  const bool unpinned = std::erase_if(pins_, [&](const auto& pin) { return pin.second < now; }) > 0;
+  if (std::exchange(tidied_version_, record.version()) == record.version() && !unpinned) return;
+  wire::Housekeeping housekeeping;
+  *housekeeping.mutable_forget() = record.forgotten();
+  for (const RunRecord& run : record.runs()) {
+    if (record.epoch() == 0) break;
+    const RunFiles files = RunFiles::of(run);
+    SaveId moment{run.id(), every_step, record.epoch()};
+    if (run.phase() == RUN_ACTIVE) {
+      const bool saved_in_epoch = !files.saves.empty() && files.saves.back().id.epoch == record.epoch();
+      moment = saved_in_epoch ? files.saves.back().id : SaveId{run.id(), every_step, record.epoch() - 1};
+    }
+    wire::Housekeeping::Keep& keep = *housekeeping.add_keep();
+    *keep.mutable_moment() = wire::encode(moment);
+    for (const Manifest& save : files.saves) *keep.add_saves() = wire::encode(save.id);
+    for (const auto& [save, until] : pins_) *keep.add_saves() = wire::encode(save);
+    if (held_) *keep.add_saves() = wire::encode(*held_);
+    for (const Piece& chapter : files.chapters) keep.add_blobs(chapter.name);
+  }
+  roster_.publish(std::move(housekeeping));
+}
+
+}  // namespace halo

@@ -1,0 +1,296 @@
+#include "cluster/coordinator/director.hpp"
+
+#include "cluster/costs.hpp"
+
+namespace halo {
+namespace {
+
+/// With every node waiting for another. It catches what no other time-out does.
+constexpr Duration longest_stall = 30s;
+constexpr Duration crew_period = 1s;
+
+void set_phase(RunRecord& run, RunPhase phase, const std::string& reason) {
+  run.set_phase(phase);
+  run.set_reason(reason);
+  run.set_stepping(false);
+}
+
+}  // namespace
+
+Director::Director(const Services& services, Registry& registry, Roster& roster, Custodian& custodian,
+                   std::function<void()> changed)
+    : services_(services),
+      registry_(registry),
+      roster_(roster),
+      custodian_(custodian),
+      changed_(changed),
+      launcher_(services, registry, roster, custodian, changed) {}
+
+void Director::advance() {
+  const RunRecord* run = registry_.active_run();
+  if (run && epoch_) watch_members(*run);
+  if (!run || !registry_.idle()) return;
+  if (crash_) return settle_crash(*run);
+  if (!fatal_.empty()) return finish(RUN_FAILED, fatal_);
+  epoch_ ? supervise(*run) : launch(*run);
+}
+
+void Director::launch(const RunRecord& run) {
+  const bool ahead = waypoint_ && waypoint_->manifest.id.step > last_saved_step(run).value_or(0);
+  if (stop_requested_ && (!ahead || !waiting_.empty())) return finish(RUN_STOPPED, "");
+  if (!idle_since_) idle_since_ = services_.loop.now();
+  if (waypoint_ && waypoint_->manifest.id.step >= run.definition().steps()) set_waypoint(std::nullopt);
+  if (is_leaving() && !run.stepping()) return;
+
+  Launcher::Verdict verdict = launcher_.consider(run, waypoint_ ? &*waypoint_ : nullptr, orderly_);
+  if (!verdict.waiting.empty() && verdict.waiting != waiting_) services_.log("{}", verdict.waiting);
+  if (roster_.roll_answered()) waiting_ = verdict.waiting;
+  if (verdict.done) return finish(RUN_DONE, "");
+  if (!verdict.fatal.empty()) return finish(RUN_FAILED, verdict.fatal);
+  if (!verdict.launch) return;
+
+  const uint64_t step = verdict.launch->opening.step;
+  if (waypoint_ && waypoint_->manifest.id.step != step) set_waypoint(std::nullopt);
+  recovering_ |= !verdict.rollback.empty();
+  orderly_ = false;
+  nodes_ = std::move(verdict.nodes);
+  registry_.change(
+      [&](Record& record) {
+        record.set_epoch(record.epoch() + 1);
+        record.clear_members();
+        for (const auto& [name, enrolment] : nodes_) record.add_members(name);
+        latest_run(record).set_stepping(true);
+        if (!verdict.rollback.empty()) announce_rollback(latest_run(record), step, verdict.rollback);
+      },
+      [this, step, launch = std::move(*verdict.launch)]() mutable {
+        const uint64_t number = registry_.record().epoch();
+        services_.log("epoch {} begins at step {} on {} nodes", number, step, nodes_.size());
+        epoch_.emplace(services_, *registry_.active_run(), number, std::move(launch), changed_);
+        roster_version_ = 0;
+      });
+}
+
+void Director::watch_members(const RunRecord& run) {
+  if (std::exchange(roster_version_, roster_.version()) != roster_.version()) {
+    for (const auto& [name, enrolment] : nodes_) {
+      const Member* member = roster_.find(name);
+      if (!member || member->enrolment != enrolment) return fault(fmt::format("node {} was lost", name));
+    }
+  }
+  const Duration now = services_.loop.now();
+  if (now < next_look_at_crew_ || !epoch_->reached_step()) return;
+  next_look_at_crew_ = now + crew_period;
+  const Crew crew = launcher_.crew(run.definition());
+  const auto name_of = [](const Member* member) -> const std::string& { return member->name(); };
+  const auto key_of = [](const auto& entry) -> const std::string& { return entry.first; };
+  const bool same = std::ranges::equal(crew.nodes, nodes_, {}, name_of, key_of);
+  if (!same && crew.lack.empty() && roster_.settled()) epoch_->halt();
+}
+
+void Director::supervise(const RunRecord& run) {
+  if (!epoch_->set_last_step(run.definition().steps())) return fault("the last step was changed");
+  if (idle_since_ && epoch_->reached_step()) {
+    const double seconds = seconds_of(services_.loop.now() - *std::exchange(idle_since_, std::nullopt));
+    if (std::exchange(recovering_, false)) {
+      delays_.add_recovery_seconds(seconds);
+    } else if (delays_.first_step_seconds() == 0) {
+      delays_.set_first_step_seconds(seconds);
+    }
+  }
+  if (stop_requested_) {
+    if (!epoch_->reached_step() && !waypoint_) return finish(RUN_STOPPED, "");
+    epoch_->halt();
+  }
+  if (std::optional<StoredState> state = epoch_->take_stored()) take(run, std::move(*state));
+  if (!epoch_ || !registry_.idle()) return;
+  if (epoch_->trouble()) return fault(services_.name, wire::Trouble(*epoch_->trouble()));
+  if (announcer_ && announcer_->ready()) return commit_announcement();
+  watch_for_stall();
+}
+
+void Director::watch_for_stall() {
+  const Duration now = services_.loop.now();
+  if (now - std::max(last_busy_, epoch_->last_progress()) < tick_period) return;
+  const auto busy = [](const auto& entry) { return entry.second.latest.busy(); };
+  if (announcer_ || std::ranges::any_of(roster_.members(), busy)) last_busy_ = now;
+  if (now - std::max(last_busy_, epoch_->last_progress()) > longest_stall) fault("all nodes were waiting");
+}
+
+void Director::take(const RunRecord& run, StoredState state) {
+  const uint64_t step = state.manifest.id.step;
+  const RunDefinition& definition = run.definition();
+  custodian_.credit(state.manifest.pieces);
+  const bool recomputed = run.has_last_saved() && step <= run.last_saved().step();
+  if (recomputed && (step == run.last_saved().step() || keeps(definition, step)))
+    return replace_save(run, state);
+  const bool named = SaveSchedule(definition, 0).next_after(step - 1) == step;
+  const bool only_hands_on = epoch_->halts_at(step) && !named && definition.has_save_every() &&
+                             !stop_requested_ && epoch_->shortage().empty() && !is_leaving();
+  if (recomputed || only_hands_on) {
+    set_waypoint(std::move(state));
+    return after_save(step);
+  }
+  add_costs(state.pages.costs, delays_);
+  announcer_.emplace(services_, custodian_, run, std::move(state), epoch_->holders(), epoch_->redundancy(),
+                     changed_);
+}
+
+void Director::replace_save(const RunRecord& run, const StoredState& state) {
+  const uint64_t step = state.manifest.id.step;
+  RunFiles files = RunFiles::of(run);
+  const auto old = std::ranges::find(files.saves, step, [](const Manifest& save) { return save.id.step; });
+  if (old == files.saves.end()) return after_save(step);
+  if (old->digest != state.manifest.digest) {
+    return finish(RUN_FAILED,
+                  fmt::format("step {} was saved with digest {}, but recomputing it gave {}: the model "
+                              "depends on something other than its state and its random numbers",
+                              step, old->digest.hex(), state.manifest.digest.hex()));
+  }
+  *old = state.manifest;
+  const bool caught_up = step == run.last_saved().step();
+  registry_.change(
+      [&](Record& record) {
+        files.write_to(latest_run(record));
+        if (caught_up) *latest_run(record).mutable_ownership() = state.ownership;
+      },
+      [this, step, caught_up] {
+        if (caught_up) launcher_.note_progress();
+        set_waypoint(std::nullopt);
+        after_save(step);
+      });
+}
+
+void Director::commit_announcement() {
+  if (!announcer_->failure().empty()) return fault("the history was not stored: " + announcer_->failure());
+  const uint64_t step = announcer_->step();
+  const bool halted = epoch_->halts_at(step);
+  const auto edit = [&](Record& record) {
+    RunRecord& run = latest_run(record);
+    announcer_->apply(run);
+    if (step == run.definition().steps()) return set_phase(run, RUN_DONE, "");
+    if (halted && is_leaving()) run.set_stepping(false);
+  };
+  const bool fits = registry_.grow(edit, [this, step] {
+    services_.log("step {} is saved", step);
+    launcher_.note_progress();
+    set_waypoint(std::nullopt);
+    registry_.active_run() ? after_save(step) : forget_run();
+  });
+  announcer_.reset();
+  delays_.Clear();
+  if (!fits)
+    finish(RUN_FAILED, "too many saves are kept to be listed: forget earlier runs, or keep fewer steps");
+}
+
+void Director::after_save(uint64_t step) {
+  if (!epoch_) return;
+  if (!epoch_->halts_at(step) && step < registry_.active_run()->definition().steps())
+    return epoch_->release();
+  fatal_ = epoch_->shortage();
+  orderly_ = true;
+  end_epoch();
+}
+
+void Director::receive(const wire::Report& report) {
+  if (epoch_) epoch_->receive(report);
+}
+
+void Director::troubled(const Member& member) {
+  const wire::Trouble& trouble = member.latest.trouble();
+  if (!registry_.active_run() || member.latest.epoch() != registry_.record().epoch()) return;
+  if (trouble.kind() == wire::Trouble::CRASH) {
+    if (crash_) fatal_ = crash_->text() + ", and others too";
+    crash_ = trouble;
+    const size_t survivors = nodes_.size() - 1;
+    crash_leaves_too_few_ = survivors < redundancy_of(registry_.active_run()->definition(), survivors).copies;
+    changed_();
+  }
+  if (epoch_) fault(member.name(), trouble);
+}
+
+/// One crash may be the machine's fault. A second before the step has been saved is taken for the model's.
+void Director::settle_crash(const RunRecord& run) {
+  const wire::Trouble crash = *std::exchange(crash_, std::nullopt);
+  if (run.has_crash_step() || crash_leaves_too_few_ || !fatal_.empty())
+    return finish(RUN_FAILED, crash.text());
+  registry_.change([&](Record& record) { latest_run(record).set_crash_step(crash.step()); });
+}
+
+void Director::broken(const Address& peer) {
+  if (!epoch_ || !epoch_->sends_to(peer)) return;
+  wire::Trouble trouble;
+  trouble.set_text(fmt::format("the link from the coordinator to {} broke", peer));
+  fault(services_.name, trouble);
+}
+
+void Director::fault(const std::string& text) {
+  wire::Trouble trouble;
+  trouble.set_text(text);
+  fault(services_.name, trouble);
+}
+
+void Director::fault(const std::string& reporter, const wire::Trouble& trouble) {
+  services_.log("epoch {} ends: {}", epoch_->number(), trouble.text());
+  if (trouble.kind() == wire::Trouble::FATAL) fatal_ = trouble.text();
+  launcher_.note_fault(nodes_, reporter, trouble);
+  custodian_.forget_credits();
+  // A recovery goes back to a step that clients know of, unless that one is being recomputed.
+  const uint64_t announced_step = last_saved_step(*registry_.active_run()).value_or(0);
+  if (waypoint_ && waypoint_->manifest.id.step > announced_step) set_waypoint(std::nullopt);
+  end_epoch();
+}
+
+void Director::end_epoch() {
+  if (!idle_since_) idle_since_ = epoch_->last_progress();
+  roster_.end_epoch(epoch_->number());
+  epoch_.reset();
+  announcer_.reset();
+  changed_();
+}
+
+void Director::finish(RunPhase phase, const std::string& reason) {
+  if (epoch_) end_epoch();
+  services_.log("the run has ended as {}{}{}", RunPhase_Name(phase), reason.empty() ? "" : ": ", reason);
+  registry_.change([&](Record& record) { set_phase(latest_run(record), phase, reason); },
+                   [this] { forget_run(); });
+}
+
+void Director::forget_run() {
+  if (epoch_) end_epoch();
+  set_waypoint(std::nullopt);
+  launcher_.note_progress();
+  stop_requested_ = orderly_ = recovering_ = false;
+  waiting_.clear();
+  fatal_.clear();
+  crash_.reset();
+  idle_since_.reset();
+  delays_.Clear();
+}
+
+void Director::set_waypoint(std::optional<StoredState> state) {
+  waypoint_ = std::move(state);
+  custodian_.hold(waypoint_ ? std::optional(waypoint_->manifest.id) : std::nullopt);
+}
+
+bool Director::is_leaving() const {
+  const Member* self = roster_.find(services_.name);
+  return self && self->leaving;
+}
+
+bool Director::needs(const std::string& node) const {
+  if (!registry_.active_run()) return false;
+  return step() ? nodes_.contains(node) : epoch_ || waiting_.empty();
+}
+
+Custodian::Pace Director::pace_of_repairs() const {
+  if (step()) return Custodian::Pace::gentle;
+  const bool starting = registry_.active_run() && (epoch_ || waiting_.empty());
+  return starting ? Custodian::Pace::paused : Custodian::Pace::hurried;
+}
+
+bool Director::is_at_rest() const {
+  const RunRecord* run = registry_.active_run();
+  return registry_.idle() && !epoch_ && (!run || !run->stepping());
+}
+
+}  // namespace halo

@@ -1,0 +1,217 @@
+#include "cluster/coordinator/epoch.hpp"
+
+namespace halo {
+namespace {
+
+wire::Begin begin_message(const Services& services, const RunRecord& run, uint64_t epoch,
+                          const Launch& launch) {
+  wire::Begin begin;
+  begin.set_run(run.id());
+  begin.set_epoch(epoch);
+  *begin.mutable_definition() = run.definition();
+  if (launch.send_plugin) begin.set_plugin(services.models.plugin());
+  begin.set_coordinator(services.network.address());
+  *begin.mutable_holders() = wire::encode(*launch.holders);
+  begin.set_layout(string_of(launch.layout.serialise()));
+  begin.set_copies(launch.redundancy.copies);
+  begin.set_step(launch.opening.step);
+  if (launch.source) begin.set_source(string_of(launch.source->serialise()));
+  return begin;
+}
+
+bool saves_first_state(const RunRecord& run, const Launch& launch) {
+  const uint64_t step = launch.opening.step;
+  if (launch.source && launch.source->id.epoch != 0) return false;
+  if (!run.saves().empty()) return step == launch.opening.announced_step;
+  return step == run.definition().steps() || std::ranges::count(run.definition().keep_steps(), step) > 0;
+}
+
+}  // namespace
+
+Epoch::Epoch(const Services& services, const RunRecord& run, uint64_t number, Launch launch,
+             std::function<void()> changed)
+    : services_(services),
+      run_(run.id()),
+      number_(number),
+      model_(services.models.model()),
+      holders_(launch.holders),
+      redundancy_(launch.redundancy),
+      nodes_(launch.layout.nodes),
+      changed_(std::move(changed)),
+      merger_(model_->world, launch.opening.step, children_of(std::nullopt, nodes_)),
+      ledger_(launch.opening),
+      lead_(nodes_),
+      schedule_(run.definition(), launch.opening.announced_step),
+      steering_(model_->domain, launch.capacities, run.definition(), launch.layout, launch.opening.step),
+      planned_step_(launch.opening.step),
+      final_step_(run.definition().steps()),
+      first_step_(launch.opening.step),
+      last_progress_(services.loop.now()) {
+  for (const Capacity& node : launch.capacities) memory_budget_ += static_cast<double>(node.memory_bytes);
+  wire::Begin begin = begin_message(services, run, number, launch);
+  wire::Plan first;
+  if (saves_first_state(run, launch)) plan_save(first, first_step_);
+  *begin.mutable_plan() = next_plan();
+  begin.mutable_plan()->mutable_captures()->MergeFrom(first.captures());
+  begin.mutable_plan()->set_serial(plans_++);
+  send_down(wire::seal(std::move(begin)));
+}
+
+bool Epoch::sends_to(const Address& node) const {
+  return std::ranges::any_of(children_of(std::nullopt, nodes_),
+                             [&](NodeIndex child) { return (*holders_)[child].address == node; });
+}
+
+void Epoch::receive(const wire::Report& report) {
+  if (trouble_ || report.epoch() != number_) return;
+  try {
+    merger_.add(report);
+    for (const StepTotal& step : merger_.take_complete()) enter(step);
+    for (const auto& survey : report.surveys()) steering_.take(survey, schedule_.last_step(), planned_step_);
+    for (const auto& part : report.parts()) add_part(part);
+  } catch (const Corrupt& error) {
+    give_up(wire::Trouble::PASSING, error.what());
+  }
+  extend();
+}
+
+void Epoch::enter(const StepTotal& step) {
+  if (trouble_) return;
+  const wire::StepSum& sum = step.sum;
+  if (const auto mistake = ledger_.enter(step)) return give_up(wire::Trouble::FATAL, *mistake);
+  last_progress_ = services_.loop.now();
+  if (!reached_step_) schedule_.started(last_progress_, static_cast<double>(sum.memory_bytes()) / nodes_);
+  reached_step_ = sum.step();
+  lead_.note(sum);
+  if (steering_.note(sum)) ledger_.costs().set_rebalances(ledger_.costs().rebalances() + 1);
+  check_memory(sum);
+  if (save_ && save_->step == sum.step()) {
+    save_->reached = last_progress_;
+    save_->state.agents = ledger_.agents();
+    save_->state.pages = ledger_.tear_off();
+    save_->state.ownership.set_layout(string_of(steering_.layout().serialise()));
+  }
+  if (sum.step() == first_step_ || (save_ && save_->step == sum.step())) changed_();
+}
+
+void Epoch::check_memory(const wire::StepSum& sum) {
+  if (!shortage_.empty() || (steering_.bytes_needed() == 0 && sum.fullest() <= fullness_to_stop)) return;
+  const double needed = steering_.bytes_needed() != 0 ? static_cast<double>(steering_.bytes_needed())
+                                                      : sum.fullest() * memory_budget_;
+  shortage_ = fmt::format("the cluster is too small at step {}: {}; add machines or memory, then resume",
+                          sum.step(), memory_shortfall(needed, memory_budget_));
+  halting_ = true;
+}
+
+void Epoch::add_part(const wire::Report::SavePart& part) {
+  const Manifest manifest = Manifest::parse(view_of(part.manifest()));
+  if (!save_ || save_->missing_parts == 0 || part.node() >= nodes_ ||
+      manifest.id != save_->state.manifest.id) {
+    throw Corrupt("a node reported a save that was not planned");
+  }
+  save_->state.manifest.merge(manifest);
+  save_->state.ownership.set_memory_bytes(static_cast<int>(part.node()), part.memory_bytes());
+  last_progress_ = services_.loop.now();
+  if (--save_->missing_parts == 0) changed_();
+}
+
+std::optional<StoredState> Epoch::take_stored() {
+  if (trouble_ || !save_ || save_->missing_parts > 0 || !save_->reached || save_->seconds)
+    return std::nullopt;
+  StoredState& state = save_->state;
+  state.copies = count_copies(state.manifest.pieces, *holders_);
+  if (state.manifest.agents != state.agents) {
+    give_up(wire::Trouble::FATAL, fmt::format("step {} has {} agents, but {} were saved", save_->step,
+                                              state.agents, state.manifest.agents));
+  } else if (!state.copies.meets(redundancy_)) {
+    give_up(wire::Trouble::PASSING, fmt::format("step {} was stored with too few copies", save_->step));
+  }
+  if (trouble_) return std::nullopt;
+  save_->seconds = seconds_of(services_.loop.now() - *save_->reached);
+  CostSums& costs = state.pages.costs;
+  costs.set_saves(costs.saves() + 1);
+  costs.set_save_seconds(costs.save_seconds() + *save_->seconds);
+  for (const Piece& piece : state.manifest.pieces) costs.set_save_bytes(costs.save_bytes() + piece.bytes);
+  return std::move(state);
+}
+
+void Epoch::release() {
+  last_progress_ = services_.loop.now();
+  schedule_.saved(last_progress_, *save_->seconds);
+  save_.reset();
+  extend();
+}
+
+void Epoch::halt() {
+  if (!std::exchange(halting_, true)) extend();
+}
+
+bool Epoch::set_last_step(uint64_t step) {
+  if (step == schedule_.last_step()) return true;
+  if (step <= planned_step_) return false;
+  schedule_.set_last_step(step);
+  final_step_ = step;
+  extend();
+  return true;
+}
+
+wire::Plan Epoch::next_plan() {
+  wire::Plan plan;
+  const uint64_t from_step = planned_step_;
+  if (halting_) final_step_ = std::min(final_step_, from_step + (save_ && save_->step == from_step ? 0 : 1));
+  const double seconds_left = static_cast<double>(final_step_ - from_step) * lead_.step_seconds();
+  const bool save_now = halting_ || ledger_.is_full() || schedule_.is_due(services_.loop.now(), seconds_left);
+  const uint64_t wanted_step = std::min(final_step_, reached_step_.value_or(first_step_) + lead_.steps());
+  while (planned_step_ < std::max(wanted_step, halting_ ? final_step_ : 0)) {
+    const uint64_t next_save = save_now && !save_ ? planned_step_ + 1 : schedule_.next_after(planned_step_);
+    const uint64_t step = std::min(next_save, halting_ ? final_step_ : wanted_step);
+    const bool saves = step == next_save || step == final_step_;
+    if (saves && save_) {
+      planned_step_ = step - 1;
+      hurry_step_ = save_->step;
+      break;
+    }
+    if (saves) plan_save(plan, step);
+    planned_step_ = step;
+  }
+  if (planned_step_ == final_step_) hurry_step_ = final_step_;
+  plan.set_epoch(number_);
+  plan.set_through_step(planned_step_);
+  plan.set_hurry_step(hurry_step_);
+  steering_.add_to(plan, from_step, final_step_);
+  return plan;
+}
+
+void Epoch::plan_save(wire::Plan& plan, uint64_t step) {
+  plan.add_captures(step);
+  save_ = Save{.step = step, .missing_parts = nodes_};
+  save_->state.manifest.id = {run_, step, number_};
+  for (NodeIndex node = 0; node < nodes_; ++node) {
+    save_->state.ownership.add_nodes((*holders_)[node].name);
+    save_->state.ownership.add_memory_bytes(0);
+  }
+}
+
+void Epoch::extend() {
+  if (trouble_) return;
+  const auto before = std::pair(planned_step_, hurry_step_);
+  wire::Plan plan = next_plan();
+  if (before == std::pair(planned_step_, hurry_step_)) return;
+  plan.set_serial(plans_++);
+  send_down(wire::seal(std::move(plan)));
+}
+
+void Epoch::send_down(const Bytes& message) {
+  for (const NodeIndex child : children_of(std::nullopt, nodes_)) {
+    services_.network.send((*holders_)[child].address, Lane::control, message);
+  }
+}
+
+void Epoch::give_up(wire::Trouble::Kind kind, const std::string& text) {
+  trouble_.emplace();
+  trouble_->set_kind(kind);
+  trouble_->set_text(text);
+  changed_();
+}
+
+}  // namespace halo

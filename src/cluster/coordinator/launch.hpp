@@ -1,0 +1,62 @@
+// Works out how an epoch would begin: on which nodes, from which state and in which layout.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "balance/capacity.hpp"
+#include "cluster/coordinator/custodian.hpp"
+#include "cluster/coordinator/ledger.hpp"
+
+namespace halo {
+
+/// A state whose every piece is synced with the run's redundancy.
+struct StoredState {
+  Manifest manifest;
+  uint64_t agents = 0;  ///< by the ledger
+  CopyCount copies;
+  Ownership ownership;
+  Pages pages;  ///< of the steps since the last saved step
+};
+
+/// The members, and which of them are to step.
+struct Crew {
+  std::vector<const Member*> nodes;
+  HoldersPtr holders;  ///< first those nodes, then the others, as leaving
+  Redundancy redundancy;
+  std::string lack;  ///< why a state could not be saved on them, if that is so
+};
+
+/// Leaves out nodes that are leaving, and those that are `set_aside` unless they are needed.
+Crew choose_crew(const Roster& roster, const RunDefinition& definition,
+                 const std::function<bool(const std::string&)>& set_aside = {});
+
+/// The newest state whose pieces can all be had.
+struct Source {
+  uint64_t step = 0;
+  std::optional<Manifest> manifest;  ///< with holders; nothing if the model makes the state
+  bool is_waypoint = false;
+  std::string lack;  ///< why there is none at all, if that is so
+};
+
+/// `waypoint` is a state that is not in the record, or null.
+Source choose_source(Custodian& custodian, const RunRecord& run, const StoredState* waypoint);
+
+struct Launch {
+  HoldersPtr holders;
+  Redundancy redundancy;
+  std::vector<Capacity> capacities;
+  bool send_plugin = false;
+  std::optional<Manifest> source;
+  Ledger::Opening opening;
+  Layout layout;
+  std::string lack;  ///< why the state does not fit, if it does not
+};
+
+Launch prepare_launch(const Model& model, const RunRecord& run, const Crew& crew, Source source,
+                      const StoredState* waypoint);
+
+/// Words for the operator. Both are sums of memory_budget().
+std::string memory_shortfall(double needed_bytes, double budget_bytes);
+
+}  // namespace halo

@@ -1,0 +1,157 @@
+#include "cluster/coordinator/launcher.hpp"
+
+#include <fmt/ranges.h>
+
+namespace halo {
+namespace {
+
+constexpr Duration time_for_holders = 30s;
+constexpr Duration longest_back_off = 8s;
+constexpr size_t most_nodes_named = 4;
+
+std::string words_for_loss(std::vector<std::string> lost) {
+  if (lost.size() == 1) return fmt::format("node {} was lost", lost.front());
+  if (lost.size() > most_nodes_named) return fmt::format("{} nodes were lost", lost.size());
+  return fmt::format("nodes {} were lost", fmt::join(lost, ", "));
+}
+
+}  // namespace
+
+Launcher::Launcher(const Services& services, const Registry& registry, Roster& roster, Custodian& custodian,
+                   std::function<void()> changed)
+    : services_(services),
+      registry_(registry),
+      roster_(roster),
+      custodian_(custodian),
+      changed_(std::move(changed)) {}
+
+void Launcher::note_fault(Enrolments nodes, const std::string& reporter, const wire::Trouble& trouble) {
+  fault_ = {std::move(nodes), reporter, trouble};
+}
+
+void Launcher::note_progress() {
+  unexplained_faults_ = 0;
+  missing_since_.reset();
+}
+
+Crew Launcher::crew(const RunDefinition& definition) const {
+  return choose_crew(roster_, definition, [this](const std::string& node) { return set_aside(node); });
+}
+
+Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* waypoint, bool orderly) {
+  Verdict verdict;
+  if (!roster_.roll_answered()) return verdict;
+  if (fault_) judge(*std::exchange(fault_, std::nullopt));
+  if (!gathered(run, verdict)) return verdict;
+  Source source = choose_source(custodian_, run, waypoint);
+  verdict.done = last_saved_step(run) == run.definition().steps() &&
+                 source.step == run.definition().steps() && source.manifest && source.manifest->id.epoch != 0;
+  const Crew chosen = crew(run.definition());
+  verdict.waiting = chosen.lack.empty() ? source.lack : chosen.lack;
+  if (verdict.done || !verdict.waiting.empty()) return verdict;
+  if (!has_model(run, verdict) || !may_fall_back(run, source, verdict)) return verdict;
+
+  const bool hands_on = orderly && (source.is_waypoint || !waypoint);
+  if (verdict.rollback.empty() && run.stepping() && !hands_on) {
+    verdict.rollback = cause_.empty() ? "the coordinator was lost" : cause_;
+  }
+  Launch launch = prepare_launch(*services_.models.model(), run, chosen, std::move(source), waypoint);
+  if (!launch.lack.empty()) {
+    if (run.stepping()) verdict.waiting = "waiting for machines: " + launch.lack;
+    if (!run.stepping()) verdict.fatal = "the cluster is too small: " + launch.lack;
+    return verdict;
+  }
+  for (const Member* member : chosen.nodes) verdict.nodes[member->name()] = member->enrolment;
+  verdict.launch = std::move(launch);
+  has_launched_ = true;
+  return verdict;
+}
+
+void Launcher::judge(const Fault& fault) {
+  std::vector<std::string> lost;
+  for (const auto& [name, enrolment] : fault.nodes) {
+    const Member* member = roster_.find(name);
+    if (!member || member->enrolment != enrolment) lost.push_back(name);
+  }
+  const wire::Trouble& trouble = fault.trouble;
+  cause_ = lost.empty() || trouble.kind() == wire::Trouble::CRASH ? trouble.text() : words_for_loss(lost);
+  if (!lost.empty()) return;
+  const Duration now = services_.loop.now();
+  if (const Member* accused = roster_.at(trouble.peer())) {
+    const bool certainly = trouble.kind() == wire::Trouble::UNREACHABLE;
+    if (const auto node = quarrels_.note(fault.reporter, accused->name(), certainly, services_.name, now)) {
+      cause_ += fmt::format(", so node {} is set aside", *node);
+    }
+  }
+  if (++unexplained_faults_ > 2) {
+    not_before_ = now + std::min<Duration>(tick_period * (1 << std::min(unexplained_faults_ - 2, 8u)),
+                                           longest_back_off);
+  }
+}
+
+bool Launcher::gathered(const RunRecord& run, Verdict& verdict) {
+  if (services_.loop.now() < not_before_) {
+    verdict.waiting = "about to try again: " + cause_;
+    return false;
+  }
+  const size_t wanted = run.definition().wait_for_nodes();
+  if (!run.stepping() && !run.has_last_saved() && wanted != 0) {
+    if (roster_.members().size() >= wanted) return true;
+    verdict.waiting = fmt::format("waiting for {} nodes", wanted);
+    return false;
+  }
+  if (!run.stepping()) return roster_.settled();
+  return has_launched_ || roster_.settled() ||
+         std::ranges::all_of(registry_.record().members(),
+                             [&](const auto& name) { return roster_.find(name); });
+}
+
+bool Launcher::has_model(const RunRecord& run, Verdict& verdict) {
+  if (fetched_model_ && fetched_model_->first == run.id()) {
+    try {
+      services_.models.load(run.id(), text_of(fetched_model_->second), run.definition());
+    } catch (const std::exception& error) {
+      verdict.fatal = fmt::format("node {} cannot load the model: {}", services_.name, error.what());
+    }
+  }
+  fetched_model_.reset();
+  if (services_.models.run() == run.id()) return true;
+  if (fetching_model_ || !verdict.fatal.empty()) return false;
+  Piece blob = parse_piece(view_of(run.model()));
+  if (!custodian_.locate(blob)) {
+    verdict.waiting = "waiting for the machines that hold the model";
+    return false;
+  }
+  fetching_model_ =
+      services_.vault.fetch_blob(std::move(blob), custodian_.holders(),
+                                 [this, id = run.id()](const RestoreResult& result, Bytes plugin) {
+                                   if (result.failure.empty()) {
+                                     fetched_model_.emplace(id, std::move(plugin));
+                                     changed_();
+                                   }
+                                   fetching_model_.reset();
+                                 });
+  return false;
+}
+
+bool Launcher::may_fall_back(const RunRecord& run, const Source& source, Verdict& verdict) {
+  const std::optional<uint64_t> saved_step = last_saved_step(run);
+  if (!saved_step || source.step >= *saved_step) {
+    missing_since_.reset();
+    return true;
+  }
+  const Duration now = services_.loop.now();
+  if (!missing_since_) missing_since_ = now;
+  const bool all_writers_here =
+      std::ranges::all_of(run.ownership().nodes(), [&](const auto& name) { return roster_.find(name); });
+  const std::string loss = fmt::format("part of saved step {} is on no machine that is here", *saved_step);
+  if (!all_writers_here && now - *missing_since_ < time_for_holders) {
+    verdict.waiting =
+        fmt::format("{}: waiting up to {:.0f} s before recomputing it", loss, seconds_of(time_for_holders));
+    return false;
+  }
+  verdict.rollback = loss + ", and is being recomputed";
+  return true;
+}
+
+}  // namespace halo

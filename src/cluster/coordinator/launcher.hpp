@@ -1,0 +1,73 @@
+// Between two epochs: decides when the next can begin, and says what it is waiting for.
+//
+// It begins once every member has answered a roll call, so has left the last epoch, and there are enough
+// machines, the model, a state and the memory for it. If the last saved step cannot be had, its holders
+// get some time to come back, and then it is recomputed from an older state.
+#pragma once
+
+#include <optional>
+
+#include "cluster/coordinator/launch.hpp"
+#include "cluster/coordinator/quarrels.hpp"
+
+namespace halo {
+
+/// Who was enrolled when, by name.
+using Enrolments = std::map<std::string, uint64_t>;
+
+class Launcher {
+ public:
+  Launcher(const Services& services, const Registry& registry, Roster& roster, Custodian& custodian,
+           std::function<void()> changed);
+
+  /// An epoch on `nodes` has ended by a fault, which `reporter` may have seen.
+  void note_fault(Enrolments nodes, const std::string& reporter, const wire::Trouble& trouble);
+  /// The run has saved a step, or is no longer active.
+  void note_progress();
+
+  struct Verdict {
+    std::optional<Launch> launch;
+    Enrolments nodes;
+    std::string rollback;  ///< the reason, if the launch is a recovery
+    std::string waiting;   ///< with no launch: why not, unless that will pass in a moment
+    std::string fatal;     ///< why there will never be one
+    bool done = false;     ///< the last step is saved and can be had
+  };
+  /// `orderly` is whether the last epoch handed its state on to the next.
+  Verdict consider(const RunRecord& run, const StoredState* waypoint, bool orderly);
+
+  /// The nodes that an epoch would have now.
+  Crew crew(const RunDefinition& definition) const;
+  bool set_aside(const std::string& node) const { return quarrels_.set_aside(node, services_.loop.now()); }
+
+ private:
+  struct Fault {
+    Enrolments nodes;
+    std::string reporter;
+    wire::Trouble trouble;
+  };
+
+  void judge(const Fault& fault);
+  bool gathered(const RunRecord& run, Verdict& verdict);
+  bool has_model(const RunRecord& run, Verdict& verdict);
+  bool may_fall_back(const RunRecord& run, const Source& source, Verdict& verdict);
+
+  const Services& services_;
+  const Registry& registry_;
+  Roster& roster_;
+  Custodian& custodian_;
+  std::function<void()> changed_;
+
+  Quarrels quarrels_;
+  std::optional<Fault> fault_;  ///< until the roll call tells whose it was
+  std::string cause_;
+  bool has_launched_ = false;
+  uint32_t unexplained_faults_ = 0;  ///< since the last save, with no node lost
+  Duration not_before_{};
+  std::optional<Duration> missing_since_;  ///< the last saved step
+
+  Vault::JobPtr fetching_model_;
+  std::optional<std::pair<uint64_t, Bytes>> fetched_model_;  ///< and its run
+};
+
+}  // namespace halo

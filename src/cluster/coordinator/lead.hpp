@@ -1,0 +1,55 @@
+// How many steps the plans may run ahead of the last step that all nodes have reported.
+//
+// Too few, and healthy nodes wait for the tree. Too many, and a new layout, a stop or a lack of memory is
+// acted on too late.
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstdint>
+
+#include "cluster/memory.hpp"
+#include "cluster/wire.pb.h"
+
+namespace halo {
+
+class Lead {
+ public:
+  explicit Lead(uint32_t nodes) : nodes_(nodes) {}
+
+  /// Takes each step's sum. That of an epoch's first state has no times.
+  void note(const wire::StepSum& sum) {
+    const double seconds = sum.seconds().total() / nodes_;
+    // Waiting counts for little, or a lead that is too short would look like slow steps and stay short.
+    const double busy = std::max(seconds / 4, seconds - sum.seconds().waiting() / nodes_);
+    if (step_seconds_ == 0) step_seconds_ = seconds, busy_seconds_ = busy;
+    step_seconds_ += weight * (seconds - step_seconds_);
+    busy_seconds_ += weight * (busy - busy_seconds_);
+    if (fullness_ > 0) growth_ += weight * (sum.fullest() - fullness_ - growth_);
+    fullness_ = sum.fullest();
+  }
+
+  /// Lately, on the mean node. 0 until known.
+  double step_seconds() const { return step_seconds_; }
+
+  uint64_t steps() const {
+    // In a larger cluster, nodes that are far apart drift further.
+    const auto least = static_cast<double>(3 + std::bit_width(nodes_));
+    double steps = busy_seconds_ > 0 ? std::clamp(lead_seconds / busy_seconds_, least, most_steps) : least;
+    if (growth_ > 0) steps = std::clamp((fullness_to_stop - fullness_) / growth_ / 4, 2.0, steps);
+    return static_cast<uint64_t>(steps);
+  }
+
+ private:
+  static constexpr double lead_seconds = 0.2;
+  static constexpr double most_steps = 256;
+  static constexpr double weight = 0.2;
+
+  uint32_t nodes_;
+  double step_seconds_ = 0;
+  double busy_seconds_ = 0;
+  double fullness_ = 0;
+  double growth_ = 0;  ///< of the fullness, in a step
+};
+
+}  // namespace halo

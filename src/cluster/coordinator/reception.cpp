@@ -1,0 +1,272 @@
+#include "cluster/coordinator/reception.hpp"
+
+#include "base/checksum.hpp"
+
+namespace halo {
+namespace {
+
+using wire::Request;
+using wire::Response;
+
+constexpr Duration progress_period = 200ms;
+constexpr int most_forgotten_runs = 32;
+
+Response::Outcome say(Response& response, Response::Outcome outcome, std::string text) {
+  response.set_text(std::move(text));
+  return outcome;
+}
+
+Response::Outcome refuse_for(const RunRecord& active, Response& response) {
+  return say(response, Response::REFUSED,
+             fmt::format("the cluster is busy with run {}: wait for it, or stop it", active.id()));
+}
+
+const RunRecord* find_same(const Record& record, uint64_t fingerprint) {
+  const auto found = std::ranges::find(record.runs(), fingerprint, &RunRecord::fingerprint);
+  return found == record.runs().end() ? nullptr : &*found;
+}
+
+/// Names the files of a run before it is submitted. It is never used again, and fits a JSON number.
+uint64_t id_for(const Record& record, uint64_t fingerprint) {
+  const uint64_t hash = checksum(view_of(fmt::format("{} {}", fingerprint, record.submissions())));
+  return (record.submissions() + 1) * 1'000'000 + hash % 1'000'000;
+}
+
+void remove_run(Record& record, uint64_t id) {
+  record.mutable_runs()->erase(std::ranges::find(record.runs(), id, &RunRecord::id));
+  record.add_forgotten(id);
+  if (record.forgotten_size() > most_forgotten_runs)
+    record.mutable_forgotten()->erase(record.forgotten().begin());
+}
+
+}  // namespace
+
+Reception::Reception(const Services& services, Registry& registry, Roster& roster, Custodian& custodian,
+                     Director& director, std::function<void()> changed)
+    : services_(services),
+      registry_(registry),
+      roster_(roster),
+      custodian_(custodian),
+      director_(director),
+      chronicle_(services, custodian, std::move(changed)) {}
+
+void Reception::receive(const Address& client, Request request) {
+  held_.push_back({client, std::move(request), services_.loop.now()});
+}
+
+void Reception::advance() {
+  held_.remove_if([&](Held& held) {
+    Response response;
+    try {
+      response.set_outcome(attempt(held, response));
+    } catch (const Corrupt& error) {
+      response.set_outcome(say(response, Response::BAD_INPUT, error.what()));
+    }
+    if (response.outcome() == Response::NOT_YET && services_.loop.now() - held.since < longest_hold)
+      return false;
+    response.set_id(held.request.id());
+    response.set_record_version(registry_.record().version());
+    wire::send(services_.network, held.client, std::move(response));
+    return true;
+  });
+}
+
+Response::Outcome Reception::attempt(Held& held, Response& response) {
+  const Request& request = held.request;
+  if (!registry_.ready()) return Response::NOT_YET;
+  if (registry_.record().version() < request.record_version()) return Response::ELSEWHERE;
+  switch (request.what_case()) {
+    case Request::kPrepare:
+      return prepare(request.prepare(), response);
+    case Request::kSubmit:
+      return submit(request.submit(), response);
+    case Request::kStatus:
+      return tell_of_cluster(response);
+    case Request::kDrain:
+      return drain(request.drain(), response);
+    case Request::kPin:
+      for (const wire::SaveId& save : request.pin().saves()) custodian_.pin(wire::decode(save));
+      return Response::GRANTED;
+    default:
+      break;
+  }
+  if (const RunRecord* run = find_run(registry_.record(), request.run())) {
+    held.request.set_run(run->id());
+    response.set_run(run->id());
+    return attempt_on_run(held, *run, response);
+  }
+  const bool forgotten = std::ranges::count(registry_.record().forgotten(), request.run()) > 0;
+  if (request.has_forget() && forgotten) return tell_of_cluster(response);
+  return say(response, Response::BAD_INPUT,
+             request.run() == 0 ? "the cluster has no run"
+                                : fmt::format("the cluster has no run {}", request.run()));
+}
+
+Response::Outcome Reception::attempt_on_run(Held& held, const RunRecord& run, Response& response) {
+  switch (held.request.what_case()) {
+    case Request::kWatch:
+      return watch(held, run, response);
+    case Request::kStop:
+      if (run.phase() != RUN_ACTIVE) return tell(run, response);
+      director_.request_stop();
+      return Response::NOT_YET;
+    case Request::kResume:
+      return resume(held, run, response);
+    case Request::kForget:
+      return forget(run, response);
+    case Request::kCatalogue:
+      return catalogue(run, response);
+    default:
+      return say(response, Response::BAD_INPUT, "the request is of a kind that this version does not know");
+  }
+}
+
+Response::Outcome Reception::prepare(const Request::Prepare& request, Response& response) {
+  const Record& record = registry_.record();
+  if (const RunRecord* same = find_same(record, request.fingerprint())) return tell(*same, response);
+  if (const RunRecord* active = registry_.active_run()) return refuse_for(*active, response);
+  const size_t wanted = request.definition().wait_for_nodes();
+  if (roster_.members().size() < wanted) {
+    return say(response, Response::NOT_YET,
+               fmt::format("waiting for {} nodes, of which {} are there", wanted, roster_.members().size()));
+  }
+  if (wanted == 0 && !roster_.settled()) return Response::NOT_YET;
+  const Crew crew = choose_crew(roster_, request.definition());
+  if (!crew.lack.empty()) return say(response, Response::NOT_YET, crew.lack);
+  response.set_run(id_for(record, request.fingerprint()));
+  *response.mutable_holders() = wire::encode(*crew.holders);
+  response.set_copies(crew.redundancy.copies);
+  return Response::GRANTED;
+}
+
+Response::Outcome Reception::submit(const Request::Submit& request, Response& response) {
+  const uint64_t fingerprint = request.run().fingerprint();
+  if (const RunRecord* same = find_same(registry_.record(), fingerprint)) return tell(*same, response);
+  if (const RunRecord* active = registry_.active_run()) return refuse_for(*active, response);
+  if (request.run().id() != id_for(registry_.record(), fingerprint)) {
+    return say(response, Response::REFUSED, "another run was submitted meanwhile: submit again");
+  }
+  if (!registry_.idle()) return Response::NOT_YET;
+  RunRecord run = request.run();
+  RunFiles files = RunFiles::of(run);
+  for (Piece* piece : files.pieces()) custodian_.credit(*piece);
+  files.write_to(run);
+  const bool fits = registry_.grow([&](Record& record) {
+    while (request.forget_earlier_runs() && !record.runs().empty()) remove_run(record, record.runs(0).id());
+    record.set_submissions(record.submissions() + 1);
+    *record.add_runs() = run;
+  });
+  if (fits) return Response::NOT_YET;
+  return say(response, Response::REFUSED,
+             "the cluster's record has no room for the run: forget earlier runs");
+}
+
+Response::Outcome Reception::watch(const Held& held, const RunRecord& run, Response& response) {
+  const Request::Watch& watch = held.request.watch();
+  if (!chronicle_.read(run, watch, response)) return Response::NOT_YET;
+  const bool has_all = response.next_announcement() >= announcements_in(run.history());
+  if (run.phase() != RUN_ACTIVE) return has_all ? tell(run, response) : Response::GRANTED;
+  response.set_text(director_.waiting());
+  if (director_.step()) response.set_step(*director_.step());
+  const bool moved =
+      response.has_step() && (!watch.has_known_step() || response.step() != watch.known_step());
+  const bool news = response.next_announcement() != watch.next_announcement() ||
+                    (moved && services_.loop.now() - held.since >= progress_period);
+  return news ? Response::GRANTED : Response::NOT_YET;
+}
+
+Response::Outcome Reception::resume(Held& held, const RunRecord& run, Response& response) {
+  if (!registry_.idle()) return Response::NOT_YET;
+  const uint64_t steps =
+      held.request.resume().steps() != 0 ? held.request.resume().steps() : run.definition().steps();
+  if (held.acted || (run.phase() == RUN_ACTIVE && steps == run.definition().steps()))
+    return tell(run, response);
+  if (const RunRecord* active = registry_.active_run(); active && active != &run)
+    return refuse_for(*active, response);
+  const uint64_t reached = last_saved_step(run).value_or(run.definition().first_step());
+  if (steps < reached) {
+    return say(
+        response, Response::BAD_INPUT,
+        fmt::format("the run is already at step {}: give a total of at least that many steps", reached));
+  }
+  held.acted = true;
+  registry_.change([&](Record& record) {
+    record.mutable_runs()->erase(std::ranges::find(record.runs(), run.id(), &RunRecord::id));
+    RunRecord& resumed = *record.add_runs() = run;
+    resumed.mutable_definition()->set_steps(steps);
+    resumed.set_phase(RUN_ACTIVE);
+    resumed.clear_reason();
+  });
+  return Response::NOT_YET;
+}
+
+Response::Outcome Reception::forget(const RunRecord& run, Response& response) {
+  if (run.phase() == RUN_ACTIVE) return refuse_for(run, response);
+  if (registry_.idle()) registry_.change([&](Record& record) { remove_run(record, run.id()); });
+  return Response::NOT_YET;
+}
+
+Response::Outcome Reception::drain(const std::string& node, Response& response) {
+  if (!roster_.settled()) return Response::NOT_YET;
+  const Member* member = roster_.find(node) ? roster_.find(node) : roster_.at(node);
+  if (!member) return say(response, Response::BAD_INPUT, fmt::format("no node {} is in the cluster", node));
+  if (is_drained(*member)) return tell_of_cluster(response);
+  if (!member->leaving) {
+    for (const RunRecord& run : registry_.record().runs()) {
+      const auto is_it = [&](const std::string& name) { return name == member->name(); };
+      if (std::ranges::count(choose_crew(roster_, run.definition(), is_it).nodes, member) == 0) continue;
+      return say(response, Response::REFUSED,
+                 fmt::format("without node {} too few machines would be left for the copies of run {}", node,
+                             run.id()));
+    }
+    roster_.ask_to_leave(member->name());
+  }
+  return say(response, Response::NOT_YET, fmt::format("moving the work and the copies of node {}", node));
+}
+
+bool Reception::is_drained(const Member& member) {
+  return member.leaving && member.name() != services_.name && !director_.needs(member.name()) &&
+         custodian_.can_spare(member.name());
+}
+
+Response::Outcome Reception::catalogue(const RunRecord& run, Response& response) {
+  RunFiles files = custodian_.files_of(run);
+  const bool whole =
+      std::ranges::none_of(files.pieces(), [](const Piece* piece) { return piece->holders.empty(); });
+  if (!whole && !roster_.settled()) return Response::NOT_YET;
+  for (const Manifest& save : files.saves) custodian_.pin(save.id);
+  files.write_to(*response.mutable_run_record() = run);
+  *response.mutable_holders() = wire::encode(*custodian_.holders());
+  return Response::GRANTED;
+}
+
+Response::Outcome Reception::tell(const RunRecord& run, Response& response) {
+  *response.mutable_run_status() = live_status(run);
+  return Response::GRANTED;
+}
+
+RunStatus Reception::live_status(const RunRecord& run) {
+  RunStatus status = status_of(run);
+  const CopyCount count = custodian_.count(run);
+  status.set_copies(count.copies);
+  status.set_machines(count.machines);
+  if (run.phase() != RUN_ACTIVE) return status;
+  status.set_epoch(registry_.record().epoch());
+  status.set_reason(director_.waiting());
+  status.set_step(director_.step().value_or(status.step()));
+  return status;
+}
+
+Response::Outcome Reception::tell_of_cluster(Response& response) {
+  ClusterStatus& cluster = *response.mutable_cluster_status();
+  cluster.set_coordinator(services_.name);
+  for (const RunRecord& run : registry_.record().runs()) *cluster.add_runs() = live_status(run);
+  for (const auto& [name, member] : roster_.members()) {
+    NodeStatus& node = *cluster.add_nodes() = member.status();
+    if (director_.set_aside(name) && node.state() == NodeStatus::IDLE) node.set_state(NodeStatus::SET_ASIDE);
+    if (member.leaving) node.set_state(is_drained(member) ? NodeStatus::DRAINED : NodeStatus::DRAINING);
+  }
+  return Response::GRANTED;
+}
+
+}  // namespace halo

@@ -1,0 +1,55 @@
+// Answers clients.
+//
+// A request asks for a state of affairs, and is answered once the secured record shows it. Until then it
+// is held, and looked at again after every change. So a client may repeat it to any coordinator.
+#pragma once
+
+#include <list>
+
+#include "cluster/coordinator/director.hpp"
+
+namespace halo {
+
+class Reception {
+ public:
+  Reception(const Services& services, Registry& registry, Roster& roster, Custodian& custodian,
+            Director& director, std::function<void()> changed);
+
+  void receive(const Address& client, wire::Request request);
+  /// Call it after every change, and at every tick.
+  void advance();
+
+ private:
+  struct Held {
+    Address client;
+    wire::Request request;
+    Duration since{};
+    bool acted = false;
+  };
+  using Outcome = wire::Response::Outcome;
+
+  Outcome attempt(Held& held, wire::Response& response);
+  Outcome attempt_on_run(Held& held, const RunRecord& run, wire::Response& response);
+  Outcome prepare(const wire::Request::Prepare& request, wire::Response& response);
+  Outcome submit(const wire::Request::Submit& request, wire::Response& response);
+  Outcome watch(const Held& held, const RunRecord& run, wire::Response& response);
+  Outcome resume(Held& held, const RunRecord& run, wire::Response& response);
+  Outcome forget(const RunRecord& run, wire::Response& response);
+  Outcome drain(const std::string& node, wire::Response& response);
+  Outcome catalogue(const RunRecord& run, wire::Response& response);
+
+  Outcome tell(const RunRecord& run, wire::Response& response);
+  Outcome tell_of_cluster(wire::Response& response);
+  RunStatus live_status(const RunRecord& run);
+  bool is_drained(const Member& member);
+
+  const Services& services_;
+  Registry& registry_;
+  Roster& roster_;
+  Custodian& custodian_;
+  Director& director_;
+  Chronicle chronicle_;
+  std::list<Held> held_;
+};
+
+}  // namespace halo

@@ -1,0 +1,102 @@
+#include "cluster/coordinator/registry.hpp"
+
+#include "cluster/timing.hpp"
+
+namespace halo {
+
+Registry::Registry(const Services& services, Office office, std::function<void()> changed)
+    : services_(services), office_(std::move(office)), changed_(std::move(changed)) {
+  read();
+}
+
+const RunRecord* Registry::active_run() const {
+  const RunRecord* run = find_run(record_);
+  return run && run->phase() == RUN_ACTIVE ? run : nullptr;
+}
+
+void Registry::read() {
+  office_.store.list(record_key, lifetime_.guard([this](std::optional<Store::Listing> listing) {
+    if (!listing) return retry(&Registry::read);
+    const bool stored = !listing->entries.empty();
+    if (stored) revision_ = listing->entries.front().revision;
+    const std::string& value = stored ? listing->entries.front().value : office_.carried;
+    if (value.empty()) {
+      ready_ = true;
+      return changed_();
+    }
+    try {
+      change_ = prepare([&](Record& record) { record = decode_record(value); }, {});
+    } catch (const Corrupt& error) {
+      spdlog::error("{}: cannot coordinate: {}", services_.name, error.what());
+      deposed_ = true;
+      return;
+    }
+    commit();
+  }));
+}
+
+Registry::Change Registry::prepare(const Edit& edit, std::function<void()> done) const {
+  Change change{record_, {}, std::move(done)};
+  edit(change.record);
+  change.record.set_version(change.record.version() + 1);
+  change.record.set_author(office_.term.revision());
+  change.value = encode_record(change.record);
+  return change;
+}
+
+void Registry::change(const Edit& edit, std::function<void()> done) {
+  HALO_CHECK(idle());
+  change_ = prepare(edit, std::move(done));
+  commit();
+}
+
+bool Registry::grow(const Edit& edit, std::function<void()> done) {
+  HALO_CHECK(idle());
+  Change change = prepare(edit, std::move(done));
+  if (change.value.size() > max_record_bytes) return false;
+  change_ = std::move(change);
+  commit();
+  return true;
+}
+
+void Registry::commit() {
+  office_.store.commit({.conditions = {{coordinator_key, office_.term.revision()}, {record_key, revision_}},
+                        .puts = {{record_key, change_->value}}},
+                       lifetime_.guard([this](std::optional<Store::Outcome> outcome) {
+                         if (!outcome) return retry(&Registry::commit);
+                         if (!outcome->applied) return find_out();
+                         revision_ = outcome->revision;
+                         secure();
+                       }));
+}
+
+/// A refusal may only mean that an earlier attempt, whose answer was lost, has been applied.
+void Registry::find_out() {
+  office_.store.list(record_key, lifetime_.guard([this](std::optional<Store::Listing> listing) {
+    if (!listing) return retry(&Registry::find_out);
+    if (listing->entries.empty() || listing->entries.front().value != change_->value) {
+      deposed_ = true;
+      return;
+    }
+    revision_ = listing->entries.front().revision;
+    secure();
+  }));
+}
+
+void Registry::secure() {
+  office_.keeper.secure({office_.term.generation(), revision_, change_->value},
+                        lifetime_.guard([this](bool secured) {
+                          if (!secured) return retry(&Registry::secure);
+                          Change change = *std::exchange(change_, std::nullopt);
+                          record_ = std::move(change.record);
+                          ready_ = true;
+                          if (change.done) change.done();
+                          changed_();
+                        }));
+}
+
+void Registry::retry(void (Registry::*attempt)()) {
+  services_.loop.after(tick_period, lifetime_.guard([this, attempt] { (this->*attempt)(); }));
+}
+
+}  // namespace halo

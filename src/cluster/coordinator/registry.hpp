@@ -1,0 +1,77 @@
+// The coordinator's hold on the record.
+//
+// A change is one compare-and-swap in the store, conditional on this coordinator's term and on the last
+// change, and is then secured by the keepers. Only after both does `record` show it. So whatever is told
+// to a client or a node outlives the store, and what was committed but never secured was told to no one.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "cluster/services.hpp"
+#include "cluster/wire.hpp"
+#include "keeper/keeper.hpp"
+
+namespace halo {
+
+inline const std::string coordinator_key = "coordinator";
+inline const std::string record_key = "record";
+
+/// What winning an election gives.
+struct Office {
+  Store& store;
+  Keeper& keeper;
+  wire::Term term;
+  std::string carried;  ///< the record, if this generation's store has none yet
+};
+
+class Registry {
+ public:
+  using Edit = std::function<void(Record&)>;
+
+  /// Reads the record and secures it. `changed` is called each time that the registry becomes idle.
+  Registry(const Services& services, Office office, std::function<void()> changed);
+
+  bool ready() const { return ready_; }
+  bool idle() const { return ready_ && !change_; }
+  /// Another coordinator has taken over, and the change under way will never end.
+  bool deposed() const { return deposed_; }
+
+  const Record& record() const { return record_; }
+  /// The latest run, if it is active.
+  const RunRecord* active_run() const;
+
+  /// Only when idle. Tries until it succeeds or is deposed.
+  void change(const Edit& edit, std::function<void()> done = {});
+  /// The same, but does nothing and returns false if the record would be too large.
+  bool grow(const Edit& edit, std::function<void()> done = {});
+
+ private:
+  struct Change {
+    Record record;
+    std::string value;
+    std::function<void()> done;
+  };
+
+  Change prepare(const Edit& edit, std::function<void()> done) const;
+  void read();
+  void commit();
+  void find_out();
+  void secure();
+  void retry(void (Registry::*attempt)());
+
+  const Services& services_;
+  Office office_;
+  std::function<void()> changed_;
+  Record record_;
+  Store::Revision revision_ = 0;
+  std::optional<Change> change_;
+  bool ready_ = false;
+  bool deposed_ = false;
+  Lifetime lifetime_;
+};
+
+/// The latest run, for an edit.
+inline RunRecord& latest_run(Record& record) { return *record.mutable_runs()->rbegin(); }
+
+}  // namespace halo

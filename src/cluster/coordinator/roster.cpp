@@ -1,0 +1,173 @@
+#include "cluster/coordinator/roster.hpp"
+
+namespace halo {
+namespace {
+
+/// Nodes that never stop arriving must not hold a run up for ever.
+constexpr Duration longest_gathering = 60s;
+
+Duration time_to_settle(size_t nodes) {
+  return std::min<Duration>(2s + static_cast<int64_t>(nodes) * 10ms, 8s);
+}
+
+}  // namespace
+
+Roster::Roster(const Services& services, wire::Term term, size_t expected_nodes, Hooks hooks)
+    : services_(services),
+      term_(std::move(term)),
+      expected_nodes_(expected_nodes),
+      hooks_(std::move(hooks)),
+      clock_(services.loop) {}
+
+void Roster::open(uint64_t ended_epoch) {
+  if (std::exchange(open_, true)) return;
+  ended_epoch_ = ended_epoch;
+  arriving_since_ = last_arrival_ = clock_.now();
+  for (auto& [address, heartbeat] : std::exchange(early_, {})) receive(std::move(heartbeat));
+}
+
+const Member* Roster::find(const std::string& name) const {
+  const auto found = members_.find(name);
+  return found == members_.end() ? nullptr : &found->second;
+}
+
+const Member* Roster::at(const Address& address) const {
+  const auto found = names_.find(address);
+  return found == names_.end() ? nullptr : find(found->second);
+}
+
+void Roster::receive(wire::Heartbeat heartbeat) {
+  if (!(heartbeat.term() == term_)) return;
+  const Address address = heartbeat.status().address();
+  if (!open_) {
+    early_[address] = std::move(heartbeat);
+    return;
+  }
+  if (const Member* known = at(address); known && known->latest.incarnation() != heartbeat.incarnation()) {
+    drop(known->name(), "it has restarted");
+  }
+  const Member* known = at(address);
+  if (!known) return consider(std::move(heartbeat));
+  // An answer to the latest roll call is on its way, unless the node cannot hear us.
+  if (heartbeat.roll_call() != roll_call_) return call(*known);
+  update(members_.at(known->name()), std::move(heartbeat));
+}
+
+/// Takes a node on only when it has shown that it hears us too.
+void Roster::consider(wire::Heartbeat heartbeat) {
+  const NodeStatus status = heartbeat.status();
+  if (heartbeat.trouble().kind() == wire::Trouble::CRASH) return;
+  const Member* namesake = find(status.name());
+  if (namesake || heartbeat.roll_call() != roll_call_ || !heartbeat.has_inventory()) {
+    wire::Pulse pulse = pulse_for(nullptr);
+    pulse.set_answer_now(!namesake);
+    if (namesake) pulse.set_refusal(fmt::format("the node at {} has the same name", namesake->address()));
+    return wire::send(services_.network, status.address(), std::move(pulse));
+  }
+  const Duration now = clock_.now();
+  if (now - last_arrival_ > time_to_settle(members_.size())) arriving_since_ = now;
+  last_arrival_ = now;
+  names_[status.address()] = status.name();
+  Member& member = members_[status.name()];
+  member.enrolment = ++version_;
+  ++unanswered_;
+  services_.log("node {} has joined", status.name());
+  update(member, std::move(heartbeat));
+}
+
+void Roster::update(Member& member, wire::Heartbeat heartbeat) {
+  bool news = member.latest.roll_call() != roll_call_ && --unanswered_ == 0;
+  if (heartbeat.has_inventory()) {
+    member.inventory.Swap(heartbeat.mutable_inventory());
+    heartbeat.clear_inventory();
+    ++inventories_;
+    news = true;
+  }
+  if (heartbeat.leaving() && !std::exchange(member.leaving, true)) ++version_;
+  member.latest = std::move(heartbeat);
+  member.heard = clock_.now();
+  member.link_broken = false;
+  wire::send(services_.network, member.address(), pulse_for(&member));
+  if (member.latest.has_trouble()) hooks_.troubled(member);
+  if (member.latest.trouble().kind() == wire::Trouble::CRASH) return drop(member.name(), "it has crashed");
+  if (news) hooks_.changed();
+}
+
+void Roster::broken(const Address& peer) {
+  const Member* known = at(peer);
+  if (!known) return;
+  if (known->link_broken) return drop(known->name(), "it takes no connection");
+  members_.at(known->name()).link_broken = true;
+  call(*known);
+}
+
+void Roster::tick() {
+  const Duration limit = clock_.now() - longest_silence(members_.size());
+  std::vector<std::string> silent;
+  for (const auto& [name, member] : members_) {
+    if (member.heard < limit) silent.push_back(name);
+  }
+  for (const std::string& name : silent) drop(name, "it is silent");
+}
+
+void Roster::drop(const std::string& name, std::string_view why) {
+  services_.log("node {} is dropped: {}", name, why);
+  const auto found = members_.find(name);
+  if (found->second.latest.roll_call() != roll_call_) --unanswered_;
+  names_.erase(found->second.address());
+  members_.erase(found);
+  ++version_;
+  hooks_.changed();
+}
+
+bool Roster::settled() const {
+  if (!open_ || members_.empty()) return false;
+  if (expected_nodes_ != 0 && members_.size() >= expected_nodes_) return true;
+  const Duration now = clock_.now();
+  return now - last_arrival_ > time_to_settle(members_.size()) || now - arriving_since_ > longest_gathering;
+}
+
+void Roster::call_roll() {
+  ++roll_call_;
+  unanswered_ = members_.size();
+  for (const auto& [name, member] : members_) call(member);
+}
+
+void Roster::end_epoch(uint64_t epoch) {
+  ended_epoch_ = epoch;
+  call_roll();
+}
+
+void Roster::ask_to_leave(const std::string& name) {
+  Member& member = members_.at(name);
+  if (std::exchange(member.leaving, true)) return;
+  ++version_;
+  call(member);
+  hooks_.changed();
+}
+
+void Roster::publish(wire::Housekeeping housekeeping) {
+  housekeeping.set_version(housekeeping_.version() + 1);
+  housekeeping_ = std::move(housekeeping);
+}
+
+wire::Pulse Roster::pulse_for(const Member* member) const {
+  wire::Pulse pulse;
+  *pulse.mutable_term() = term_;
+  pulse.set_roll_call(roll_call_);
+  pulse.set_ended_epoch(ended_epoch_);
+  pulse.set_nodes(static_cast<uint32_t>(members_.size()));
+  if (!member) return pulse;
+  pulse.set_inventory(member->inventory.version());
+  pulse.set_leave(member->leaving);
+  if (member->latest.housekeeping() != housekeeping_.version()) *pulse.mutable_housekeeping() = housekeeping_;
+  return pulse;
+}
+
+void Roster::call(const Member& member) {
+  wire::Pulse pulse = pulse_for(&member);
+  pulse.set_answer_now(true);
+  wire::send(services_.network, member.address(), std::move(pulse));
+}
+
+}  // namespace halo

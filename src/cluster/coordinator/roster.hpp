@@ -1,0 +1,96 @@
+// The nodes that the coordinator hears from. Nothing here is stored: a new coordinator learns it anew.
+//
+// A node is dropped after a long silence, or at once if two connections to it fail in a row. A roll call
+// asks every node for a fresh heartbeat, so once all have answered or been dropped, the roster is right
+// about who is there, what each holds, and that each has left the epochs that have ended.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "cluster/services.hpp"
+#include "cluster/timing.hpp"
+#include "cluster/wire.hpp"
+
+namespace halo {
+
+struct Member {
+  wire::Heartbeat latest;  ///< without the inventory
+  wire::Heartbeat::Inventory inventory;
+  uint64_t enrolment = 0;  ///< differs each time that a node is taken on
+  bool leaving = false;
+  Duration heard{};
+  bool link_broken = false;
+
+  const NodeStatus& status() const { return latest.status(); }
+  const std::string& name() const { return status().name(); }
+  const Address& address() const { return status().address(); }
+  Holder as_holder() const {
+    return {name(), address(), status().machine(), status().rack(), status().free_disk_bytes(), leaving};
+  }
+};
+
+class Roster {
+ public:
+  struct Hooks {
+    /// The members or their inventories have changed, or a roll call has been answered.
+    std::function<void()> changed;
+    std::function<void(const Member&)> troubled;
+  };
+  using Members = std::map<std::string, Member>;
+
+  Roster(const Services& services, wire::Term term, size_t expected_nodes, Hooks hooks);
+
+  /// Until now heartbeats were not answered.
+  void open(uint64_t ended_epoch);
+  void receive(wire::Heartbeat heartbeat);
+  void broken(const Address& peer);
+  void tick();
+
+  const Members& members() const { return members_; }
+  const Member* find(const std::string& name) const;
+  const Member* at(const Address& address) const;
+  /// Rises when a member comes, goes or starts to leave.
+  uint64_t version() const { return version_; }
+  /// Rises with that, and when an inventory changes.
+  uint64_t copies_version() const { return version_ + inventories_; }
+  /// Whether nodes have stopped arriving.
+  bool settled() const;
+
+  void call_roll();
+  void end_epoch(uint64_t epoch);
+  bool roll_answered() const { return unanswered_ == 0; }
+
+  void ask_to_leave(const std::string& name);
+  /// Each node gets it with its next pulse.
+  void publish(wire::Housekeeping housekeeping);
+
+ private:
+  void consider(wire::Heartbeat heartbeat);
+  void update(Member& member, wire::Heartbeat heartbeat);
+  void drop(const std::string& name, std::string_view why);
+  wire::Pulse pulse_for(const Member* member) const;
+  void call(const Member& member);
+
+  const Services& services_;
+  wire::Term term_;
+  size_t expected_nodes_;
+  Hooks hooks_;
+  AwakeClock clock_;
+
+  bool open_ = false;
+  std::map<Address, wire::Heartbeat> early_;
+  Members members_;
+  std::map<Address, std::string> names_;
+  uint64_t version_ = 0;
+  uint64_t inventories_ = 0;
+  Duration last_arrival_{};
+  Duration arriving_since_{};
+
+  uint64_t roll_call_ = 1;
+  size_t unanswered_ = 0;
+  uint64_t ended_epoch_ = 0;
+  wire::Housekeeping housekeeping_;
+};
+
+}  // namespace halo
