@@ -51,8 +51,12 @@ int run_command(int count, char** arguments) {
                "halo");
   app.set_version_flag("--version", "halo " HALO_VERSION);
   app.require_subcommand(0, 1);
+  add_run_commands(app);
   add_reference_command(app);
   add_model_commands(app);
+  add_node_command(app);
+  add_client_commands(app);
+  add_status_command(app);
   add_cluster_commands(app);
   app.footer("Example:\n  halo run epidemic --seed 1 --steps 1000 --dir runs/measles");
   try {

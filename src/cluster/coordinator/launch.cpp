@@ -102,7 +102,10 @@ Source choose_source(Custodian& custodian, const RunRecord& run, const StoredSta
 
 Launch prepare_launch(const Model& model, const RunRecord& run, const Crew& crew, Source source,
                       const StoredState* waypoint) {
-  Launch launch{.holders = crew.holders, .redundancy = crew.redundancy, .source = std::move(source.manifest)};
+  Launch launch;
+  launch.holders = crew.holders;
+  launch.redundancy = crew.redundancy;
+  launch.source = std::move(source.manifest);
   for (const Member* member : crew.nodes) {
     launch.capacities.push_back({.threads = std::max(1u, member->status().threads()),
                                  .memory_bytes = memory_budget(member->status().memory_limit_bytes())});
