@@ -2,7 +2,7 @@
 
 #include <spdlog/sinks/base_sink.h>
 
-#include <ranges>
+#include <sstream>
 
 #include "nemesis.hpp"
 
@@ -16,8 +16,8 @@ constexpr Duration time_to_finish = 20min;
 std::string pattern_of(std::string_view text) {
   constexpr size_t longest = 100;
   std::string pattern;
-  for (const auto letters : std::views::split(text, ' ')) {
-    const std::string word(letters.begin(), letters.end());
+  std::istringstream words{std::string(text)};
+  for (std::string word; words >> word;) {
     const bool has_digit = word.find_first_of("0123456789") != std::string::npos;
     if (!has_digit || !pattern.ends_with("# ")) pattern += (has_digit ? "#" : word) + ' ';
   }

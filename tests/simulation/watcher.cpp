@@ -5,7 +5,7 @@ namespace halo::simulation {
 Client& make_client(Cluster& cluster, sim::Process& process) {
   std::vector<Address> nodes = cluster.addresses();
   const auto first = static_cast<ptrdiff_t>(cluster.world.random().below(nodes.size()));
-  std::ranges::rotate(nodes, nodes.begin() + first);
+  std::rotate(nodes.begin(), nodes.begin() + first, nodes.end());
   nodes.resize(std::min<size_t>(nodes.size(), 5));
   const auto waiting = [](const std::string& reason) { spdlog::debug("waiting: {}", reason); };
   return process.emplace<Client>(process.loop(), process.network(),
