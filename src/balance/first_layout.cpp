@@ -10,11 +10,6 @@
 namespace halo {
 namespace {
 
-double weight_of(std::span<const Share> shares) {
-  return std::accumulate(shares.begin(), shares.end(), 0.0,
-                         [](double sum, const Share& share) { return sum + share.weight; });
-}
-
 /// Cuts a box into slabs across its longest axis, those into columns, and those into boxes.
 class SlabCutter {
  public:
@@ -82,6 +77,11 @@ Box worth_cutting(const Domain& domain, const Box& populated, size_t nodes) {
 }
 
 }  // namespace
+
+double weight_of(std::span<const Share> shares) {
+  return std::accumulate(shares.begin(), shares.end(), 0.0,
+                         [](double sum, const Share& share) { return sum + share.weight; });
+}
 
 void share_out(BoxTree& tree, BoxTree::Index leaf, const Box& populated, std::span<const Share> shares) {
   HALO_CHECK(!shares.empty());

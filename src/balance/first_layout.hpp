@@ -26,6 +26,8 @@ struct Share {
   double weight = 1;  ///< above 0
 };
 
+double weight_of(std::span<const Share> shares);
+
 /// Cuts a leaf into one box for each share, whose part of `populated` follows its weight.
 /// A share that is too small to make a box gets nothing.
 void share_out(BoxTree& tree, BoxTree::Index leaf, const Box& populated, std::span<const Share> shares);

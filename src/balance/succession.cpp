@@ -13,6 +13,29 @@ namespace {
 constexpr size_t usual_heirs = 16;
 constexpr double comfortable_fill = 0.8;  // of a node's memory
 
+double volume_of(const Box& box) { return box.size().x * box.size().y * box.size().z; }
+
+/// Serves one heir after another from one leaf after another, so that each heir adds at most one cut.
+void deal(BoxTree& tree, std::span<const BoxTree::Index> leaves, std::span<const Share> heirs) {
+  double volume = 0;
+  for (const BoxTree::Index leaf : leaves) volume += volume_of(tree[leaf].box);
+  const double weight_per_volume = weight_of(heirs) / volume;
+  size_t heir = 0;
+  double owed = heirs.front().weight;
+  for (const BoxTree::Index leaf : leaves) {
+    const Box box = tree[leaf].box;
+    double left = weight_per_volume * volume_of(box);
+    std::vector<Share> shares;
+    for (; heir + 1 < heirs.size() && owed < left; owed = heirs[++heir].weight) {
+      if (owed > 0) shares.push_back({heirs[heir].node, owed});
+      left -= owed;
+    }
+    shares.push_back({heirs[heir].node, left});
+    owed -= left;
+    share_out(tree, leaf, box, shares);
+  }
+}
+
 class Estate {
  public:
   Estate(const Domain& domain, const Layout& old, std::span<const uint64_t> old_bytes,
@@ -96,19 +119,14 @@ class Estate {
     return shares;
   }
 
-  static double sum(const std::vector<Share>& shares) {
-    return std::accumulate(shares.begin(), shares.end(), 0.0,
-                           [](double bytes, const Share& share) { return bytes + share.weight; });
-  }
-
   /// Fills the nodes to one level. Returns nothing if they cannot hold `bytes`.
   std::vector<Share> pour(double bytes, std::span<const NodeIndex> nodes, double fill) const {
     double low = 0, high = 0;
     for (const NodeIndex node : nodes) high = std::max(high, 2 * (held_[node] + bytes) / power(node));
-    if (sum(room(nodes, high, fill)) < bytes) return {};
+    if (weight_of(room(nodes, high, fill)) < bytes) return {};
     for (int halvings = 0; halvings < 60; ++halvings) {
       const double level = 0.5 * (low + high);
-      (sum(room(nodes, level, fill)) < bytes ? low : high) = level;
+      (weight_of(room(nodes, level, fill)) < bytes ? low : high) = level;
     }
     return room(nodes, high, fill);
   }
@@ -127,11 +145,13 @@ class Estate {
   }
 
   Layout layout() const {
-    Layout layout{old_.tree, static_cast<uint32_t>(successors_.size())};
+    std::vector<std::vector<BoxTree::Index>> leaves(old_.nodes);
     for (BoxTree::Index index = 0; index < old_.tree.branches().size(); ++index) {
-      const BoxTree::Branch& branch = old_.tree[index];
-      if (branch.leaf()) share_out(layout.tree, index, branch.box, heirs_[branch.value]);
+      if (old_.tree[index].leaf()) leaves[old_.tree[index].value].push_back(index);
     }
+    Layout layout{old_.tree, static_cast<uint32_t>(successors_.size())};
+    for (NodeIndex region = 0; region < old_.nodes; ++region)
+      deal(layout.tree, leaves[region], heirs_[region]);
     return layout;
   }
 

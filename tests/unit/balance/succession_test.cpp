@@ -62,6 +62,19 @@ TEST(Succession, AnyCountCanFollowAnyOther) {
   }
 }
 
+TEST(Succession, BoxesDoNotMultiplyWhenNodesComeAndGo) {
+  const Domain domain = cube(20);
+  Layout layout = equal_boxes(domain, 8);
+  for (int change = 0; change < 40; ++change) {
+    std::vector<uint64_t> bytes;
+    std::vector<Successor> nodes(layout.nodes == 8 ? 7 : 8);
+    for (NodeIndex node = 0; node < layout.nodes; ++node) bytes.push_back(1e6 * volume_of(layout, node));
+    for (NodeIndex node = 0; node < 7; ++node) nodes[node].was = (node + 1) % layout.nodes;
+    layout = Layout::parse(succeed(domain, layout, bytes, nodes).layout.serialise());
+    ASSERT_LT(layout.tree.branches().size() / 2, 8U + 7 * (change + 1));
+  }
+}
+
 TEST(Succession, FullNodesInheritNothingAndSmallOnesShed) {
   Cluster cluster(3);
   cluster.nodes.pop_back();
