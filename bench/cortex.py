@@ -3,7 +3,7 @@
 
 from benchmark import Benchmark, Result, require
 
-SCALE = 8.5
+SCALE = 8.1
 STEPS = 1000
 
 
