@@ -54,6 +54,7 @@ int run_command(int count, char** arguments) {
   add_run_commands(app);
   add_reference_command(app);
   add_model_commands(app);
+  add_check_command(app);
   add_node_command(app);
   add_client_commands(app);
   add_status_command(app);
