@@ -200,9 +200,7 @@ void Shelf::inventory(Vault::Done<std::vector<Piece>> done) {
              from_disk([this, done](std::error_code, const std::vector<Disk::Entry>& files) {
                const auto seen = after_calls(files.size() + 1, [this, done] {
                  scanned_ = true;
-                 std::vector<Piece> pieces;
-                 for (const auto& [name, piece] : whole_) pieces.push_back(piece);
-                 done(std::move(pieces));
+                 done(held());
                });
                // Disk operations keep their order, so whatever is known to be whole was there to be listed.
                std::erase_if(whole_, [&](const auto& known) {
@@ -212,6 +210,12 @@ void Shelf::inventory(Vault::Done<std::vector<Piece>> done) {
                for (const Disk::Entry& file : files) recognise(file, seen);
                seen();
              }));
+}
+
+std::vector<Piece> Shelf::held() const {
+  std::vector<Piece> pieces;
+  for (const auto& [name, piece] : whole_) pieces.push_back(piece);
+  return pieces;
 }
 
 /// Adds a file to `whole_` if it is a whole piece. An earlier process may have died before its last sync.

@@ -22,6 +22,7 @@ class Shelf {
   void read(const std::string& name, vault_wire::Read read, ModelPtr model, Calls::Answer answer);
 
   void inventory(Vault::Done<std::vector<Piece>> done);
+  std::vector<Piece> held() const;
   void on_change(std::function<void()> changed) { changed_ = std::move(changed); }
   /// Removes the run's files whose names are `unwanted`.
   void remove_if(uint64_t run, std::function<bool(const std::string& name)> unwanted,

@@ -144,6 +144,8 @@ Vault::JobPtr Vault::verify(std::vector<Piece> pieces, ModelPtr model, HoldersPt
 
 void Vault::inventory(Done<std::vector<Piece>> done) { parts_->shelf.value().inventory(std::move(done)); }
 
+std::vector<Piece> Vault::held() const { return parts_->shelf.value().held(); }
+
 void Vault::on_change(std::function<void()> changed) { parts_->shelf.value().on_change(std::move(changed)); }
 
 void Vault::keep_only(KeepOrder order, std::function<void()> done) {

@@ -156,6 +156,8 @@ class Vault {
   /// The whole pieces on this node's disk, synced, with this node as their only holder.
   /// A copy that has been found damaged is left out until it has been written again.
   void inventory(Done<std::vector<Piece>> done);
+  /// The same without waiting for the disk: the last inventory, and all changes made here since.
+  std::vector<Piece> held() const;
   /// `changed` is called soon after the inventory may have changed.
   void on_change(std::function<void()> changed);
   /// Deletes from this node's disk what the run no longer needs.

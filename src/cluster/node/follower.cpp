@@ -5,6 +5,7 @@ namespace {
 
 /// How much later than its interval a pulse may come before the store is asked who leads.
 constexpr Duration pulse_allowance = 1500ms;
+constexpr Duration scan_period = 10s;
 
 KeepOrder decode(const wire::Housekeeping::Keep& keep) {
   KeepOrder order{.moment = wire::decode(keep.moment()), .blobs = {keep.blobs().begin(), keep.blobs().end()}};
@@ -16,8 +17,7 @@ KeepOrder decode(const wire::Housekeeping::Keep& keep) {
 
 Follower::Follower(const Services& services, Hooks hooks)
     : services_(services), hooks_(std::move(hooks)), ticker_(services.loop, tick_period, [this] { tick(); }) {
-  services_.vault.on_change(lifetime_.guard([this] { inventory_stale_ = true; }));
-  take_inventory();
+  scan_disk();
 }
 
 void Follower::follow(const wire::Term& term, const Address& coordinator) {
@@ -33,11 +33,6 @@ Address Follower::coordinator() const { return in_touch() ? tie_->coordinator : 
 bool Follower::in_touch() const {
   return tie_ && tie_->heard &&
          services_.loop.now() - *tie_->heard < heartbeat_interval(tie_->nodes) + pulse_allowance;
-}
-
-void Follower::beat() {
-  if (taking_inventory_) return;
-  inventory_stale_ ? take_inventory() : send();
 }
 
 void Follower::receive(const wire::Pulse& pulse) {
@@ -65,24 +60,30 @@ void Follower::tick() {
   if (services_.loop.now() - sent_ >= interval - tick_period / 2) beat();
 }
 
-void Follower::take_inventory() {
-  taking_inventory_ = true;
-  inventory_stale_ = false;
-  services_.vault.inventory(lifetime_.guard([this](const std::vector<Piece>& pieces) {
-    taking_inventory_ = false;
-    inventory_.set_version(inventory_.version() + 1);
-    inventory_.clear_copies();
-    for (const Piece& piece : pieces) {
-      wire::Heartbeat::Copy& copy = *inventory_.add_copies();
-      copy.set_name(piece.name);
-      copy.set_seal(piece.seal);
-    }
-    send();
+/// Finds files that have vanished. Only the first heartbeat waits for this: a slow disk is no death.
+void Follower::scan_disk() {
+  services_.vault.inventory(lifetime_.guard([this](const std::vector<Piece>&) {
+    services_.loop.after(scan_period, lifetime_.guard([this] { scan_disk(); }));
+    if (!std::exchange(scanned_, true)) beat();
   }));
 }
 
-void Follower::send() {
-  if (!tie_) return;
+void Follower::take_inventory() {
+  std::vector<Piece> held = services_.vault.held();
+  if (inventory_.version() != 0 && held == held_) return;
+  held_ = std::move(held);
+  inventory_.set_version(inventory_.version() + 1);
+  inventory_.clear_copies();
+  for (const Piece& piece : held_) {
+    wire::Heartbeat::Copy& copy = *inventory_.add_copies();
+    copy.set_name(piece.name);
+    copy.set_seal(piece.seal);
+  }
+}
+
+void Follower::beat() {
+  if (!tie_ || !scanned_) return;
+  take_inventory();
   sent_ = services_.loop.now();
   wire::Heartbeat heartbeat;
   *heartbeat.mutable_term() = tie_->term;

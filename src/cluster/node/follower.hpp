@@ -37,7 +37,7 @@ class Follower {
  private:
   void tick();
   void take_inventory();
-  void send();
+  void scan_disk();
   void tidy(const wire::Housekeeping& housekeeping);
   bool in_touch() const;
 
@@ -58,8 +58,8 @@ class Follower {
   Duration sent_{};
 
   wire::Heartbeat::Inventory inventory_;
-  bool inventory_stale_ = true;
-  bool taking_inventory_ = false;
+  std::vector<Piece> held_;  ///< what it was made from
+  bool scanned_ = false;
 
   Ticker ticker_;
   Lifetime lifetime_;
