@@ -15,6 +15,9 @@ void add_model_commands(CLI::App& app);
 void add_node_command(CLI::App& app);
 void add_client_commands(CLI::App& app);
 void add_status_command(CLI::App& app);
+void add_export_command(CLI::App& app);
+void add_verify_command(CLI::App& app);
+void add_saved_step_commands(CLI::App& app);
 void add_cluster_commands(CLI::App& app);
 
 constexpr uint64_t most_steps = uint64_t{1} << 48;

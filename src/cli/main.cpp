@@ -59,6 +59,9 @@ int run_command(int count, char** arguments) {
   add_client_commands(app);
   add_status_command(app);
   add_cluster_commands(app);
+  add_export_command(app);
+  add_verify_command(app);
+  add_saved_step_commands(app);
   app.footer("Example:\n  halo run epidemic --seed 1 --steps 1000 --dir runs/measles");
   try {
     app.parse(count, arguments);

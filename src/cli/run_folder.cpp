@@ -12,6 +12,7 @@
 #include "cli/reporter.hpp"
 #include "keeper/keepers.hpp"
 #include "model/files.hpp"
+#include "output/archive.hpp"
 
 namespace halo::cli {
 namespace {
@@ -53,6 +54,10 @@ bool rehome(const fs::path& file, const fs::path& name, std::span<const fs::path
 
 RunFolder RunFolder::existing(const fs::path& path) {
   RunFolder folder(path.empty() ? "." : path);
+  if (is_archive(folder.path_)) {
+    throw BadInput(fmt::format(
+        "{0} is an archive; go on from it with `halo run --from {0} --steps N --dir NEW`", path.string()));
+  }
   if (!is_there(folder.definition_file()) && !is_there(folder.path_ / "nodes")) {
     throw BadInput(fmt::format("{} holds no run; give the --dir of an earlier `halo run`", path.string()));
   }

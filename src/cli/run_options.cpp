@@ -1,11 +1,15 @@
 #include "cli/run_options.hpp"
 
+#include <fmt/format.h>
+
 #include <map>
 
 #include "cli/commands.hpp"
+#include "cli/opened_run.hpp"
 #include "model/files.hpp"
 #include "model/load.hpp"
 #include "model/resolve.hpp"
+#include "output/import.hpp"
 
 namespace halo::cli {
 namespace {
@@ -16,28 +20,80 @@ const std::map<std::string, RunDefinition::Codec> codecs = {
 const std::map<std::string, RunDefinition::Instructions> instruction_sets = {
     {"scalar", RunDefinition::SCALAR}, {"avx2", RunDefinition::AVX2}, {"avx512", RunDefinition::BEST}};
 
+/// What `options` do not give is taken from `origin`, which may be null.
+Submission with_model(const ModelOptions& options, SavedRun* origin) {
+  Settings settings = options.settings();
+  if (origin != nullptr) settings.merge(settings_of(origin->definition()));
+  Submission submission;
+  if (options.model.empty()) {
+    submission.plugin = origin->blob(origin->files().model);
+    submission.model = load_model(submission.plugin, settings);
+    submission.definition.set_model_name(origin->definition().model_name());
+  } else {
+    const std::filesystem::path plugin = resolve_model(options.model);
+    submission.plugin = read_file(plugin);
+    submission.model = load_model(plugin, settings);
+    submission.definition.set_model_name(std::filesystem::path(options.model).stem());
+  }
+  submission.definition.mutable_settings()->insert(settings.begin(), settings.end());
+  return submission;
+}
+
+void start_from(Import import, uint64_t step, Submission& submission) {
+  if (submission.definition.steps() < step) {
+    throw BadInput(fmt::format("--steps is the last step, counted from 0, so it must be at least {}", step));
+  }
+  submission.definition.set_import_hash(import.hash);
+  submission.definition.set_first_step(step);
+  submission.next_parcel = std::move(import.next_parcel);
+}
+
 }  // namespace
 
 void ScenarioOptions::add_to(CLI::App& command) {
   model.add_to(command);
-  add_number(command, "--seed", seed, "Decides every random number")->required();
+  add_number(command, "--seed", seed, "Decides every random number; required, unless --from gives it");
+  command.get_option("model")->required(false);
   add_number(command, "--steps", steps, "The last step", 0, most_steps)->required();
   add_number(command, "--save-every", save_every,
              "Save at multiples of this; 0: only the last step; default: chosen from the cost of a save", 0,
              most_steps);
+
+  const std::string start = "Another first state than the model's own";
+  CLI::Option* file =
+      command.add_option("--import", import_path, "Agents from CSV or HDF5; see docs/files.md");
+  file->type_name("FILE")->group(start);
+  command
+      .add_option("--from", from,
+                  "A saved step of an archive, a run's folder or a cluster file. Its model, seed and "
+                  "parameters are used unless others are given")
+      ->type_name("PATH")
+      ->excludes(file)
+      ->group(start);
+  add_number(command, "--from-step", from_step, "Which step that is (default: the last saved; 0 for a file)",
+             0, most_steps)
+      ->group(start);
 }
 
 Submission ScenarioOptions::prepare() const {
-  const Settings settings = model.settings();
-  const std::filesystem::path plugin = resolve_model(model.model);
-  Submission submission{.plugin = read_file(plugin), .model = load_model(plugin, settings)};
+  const std::shared_ptr<SavedRun> origin =
+      from.empty() ? nullptr : OpenedRun({.place = {.cluster = from}}).saved();
+  if (!origin && model.model.empty()) throw BadInput("name a model, or a saved step with --from");
+  if (!origin && !seed) throw BadInput("--seed is required");
+  if (from_step && !origin && import_path.empty()) throw BadInput("--from-step needs --from or --import");
+
+  Submission submission = with_model(model, origin.get());
   RunDefinition& definition = submission.definition;
-  definition.set_model_name(std::filesystem::path(model.model).stem());
-  definition.mutable_settings()->insert(settings.begin(), settings.end());
-  definition.set_seed(seed);
+  definition.set_seed(seed ? *seed : origin->definition().seed());
   definition.set_steps(steps);
   if (save_every) definition.set_save_every(*save_every);
   definition.set_engine_version(HALO_VERSION);
+  if (origin) {
+    const Manifest& state = origin->state(from_step);
+    start_from(import_state(submission.model, origin, state), state.id.step, submission);
+  } else if (!import_path.empty()) {
+    start_from(import_file(submission.model, import_path), from_step.value_or(0), submission);
+  }
   return submission;
 }
 

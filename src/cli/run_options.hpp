@@ -13,13 +13,16 @@ namespace halo::cli {
 /// What is computed and reported. The reference takes these too.
 struct ScenarioOptions {
   ModelOptions model;
-  uint64_t seed = 0;
+  std::optional<uint64_t> seed;
   uint64_t steps = 0;
   std::optional<uint64_t> save_every;
+  std::string import_path;  ///< a file with the first state
+  std::string from;         ///< or a run whose saved step is that
+  std::optional<uint64_t> from_step;
 
   void add_to(CLI::App& command);
 
-  /// Finds, builds and loads the model. Throws BadInput.
+  /// Finds, builds and loads the model, and opens any first state. Throws BadInput.
   Submission prepare() const;
 };
 

@@ -1,0 +1,70 @@
+#include "cli/opened_run.hpp"
+
+#include <fmt/format.h>
+
+#include "cli/commands.hpp"
+#include "cli/run_folder.hpp"
+#include "output/archive.hpp"
+
+namespace halo::cli {
+namespace {
+
+/// A run that goes on may delete its last save between the reading of its record and that of its files.
+SavedRun open_folder(const RunFolder& folder) {
+  for (int attempts_left = 100;; --attempts_left) {
+    const std::optional<RunRecord> record = folder.record();
+    if (!record) throw BadInput(fmt::format("the run in {} has saved nothing", folder.path().string()));
+    SavedRun run = SavedRun::in_folders(folder.data_folders(), *record);
+    if (run.states().empty() || attempts_left == 0) return run;
+    const uint32_t copies = redundancy_of(run.definition(), run.holders().size()).copies;
+    if (count_copies(run.state().pieces, run.holders()).copies >= copies) return run;
+    if (status_of(folder.record().value_or(*record)).saved_step() == status_of(*record).saved_step())
+      return run;
+  }
+}
+
+struct Link {
+  explicit Link(const ClusterOptions& options) : connection(options, reporter) {}
+  Reporter reporter{/*json=*/false};
+  Connection connection;
+};
+
+}  // namespace
+
+void SourceOptions::add_to(CLI::App& command) {
+  place.add_to(command, /*positional=*/true);
+  command.get_option("--cluster")
+      ->description("The folder of a run, an archive, or a running cluster's file");
+  add_number(command, "--run", run, "Which of a cluster's runs (default: the latest)", 1);
+}
+
+OpenedRun::OpenedRun(const SourceOptions& options) {
+  const std::string& path = options.place.cluster;
+  std::error_code unreadable;
+  if (is_archive(path)) {
+    saved_ = std::make_shared<SavedRun>(open_archive(path));
+  } else if (!std::filesystem::is_regular_file(path, unreadable)) {
+    saved_ = std::make_shared<SavedRun>(open_folder(RunFolder::existing(path)));
+  } else {
+    on_cluster_ = true;
+    const auto link = std::make_shared<Link>(options.place);
+    Connection& connection = link->connection;
+    auto catalogue =
+        connection.ask<RunCatalogue>([&](Client& client, auto done) { client.catalogue(options.run, done); });
+    saved_ = std::make_shared<SavedRun>(
+        SavedRun::Access{link, &connection.loop(), &connection.client().vault(), catalogue.holders},
+        std::move(catalogue.run));
+  }
+}
+
+uint32_t OpenedRun::copies() const {
+  const size_t holders = saved_->holders().size();
+  return on_cluster_ || holders > 1 ? redundancy_of(saved_->definition(), holders).copies : 1;
+}
+
+void OpenedRun::report_faults() const {
+  for (const CopyFault& fault : saved_->faults())
+    fmt::print(stderr, "halo: {}; another copy was read\n", fault.text());
+}
+
+}  // namespace halo::cli

@@ -1,0 +1,36 @@
+// Finds a run's saved steps from what a user names: a run's folder, an archive, or a cluster file.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "cli/connection.hpp"
+#include "output/saved_run.hpp"
+
+namespace halo::cli {
+
+struct SourceOptions {
+  ClusterOptions place;  ///< `place.cluster` is the path
+  uint64_t run = 0;
+
+  /// The path is the command's first argument, and may also be given as --cluster.
+  void add_to(CLI::App& command);
+};
+
+class OpenedRun {
+ public:
+  /// Throws BadInput.
+  explicit OpenedRun(const SourceOptions& options);
+
+  const std::shared_ptr<SavedRun>& saved() const { return saved_; }
+  /// How many there should be of each piece.
+  uint32_t copies() const;
+  /// Warns of the damaged copies that reading has met.
+  void report_faults() const;
+
+ private:
+  bool on_cluster_ = false;
+  std::shared_ptr<SavedRun> saved_;
+};
+
+}  // namespace halo::cli

@@ -1,0 +1,148 @@
+#include "output/archive.hpp"
+
+#include <fmt/format.h>
+
+#include "base/checksum.hpp"
+#include "model/files.hpp"
+#include "output/output_file.hpp"
+#include "platform/real/files.hpp"
+
+namespace halo {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* record_name = "archive.record";
+constexpr uint64_t piece_bytes = uint64_t{1} << 30;
+constexpr size_t piece_entries = 100'000;
+
+class PieceWriter {
+ public:
+  PieceWriter(const fs::path& folder, std::string name) : name_(std::move(name)), file_(folder / name_) {}
+
+  void add(Bytes content, const Box& box) {
+    const StoredEntry stored = to_stored(std::move(content), box);
+    file_.write(text_of(stored.bytes));
+    index_.entries.push_back(stored.entry);
+    bytes_ += stored.bytes.size();
+  }
+
+  bool full() const { return bytes_ >= piece_bytes || index_.entries.size() >= piece_entries; }
+
+  Piece finish() {
+    file_.write(text_of(index_.serialise()));
+    sync_path(file_.commit());
+    return {name_, index_.file_bytes(), index_.seal(), index_.box()};
+  }
+
+ private:
+  std::string name_;
+  OutputFile file_;
+  PieceIndex index_;
+  uint64_t bytes_ = 0;
+};
+
+/// The history up to `step`, as one chapter for each few megabytes.
+void copy_history(SavedRun& run, uint64_t step, ArchiveWriter& writer, History& history) {
+  constexpr size_t chapter_bytes = size_t{4} << 20;
+  Announcements chapter;
+  size_t bytes = 0;
+  uint64_t count = 0;
+  run.for_each_announced([&](const SavedStep& saved) {
+    if (saved.step() > step) return;
+    *chapter.add_entries()->mutable_saved() = saved;
+    ++count;
+    bytes += saved.ByteSizeLong();
+    if (bytes < chapter_bytes) return;
+    History::Chapter& entry = *history.add_chapters();
+    entry.set_blob(std::string(text_of(serialise(writer.add_blob(bytes_of(chapter.SerializeAsString()))))));
+    entry.set_end(count);
+    entry.set_latest_step(saved.step());
+    chapter.Clear();
+    bytes = 0;
+  });
+  *history.mutable_recent() = chapter.entries();
+}
+
+}  // namespace
+
+bool is_archive(const fs::path& folder) {
+  std::error_code unreadable;
+  return fs::exists(folder / record_name, unreadable);
+}
+
+SavedRun open_archive(const fs::path& folder) {
+  const Bytes bytes = read_file(folder / record_name);
+  Reader in(bytes);
+  const auto expected = in.get<uint64_t>();
+  const ByteView value = in.take(in.left());
+  if (checksum(value) != expected) throw Corrupt((folder / record_name).string() + " is damaged");
+  const Record record = decode_record(std::string(text_of(value)));
+  if (record.runs_size() != 1) throw Corrupt((folder / record_name).string() + " names no run");
+  return SavedRun::in_folders({folder}, record.runs(0));
+}
+
+void write_archive(SavedRun& run, const Manifest& state, const fs::path& folder) {
+  ArchiveWriter writer(folder, run.record().id());
+  RunFiles files{.model = writer.add_blob(run.blob(run.files().model))};
+  const World& world = run.model()->world;
+  ParcelStream parcels(run, state.pieces);
+  const Manifest& copy =
+      files.saves.emplace_back(writer.add_state(world, state.id.step, [&] { return parcels.next(); }));
+  if (copy.digest != state.digest || copy.agents != state.agents) {
+    throw Corrupt(fmt::format("step {} was saved with digest {}, but reads as {}", state.id.step,
+                              state.digest.hex(), copy.digest.hex()));
+  }
+  RunRecord record;
+  record.set_id(run.record().id());
+  record.set_phase(RUN_STOPPED);
+  *record.mutable_definition() = run.definition();
+  files.write_to(record);
+  copy_history(run, state.id.step, writer, *record.mutable_history());
+  writer.finish(record);
+}
+
+ArchiveWriter::ArchiveWriter(fs::path folder, uint64_t run) : folder_(fs::absolute(folder)), run_(run) {
+  std::error_code error;
+  if (fs::exists(folder_, error) && !(fs::is_directory(folder_) && fs::is_empty(folder_))) {
+    throw BadInput(fmt::format("{} is not an empty folder; choose another for the archive", folder.string()));
+  }
+}
+
+Piece ArchiveWriter::add_blob(Bytes content) {
+  PieceWriter piece(folder_, blob_name({run_}, content));
+  piece.add(std::move(content), everywhere);
+  return piece.finish();
+}
+
+Manifest ArchiveWriter::add_state(const World& world, uint64_t step,
+                                  const std::function<Bytes()>& next_parcel) {
+  Manifest manifest{{run_, step}};
+  for (Bytes bytes = next_parcel(); !bytes.empty();) {
+    PieceWriter piece(folder_, piece_name(manifest.id, 0, static_cast<uint32_t>(manifest.pieces.size())));
+    for (; !bytes.empty() && !piece.full(); bytes = next_parcel()) {
+      const ParcelView parcel = unpack(world, bytes);
+      manifest.agents += parcel.agents();
+      manifest.digest += digest_of(world, parcel);
+      piece.add(std::move(bytes), parcel.box);
+    }
+    manifest.pieces.push_back(piece.finish());
+  }
+  return manifest;
+}
+
+void ArchiveWriter::finish(const RunRecord& run) {
+  for (const fs::path& folder : {folder_ / run_folder(run_), folder_ / vault_folder, folder_})
+    sync_path(folder);
+  Record record;
+  *record.add_runs() = run;
+  const std::string value = encode_record(record);
+  Bytes bytes;
+  put(bytes, checksum(view_of(value)));
+  bytes.append(view_of(value));
+  OutputFile file(folder_ / record_name);
+  file.write(text_of(bytes));
+  for (const fs::path& path : {file.commit(), folder_, folder_ / ".."}) sync_path(path);
+}
+
+}  // namespace halo

@@ -1,0 +1,128 @@
+#include "output/local_vaults.hpp"
+
+#include <deque>
+#include <fstream>
+#include <map>
+
+namespace halo {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Hands messages to the others of this process.
+class InProcessNetwork final : public Network {
+ public:
+  using Listeners = std::map<Address, Listener>;
+  InProcessNetwork(Loop& loop, Listeners& listeners, Address address)
+      : loop_(loop), listeners_(listeners), address_(std::move(address)) {}
+
+  const Address& address() const override { return address_; }
+  void listen(Lane, Listener listener) override { listeners_[address_] = std::move(listener); }
+  void send(const Address& to, Lane, Bytes message) override {
+    loop_.after({}, [this, to, message = std::move(message)]() mutable {
+      listeners_.at(to).received(address_, std::move(message));
+    });
+  }
+  size_t queued_bytes(const Address&, Lane) const override { return 0; }
+  void disconnect(const Address&, Lane) override {}
+  uint64_t sent_bytes(Lane) const override { return 0; }
+
+ private:
+  Loop& loop_;
+  Listeners& listeners_;
+  Address address_;
+};
+
+/// Refuses all but `read`.
+class ReadOnlyDisk final : public Disk {
+ public:
+  ReadOnlyDisk(Loop& loop, fs::path folder) : loop_(loop), folder_(std::move(folder)) {}
+
+  bool has(const std::string& path, bool pin) {
+    std::ifstream file(folder_ / path, std::ios::binary);
+    if (!file) return false;
+    if (pin) pinned_[path] = std::move(file);
+    return true;
+  }
+
+  void read(const std::string& path, uint64_t offset, uint64_t count,
+            std::function<void(std::error_code, Bytes)> done) override {
+    loop_.after({}, [=, this] {
+      std::ifstream opened;
+      if (!pinned_.contains(path)) opened.open(folder_ / path, std::ios::binary);
+      std::ifstream& file = pinned_.contains(path) ? pinned_[path] : opened;
+      if (!file.is_open()) return done(make_error_code(std::errc::no_such_file_or_directory), {});
+      Bytes bytes(count);
+      file.clear();
+      file.seekg(static_cast<std::streamoff>(offset));
+      file.read(reinterpret_cast<char*>(bytes.data()), static_cast<std::streamsize>(count));
+      bytes.resize(file.gcount());
+      done(file.bad() ? make_error_code(std::errc::io_error) : std::error_code(), std::move(bytes));
+    });
+  }
+
+  void write(const std::string&, uint64_t, std::shared_ptr<const Bytes>, Done done) override { refuse(done); }
+  void sync(const std::string&, Done done) override { refuse(done); }
+  void replace(const std::string&, Bytes, Done done) override { refuse(done); }
+  void remove(const std::string&, Done done) override { refuse(done); }
+  void list(const std::string&, std::function<void(std::error_code, std::vector<Entry>)> done) override {
+    refuse([done](std::error_code error) { done(error, {}); });
+  }
+  uint64_t free_bytes() const override { return 0; }
+
+ private:
+  void refuse(const Done& done) {
+    loop_.after({}, [done] { done(make_error_code(std::errc::operation_not_supported)); });
+  }
+
+  Loop& loop_;
+  fs::path folder_;
+  std::map<std::string, std::ifstream> pinned_;
+};
+
+struct FolderVault {
+  FolderVault(Loop& loop, InProcessNetwork::Listeners& listeners, const fs::path& folder)
+      : network(loop, listeners, folder), disk(loop, folder), vault(loop, network, &disk, {.name = folder}) {}
+
+  InProcessNetwork network;
+  ReadOnlyDisk disk;
+  Vault vault;
+};
+
+}  // namespace
+
+struct LocalVaults::Parts {
+  RealLoop loop;
+  InProcessNetwork::Listeners listeners;
+  InProcessNetwork network{loop, listeners, ""};
+  Vault client{loop, network, nullptr, {}};
+  std::deque<FolderVault> folders;
+};
+
+LocalVaults::LocalVaults(const std::vector<fs::path>& folders) : parts_(std::make_unique<Parts>()) {
+  for (const fs::path& folder : folders)
+    parts_->folders.emplace_back(parts_->loop, parts_->listeners, folder);
+}
+
+LocalVaults::~LocalVaults() = default;
+
+RealLoop& LocalVaults::loop() { return parts_->loop; }
+
+Vault& LocalVaults::client() { return parts_->client; }
+
+HoldersPtr LocalVaults::holders() const {
+  auto holders = std::make_shared<Holders>();
+  for (const FolderVault& folder : parts_->folders) {
+    holders->push_back({.name = folder.network.address(), .address = folder.network.address()});
+  }
+  return holders;
+}
+
+void LocalVaults::locate(Piece& piece, bool pin) {
+  piece.holders.clear();
+  for (FolderVault& folder : parts_->folders) {
+    if (folder.disk.has(piece.name, pin)) piece.holders.push_back(folder.network.address());
+  }
+}
+
+}  // namespace halo

@@ -1,0 +1,120 @@
+#include "output/saved_run.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "model/load.hpp"
+#include "output/local_vaults.hpp"
+
+namespace halo {
+
+SavedRun::SavedRun(Access access, RunRecord record)
+    : access_(std::move(access)), record_(std::move(record)), files_(RunFiles::of(record_)) {}
+
+SavedRun SavedRun::in_folders(const std::vector<std::filesystem::path>& folders, RunRecord record) {
+  const auto vaults = std::make_shared<LocalVaults>(folders);
+  SavedRun run({vaults, &vaults->loop(), &vaults->client(), vaults->holders()}, std::move(record));
+  for (Piece* piece : run.files_.pieces()) {
+    const bool latest = !run.files_.saves.empty() && id_in_name(piece->name) == run.files_.saves.back().id;
+    vaults->locate(*piece, latest);
+  }
+  return run;
+}
+
+const ModelPtr& SavedRun::model() {
+  if (!model_) model_ = load_model(blob(files_.model), settings_of(definition()));
+  return model_;
+}
+
+std::vector<const Manifest*> SavedRun::states() const {
+  std::vector<const Manifest*> states;
+  if (files_.imported) states.push_back(&*files_.imported);
+  for (const Manifest& save : files_.saves) {
+    if (!states.empty() && states.back()->id.step == save.id.step) states.pop_back();
+    states.push_back(&save);
+  }
+  return states;
+}
+
+const Manifest& SavedRun::state(std::optional<uint64_t> step) const {
+  const std::vector<const Manifest*> held = states();
+  if (held.empty()) throw BadInput("the run has saved no step yet");
+  if (!step) return *held.back();
+  std::vector<uint64_t> steps;
+  for (const Manifest* state : held) {
+    if (state->id.step == *step) return *state;
+    steps.push_back(state->id.step);
+  }
+  throw BadInput(fmt::format("step {} is not held; choose from {}, or run with --keep {}", *step,
+                             fmt::join(steps, ", "), *step));
+}
+
+Bytes SavedRun::blob(const Piece& piece) {
+  std::optional<Bytes> content;
+  const Vault::JobPtr job =
+      access_.vault->fetch_blob(piece, access_.holders, [&](const RestoreResult& result, Bytes bytes) {
+        take(result);
+        content = std::move(bytes);
+        access_.loop->stop();
+      });
+  while (!content) access_.loop->run();
+  return std::move(*content);
+}
+
+void SavedRun::for_each_announced(const std::function<void(const SavedStep&)>& visit) {
+  const auto visit_all = [&](const auto& announcements) {
+    for (const Announcement& announcement : announcements) {
+      if (announcement.has_saved()) visit(announcement.saved());
+    }
+  };
+  for (const Piece& piece : files_.chapters) {
+    const Bytes bytes = blob(piece);
+    Announcements chapter;
+    if (!chapter.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+      throw Corrupt(piece.name + " is not a part of a run's history");
+    }
+    visit_all(chapter.entries());
+  }
+  visit_all(record_.history().recent());
+}
+
+CheckResult SavedRun::verify(const std::vector<Piece>& pieces) {
+  const ModelPtr digested = pieces.empty() || is_blob(pieces[0].name) ? nullptr : model();
+  std::optional<CheckResult> check;
+  const Vault::JobPtr job = access_.vault->verify(pieces, digested, access_.holders, [&](CheckResult result) {
+    check = std::move(result);
+    access_.loop->stop();
+  });
+  while (!check) access_.loop->run();
+  faults_.insert(faults_.end(), check->faults.begin(), check->faults.end());
+  return std::move(*check);
+}
+
+void SavedRun::take(const RestoreResult& result) {
+  faults_.insert(faults_.end(), result.faults.begin(), result.faults.end());
+  if (!result.failure.empty()) throw std::runtime_error(result.failure);
+}
+
+ParcelStream::ParcelStream(SavedRun& run, std::vector<Piece> pieces, std::vector<Box> region) : run_(run) {
+  const auto deliver = [this](Bytes parcel, std::function<void()> freed) {
+    arrived_.emplace_back(std::move(parcel), std::move(freed));
+    run_.access_.loop->stop();
+  };
+  job_ = run.access_.vault->restore({std::move(pieces), std::move(region), run.access_.holders, deliver},
+                                    [this](const RestoreResult& result) {
+                                      run_.take(result);
+                                      ended_ = true;
+                                      run_.access_.loop->stop();
+                                    });
+}
+
+Bytes ParcelStream::next() {
+  while (arrived_.empty() && !ended_) run_.access_.loop->run();
+  if (arrived_.empty()) return {};
+  auto [parcel, freed] = std::move(arrived_.front());
+  arrived_.pop_front();
+  freed();
+  return std::move(parcel);
+}
+
+}  // namespace halo

@@ -1,0 +1,81 @@
+// A run's saved steps, wherever they are: on a cluster, in data folders or in an archive.
+// Every call waits for its answer, and throws std::runtime_error if no copy can give it.
+#pragma once
+
+#include <deque>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "checkpoint/vault.hpp"
+#include "cluster/record.hpp"
+#include "platform/real/real_loop.hpp"
+
+namespace halo {
+
+class SavedRun {
+ public:
+  /// How the pieces are reached.
+  struct Access {
+    std::shared_ptr<void> owner;  ///< keeps the next two alive
+    RealLoop* loop = nullptr;
+    Vault* vault = nullptr;
+    HoldersPtr holders;
+  };
+
+  /// The record's pieces must list their holders.
+  SavedRun(Access access, RunRecord record);
+  /// Looks for each piece in every folder. The last saved step stays readable while the run goes on.
+  static SavedRun in_folders(const std::vector<std::filesystem::path>& folders, RunRecord record);
+
+  const RunRecord& record() const { return record_; }
+  const RunDefinition& definition() const { return record_.definition(); }
+  const RunFiles& files() const { return files_; }
+  const Holders& holders() const { return *access_.holders; }
+
+  /// Loaded from the run's own plug-in, with its settings.
+  const ModelPtr& model();
+  /// The states that are held, by rising step: an imported one, and the saves.
+  std::vector<const Manifest*> states() const;
+  /// The last one unless a step is given. Throws BadInput, listing those that are held.
+  const Manifest& state(std::optional<uint64_t> step = {}) const;
+
+  Bytes blob(const Piece& piece);
+  /// Calls `visit` for every step that was ever announced as saved, in order.
+  void for_each_announced(const std::function<void(const SavedStep&)>& visit);
+  /// Has every copy read. The pieces are of one state, or all blobs.
+  CheckResult verify(const std::vector<Piece>& pieces);
+
+  /// The copies that reading has had to pass over.
+  const std::vector<CopyFault>& faults() const { return faults_; }
+
+ private:
+  friend class ParcelStream;
+  void take(const RestoreResult& result);
+
+  Access access_;
+  RunRecord record_;
+  RunFiles files_;
+  ModelPtr model_;
+  std::vector<CopyFault> faults_;
+};
+
+/// The parcels of some pieces, in no set order. It reads only a little ahead.
+class ParcelStream {
+ public:
+  /// Leaves out parcels that do not touch `region`. The others may hold things outside it.
+  ParcelStream(SavedRun& run, std::vector<Piece> pieces, std::vector<Box> region = {everywhere});
+  ParcelStream(const ParcelStream&) = delete;
+
+  /// No bytes at the end.
+  Bytes next();
+
+ private:
+  SavedRun& run_;
+  std::deque<std::pair<Bytes, std::function<void()>>> arrived_;
+  bool ended_ = false;
+  Vault::JobPtr job_;
+};
+
+}  // namespace halo

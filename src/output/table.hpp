@@ -1,0 +1,64 @@
+// A state seen as tables, one for each kind of agent, type of message and grid. Every file format is
+// written from these and read into them, so none needs to know more of a model.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "agents/parcel.hpp"
+
+namespace halo {
+
+using detail::Field;
+using detail::Scalar;
+
+/// What a row starts with. An agent's record follows its head, and a message's fields follow a Letter.
+struct AgentHead {
+  Id id;
+  Vec3 position;
+};
+struct VoxelRow {
+  std::array<int32_t, 3> voxel{};
+  int32_t unused = 0;
+  double value = 0;
+};
+
+struct Table {
+  enum class Group : uint8_t { agents, messages, grids };
+  Group group = Group::agents;
+  uint32_t index = 0;  ///< in the world's list for its group
+  std::string name;
+  /// With their offsets in a row. The head's come first; a model's field that has the name of one of
+  /// those is called "field.<name>".
+  std::vector<Field> fields;
+  size_t head_fields = 0;
+  size_t row_bytes = 0;
+
+  /// Null if there is none.
+  const Field* find(std::string_view field) const;
+};
+
+inline constexpr std::array<Table::Group, 3> all_groups = {Table::Group::agents, Table::Group::messages,
+                                                           Table::Group::grids};
+const char* name_of(Table::Group group);
+
+std::vector<Table> tables_of(const World& world, Table::Group group);
+
+/// Calls visit(row) for each row that the parcel has for the table.
+void for_each_row(const World& world, const ParcelView& parcel, const Table& table,
+                  const std::function<void(const std::byte* row)>& visit);
+
+/// Empty if states of one world are states of the other. Otherwise the first difference, in words.
+std::string difference_in_shape(const World& a, const World& b);
+
+/// One number of a field, as a CSV file has it: "heading.x", "genes.3", or "x" for a position.
+struct Column {
+  std::string name;
+  Scalar scalar = Scalar::u8;
+  size_t offset = 0;
+};
+std::vector<Column> columns_of(const Table& table);
+
+}  // namespace halo

@@ -1,0 +1,20 @@
+// Reads every copy of all that a run keeps, and compares it with what was recorded.
+#pragma once
+
+#include "output/saved_run.hpp"
+
+namespace halo {
+
+struct Verdict {
+  /// Null for the model and the history.
+  const Manifest* state = nullptr;
+  CopyCount sound;                    ///< the least number of sound copies that any piece has
+  bool intact = false;                ///< all can be read, and has the recorded digest
+  std::vector<std::string> problems;  ///< in words; none if all is as it should be
+};
+
+/// `copies` is how many there should be of each piece.
+Verdict verify_blobs(SavedRun& run, uint32_t copies);
+Verdict verify_state(SavedRun& run, const Manifest& state, uint32_t copies);
+
+}  // namespace halo

@@ -1,0 +1,56 @@
+// The reference's state as an archive in a scratch folder.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "model/files.hpp"
+#include "output/archive.hpp"
+#include "output/import.hpp"
+#include "reference/reference.hpp"
+#include "support/medley_cases.hpp"
+#include "support/sample_state.hpp"
+
+namespace halo {
+
+class Scratch {
+ public:
+  Scratch() { HALO_CHECK(mkdtemp(path_.data()) != nullptr); }
+  Scratch(const Scratch&) = delete;
+  ~Scratch() { std::filesystem::remove_all(path_); }
+  std::filesystem::path operator/(const std::string& name) const { return path_ + "/" + name; }
+
+ private:
+  std::string path_ = std::filesystem::temp_directory_path() / "halo-output-XXXXXX";
+};
+
+/// Saves a state of medley, cut into `slabs` parcels.
+inline SavedRun archived(const std::filesystem::path& folder, const medley::Case& one,
+                         const ParcelView& state, size_t slabs = 5) {
+  const ModelPtr model = one.load();
+  ArchiveWriter writer(folder, 1);
+  RunFiles files{.model = writer.add_blob(read_file(HALO_BUILD_DIR "/lib/halo/test_models/medley.so"))};
+  size_t slab = 0;
+  files.saves.push_back(writer.add_state(model->world, one.steps, [&] {
+    Bytes parcel;
+    while (parcel.empty() && slab < slabs)
+      parcel = clip(model->world, state, sample::slab(model->domain.box(), slab++, slabs));
+    return parcel;
+  }));
+  RunRecord record;
+  record.mutable_definition()->mutable_settings()->insert(one.settings.begin(), one.settings.end());
+  files.write_to(record);
+  writer.finish(record);
+  return open_archive(folder);
+}
+
+inline void run_case(Reference& reference, const medley::Case& one) {
+  reference.generate();
+  for (int step = 0; step < one.steps; ++step) reference.step();
+}
+
+inline void load_import(Reference& reference, const World& world, const Import& import, uint64_t step = 0) {
+  reference.generate(false);
+  for (Bytes parcel; !(parcel = import.next_parcel()).empty();) reference.load(unpack(world, parcel), step);
+}
+
+}  // namespace halo

@@ -1,0 +1,41 @@
+// Every awkward state comes back from every exact format with the same digest, and goes on the same way.
+#include "output/export.hpp"
+#include "unit/output/archived.hpp"
+
+namespace halo {
+namespace {
+
+class RoundTrip : public testing::TestWithParam<medley::Case> {};
+
+TEST_P(RoundTrip, KeepsEveryBit) {
+  const medley::Case& one = GetParam();
+  const Scratch scratch;
+  const ModelPtr model = one.load();
+  Reference original(model, 3);
+  run_case(original, one);
+  const Digest saved = original.digest();
+  SavedRun run = archived(scratch / "first", one, original.state());
+  original.step();
+
+  Workers workers(3);
+  export_csv(run, {scratch / "state.csv", {&run.state()}}, workers);
+  export_hdf5(run, {scratch / "state.h5", {&run.state()}}, workers);
+  write_archive(run, run.state(), scratch / "second");
+  const auto second = std::make_shared<SavedRun>(open_archive(scratch / "second"));
+
+  for (const Import& import :
+       {import_file(model, scratch / "state.csv"), import_file(model, scratch / "state.h5"),
+        import_state(model, second, second->state())}) {
+    Reference imported(model, 3);
+    load_import(imported, model->world, import, one.steps);
+    EXPECT_EQ(imported.digest(), saved);
+    imported.step();
+    EXPECT_EQ(imported.digest(), original.digest());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Medley, RoundTrip, testing::ValuesIn(medley::cases()),
+                         testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace halo
