@@ -84,11 +84,7 @@ int32_t to_quanta(Real scaled, bool in_range) {
 
 template <class SelfKind, class OtherKind, class Real, class Function>
 void evaluate_pairs(const Function function, const PairBatch batch) {
-#if defined(__clang__)
-#pragma clang loop vectorize(assume_safety)
-#else
-#pragma GCC ivdep
-#endif
+  HALO_INDEPENDENT
   for (size_t i = 0; i < batch.count; ++i) {
     const auto self = static_cast<int32_t>(batch.self[i]);
     const auto other = static_cast<int32_t>(batch.other[i]);

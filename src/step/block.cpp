@@ -5,6 +5,23 @@
 
 namespace halo {
 
+namespace {
+
+// No coordinate is negative, so their bits sort as they do, and integers let this loop vectorise.
+void widen_to_hold(std::span<const double> coordinates, double& low, double& high) {
+  auto least = std::bit_cast<int64_t>(low);
+  auto most = std::bit_cast<int64_t>(high);
+  for (const double& at : coordinates) {
+    const auto bits = load<int64_t>(reinterpret_cast<const std::byte*>(&at));
+    least = bits < least ? bits : least;
+    most = bits > most ? bits : most;
+  }
+  low = std::bit_cast<double>(least);
+  high = std::bit_cast<double>(most);
+}
+
+}  // namespace
+
 AgentColumns AgentTable::columns(size_t first, size_t count) const {
   return {count,
           ids.data() + first,
@@ -99,20 +116,12 @@ size_t Block::memory_bytes() const {
   return bytes;
 }
 
-Box Block::occupied() const {
+Box Block::occupied(Simd simd) const {
   Box bounds{box.high, box.low};
   for (const Kind& kind : kinds) {
     const std::array columns{&kind.agents.x, &kind.agents.y, &kind.agents.z};
     for (size_t axis = 0; axis < 3; ++axis) {
-      // No coordinate is negative, so their bits sort as they do, and integers let this loop vectorise.
-      auto low = std::bit_cast<int64_t>(bounds.low[axis]);
-      auto high = std::bit_cast<int64_t>(bounds.high[axis]);
-      for (const double at : *columns[axis]) {
-        low = std::min(low, std::bit_cast<int64_t>(at));
-        high = std::max(high, std::bit_cast<int64_t>(at));
-      }
-      bounds.low[axis] = std::bit_cast<double>(low);
-      bounds.high[axis] = std::bit_cast<double>(high);
+      detail::with_simd(simd, [&] { widen_to_hold(*columns[axis], bounds.low[axis], bounds.high[axis]); });
     }
   }
   return bounds;

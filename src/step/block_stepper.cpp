@@ -96,18 +96,22 @@ void BlockStepper::move_inside_block(size_t count, uint8_t* __restrict zones) {
   const double huge = domain.resolution() * 0x1p52;  // adding it rounds to the fixed-point lattice
   const Vec3 rounder{huge, huge, huge};
 
+  alignas(64) std::array<int32_t, batch_agents> wide;  // bytes in this loop would stop it from vectorising
+  std::copy_n(dead_.begin(), count, wide.begin());
+  HALO_INDEPENDENT
   for (size_t i = 0; i < count; ++i) {
     const Vec3 from{x[i], y[i], z[i]};
     const Vec3 target{to_x_[i], to_y_[i], to_z_[i]};
     const Vec3 placed = (target + rounder) - rounder;
-    const bool plain = inside(target) & inside(placed) &
-                       int{dot(placed - from, placed - from) <= longest_squared} & int{dead_[i] == 0};
+    const bool plain = inside(target) & inside(placed) & int{dot(placed - from, placed - from) <= longest_squared} &
+                       int{wide[i] == 0};
     x[i] = plain ? placed.x : from.x;
     y[i] = plain ? placed.y : from.y;
     z[i] = plain ? placed.z : from.z;
-    const auto zone = static_cast<uint8_t>(block_zones.at(placed));
-    zones[i] = plain ? zone : gone;
+    const auto zone = static_cast<int32_t>(block_zones.at(placed));
+    wide[i] = plain ? zone : gone;
   }
+  std::copy_n(wide.begin(), count, zones);
 }
 
 uint8_t BlockStepper::move_with_care(size_t agent) {

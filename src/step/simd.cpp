@@ -15,6 +15,11 @@ namespace {
 // that seeks keeps the fourth byte of the difference, which puts every other ghost out of reach.
 constexpr uint32_t kept_bytes(uint32_t code) { return code >= CellView::ghost_mark ? ~0U : 0xffffffU; }
 
+/// Places in a CellView.
+struct Run {
+  uint32_t from, length;
+};
+
 #if HWY_TARGET == HWY_AVX3 || HWY_TARGET == HWY_AVX2
 
 namespace hn = hwy::HWY_NAMESPACE;
@@ -32,19 +37,47 @@ HWY_INLINE hn::Vec<Ints> sums_of_squares(hn::Vec<Chars> v) {
 #endif
 }
 
-/// Appends the agents in places [from, to) that may be near `code`.
-HWY_INLINE uint32_t* scan(const CellView& cells, uint32_t code, uint32_t from, uint32_t to, uint32_t* out) {
+/// Which of a vector of codes may be near `code`.
+HWY_INLINE hn::Mask<Words> near(const CellView& cells, uint32_t code, hn::Vec<Words> others) {
   const auto own = hn::BitCast(Chars(), hn::Set(Words(), code & 0xffffffU));
   const auto kept = hn::BitCast(Chars(), hn::Set(Words(), kept_bytes(code)));
-  do {
-    const auto others = hn::BitCast(Chars(), hn::LoadU(Words(), cells.codes + from));
-    const auto squares = sums_of_squares(hn::Abs(hn::And(hn::Sub(others, own), kept)));
-    const auto near = hn::RebindMask(Words(), hn::Lt(squares, hn::Set(Ints(), cells.limit)));
-    const auto hits = hn::And(near, hn::FirstN(Words(), HWY_MIN(to - from, lanes)));
-    hn::StoreU(hn::Compress(hn::LoadU(Words(), cells.agents + from), hits), Words(), out);
-    out += hn::CountTrue(Words(), hits);
-    from += lanes;
-  } while (HWY_UNLIKELY(from < to));
+  const auto squares = sums_of_squares(hn::Abs(hn::And(hn::Sub(hn::BitCast(Chars(), others), own), kept)));
+  return hn::RebindMask(Words(), hn::Lt(squares, hn::Set(Ints(), cells.limit)));
+}
+
+HWY_INLINE uint32_t* append(hn::Vec<Words> agents, hn::Mask<Words> hits, uint32_t* out) {
+  hn::StoreU(hn::Compress(agents, hits), Words(), out);
+  return out + hn::CountTrue(Words(), hits);
+}
+
+/// Appends the agents in the runs that may be near `code`.
+template <size_t count>
+HWY_INLINE uint32_t* scan(const CellView& cells, uint32_t code, const std::array<Run, count>& runs, uint32_t* out) {
+  const auto hits_at = [&](uint32_t from, uint32_t length) HWY_ATTR {
+    return hn::And(near(cells, code, hn::LoadU(Words(), cells.codes + from)), hn::FirstN(Words(), length));
+  };
+  uint32_t lengths = 0;
+  HWY_UNROLL(9)
+  for (const Run& run : runs) lengths |= run.length;
+  if (HWY_LIKELY(lengths < lanes)) {
+    // All loads come before the first store, whose address they would otherwise have to wait for.
+    hn::Mask<Words> hits[count];
+    hn::Vec<Words> agents[count];
+    HWY_UNROLL(9)
+    for (size_t i = 0; i < count; ++i) {
+      hits[i] = hits_at(runs[i].from, runs[i].length);
+      agents[i] = hn::LoadU(Words(), cells.agents + runs[i].from);
+    }
+    HWY_UNROLL(9)
+    for (size_t i = 0; i < count; ++i) out = append(agents[i], hits[i], out);
+    return out;
+  }
+  HWY_UNROLL(9)
+  for (const Run& run : runs) {
+    for (uint32_t from = run.from, end = from + run.length; from < end; from += lanes) {
+      out = append(hn::LoadU(Words(), cells.agents + from), hits_at(from, HWY_MIN(end - from, lanes)), out);
+    }
+  }
   return out;
 }
 
@@ -87,16 +120,18 @@ size_t draw_vectors(const Id* ids, size_t count, uint64_t key, detail::RandomWor
 
 #else
 
-uint32_t* scan(const CellView& cells, uint32_t code, uint32_t from, uint32_t to, uint32_t* out) {
-  for (; from < to; ++from) {
-    const uint32_t other = cells.codes[from] & kept_bytes(code);
-    int32_t squares = 0;
-    for (int shift = 0; shift < 32; shift += 8) {
-      const auto difference = static_cast<int8_t>((other >> shift) - ((code & 0xffffffU) >> shift));
-      squares += difference * difference;
+uint32_t* scan(const CellView& cells, uint32_t code, std::span<const Run> runs, uint32_t* out) {
+  for (const Run& run : runs) {
+    for (uint32_t place = run.from; place < run.from + run.length; ++place) {
+      const uint32_t other = cells.codes[place] & kept_bytes(code);
+      int32_t squares = 0;
+      for (int shift = 0; shift < 32; shift += 8) {
+        const auto difference = static_cast<int8_t>((other >> shift) - ((code & 0xffffffU) >> shift));
+        squares += difference * difference;
+      }
+      *out = cells.agents[place];
+      out += squares < cells.limit ? 1 : 0;
     }
-    *out = cells.agents[from];
-    out += squares < cells.limit ? 1 : 0;
   }
   return out;
 }
@@ -120,21 +155,16 @@ size_t search(const CellView& view, const Seekers& all, size_t first, size_t eno
     const uint32_t code = seekers.codes[seeker];
     const uint32_t* const here = cells.starts + seekers.cells[seeker];
     const uint32_t* const own_first = found;
-    const auto scan_row = [&](const uint32_t* row)
-                              HWY_ATTR { found = scan(cells, code, row[-1], row[2], found); };
-    const auto scan_slab = [&](const uint32_t* row) HWY_ATTR {
-      scan_row(row - cells.row_cells);
-      scan_row(row);
-      scan_row(row + cells.row_cells);
+    const auto row = [&](ptrdiff_t y, ptrdiff_t z) HWY_ATTR {
+      const uint32_t* const middle = here + y * cells.row_cells + z * cells.slab_cells;
+      return Run{middle[-1], middle[2] - middle[-1]};
     };
     if constexpr (within) {
-      found = scan(cells, code, static_cast<uint32_t>(seeker + 1), here[2], found);
-      scan_row(here + cells.row_cells);
+      const auto next = static_cast<uint32_t>(seeker + 1);
+      found = scan(cells, code, std::array{Run{next, here[2] - next}, row(1, 0), row(-1, 1), row(0, 1), row(1, 1)}, found);
     } else {
-      scan_slab(here - cells.slab_cells);
-      scan_slab(here);
+      found = scan(cells, code, std::array{row(-1, -1), row(0, -1), row(1, -1), row(-1, 0), row(0, 0), row(1, 0), row(-1, 1), row(0, 1), row(1, 1)}, found);
     }
-    scan_slab(here + cells.slab_cells);
     fill(room.seeker + (own_first - room.found), room.seeker + (found - room.found), seekers.agents[seeker]);
   }
   out.count = found - room.found;

@@ -16,8 +16,7 @@ Surroundings::Surroundings(const Model& model, const Kernels& kernels)
 void Surroundings::enter(const Block& block, uint64_t state) {
   block_ = &block;
   state_ = state;
-  Box occupied;
-  detail::with_simd(kernels_.simd, [&] { occupied = block.occupied(); });
+  const Box occupied = block.occupied(kernels_.simd);
   const double reach = domain_.radius() + domain_.slack();
   window_.centre = occupied.centre();
   window_.half = 0.5 * occupied.size() + Vec3{reach, reach, reach};

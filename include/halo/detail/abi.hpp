@@ -10,6 +10,14 @@
 #include "halo/id.hpp"
 #include "halo/random.hpp"
 
+/// Says that no turn of the next loop reads what another writes.
+#if defined(__clang__)
+#pragma clang diagnostic ignored "-Wpass-failed"
+#define HALO_INDEPENDENT _Pragma("clang loop vectorize(assume_safety)")
+#else
+#define HALO_INDEPENDENT _Pragma("GCC ivdep")
+#endif
+
 namespace halo {
 
 class Parameters;

@@ -37,11 +37,23 @@ void show_one(const Kind& record, std::byte* visible, size_t index) {
   }
 }
 
-template <class Model, class Kind>
-void step_batch(const Model& model, const World& world, Batch& batch) {
+/// Records are the one thing that a step reads from main memory, so ask for them well ahead.
+template <class Kind>
+void prefetch(const Kind* record) {
+  constexpr size_t ahead_bytes = 3072;
+  if constexpr (sizeof(Kind) <= 512) {
+    for (size_t at = 0; at < sizeof(Kind); at += 64) {
+      // NOLINTNEXTLINE(performance-no-int-to-ptr): it may lie past the end, where a pointer may not
+      __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(record) + ahead_bytes + at), 0, 3);
+    }
+  }
+}
+
+template <class Model, class Kind> void step_batch(const Model& model, const World& world, Batch& batch) {
   const size_t count = batch.count;
   for (size_t i = 0; i < count; ++i) {
     batch.current = i;
+    prefetch(reinterpret_cast<const Kind*>(batch.records) + i);
     Agent<Kind> self(world, batch, i);
     model.step(self);
     batch.to_x[i] = self.target().x;
