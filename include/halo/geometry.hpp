@@ -62,6 +62,17 @@ Vector<Real> at_most(Vector<Real> a, std::type_identity_t<Real> longest) {
   return dot(a, a) > longest * longest ? a * (longest / length(a)) : a;
 }
 
+/// The shortest difference that is the same round a periodic wall. `period` may be infinite.
+constexpr double nearest_image(double difference, double period) {
+  const double half = 0.5 * period;
+  return difference > half ? difference - period : difference < -half ? difference + period : difference;
+}
+
+constexpr Vec3 nearest_image(Vec3 difference, Vec3 period) {
+  return {nearest_image(difference.x, period.x), nearest_image(difference.y, period.y),
+          nearest_image(difference.z, period.z)};
+}
+
 /// The points with low <= p < high on every axis.
 struct Box {
   Vec3 low, high;

@@ -11,6 +11,10 @@
 //   HALO_MODEL(Flock, Bird)
 #pragma once
 
+#include <algorithm>
+#include <array>
+#include <optional>
+
 #include "halo/detail/plugin.hpp"
 #include "halo/fields.hpp"
 #include "halo/geometry.hpp"

@@ -11,27 +11,52 @@
 
 namespace halo {
 
+template <class Kind>
+class Found;
+
 /// Another agent, as it was when the step began. `->` reaches its visible fields.
 template <class Kind>
 class Neighbour {
  public:
-  Neighbour(const detail::Crowd& crowd, const detail::Sighting& sighting) : crowd_(&crowd), seen_(sighting) {}
+  Neighbour(const detail::Crowd& crowd, const detail::Sighting& seen)
+      : crowd_(&crowd), x_(seen.offset.x), y_(seen.offset.y), z_(seen.offset.z), index_(seen.index) {}
 
   const Visible<Kind>* operator->() const {
-    return reinterpret_cast<const Visible<Kind>*>(crowd_->visible) + seen_.index;
+    return reinterpret_cast<const Visible<Kind>*>(crowd_->visible) + index_;
   }
-  Id id() const { return crowd_->ids[seen_.index]; }
+  Id id() const { return crowd_->ids[index_]; }
   Vec3 position() const {
-    const size_t at = seen_.index * crowd_->stride;
+    const size_t at = index_ * crowd_->stride;
     return {crowd_->x[at], crowd_->y[at], crowd_->z[at]};
   }
   /// From the agent to this neighbour, by the shortest way round periodic walls.
-  Vec3 offset() const { return seen_.offset; }
-  double distance() const { return std::sqrt(seen_.distance_squared); }
+  Vec3 offset() const { return {x_, y_, z_}; }
+  double distance() const { return length(offset()); }
 
  private:
-  const detail::Crowd* crowd_;
-  detail::Sighting seen_;
+  friend class Found<Kind>;
+  Neighbour() = default;
+
+  // Plain numbers, which the compiler keeps in registers.
+  const detail::Crowd* crowd_ = nullptr;
+  double x_ = 0, y_ = 0, z_ = 0;
+  size_t index_ = 0;
+};
+
+/// A neighbour or nothing. It reads like a std::optional, which would be copied through memory.
+template <class Kind>
+class Found {
+ public:
+  Found() = default;
+  Found(const detail::Crowd& crowd, const detail::Sighting& seen) : neighbour_(crowd, seen) {}
+
+  bool has_value() const { return neighbour_.crowd_ != nullptr; }
+  explicit operator bool() const { return has_value(); }
+  const Neighbour<Kind>& operator*() const { return neighbour_; }
+  const Neighbour<Kind>* operator->() const { return &neighbour_; }
+
+ private:
+  Neighbour<Kind> neighbour_;
 };
 
 /// All neighbours of one kind, in order of id.

@@ -3,7 +3,6 @@
 
 #include <cstdint>
 #include <limits>
-#include <optional>
 #include <span>
 #include <stdexcept>
 
@@ -53,11 +52,28 @@ class Agent : public Random {
 
   /// The neighbour with this id, if it is alive, of that kind and within the radius.
   template <class Other = Kind>
-  std::optional<Neighbour<Other>> find(Id id) const {
+  Found<Other> find(Id id) const {
+    if (!id || id == this->id()) return {};
     const uint32_t kind = detail::listed_index<Other>();
+    uint16_t* guess = nullptr;
+    if (batch_.guesses != nullptr) {
+      // Links last, and agents keep their places, so the one that is sought is mostly where it was.
+      guess = &batch_.guesses[index_][finds_++ % std::tuple_size_v<detail::Guesses>];
+      const detail::Crowd& crowd = *batch_.crowds[kind];
+      const uint32_t place = *guess;
+      if (place < crowd.count && crowd.ids[place] == id) [[likely]] {
+        const size_t at = place * crowd.stride;
+        const Vec3 offset =
+            nearest_image(Vec3{crowd.x[at], crowd.y[at], crowd.z[at]} - position_, batch_.period);
+        const double distance_squared = dot(offset, offset);
+        if (!(distance_squared < world_.radius * world_.radius)) return {};
+        return {crowd, {offset, distance_squared, place}};
+      }
+    }
     detail::Sighting found;
-    if (!id || !batch_.host->find(index_, kind, id, found)) return std::nullopt;
-    return Neighbour<Other>(batch_.host->crowd(kind), found);
+    if (!batch_.host->find(index_, kind, id, found)) return {};
+    if (guess != nullptr) *guess = static_cast<uint16_t>(found.index);
+    return {batch_.host->crowd(kind), found};
   }
 
   Sum sum(PairSum which) const {
@@ -129,6 +145,7 @@ class Agent : public Random {
   Kind& fields_;
   Vec3 position_, target_;
   uint32_t sent_ = 0;
+  mutable uint32_t finds_ = 0;
   bool dead_ = false;
 };
 

@@ -25,17 +25,8 @@ class Domain {
   /// The spacing of fixed-point positions; 0 for binary64.
   double resolution() const { return resolution_; }
 
-  /// The shortest difference that is the same round a periodic wall.
-  static double nearest(double difference, double period) {
-    const double half = 0.5 * period;
-    return difference > half ? difference - period : difference < -half ? difference + period : difference;
-  }
-
   /// From `from` to the nearest image of `to`.
-  Vec3 offset(Vec3 from, Vec3 to) const {
-    return {nearest(to.x - from.x, period_.x), nearest(to.y - from.y, period_.y),
-            nearest(to.z - from.z, period_.z)};
-  }
+  Vec3 offset(Vec3 from, Vec3 to) const { return nearest_image(to - from, period_); }
 
   /// Where an agent with this finite target ends up, or nothing if a wall absorbs it.
   std::optional<Vec3> place(Vec3 target) const;

@@ -20,6 +20,29 @@ void widen_to_hold(std::span<const double> coordinates, double& low, double& hig
   high = std::bit_cast<double>(most);
 }
 
+/// Spreads ten bits out to every third place, for a Morton code.
+uint64_t spread_bits(uint64_t bits) {
+  bits = (bits | bits << 16) & 0x030000ff;
+  bits = (bits | bits << 8) & 0x0300f00f;
+  bits = (bits | bits << 4) & 0x030c30c3;
+  return (bits | bits << 2) & 0x09249249;
+}
+
+/// Row i becomes what was row order[i] % 2^32.
+template <class T>
+void reorder(Array<T>& column, std::span<const uint64_t> order) {
+  if (column.empty()) return;
+  thread_local Bytes before;
+  before.clear();
+  before.append(std::as_bytes(std::span(column)));
+  const size_t row_bytes = before.size() / order.size();
+  auto* row = reinterpret_cast<std::byte*>(column.data());
+  for (const uint64_t from : order) {
+    copy_small(row, before.data() + static_cast<uint32_t>(from) * row_bytes, row_bytes);
+    row += row_bytes;
+  }
+}
+
 }  // namespace
 
 AgentColumns AgentTable::columns(size_t first, size_t count) const {
@@ -58,6 +81,22 @@ void AgentTable::remove(size_t index) {
     copy_small(shown(index), shown(last), format.visible_bytes);
   }
   resize(last);
+}
+
+void AgentTable::sort_by_place(const Box& box) {
+  const double scale = 1023 / std::max({box.size().x, box.size().y, box.size().z});
+  Array<uint64_t> order(size());
+  for (size_t i = 0; i < size(); ++i) {
+    const Vec3 at = scale * (position(i) - box.low);
+    uint64_t code = 0;
+    for (size_t axis = 0; axis < 3; ++axis) code |= spread_bits(static_cast<uint32_t>(at[axis])) << axis;
+    order[i] = code << 32 | i;
+  }
+  std::ranges::sort(order);
+  reorder(ids, order);
+  for (Array<double>* column : {&x, &y, &z}) reorder(*column, order);
+  reorder(records, order);
+  reorder(visible, order);
 }
 
 void AgentTable::reserve(size_t count) {
@@ -110,7 +149,8 @@ size_t Block::agents() const {
 size_t Block::memory_bytes() const {
   size_t bytes = sizeof(Block) + letters.capacity();
   for (const Kind& kind : kinds) {
-    bytes += sizeof(Kind) + kind.agents.memory_bytes() + kind.loose_ghosts.capacity();
+    bytes += sizeof(Kind) + kind.agents.memory_bytes() + kind.loose_ghosts.capacity() +
+             kind.guesses.capacity() * sizeof(detail::Guesses);
     for (const Bytes& zone : kind.rim[0]) bytes += 2 * zone.capacity();
   }
   return bytes;

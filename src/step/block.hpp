@@ -38,6 +38,8 @@ class AgentTable {
   void append(const Model& model, uint32_t kind, Id id, Vec3 position, const std::byte* record);
   /// Moves the last agent into the hole.
   void remove(size_t index);
+  /// Puts agents that are near each other in `box` near each other in the columns.
+  void sort_by_place(const Box& box);
   void reserve(size_t count);
   void trim();
   size_t memory_bytes() const;
@@ -82,6 +84,8 @@ struct Block {
     std::array<std::array<Bytes, Zones::count>, 2> rim{};
     std::vector<ByteView> remote_ghosts;  ///< tables of other nodes' blocks, where they were received
     Bytes loose_ghosts;                   ///< of agents that have just landed near, in another region
+    Array<detail::Guesses> guesses;       ///< for each agent, once the kind has been seen to follow links
+    size_t unsorted = 0;                  ///< arrivals since the agents were last sorted
     Array<const std::byte*> arrivals;     ///< migrants' rows, until they are taken in
   };
 

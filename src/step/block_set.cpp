@@ -102,6 +102,7 @@ void BlockSet::dissolve(std::unique_ptr<Block> block, const Evict& evict) {
       if (incoming[home] == 0) continue;
       AgentTable& taker = blocks_[home]->kinds[kind].agents;
       blocks_[home]->seconds += seconds_each * static_cast<double>(incoming[home]);
+      blocks_[home]->kinds[kind].unsorted += block->kinds[kind].unsorted * incoming[home] / table.size();
       taker.reserve(taker.size() + std::exchange(incoming[home], 0));
     }
     for (size_t i = 0; i < table.size(); ++i) {

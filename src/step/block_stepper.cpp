@@ -13,7 +13,8 @@ BlockStepper::BlockStepper(const Model& model, const Kernels& kernels, uint64_t 
       letter_bytes_(model.world.letter_bytes()),
       surroundings_(model, kernels),
       pair_sums_(model, kernels, surroundings_),
-      zones_(model.world.kinds.size()) {
+      zones_(model.world.kinds.size()),
+      follows_links_(model.world.kinds.size()) {
   std::iota(counting_.begin(), counting_.end(), 0);
 }
 
@@ -32,6 +33,7 @@ void BlockStepper::step(Block& block, uint64_t state, const GridSet& grids, Outb
   for (kind_ = 0; kind_ < block.kinds.size(); ++kind_) {
     const size_t agents = block.kinds[kind_].agents.size();
     zones_[kind_].resize(agents);
+    if (follows_links_[kind_]) block.kinds[kind_].guesses.resize(agents, {});
     for (first_ = 0; first_ < agents; first_ += batch_agents) {
       const size_t count = std::min(batch_agents, agents - first_);
       uint8_t* const zones = zones_[kind_].data() + first_;
@@ -67,6 +69,11 @@ void BlockStepper::run_rules(size_t count) {
                       .to_y = to_y_.data(),
                       .to_z = to_z_.data(),
                       .dead = dead_.data()};
+  if (Array<detail::Guesses>& guesses = block_->kinds[kind_].guesses; guesses.size() == table.size()) {
+    batch.guesses = guesses.data() + first_;
+    batch.crowds = surroundings_.crowds();
+    batch.period = model_.domain.period();
+  }
   try {
     model_.rules->step(model_.world, batch, kernels_.simd);
   } catch (...) {
@@ -103,8 +110,8 @@ void BlockStepper::move_inside_block(size_t count, uint8_t* __restrict zones) {
     const Vec3 from{x[i], y[i], z[i]};
     const Vec3 target{to_x_[i], to_y_[i], to_z_[i]};
     const Vec3 placed = (target + rounder) - rounder;
-    const bool plain = inside(target) & inside(placed) & int{dot(placed - from, placed - from) <= longest_squared} &
-                       int{wide[i] == 0};
+    const bool plain = inside(target) & inside(placed) &
+                       int{dot(placed - from, placed - from) <= longest_squared} & int{wide[i] == 0};
     x[i] = plain ? placed.x : from.x;
     y[i] = plain ? placed.y : from.y;
     z[i] = plain ? placed.z : from.z;
@@ -175,6 +182,7 @@ std::span<const detail::Sighting> BlockStepper::neighbours(size_t agent, uint32_
 }
 
 bool BlockStepper::find(size_t agent, uint32_t kind, Id id, detail::Sighting& found) {
+  follows_links_[kind_] = true;
   return surroundings_.find(kind_, first_ + agent, kind, id, found);
 }
 

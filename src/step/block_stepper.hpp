@@ -65,6 +65,7 @@ class BlockStepper final : detail::Host {
   size_t lists_used_ = 0, lists_agent_ = 0;
 
   std::vector<Array<uint8_t>> zones_;  ///< for each kind and agent, where it is after its move
+  std::vector<bool> follows_links_;    ///< for each kind, whether its rule has ever called find
   Array<uint32_t> in_rim_;
   alignas(64) std::array<detail::RandomWords, batch_agents> random_;
   alignas(64) std::array<double, batch_agents> to_x_, to_y_, to_z_;

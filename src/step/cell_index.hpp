@@ -28,9 +28,9 @@ struct Window {
   std::array<bool, 3> collapsed{};
 
   bool contains(Vec3 at) const {
-    return int{std::abs(Domain::nearest(at.x - centre.x, period.x)) <= half.x} &
-           int{std::abs(Domain::nearest(at.y - centre.y, period.y)) <= half.y} &
-           int{std::abs(Domain::nearest(at.z - centre.z, period.z)) <= half.z};
+    return int{std::abs(nearest_image(at.x - centre.x, period.x)) <= half.x} &
+           int{std::abs(nearest_image(at.y - centre.y, period.y)) <= half.y} &
+           int{std::abs(nearest_image(at.z - centre.z, period.z)) <= half.z};
   }
 };
 
@@ -73,7 +73,7 @@ class CellIndex {
     double centre = 0, period = 0, scale = 0, shift = 0;
 
     uint32_t ticks(double at) const {
-      return static_cast<int32_t>(Domain::nearest(at - centre, period) * scale + shift);
+      return static_cast<int32_t>(nearest_image(at - centre, period) * scale + shift);
     }
   };
   using Axes = std::array<Axis, 3>;

@@ -95,9 +95,7 @@ void PairSums::measure(const Job& job, const uint32_t* self, const uint32_t* oth
   const Vec3 period = model_.domain.period();
   const double range_squared = job.range * job.range;
   for (size_t i = 0; i < count; ++i) {
-    const Vec3 offset{Domain::nearest(differences_[i].x, period.x),
-                      Domain::nearest(differences_[i].y, period.y),
-                      Domain::nearest(differences_[i].z, period.z)};
+    const Vec3 offset = nearest_image(differences_[i].vector(), period);
     const bool kept = dot(offset, offset) < range_squared;
     dx_[i] = kept ? offset.x : 0;
     dy_[i] = kept ? offset.y : 0;

@@ -9,6 +9,7 @@ namespace halo {
 namespace {
 
 constexpr uint64_t steps_between_replans = 16;
+constexpr uint64_t steps_between_sorts = 32;
 
 void for_each_row(ByteView rows, size_t row_bytes, const auto& visit) {
   if (rows.size() % row_bytes != 0) throw Corrupt("a table ends in the middle of a row");
@@ -101,6 +102,7 @@ Tally Region::settle(std::vector<Delivery> deliveries) {
   deliveries.push_back({Delivery::Type::letters, 0, loaded_letters_});
 
   take_in_migrants(deliveries);
+  sort_some_blocks();
   Tally tally{.observations = Observations(model_->world)};
   tally.letters_dropped = deliver_letters(deliveries);
   if (state_ % steps_between_replans == 0 || blocks_.overfull()) replan();
@@ -116,6 +118,21 @@ Tally Region::settle(std::vector<Delivery> deliveries) {
   });
   loaded_letters_ = {};
   return tally;
+}
+
+// Blocks take turns, so that no step is much slower than the rest.
+void Region::sort_some_blocks() {
+  const auto& blocks = blocks_.all();
+  const size_t first = state_ % steps_between_sorts;
+  workers_.for_each((blocks.size() + steps_between_sorts - 1 - first) / steps_between_sorts,
+                    [&](size_t turn, size_t) {
+                      Block& block = *blocks[first + turn * steps_between_sorts];
+                      for (Block::Kind& kind : block.kinds) {
+                        if (4 * kind.unsorted <= kind.agents.size()) continue;
+                        kind.agents.sort_by_place(block.box);
+                        kind.unsorted = 0;
+                      }
+                    });
 }
 
 // Letters must have been delivered: until then each knows only its recipient's block, which may be cut here.
@@ -154,6 +171,7 @@ void Region::take_in_migrants(std::span<const Delivery> deliveries) {
         table.append(*model_, kind, halo::load<Id>(row), position, row + RowFormat::record_at);
         block.publish(kind, table.size() - 1, block.zones.at(position), state_);
       }
+      block.kinds[kind].unsorted += block.kinds[kind].arrivals.size();
       block.kinds[kind].arrivals.clear();
     }
   });

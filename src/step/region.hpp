@@ -74,6 +74,7 @@ class Region {
   void take_in_migrants(std::span<const Delivery> deliveries);
   void spread_ghosts(std::span<const Delivery> deliveries);
   uint64_t deliver_letters(std::span<const Delivery> deliveries);
+  void sort_some_blocks();
   void replan();
   void cut_overfull_blocks();
   void for_each_outbox(const std::function<void(Outbox&)>& visit);

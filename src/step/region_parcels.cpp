@@ -127,6 +127,9 @@ void Region::populate() {
     for (Outbox& outbox : interior_outboxes_) outbox.clear();
     cut_overfull_blocks();
   }
+  for (const auto& block : blocks_.all()) {
+    for (Block::Kind& kind : block->kinds) kind.unsorted = 0;  // plot by plot is orderly enough
+  }
 }
 
 void Region::load(const ParcelView& parcel) {

@@ -4,8 +4,22 @@
 
 namespace halo {
 
+namespace {
+
+// Field by field: a whole Sighting would be put together on the stack, and reading it back stalls.
+double note(detail::Sighting& sighting, Vec3 offset, uint32_t index) {
+  sighting.offset.x = offset.x;
+  sighting.offset.y = offset.y;
+  sighting.offset.z = offset.z;
+  sighting.index = index;
+  return sighting.distance_squared = dot(offset, offset);
+}
+
+}  // namespace
+
 Surroundings::Surroundings(const Model& model, const Kernels& kernels)
     : domain_(model.domain), kernels_(kernels), kinds_(model.world.kinds.size()) {
+  for (const Kind& kind : kinds_) crowds_.push_back(&kind.crowd);
   window_.period = domain_.period();
   for (size_t axis = 0; axis < 3; ++axis) {
     window_.collapsed[axis] =
@@ -26,6 +40,7 @@ void Surroundings::enter(const Block& block, uint64_t state) {
     Kind& kind = kinds_[k];
     kind.own = table.size();
     kind.has_ghosts = kind.has_table = false;
+    kind.crowd.count = 0;
     kind.built_indices = 0;
     kind.index_for_range.clear();
     kind.visible.clear();
@@ -75,8 +90,9 @@ const Surroundings::Gathered& Surroundings::gathered(uint32_t k) {
 
   kind.points.reserve(1);
   const Point* points = kind.points.data();
-  kind.crowd = {kind.ids.data(), &points->x,          &points->y,
-                &points->z,      kind.visible.data(), sizeof(Point) / sizeof(double)};
+  kind.crowd = {kind.ids.data(),   &points->x,          &points->y,
+                &points->z,        kind.visible.data(), sizeof(Point) / sizeof(double),
+                kind.points.size()};
   return kind;
 }
 
@@ -122,8 +138,7 @@ void Surroundings::neighbours(uint32_t self_kind, size_t self, uint32_t k, doubl
   size_t count = 0;
   for (const uint32_t other : std::span(found_).first(candidates.count)) {
     const Vec3 offset = domain_.offset(here.vector(), kind.points[other].vector());
-    const double distance_squared = dot(offset, offset);
-    unsorted_[count] = {offset, distance_squared, other};
+    const double distance_squared = note(unsorted_[count], offset, other);
     count += int{distance_squared < range * range} & int{other != itself};
   }
   unsorted_.resize(count);
@@ -161,7 +176,7 @@ bool Surroundings::find(uint32_t self_kind, size_t self, uint32_t k, Id id, deta
   const uint32_t other = kind.table.find(id, id_at);
   if (other == IdTable::absent || (self_kind == k && other == self)) return false;
   const Vec3 offset = domain_.offset(kinds_[self_kind].points[self].vector(), kind.points[other].vector());
-  found = {offset, dot(offset, offset), other};
+  note(found, offset, other);
   return found.distance_squared < domain_.radius() * domain_.radius();
 }
 

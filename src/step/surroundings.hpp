@@ -32,6 +32,8 @@ class Surroundings {
 
   size_t own(uint32_t kind) const { return kinds_[kind].own; }
   const Gathered& gathered(uint32_t kind);
+  /// For each kind, its crowd: empty until it has been gathered.
+  const detail::Crowd* const* crowds() const { return crowds_.data(); }
   const CellIndex& index(uint32_t kind, double range);
 
   /// The agents of `kind` within `range` of the block's agent `self` of `self_kind`, in order of id.
@@ -56,6 +58,7 @@ class Surroundings {
   uint64_t state_ = 0;
   Window window_;
   std::vector<Kind> kinds_;
+  std::vector<const detail::Crowd*> crowds_;
   Array<uint32_t> seekers_, found_;
   Array<detail::Sighting> unsorted_;
 };

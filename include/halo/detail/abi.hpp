@@ -2,6 +2,7 @@
 // Nothing here is for a model's author.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -37,6 +38,7 @@ struct Crowd {
   const double *x = nullptr, *y = nullptr, *z = nullptr;
   const std::byte* visible = nullptr;  ///< Schema::visible_bytes for each
   size_t stride = 1;                   ///< from one agent's x, y or z to the next
+  size_t count = 0;                    ///< only guesses are checked against it
 };
 
 /// One neighbour of the agent that is being stepped.
@@ -45,6 +47,9 @@ struct Sighting {
   double distance_squared = 0;
   uint32_t index = 0;  ///< in the crowd of the neighbour's kind
 };
+
+/// Where in their crowds an agent's first four finds succeeded last time. Any values are safe.
+using Guesses = std::array<uint16_t, 4>;
 
 /// Pairs of agents for one term of a pair sum, and room for the results.
 struct PairBatch {
@@ -122,6 +127,10 @@ struct Batch {
   double *to_x = nullptr, *to_y = nullptr, *to_z = nullptr;  ///< receive targets, before the walls act
   uint8_t* dead = nullptr;                                   ///< receives 0 or 1
   size_t current = 0;                                        ///< the agent whose rule threw, if one did
+
+  Guesses* guesses = nullptr;            ///< one for each agent, or null
+  const Crowd* const* crowds = nullptr;  ///< with `guesses`: for each kind, its crowd or an empty one
+  Vec3 period;                           ///< with `guesses`: of each axis, or infinity
 
   SumTable sums[max_pair_sums];  ///< must start empty; filled from the host when first needed
 };
