@@ -122,7 +122,7 @@ void RunFolder::shrink_to(size_t nodes) const {
   for (size_t node = nodes; node < folders.size(); ++node) {
     bool all_moved = true;
     std::error_code has_none;
-    for (const fs::path& file : fs::recursive_directory_iterator(folders[node] / "vault", has_none)) {
+    for (const fs::path& file : fs::recursive_directory_iterator(folders[node] / vault_folder, has_none)) {
       if (!fs::is_regular_file(file)) continue;
       all_moved &=
           rehome(file, file.lexically_relative(folders[node]), std::span(folders).first(nodes), node);

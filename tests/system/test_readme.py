@@ -1,0 +1,27 @@
+"""The README's model and commands work as they are written, and no document has a dead link."""
+
+import re
+import shlex
+
+from harness import ROOT, halo
+
+
+def test_the_readmes_model_runs_as_shown(tmp_path):
+    text = (ROOT / "README.md").read_text()
+    (tmp_path / "outbreak.cpp").write_text(re.search(r"```cpp\n(.*?)```", text, re.DOTALL)[1])
+    commands = [shlex.split(line) for line in re.findall(r"^    halo (.*outbreak.*)", text, re.MULTILINE)]
+    printed = {command[0]: halo(*command, cwd=tmp_path).output for command in commands}
+    digest = re.search(r"digest (\w+)", printed["reference"])[1]
+    assert digest in printed["run"]
+    assert "Done: step 400" in printed["resume"]
+
+
+def test_links_between_documents_lead_somewhere():
+    folders = ("bench", "docs", "journal", "models")
+    documents = [*ROOT.glob("*.md"), *(file for folder in folders for file in (ROOT / folder).rglob("*.md"))]
+    dead = []
+    for document in documents:
+        prose = re.sub(r"```.*?```|`[^`\n]*`", "", document.read_text(), flags=re.DOTALL)
+        targets = re.findall(r"\]\((?!https?:)([^)#\s]+)[^)\s]*\)", prose)
+        dead += [f"{document}: {target}" for target in targets if not (document.parent / target).exists()]
+    assert dead == []
