@@ -9,7 +9,7 @@ namespace {
 
 // What things are taken to cost.
 constexpr double first_seconds_per_byte = 3e-9;  // of a hand-over, until one has been measured
-constexpr double fixed_share = 0.1;              // of a node's bytes: what even the least hand-over costs
+constexpr double fixed_share = 0.2;              // of a node's bytes: what even the least hand-over costs
 constexpr double fixed_bytes = 1e6;
 constexpr double ghost_share = 0.4;     // of what the agent itself costs
 constexpr double box_seconds = 200e-6;  // for the frames and blocks of one more box
@@ -69,7 +69,7 @@ Advice Balancer::advise(const Layout& layout, const Survey& survey) {
 
   const auto lead = static_cast<double>(survey.lead_steps);
   const double life =
-      std::max(std::min(0.5 * steps_since_move(survey), 100.0), lead + advice.steps_to_next_survey);
+      std::max(std::min(steps_since_move(survey), 100.0), lead + advice.steps_to_next_survey);
   const Horizon horizon{forecast_.loads_after(lead),
                         forecast_.loads_after(std::min<double>(lead + life, survey.steps_left))};
   // The slowest of many nodes is slow by this many standard errors through chance alone.
@@ -134,7 +134,7 @@ double Balancer::profit(const Outlook& now, const Outlook& next, const Survey& s
   const double paying = moves_ == 0 ? lasting : std::min(left, steps_since_move(survey) / patience_);
   const double balance_gain = now.slowest_seconds - next.slowest_seconds;
   const double border_gain = now.border_seconds - next.border_seconds;
-  const double cost = 2 * seconds_per_byte_ * next.hand_over_bytes;
+  const double cost = seconds_per_byte_ * next.hand_over_bytes;
   const double profit =
       balance_gain * paying + border_gain * std::max(paying, lasting / 4 / patience_) - cost;
   return balance_gain + border_gain > least_gain * now.slowest_seconds ? profit : std::min(profit, 0.0);

@@ -1,9 +1,9 @@
 // Decides when boundaries move, and where to. Loads in, layout out: it has no clock and does no I/O.
 //
 // Each planner proposes a layout for the load that is expected some steps ahead. A proposal is adopted
-// once the time that it would have saved since the last move exceeds twice its cost, which is the best
-// rhythm for a load that drifts steadily. Differences that noise could explain do not count, and moves
-// that no change in the agents explains make the next one wait longer. Short memory overrides all that.
+// once the time that it would have saved since the last move exceeds its cost, so costly moves are rare.
+// Differences that noise could explain do not count, and moves that no change in the agents explains
+// make the next one wait longer. Short memory overrides all that.
 #pragma once
 
 #include <cstdint>

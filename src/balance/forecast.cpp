@@ -14,7 +14,7 @@ constexpr double least_noise = 0.005;
 constexpr double drift_variance = 2e-6;  // of a node's time in one step, with no cause that counts show
 constexpr double moved_error = 0.15;     // of the expected cost of space that changed hands
 /// Work is taken to grow as this power of the agents in a box, since crowded agents cost more.
-constexpr double crowding = 1.3;
+constexpr double crowding = 1.5;
 constexpr double few_agents = 50;    // fewer say little about growth
 constexpr double most_growth = 1.4;  // no forecast multiplies agents by more than e to this
 

@@ -10,7 +10,7 @@ namespace halo {
 namespace {
 
 // All three are parts of a node's even share of the work.
-constexpr double tolerance = 0.05;       // nodes are filled to this much above it
+constexpr double tolerance = 0.04;       // nodes are filled to this much above it
 constexpr double smallest_piece = 0.02;  // less is not worth a box of its own
 constexpr double crumb = 0.005;          // a box that has dwindled to this is merged with its sibling
 
