@@ -8,7 +8,7 @@ namespace halo {
 namespace {
 
 // What things are taken to cost.
-constexpr double first_seconds_per_byte = 3e-9;  // of a hand-over, until one has been measured
+constexpr double first_seconds_per_byte = 5e-9;  // of a hand-over, until one has been measured
 constexpr double fixed_share = 0.2;              // of a node's bytes: what even the least hand-over costs
 constexpr double fixed_bytes = 1e6;
 constexpr double ghost_share = 0.4;     // of what the agent itself costs
@@ -27,8 +27,8 @@ constexpr double hopeless_fill = 0.95;
 double memory_of(const Capacity& node) { return std::max(1.0, static_cast<double>(node.memory_bytes)); }
 
 /// The nodes, slowed to the work that their memory can hold of loads like their own or the usual.
-std::vector<Capacity> usable(const Layout& layout, const Loads& loads, const std::vector<Capacity>& nodes) {
-  const std::vector<Burden> held = burdens(layout, loads, 0);
+std::vector<Capacity> usable(const Layout& layout, const Loads& loads, const std::vector<Burden>& held,
+                             const std::vector<Capacity>& nodes) {
   const double usual_work_per_byte = total(loads, &Load::work) / (total(loads, &Load::bytes) + 1);
   std::vector<Capacity> slowed = nodes;
   const Situation situation{layout, loads, slowed};
@@ -41,6 +41,20 @@ std::vector<Capacity> usable(const Layout& layout, const Loads& loads, const std
     }
   }
   return slowed;
+}
+
+/// Nodes for which a planner goes only `stride` of the way, so that the hand-over needs less memory.
+std::vector<Capacity> part_way(const std::vector<Burden>& held, std::vector<Capacity> nodes, double stride) {
+  double work = 0, power = 0;
+  for (const Burden& node : held) work += node.work;
+  for (const Capacity& node : nodes) power += node.power();
+  for (size_t index = 0; index < nodes.size() && stride < 1 && work > 0; ++index) {
+    Capacity& node = nodes[index];
+    node.speed = std::lerp(held[index].work / work * power / node.threads, node.speed, stride);
+    const double excess = held[index].bytes / Situation::planned_fill - memory_of(node);
+    if (excess > 0) node.memory_bytes += static_cast<uint64_t>(std::min((1 - stride) * excess, 0x1p62));
+  }
+  return nodes;
 }
 
 }  // namespace
@@ -68,8 +82,7 @@ Advice Balancer::advise(const Layout& layout, const Survey& survey) {
   if (survey.steps_left <= survey.lead_steps) return advice;
 
   const auto lead = static_cast<double>(survey.lead_steps);
-  const double life =
-      std::max(std::min(steps_since_move(survey), 100.0), lead + advice.steps_to_next_survey);
+  const double life = std::max(std::min(steps_since_move(survey), 100.0), lead + advice.steps_to_next_survey);
   const Horizon horizon{forecast_.loads_after(lead),
                         forecast_.loads_after(std::min<double>(lead + life, survey.steps_left))};
   // The slowest of many nodes is slow by this many standard errors through chance alone.
@@ -86,7 +99,7 @@ Advice Balancer::advise(const Layout& layout, const Survey& survey) {
 
 void Balancer::handed_over(double seconds) {
   if (!(seconds > 0) || last_hand_over_bytes_ == 0) return;
-  seconds_per_byte_ = std::sqrt(seconds_per_byte_ * seconds / last_hand_over_bytes_);
+  seconds_per_byte_ *= std::pow(seconds / last_hand_over_bytes_ / seconds_per_byte_, moves_ == 1 ? 0.9 : 0.5);
 }
 
 /// Each node's time is lowered by `doubts` standard errors.
@@ -114,11 +127,12 @@ Balancer::Outlook Balancer::outlook(const Layout& layout, const Horizon& horizon
 
 /// Only those whose hand-over fits in memory.
 std::vector<Balancer::Proposal> Balancer::proposals(const Layout& layout, const Horizon& horizon) const {
-  const std::vector<Capacity> nodes = usable(layout, horizon.later, forecast_.nodes());
+  const std::vector<Burden> held = burdens(layout, horizon.later, 0);
+  const std::vector<Capacity> nodes = usable(layout, horizon.later, held, forecast_.nodes());
   std::vector<Proposal> found;
   for (const Planner planner : planners_) {
     for (const double stride : {1.0, 0.4, 0.15}) {
-      Layout next = planner({layout, horizon.later, nodes, stride});
+      Layout next = planner({layout, horizon.later, part_way(held, nodes, stride)});
       const Outlook next_outlook = outlook(next, horizon);
       if (next_outlook.hand_over_fill > 1) continue;
       found.push_back({std::move(next), next_outlook});
@@ -176,14 +190,13 @@ void Balancer::note_move(const Proposal& proposal, const Outlook& now, const Sur
 
 /// `stuck` says that a node is expected to overflow, and that no layout helps.
 uint64_t Balancer::bytes_needed(const Survey& survey, bool stuck) const {
-  double memory = 0, bytes = 0, fullest = 0;
+  double memory = 0, fullest = 0;
   for (size_t node = 0; node < survey.loads.size(); ++node) {
     const double held = survey.loads[node].total(&Patch::bytes);
     memory += memory_of(forecast_.nodes()[node]);
-    bytes += held;
     fullest = std::max(fullest, held / memory_of(forecast_.nodes()[node]));
   }
-  if (bytes < hopeless_fill * memory && !(stuck && fullest > urgent_fill)) return 0;
+  if (!stuck || fullest < hopeless_fill) return 0;
   const double later = total(forecast_.loads_after(static_cast<double>(survey.steps_left)), &Load::bytes);
   const double needed = planners_.empty() ? fullest * memory : memory;
   return static_cast<uint64_t>(std::min(std::max(later, needed) / Situation::planned_fill, 0x1p63));

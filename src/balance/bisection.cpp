@@ -99,11 +99,7 @@ class Shifter {
     const double most = std::max(even, most_work(claims_[old.lower]));
     const double now = work.below(old.cut);
     const double for_time = now < least ? work.place_of(least) : now > most ? work.place_of(most) : old.cut;
-
-    const Profile bytes(box, old.axis, loads, &Load::bytes);
-    const double cut = fit_memory(for_time, bytes, lower, upper);
-    if (situation_.stride == 1 || cut == old.cut) return cut;
-    return bytes.place_of(std::lerp(bytes.below(old.cut), bytes.below(cut), situation_.stride));
+    return fit_memory(for_time, Profile(box, old.axis, loads, &Load::bytes), lower, upper);
   }
 
   double most_work(std::span<const Claim> group) const {

@@ -15,8 +15,9 @@ constexpr double drift_variance = 2e-6;  // of a node's time in one step, with n
 constexpr double moved_error = 0.15;     // of the expected cost of space that changed hands
 /// Work is taken to grow as this power of the agents in a box, since crowded agents cost more.
 constexpr double crowding = 1.5;
-constexpr double few_agents = 50;    // fewer say little about growth
-constexpr double most_growth = 1.4;  // no forecast multiplies agents by more than e to this
+constexpr double passing_trust = 0.35;  // in the work's trend, if the population as a whole has none
+constexpr double few_agents = 50;       // fewer say little about growth
+constexpr double most_growth = 1.4;     // no forecast multiplies agents by more than e to this
 
 double square(double value) { return value * value; }
 
@@ -30,6 +31,16 @@ double mean_growth(const Loads& loads) {
   double sum = 0;
   for (const Load& load : loads) sum += load.growth * load.agents;
   return sum / (total(loads, &Load::agents) + 1);
+}
+
+/// 1 if all loads grow or all shrink, and 0 if as many do the one as the other.
+double agreement(const Loads& loads) {
+  double net = 0, gross = 0;
+  for (const Load& load : loads) {
+    net += load.agents * load.growth * std::abs(load.growth);
+    gross += load.agents * square(load.growth);
+  }
+  return gross > 0 ? std::abs(net) / gross : 0;
 }
 
 }  // namespace
@@ -146,9 +157,11 @@ double Forecast::weigh(NodeIndex node, const Comparison& comparison, double surp
 
 Loads Forecast::loads_after(double steps) const {
   Loads loads = loads_;
+  // Agents that only move about make one box grow and another shrink, and that soon turns.
+  const double trust = std::lerp(passing_trust, 1.0, agreement(loads_));
   for (Load& load : loads) {
     const double growth = std::clamp(load.growth * steps, -most_growth, most_growth);
-    load.work *= std::exp(crowding * growth);
+    load.work *= std::exp(trust * crowding * growth);
     load.bytes *= std::exp(growth);
     load.agents *= std::exp(growth);
   }

@@ -93,26 +93,45 @@ class Dealer {
   }
 
   void hand_out(NodeIndex giver, BoxTree::Index leaf) {
-    const double work = total(leaves_[leaf], &Load::work), bytes = total(leaves_[leaf], &Load::bytes) + 1;
-    if (work <= 0) return;
+    Loads loads = std::move(leaves_[leaf]);
+    const double work = total(loads, &Load::work) + 1e-12, bytes = total(loads, &Load::bytes) + 1;
     // The giver goes down to its even share, since its load is likely to grow again.
-    const double excess =
-        std::max((work_[giver] - even_seconds_ * power(giver)) / work, -room_bytes(giver) / bytes);
-    const double wanted = std::min(1.0, situation_.stride * excess);
+    const double for_time = (work_[giver] - even_seconds_ * power(giver)) / work;
+    const double for_memory = -room_bytes(giver) / bytes;
+    const double wanted = std::min(1.0, std::max(for_time, for_memory));
+    const double most_kept_bytes = std::max(1.0, bytes + room_bytes(giver));
+
     std::vector<Claim> claims;
     double given = 0;
-    while (given < wanted && !idlest_.empty()) {
-      const NodeIndex taker = idlest_.top().second;
-      idlest_.pop();
-      const double share = std::min({wanted - given, room(taker) / work, room_bytes(taker) / bytes});
+    const auto give = [&](NodeIndex taker, double most) {
+      const double share = std::min(most, room_bytes(taker) / bytes);
+      if (share <= 0) return;
       claims.push_back({taker, share, room_bytes(taker)});
       transfer(giver, taker, share * work, share * bytes);
       given += share;
-      if ((wanted - given) * work < 0.5 * least_work(giver)) break;
+    };
+    for (; (wanted - given) * work > 0.5 * least_work(giver) && !idlest_.empty(); idlest_.pop()) {
+      give(idlest_.top().second, std::min(wanted - given, room(idlest_.top().second) / work));
     }
     for (const Claim& claim : claims) offer(claim.node);
-    if (given < 0.999) claims.push_back({giver, 1 - given, situation_.most_bytes(giver)});
-    bisect(layout_.tree, leaf, std::move(leaves_[leaf]), claims);
+    while (given < std::min(wanted, for_memory) - 1e-9) {
+      const NodeIndex taker = emptiest();
+      if (room_bytes(taker) < 1e-3 * bytes) break;
+      give(taker, std::min(wanted, for_memory) - given);
+    }
+    if (given < 0.999) claims.push_back({giver, 1 - given, most_kept_bytes});
+    if (for_memory > for_time) {
+      for (Load& load : loads) load.work = load.bytes;  // so that the shares are of bytes
+    }
+    bisect(layout_.tree, leaf, std::move(loads), claims);
+  }
+
+  NodeIndex emptiest() const {
+    NodeIndex best = 0;
+    for (NodeIndex node = 1; node < layout_.nodes; ++node) {
+      if (room_bytes(node) > room_bytes(best)) best = node;
+    }
+    return best;
   }
 
   void transfer(NodeIndex from, NodeIndex to, double work, double bytes) {

@@ -15,8 +15,6 @@ struct Situation {
   const Layout& layout;
   const Loads& loads;
   std::span<const Capacity> nodes;
-  /// How much of the way to go, where a planner can stop short. Less needs less memory in the hand-over.
-  double stride = 1;
 
   double most_bytes(NodeIndex node) const {
     return planned_fill * static_cast<double>(nodes[node].memory_bytes);

@@ -104,6 +104,24 @@ TEST(Balancer, ActsBeforeMemoryIsFullEvenIfTimeIsEven) {
   EXPECT_LT(run.fill, 1);
 }
 
+TEST(Balancer, UsesMostOfTheClustersMemoryWhereverGrowthIs) {
+  std::mt19937 random(3);
+  const auto uniform = [&](double low, double high) { return std::lerp(low, high, random() * 0x1p-32); };
+  for (int trial = 0; trial < 20; ++trial) {
+    const size_t nodes = 2 + random() % 20;
+    const Box box = cube_at({uniform(25, 95), uniform(25, 95), uniform(25, 95)}, uniform(10, 50));
+    const double cost = std::pow(10, uniform(-2, 1)), growth_steps = uniform(200, 1000);
+    ToyCluster cluster = with_memory(even(nodes), 3000e6 / nodes);
+    cluster.steps = 1200;
+    cluster.crowds = [=](double step) {
+      return Loads{spheres(120), crowd(box, 5e4 * std::pow(100, std::min(step / growth_steps, 1.0)), cost)};
+    };
+    const ToyCluster::Result run = cluster.run();
+    EXPECT_EQ(run.bytes_needed, 0U) << trial;
+    EXPECT_LT(run.fill, 1) << trial;
+  }
+}
+
 TEST(Balancer, DoesNotOverfillAFastNodeWithLittleMemory) {
   ToyCluster cluster = with_memory(even(8), 200e6);
   cluster.nodes[2] = {.threads = 16, .memory_bytes = 150'000'000};
