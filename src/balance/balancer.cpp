@@ -1,5 +1,7 @@
 #include "balance/balancer.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <cmath>
 #include <utility>
@@ -180,6 +182,11 @@ void Balancer::note_move(const Proposal& proposal, const Outlook& now, const Sur
     explained |=
         std::abs(survey.loads[node].total(&Patch::agents) - before) > 0.01 * before + 3 * std::sqrt(before);
   }
+  spdlog::info(
+      "step {}: a new layout of {} boxes should take a step from {:.2f} to {:.2f} ms, and cost {:.0f} ms",
+      survey.step + survey.lead_steps, proposal.layout.tree.branches().size() / 2 + 1,
+      1e3 * now.slowest_seconds, 1e3 * proposal.outlook.slowest_seconds,
+      1e3 * seconds_per_byte_ * proposal.outlook.hand_over_bytes);
   patience_ = explained ? 1 : std::min(4 * patience_, most_patience);
   agents_after_move_.clear();
   last_hand_over_bytes_ = proposal.outlook.hand_over_bytes;

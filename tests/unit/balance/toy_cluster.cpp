@@ -1,5 +1,7 @@
 #include "unit/balance/toy_cluster.hpp"
 
+#include <spdlog/spdlog.h>
+
 namespace halo {
 namespace {
 
@@ -137,6 +139,9 @@ Loads owned(const Layout& layout, const Loads& crowds) {
   return loads;
 }
 
-ToyCluster::Result ToyCluster::run(uint64_t seed) const { return ToyRun(*this, seed).run(); }
+ToyCluster::Result ToyCluster::run(uint64_t seed) const {
+  spdlog::set_level(spdlog::level::warn);
+  return ToyRun(*this, seed).run();
+}
 
 }  // namespace halo
