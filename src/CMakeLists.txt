@@ -27,7 +27,7 @@ halo_add_layer(checkpoint halo_agents halo_platform PkgConfig::lz4 PkgConfig::zs
 
 halo_add_layer(cluster halo_model halo_exchange halo_balance halo_checkpoint halo_keeper PkgConfig::zstd)
 
-halo_add_layer(output halo_cluster PkgConfig::hdf5 ${csv_library})
+halo_add_layer(output halo_cluster halo_reference PkgConfig::hdf5 ${csv_library})
 
 # The commands. They are never hot, and CLI11 is slow to optimise.
 file(GLOB sources CONFIGURE_DEPENDS cli/*.cpp)

@@ -1,10 +1,11 @@
-// halo verify: reads every copy of all that a run keeps.
+// halo verify: reads every copy of all that a run keeps, or with --sample recomputes some of it.
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.hpp"
 #include "cli/opened_run.hpp"
+#include "cli/sample_options.hpp"
 #include "output/verify.hpp"
 
 namespace halo::cli {
@@ -13,6 +14,7 @@ namespace {
 struct VerifyOptions {
   SourceOptions source;
   std::optional<uint64_t> step;
+  SampleOptions sample;
   bool json = false;
 };
 
@@ -42,6 +44,7 @@ void print(const Verdict& verdict, bool json) {
 void verify(const VerifyOptions& options) {
   OpenedRun opened(options.source);
   SavedRun& run = *opened.saved();
+  if (options.sample.wanted) return options.sample.check(run, options.step, options.json);
   const std::vector<const Manifest*> states =
       options.step ? std::vector{&run.state(options.step)} : run.states();
   bool intact = true, sound = true;
@@ -67,9 +70,10 @@ void verify(const VerifyOptions& options) {
 void add_verify_command(CLI::App& app) {
   auto [command, options] =
       add_command(app, "verify", "Read every copy of every saved step, and recompute the digests",
-                  "halo verify runs/a", verify);
+                  "halo verify runs/a\n  halo verify cluster.toml --sample --from 1980", verify);
   options.source.add_to(command);
   add_number(command, "--step", options.step, "Only this saved step");
+  options.sample.add_to(command);
   add_json_flag(command, options.json);
 }
 

@@ -1,0 +1,65 @@
+"""halo verify --sample: windows of a saved step, recomputed by the reference."""
+
+import pytest
+
+from harness import Scenario, halo, plugin_for_tests, run, start_run
+
+LONG_MEDLEY = Scenario(plugin_for_tests("medley"), 8, "x=120 y=12 z=6")
+
+
+def sample(folder, *arguments, code=0):
+    return halo("verify", folder, "--sample", "--json", "--threads", 2, *arguments, code=code)
+
+
+def check_agrees(windows, stretch, regions):
+    assert windows
+    for window in windows:
+        assert (window["from_step"], window["step"]) == stretch
+        assert window["equal"] and window["full_margin"]
+        assert window["agents"] > 0
+        assert window["regions"] >= regions
+
+
+def test_windows_lie_on_corners_and_need_only_part_of_the_world(run_dir):
+    done = run(Scenario("spheres", 3, "side=60"), run_dir, "--nodes", 8, "--balance", "off").done
+    windows = sample(run_dir, "--windows", 3).events("window")
+    check_agrees(windows, (0, 3), regions=8)
+    assert len({tuple(window["centre"]) for window in windows}) == 3
+    assert all(window["updates"] < done["updates"] / 5 for window in windows)
+
+
+def test_any_two_kept_states_can_be_compared(run_dir):
+    run(LONG_MEDLEY, run_dir, "--nodes", 5, "--keep", "3,6", "--random-layout-every", 2)
+    windows = sample(run_dir).events("window")
+    check_agrees(windows, (6, 8), regions=2)
+    assert all(window["messages"] > 0 and window["voxels"] > 0 for window in windows)
+    check_agrees(sample(run_dir, "--step", 3).events("window"), (0, 3), regions=2)
+    chosen = sample(run_dir, "--from", 3, "--at", "0,6,3", "--at", "50,0,0").events("window")
+    check_agrees(chosen, (3, 8), regions=1)
+    assert sorted(window["centre"] for window in chosen) == [[0, 6, 3], [50, 0, 0]]
+
+    assert "too narrow" in sample(run_dir, "--margin", 0.5, code=1).errors
+    assert "choose from 3, 6, 8" in sample(run_dir, "--from", 4, code=2).errors
+    assert "earlier" in sample(run_dir, "--from", 6, "--step", 3, code=2).errors
+    assert "fewer steps" in sample(run_dir, "--memory-limit", "100KB", code=2).errors
+
+
+@pytest.mark.parametrize("nodes", [1, 4])
+def test_windows_find_a_tissue_in_empty_space(nodes, run_dir):
+    run(Scenario("cortex", 300, "scale=0.01"), run_dir, "--nodes", nodes, "--keep", 295)
+    check_agrees(sample(run_dir).events("window"), (295, 300), regions=min(nodes, 2))
+
+
+def test_a_running_cluster_is_sampled(run_dir):
+    endless = Scenario(LONG_MEDLEY.model, 10**7, LONG_MEDLEY.settings)
+    with start_run(endless, run_dir, "--nodes", 3, "--keep", "2,5") as running:
+        running.wait_for("saved", lambda event: event["step"] >= 5)
+        check_agrees(sample(run_dir / "cluster.toml", "--step", 5).events("window"), (2, 5), regions=2)
+
+
+def test_a_wrong_result_is_found_though_its_files_are_sound(run_dir):
+    run(Scenario(plugin_for_tests("impure"), 4), run_dir, "--nodes", 2, "--keep", 2)
+    halo("verify", run_dir)
+    check_agrees(sample(run_dir, "--step", 2).events("window"), (0, 2), regions=2)
+    failed = sample(run_dir, code=1)
+    assert any("(Ticket) differs" in window["difference"] for window in failed.events("window"))
