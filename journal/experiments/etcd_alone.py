@@ -49,7 +49,9 @@ class Members:
         body = json.dumps({key: base64.b64encode(text.encode()).decode() for key, text in fields.items()})
         for _ in range(3000):
             try:
-                return json.load(urllib.request.urlopen(f"{self.clients[member]}/v3/kv/{verb}", body.encode()))
+                return json.load(
+                    urllib.request.urlopen(f"{self.clients[member]}/v3/kv/{verb}", body.encode())
+                )
             except OSError:
                 time.sleep(0.005)
         raise TimeoutError

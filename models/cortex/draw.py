@@ -16,7 +16,9 @@ from matplotlib.figure import Figure
 
 BACKGROUND = "#0b0d17"
 INK = "#c9cede"
-LAYER_COLOURS = np.array([to_rgb(c) for c in ("#8f7bff", "#3fa7ff", "#2fe0b5", "#c8ea4a", "#ffb13d", "#ff5f7e")])
+LAYER_COLOURS = np.array(
+    [to_rgb(c) for c in ("#8f7bff", "#3fa7ff", "#2fe0b5", "#c8ea4a", "#ffb13d", "#ff5f7e")]
+)
 LAYER_NAMES = ("VI b", "VI a", "V", "IV", "III", "II")
 PROGENITOR_COLOUR = to_rgb("#9aa3b8")
 MIGRATING, SETTLED = 2, 3
@@ -27,7 +29,9 @@ INCHES_WIDE = 14
 
 def read(folder: Path, kind: str, columns: list[str]) -> pd.DataFrame:
     ids = dict.fromkeys(("id", "parent", "neuron"), str)
-    return pd.read_csv(folder / f"{kind}.csv", usecols=["id", "x", "y", "z", *columns], dtype=ids, index_col="id")
+    return pd.read_csv(
+        folder / f"{kind}.csv", usecols=["id", "x", "y", "z", *columns], dtype=ids, index_col="id"
+    )
 
 
 def shade(colours: np.ndarray, nearness: np.ndarray) -> np.ndarray:
@@ -51,9 +55,13 @@ def draw_neurites(axes, segments: pd.DataFrame, somata: pd.DataFrame, points_per
 def draw_somata(axes, somata: pd.DataFrame) -> None:
     somata = somata.sort_values("nearness")
     is_neuron = (somata.stage >= MIGRATING).to_numpy()[:, None]
-    colours = shade(np.where(is_neuron, LAYER_COLOURS[somata.layer], PROGENITOR_COLOUR), somata.nearness.to_numpy())
+    colours = shade(
+        np.where(is_neuron, LAYER_COLOURS[somata.layer], PROGENITOR_COLOUR), somata.nearness.to_numpy()
+    )
     size = somata.diameter
-    discs = EllipseCollection(size, size, 0, units="xy", offsets=somata[["x", "z"]], offset_transform=axes.transData)
+    discs = EllipseCollection(
+        size, size, 0, units="xy", offsets=somata[["x", "z"]], offset_transform=axes.transData
+    )
     discs.set(facecolor=colours, edgecolor=BACKGROUND, linewidth=0.4, zorder=3)
     axes.add_collection(discs)
 
@@ -72,7 +80,9 @@ def draw(folder: Path, picture: Path, depth: float) -> None:
     signals = read(folder, "Signal", [])
     width = max(somata.x.max(), THICKNESS / 4)
     front = max(somata.y.max() - depth, 0) / 2
-    somata = somata[somata.y.between(front, front + depth)].assign(nearness=lambda s: 1 - (s.y - front) / depth)
+    somata = somata[somata.y.between(front, front + depth)].assign(
+        nearness=lambda s: 1 - (s.y - front) / depth
+    )
     signals = signals[signals.y.between(front, front + depth / 3)]
 
     left, right, bottom, top = -8, 1.05 * width + 12, -24, THICKNESS + 6
@@ -88,7 +98,9 @@ def draw(folder: Path, picture: Path, depth: float) -> None:
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("folder", type=Path, help="what `halo export --format csv` wrote")
     parser.add_argument("picture", type=Path, help="the file to write, such as cortex.png")
     parser.add_argument("--depth", type=float, default=30, help="of the slice, in micrometres")

@@ -3,6 +3,8 @@
 
 #include "cli/commands.hpp"
 #include "cli/connection.hpp"
+#include "cli/opened_run.hpp"
+#include "cli/run_folder.hpp"
 #include "cli/run_options.hpp"
 
 namespace halo::cli {
@@ -40,8 +42,8 @@ struct RunOptions {
   bool json = false;
 };
 
-void watch(const RunOptions& options) {
-  Reporter reporter(options.json, /*timed=*/false);
+/// Keeps `next_step` past the saved steps that it has reported.
+void watch_cluster(const RunOptions& options, Reporter& reporter, uint64_t& next_step) {
   Connection connection(options.cluster, reporter);
   const auto cluster = connection.ask<ClusterStatus>(&Client::status);
   uint64_t id = options.run;
@@ -49,14 +51,34 @@ void watch(const RunOptions& options) {
   for (const RunStatus& run : cluster.runs()) {
     if (run.run() == id) reporter.expect_steps(run.definition().steps());
   }
-  connection.follow({.run = id, .from_step = options.from_step});
+  connection.follow({.run = id, .from_step = next_step, .saved = [&](const SavedStep& saved) {
+                       next_step = saved.step() + 1;
+                     }});
+}
+
+void watch(const RunOptions& options) {
+  Reporter reporter(options.json, /*timed=*/false);
+  uint64_t next_step = options.from_step;
+  try {
+    watch_cluster(options, reporter, next_step);
+  } catch (const RunAtRest&) {
+    const std::shared_ptr<SavedRun> run = OpenedRun({.place = options.cluster}).saved();
+    run->for_each_announced([&](const SavedStep& saved) {
+      if (saved.step() >= next_step) reporter.saved(saved);
+    });
+    reporter.ended(status_of(run->record()));
+  }
 }
 
 void stop(const RunOptions& options) {
   Reporter reporter(options.json);
-  Connection connection(options.cluster, reporter);
-  reporter.stopped(
-      connection.ask<RunStatus>([&](Client& client, auto done) { client.stop(options.run, done); }));
+  try {
+    Connection connection(options.cluster, reporter);
+    reporter.stopped(
+        connection.ask<RunStatus>([&](Client& client, auto done) { client.stop(options.run, done); }));
+  } catch (const RunAtRest&) {
+    reporter.stopped(RunFolder::existing(options.cluster.cluster).status_at_rest());
+  }
 }
 
 void forget(const RunOptions& options) {

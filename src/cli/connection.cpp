@@ -10,11 +10,23 @@ namespace {
 
 constexpr auto hold_up_worth_telling = std::chrono::seconds(3);
 
+constexpr auto folder_check_interval = std::chrono::milliseconds(250);
+
+void require_going_on(const RunFolder& folder) {
+  if (folder.in_use()) return;
+  throw RunAtRest(
+      fmt::format("the run in {0} is not going on; `halo resume {0}` starts it", folder.path().string()));
+}
+
+void keep_requiring_going_on(Loop& loop, const RunFolder& folder) {
+  require_going_on(folder);
+  loop.after(folder_check_interval, [&loop, folder] { keep_requiring_going_on(loop, folder); });
+}
+
 ClusterFile cluster_named(const std::string& path) {
   if (!std::filesystem::is_directory(path)) return read_cluster_file(path);
   const RunFolder folder = RunFolder::existing(path);
-  if (!folder.in_use())
-    throw BadInput(fmt::format("the run in {0} is not going on; `halo resume {0}` starts it", path));
+  require_going_on(folder);
   return read_cluster_file(folder.cluster_file());
 }
 
@@ -46,7 +58,11 @@ void ClusterOptions::add_to(CLI::App& command, bool positional) {
 
 Connection::Connection(const ClusterOptions& options, Reporter& reporter)
     : Connection(cluster_named(options.cluster),
-                 {.nodes = options.via, .patience = std::chrono::seconds(options.timeout_s)}, reporter) {}
+                 {.nodes = options.via, .patience = std::chrono::seconds(options.timeout_s)}, reporter) {
+  if (std::filesystem::is_directory(options.cluster)) {
+    keep_requiring_going_on(loop_, RunFolder::existing(options.cluster));
+  }
+}
 
 Connection::Connection(const ClusterFile& cluster, ClientOptions options, Reporter& reporter)
     : reporter_(reporter),
@@ -69,10 +85,7 @@ void Connection::follow(WatchOrder order) {
     order.ended = done;
     client.watch(order);
   });
-  if (run.phase() == RUN_DONE) return reporter_.done(run);
-  if (run.phase() == RUN_FAILED) throw std::runtime_error("the run has failed: " + run.reason());
-  reporter_.stopped(run);
-  throw std::runtime_error("the run was stopped before its last step; `halo resume` goes on with it");
+  reporter_.ended(run);
 }
 
 void Connection::raise(const Refusal& refusal) {

@@ -28,10 +28,15 @@ struct ClusterOptions {
   void add_to(CLI::App& command, bool positional = false);
 };
 
+/// A local run was named by its folder, and its nodes are gone. The folder can tell what they would have.
+struct RunAtRest : BadInput {
+  using BadInput::BadInput;
+};
+
 class Connection {
  public:
-  /// Throws BadInput, also for the folder of a run that is not going on. Reasons for waiting go to
-  /// `reporter`, which must outlive this.
+  /// Throws BadInput. RunAtRest may come from here or from any later call.
+  /// Reasons for waiting go to `reporter`, which must outlive this.
   Connection(const ClusterOptions& options, Reporter& reporter);
   Connection(const ClusterFile& cluster, ClientOptions options, Reporter& reporter);
 

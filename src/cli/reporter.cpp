@@ -140,6 +140,13 @@ void Reporter::stopped(const RunStatus& run) {
                             : "Stopped before the first save.");
 }
 
+void Reporter::ended(const RunStatus& run) {
+  if (run.phase() == RUN_DONE) return done(run);
+  if (run.phase() == RUN_FAILED) throw std::runtime_error("the run has failed: " + run.reason());
+  stopped(run);
+  throw std::runtime_error("the run was stopped before its last step; `halo resume` goes on with it");
+}
+
 void Reporter::note(const std::string& text) {
   bar_.erase();
   std::fprintf(stderr, "%s\n", text.c_str());

@@ -30,6 +30,8 @@ class Reporter {
   void recovery(const Rollback& recovery);
   void done(const RunStatus& run);
   void stopped(const RunStatus& run);
+  /// Whichever of those two fits. Throws unless the run is done.
+  void ended(const RunStatus& run);
 
   /// A remark for people. It goes to standard error in either mode.
   void note(const std::string& text);

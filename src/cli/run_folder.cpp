@@ -102,6 +102,14 @@ std::optional<RunRecord> RunFolder::record() const {
   return run == nullptr ? std::nullopt : std::optional(*run);
 }
 
+RunStatus RunFolder::status_at_rest() const {
+  const std::optional<RunRecord> run = record();
+  RunStatus status = run ? status_of(*run) : RunStatus();
+  if (!run) *status.mutable_definition() = read_definition().definition;
+  if (status.phase() == RUN_ACTIVE) status.set_phase(RUN_STOPPED);
+  return status;
+}
+
 void RunFolder::write_definition(const Submission& submission) const {
   write_file(plugin(), submission.plugin);
   write_file(definition_file(), view_of(json_of(submission.definition, /*indented=*/true)));

@@ -35,6 +35,8 @@ class RunFolder {
 
   /// What the nodes' disks say was agreed, also while they run. Nothing if the run was never submitted.
   std::optional<RunRecord> record() const;
+  /// Of a run that is not going on. One that was killed counts as stopped.
+  RunStatus status_at_rest() const;
 
   void write_definition(const Submission& submission) const;
   /// Has no imported state. Throws BadInput.

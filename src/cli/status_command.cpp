@@ -48,18 +48,14 @@ void print_nodes(const ClusterStatus& cluster) {
 }
 
 ClusterStatus find_status(const ClusterOptions& options) {
-  if (std::filesystem::is_directory(options.cluster)) {
-    if (const RunFolder folder = RunFolder::existing(options.cluster); !folder.in_use()) {
-      ClusterStatus at_rest;
-      if (const auto run = folder.record()) *at_rest.add_runs() = status_of(*run);
-      for (RunStatus& run : *at_rest.mutable_runs()) {
-        if (run.phase() == RUN_ACTIVE) run.set_phase(RUN_STOPPED);
-      }
-      return at_rest;
-    }
+  try {
+    Reporter reporter(false);
+    return Connection(options, reporter).ask<ClusterStatus>(&Client::status);
+  } catch (const RunAtRest&) {
+    ClusterStatus at_rest;
+    *at_rest.add_runs() = RunFolder::existing(options.cluster).status_at_rest();
+    return at_rest;
   }
-  Reporter reporter(false);
-  return Connection(options, reporter).ask<ClusterStatus>(&Client::status);
 }
 
 void print_status(const StatusOptions& options) {

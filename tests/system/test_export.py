@@ -48,7 +48,10 @@ def array_of(data, name):
 
 
 def by_id(ids, values):
-    return {f"{high:016x}{low:016x}": value for (high, low), value in zip(ids.tolist(), values.tolist(), strict=True)}
+    return {
+        f"{high:016x}{low:016x}": value
+        for (high, low), value in zip(ids.tolist(), values.tolist(), strict=True)
+    }
 
 
 def test_vtk_reads_agents_lines_and_grids_at_each_step(tissue, tmp_path):
@@ -95,7 +98,9 @@ def test_observables_have_a_row_for_each_step(tissue, tmp_path):
     rows = rows_of(export(tissue, tmp_path / "series.csv", "observables"))
     ledger = [row for saved in tissue.events("saved") for row in saved["ledger"]]
     columns = ["step", "agents", "births", "deaths"]
-    assert [[int(row[name]) for name in columns] for row in rows] == [[row[name] for name in columns] for row in ledger]
+    assert [[int(row[name]) for name in columns] for row in rows] == [
+        [row[name] for name in columns] for row in ledger
+    ]
     assert len(rows[0]) > len(columns)
     assert None not in rows[0]
 

@@ -13,7 +13,7 @@ import pytest
 from checks import check_equals_reference, joined
 from harness import HALO, Process, Scenario, halo, processes_using, reference, run, start_run, wait_until
 
-SHORT = Scenario("jumpers", 20, "side=18 jump=6")
+SHORT = Scenario("jumpers", 20, "side=12 jump=4")
 ENDLESS = dataclasses.replace(SHORT, steps=10**9)
 
 
@@ -69,14 +69,21 @@ def test_status_watch_and_stop_reach_a_local_run(run_dir):
     with start_run(ENDLESS, run_dir, "--nodes", 2, "--save-every", 50) as first:
         first.wait_for("saved")
         assert "node1" in halo("status", run_dir).output
-        assert "another halo process" in halo("resume", run_dir, code=2).errors
         with Process("watch", run_dir, "--json") as watcher:
             assert watcher.wait_for("saved") == first.events("saved")[0]
             stopped = halo("stop", run_dir, "--json").events("stopped")
             watcher.finish(code=1)
         first.finish(code=1)
     assert stopped == first.events("stopped") == watcher.events("stopped")
+    assert watcher.events("saved") == first.events("saved")
+    assert halo("watch", run_dir, "--from", 51, "--json", code=1).events("saved") == first.events("saved")[1:]
     check_can_be_finished(first, run_dir)
+
+
+def test_a_folder_has_one_user_at_a_time(run_dir):
+    with start_run(ENDLESS, run_dir) as first:
+        first.wait_for("progress")
+        assert "another halo process" in halo("resume", run_dir, code=2).errors
 
 
 @pytest.mark.parametrize("nodes", [1, 4])

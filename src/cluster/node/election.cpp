@@ -99,7 +99,8 @@ void Election::stand(Store::Revision replaced) {
 
 void Election::lead(Store::LeaseId lease, Store::Revision revision) {
   looking_ = in_doubt_ = false;
-  Office& office = office_.emplace();
+  office_ = std::make_unique<Office>();
+  Office& office = *office_;
   office.lease = lease;
   office.revision = revision;
   office.renewed = loop_.now();

@@ -79,7 +79,7 @@ class Election {
   bool standing_back_ = false;
   Duration resigned_until_{};
 
-  std::optional<Office> office_;
+  std::unique_ptr<Office> office_;
   std::vector<Address> complainants_;
   Lifetime lifetime_;
 };
