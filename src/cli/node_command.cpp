@@ -6,6 +6,7 @@
 #include <csignal>
 #include <random>
 
+#include "base/allocator.hpp"
 #include "cli/commands.hpp"
 #include "cli/folder_lock.hpp"
 #include "cli/machine.hpp"
@@ -74,6 +75,7 @@ std::string host_to_bind(const Options& options, const Address& address) {
   const FolderLock lock(options.data_folder);
   std::signal(SIGPIPE, SIG_IGN);
 
+  map_large_arrays();
   RealLoop loop;
   TcpNetwork network(loop, {.keys = keys_in(cluster.keys),
                             .listen = host + port,

@@ -63,6 +63,7 @@ Json figures_of(const Figures& figures) {
             {"waiting", split.waiting()},
             {"hand_over", split.hand_over()},
             {"capture", split.capture()},
+            {"interrupted", split.interrupted()},
             {"total", split.total()}}},
           {"hand_over_bytes", figures.hand_over_bytes()},
           {"saves", figures.saves()},

@@ -42,6 +42,7 @@ void add_split(StepSplit& sum, const StepSplit& part, double factor) {
   sum.set_codec(sum.codec() + factor * part.codec());
   sum.set_waiting(sum.waiting() + factor * part.waiting());
   sum.set_hand_over(sum.hand_over() + factor * part.hand_over());
+  sum.set_interrupted(sum.interrupted() + factor * part.interrupted());
   sum.set_capture(sum.capture() + factor * part.capture());
   sum.set_total(sum.total() + factor * part.total());
 }

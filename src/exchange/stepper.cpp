@@ -138,19 +138,21 @@ class Stepper::Machine : public std::enable_shared_from_this<Machine> {
   /// Runs `job` on the compute thread, adds its time to `account`, and calls `then` on the loop.
   void run(double StepTimes::*account, std::function<void()> job, std::function<void()> then = {}) {
     struct Outcome {
-      double seconds = 0, codec_seconds = 0;
+      double seconds = 0, codec_seconds = 0, processor_seconds = 0;
       std::optional<Failure> failure;
     };
     auto outcome = std::make_shared<Outcome>();
     const auto work = [this, alive = shared_from_this(), outcome, job = std::move(job)] {
       if (region_.abandoned()) return;
       const double began = settings_.clock_seconds();
+      const Duration used = loop_.thread_time();
       try {
         job();
       } catch (...) {
         region_.abandon();
         outcome->failure = current_failure();
       }
+      outcome->processor_seconds = seconds_of(loop_.thread_time() - used);
       outcome->seconds = settings_.clock_seconds() - began;
       outcome->codec_seconds = halo_ ? halo_->take_codec_seconds() : 0;
     };
@@ -158,6 +160,9 @@ class Stepper::Machine : public std::enable_shared_from_this<Machine> {
       if (outcome->failure) fail(*outcome->failure);
       report_.times.*account += outcome->seconds - outcome->codec_seconds;
       report_.times.codec += outcome->codec_seconds;
+      if (account == &StepTimes::compute && workers_->threads() == 1) {
+        report_.times.interrupted += std::max(0.0, outcome->seconds - outcome->processor_seconds);
+      }
       if (then) guarded(then);
     });
   }

@@ -34,6 +34,8 @@ struct StepTimes {
   double hand_over = 0;  ///< adopting a new layout
   double capture = 0;    ///< copying the state for a save
   double total = 0;      ///< since the last report
+  /// The part of the first two in which the compute thread was off its core: with one core, the network's.
+  double interrupted = 0;
 };
 
 /// One node's account of reaching one state. The first state of an epoch has one too, with only `agents`.

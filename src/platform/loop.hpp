@@ -23,6 +23,9 @@ class Loop {
   /// Time since some moment of this process's own. It never goes back. Any thread may ask.
   virtual Duration now() const = 0;
 
+  /// Processor time that the calling thread has used.
+  virtual Duration thread_time() const { return now(); }
+
   /// Runs `task` on the loop, after `delay`. Tasks with no delay run in the order given.
   virtual void after(Duration delay, Task task) = 0;
 

@@ -24,6 +24,7 @@ StepSplit split_of(const StepTimes& times) {
   split.set_waiting(times.waiting);
   split.set_hand_over(times.hand_over);
   split.set_capture(times.capture);
+  split.set_interrupted(times.interrupted);
   split.set_total(times.total);
   return split;
 }

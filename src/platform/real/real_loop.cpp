@@ -39,6 +39,12 @@ RealLoop::~RealLoop() = default;
 
 Duration RealLoop::now() const { return std::chrono::steady_clock::now() - state_->origin; }
 
+Duration RealLoop::thread_time() const {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 void RealLoop::after(Duration delay, Task task) {
   if (delay <= Duration{}) return post(std::move(task));
   auto timer = std::make_unique<asio::steady_timer>(state_->context, delay);

@@ -18,6 +18,7 @@ class RealLoop final : public Loop {
   ~RealLoop() override;
 
   Duration now() const override;
+  Duration thread_time() const override;
   void after(Duration delay, Task task) override;
   void compute(Task work, Task done) override;
   void background(Task work, Task done) override;
