@@ -9,7 +9,7 @@ seed may break it. [Its README](../models/cortex/README.md) has the rules. These
 An agent finds its parent only within the radius, and the two ends of a link move at once, each unaware of the
 other's move. Three ways were weighed; only the last was built.
 
-- *Trust the springs.* They hold for nearly every link, but the job has 10^11 link-steps at scale 100.
+- *Trust the springs.* They hold for nearly every link, but the job has about 5 x 10^10 link-steps at scale 100.
 - *A radius with room to spare.* That is still no proof, and neighbours grow with its cube.
 - *Each end may use half of the slack.* An agent's move is clipped to half of what its longest link lacks of
   7.5. Both ends see the same length, so together they cannot pass 7.5, and the radius is 8. It costs one square
@@ -34,7 +34,7 @@ at scale 100, so signals now help only cones with less than 30 to go. The larges
 
 ## A size that is known in advance
 
-The published figures for a pyramidal cell give trees so large that 20,000 agents would be about a dozen
+The published figures for a pyramidal cell give trees so large that 20,000 agents would be, by estimate, a dozen
 neurons, and chance would decide the total. So speeds and branching probabilities are kept, but branches stop
 sooner, and a neuron has 281 segments on average, with a deviation of 89. Progenitors divide by a clock, not by
 chance, for the same reason. One constant, the area for a million agents, was then fitted.
@@ -43,8 +43,9 @@ chance, for the same reason. One constant, the area for a million agents, was th
 | --- | --- | --- | --- |
 | 0.02 | 1-40 | about 24 | 17,347 to 24,705, median 20,600 |
 | 2 | 1 | about 2,360 | 1,999,693 |
+| 8 | 7 | about 9,450 | 8,000,994 |
 
-Larger scales repeat the same tissue over a larger area. The population rises almost in a straight line, so a
+Scale 100 was not run for this entry. Larger scales repeat the same tissue over a larger area. The population rises almost in a straight line, so a
 run makes about 520 million updates for each unit of scale.
 
 The pattern of division rates spans the sheet once, whatever its size. With a fixed wavelength, a large sheet

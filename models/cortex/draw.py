@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Draws a slice of the cortex, seen from the side, with one colour for each layer.
 
-halo export runs/cortex --format csv --out tissue
-models/cortex/draw.py tissue cortex.png
+halo export runs/cortex --format csv --fields diameter,stage,layer,parent,neuron --out tissue.csv
+models/cortex/draw.py tissue.csv cortex.png
 """
 
 import argparse
@@ -14,6 +14,7 @@ from matplotlib.collections import EllipseCollection, LineCollection
 from matplotlib.colors import to_rgb
 from matplotlib.figure import Figure
 
+FIELDS = ("diameter", "stage", "layer", "parent", "neuron")
 BACKGROUND = "#0b0d17"
 INK = "#c9cede"
 LAYER_COLOURS = np.array(
@@ -27,11 +28,13 @@ LONGEST_LINK = 7.5
 INCHES_WIDE = 14
 
 
-def read(folder: Path, kind: str, columns: list[str]) -> pd.DataFrame:
+def read(table: Path) -> tuple[pd.DataFrame, ...]:
+    """The cell bodies, the segments and the signals."""
+    columns = ["kind", "x", "y", "z", *FIELDS, "id"]
     ids = dict.fromkeys(("id", "parent", "neuron"), str)
-    return pd.read_csv(
-        folder / f"{kind}.csv", usecols=["id", "x", "y", "z", *columns], dtype=ids, index_col="id"
-    )
+    agents = pd.read_csv(table, usecols=columns, dtype=ids, index_col="id")
+    somata, segments, signals = (agents[agents.kind == kind] for kind in ("Soma", "Segment", "Signal"))
+    return somata.astype({"layer": int}), segments.drop(columns="layer"), signals
 
 
 def shade(colours: np.ndarray, nearness: np.ndarray) -> np.ndarray:
@@ -74,10 +77,8 @@ def annotate(axes, somata: pd.DataFrame, width: float) -> None:
     axes.text(54, -12, "50 µm", color=INK, va="center", size=11)
 
 
-def draw(folder: Path, picture: Path, depth: float) -> None:
-    somata = read(folder, "Soma", ["diameter", "stage", "layer"])
-    segments = read(folder, "Segment", ["diameter", "parent", "neuron"])
-    signals = read(folder, "Signal", [])
+def draw(table: Path, picture: Path, depth: float) -> None:
+    somata, segments, signals = read(table)
     width = max(somata.x.max(), THICKNESS / 4)
     front = max(somata.y.max() - depth, 0) / 2
     somata = somata[somata.y.between(front, front + depth)].assign(
@@ -101,8 +102,8 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("folder", type=Path, help="what `halo export --format csv` wrote")
+    parser.add_argument("table", type=Path, help="what `halo export --format csv` wrote")
     parser.add_argument("picture", type=Path, help="the file to write, such as cortex.png")
     parser.add_argument("--depth", type=float, default=30, help="of the slice, in micrometres")
     arguments = parser.parse_args()
-    draw(arguments.folder, arguments.picture, arguments.depth)
+    draw(arguments.table, arguments.picture, arguments.depth)

@@ -1,10 +1,14 @@
 """Each shipped model does what its README says, and still gives the bits that it gave when it was frozen."""
 
+import subprocess
+import sys
+
+import matplotlib.image
 import numpy as np
 import pytest
 
 from checks import joined
-from harness import Scenario, reference, run
+from harness import ROOT, Scenario, halo, reference, run
 
 # Benchmarks are comparable only while these hold. A change of the engine must never change them.
 PINNED = {
@@ -108,3 +112,12 @@ def test_cortex_reaches_its_size_and_loses_no_signal(scale, seed, run_dir):
     assert series["signals_taken_up"].sum() > 0
     gone = series["signals_taken_up"] + series["signals_decayed"]
     assert np.array_equal(np.cumsum(series["signals_released"] - gone)[:-1], series["signals_alive"][1:])
+
+
+def test_cortex_can_be_drawn(run_dir, tmp_path):
+    table, picture = tmp_path / "tissue.csv", tmp_path / "cortex.png"
+    run(Scenario("cortex", 300, "scale=0.02"), run_dir)
+    halo("export", run_dir, "--format", "csv", "--out", table)
+    subprocess.run([sys.executable, ROOT / "models/cortex/draw.py", table, picture], check=True)
+    brightness = matplotlib.image.imread(picture)[..., :3].max(axis=-1)
+    assert np.mean(brightness > 0.2) > 0.05, "neurites cover more than cell bodies alone would"
