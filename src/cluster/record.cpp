@@ -1,5 +1,7 @@
 #include "cluster/record.hpp"
 
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 #include <zstd.h>
 
 #include <algorithm>
@@ -14,8 +16,19 @@ constexpr size_t max_plain_bytes = size_t{64} << 20;
 
 }  // namespace
 
+std::string canonical_bytes(const google::protobuf::MessageLite& message) {
+  std::string bytes;
+  {
+    google::protobuf::io::StringOutputStream stream(&bytes);
+    google::protobuf::io::CodedOutputStream coded(&stream);
+    coded.SetSerializationDeterministic(true);
+    message.SerializeToCodedStream(&coded);
+  }
+  return bytes;
+}
+
 std::string encode_record(const Record& record) {
-  const std::string plain = record.SerializeAsString();
+  const std::string plain = canonical_bytes(record);
   std::string value(1 + ZSTD_compressBound(plain.size()), format_version);
   const size_t size = ZSTD_compress(value.data() + 1, value.size() - 1, plain.data(), plain.size(), 3);
   HALO_CHECK(!ZSTD_isError(size));

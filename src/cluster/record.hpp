@@ -14,6 +14,9 @@ namespace halo {
 /// The keepers take no larger anchor.
 constexpr size_t max_record_bytes = 1000 * 1000;
 
+/// The same bytes for the same message: otherwise the order of a map differs from process to process.
+std::string canonical_bytes(const google::protobuf::MessageLite& message);
+
 std::string encode_record(const Record& record);
 /// An empty value is a new cluster's record. Throws Corrupt.
 Record decode_record(const std::string& value);

@@ -35,6 +35,10 @@ class Cluster::TappedKeeper final : public Keeper {
       cluster_.auditor.audit(carried);
       ready(generation, store, carried);
     };
+    listener.waiting = [this, waiting = listener.waiting](const std::string& reason) {
+      cluster_.keepers_waiting[&process_.machine()] = reason;
+      waiting(reason);
+    };
     keeper_.start(std::move(listener));
   }
 

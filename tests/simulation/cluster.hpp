@@ -35,6 +35,7 @@ class Cluster {
   keeping::SimulatedEtcd etcd{world};
   DiskAuditor auditor;
   std::vector<sim::Machine*> machines;
+  std::map<const sim::Machine*, std::string> keepers_waiting;  ///< why, as each last said
 
  private:
   class TappedKeeper;

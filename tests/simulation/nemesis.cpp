@@ -76,6 +76,7 @@ void Nemesis::strike(Machine& actor, const char* occasion) {
     findings_.count(fmt::format("fault at {}", occasion));
     if (&victim == coordinator) findings_.count("fault on the coordinator");
     --left_;
+    ++caused_;
   }
   take_aim();
 }
@@ -106,9 +107,24 @@ void Nemesis::relent() {
     machine->resume();
     start(*machine);
   }
+  if (destroyed_ != nullptr) call_operator_if_asked();
+}
+
+/// With one keeper gone for good and another cut off or restarted, going on may not be provably safe.
+/// Only then may the cluster wait for an operator, and it must name the machine that it is waiting for.
+void Nemesis::call_operator_if_asked() {
+  world_.after(2min, [this] {
+    const bool may_wait = destroyed_before_founding_ || caused_ > 1;
+    const bool asks = std::ranges::any_of(cluster_.keepers_waiting, [this](const auto& entry) {
+      return entry.first != destroyed_ && entry.second.find(destroyed_->address()) != std::string::npos;
+    });
+    if (may_wait && asks) users_.declare_gone(*destroyed_);
+    call_operator_if_asked();
+  });
 }
 
 void Nemesis::cut_power_everywhere() {
+  ++caused_;
   for (Machine* machine : cluster_.machines) machine->cut_power();
   Machine& unlucky = anyone();
   if (random_.chance(0.5)) {

@@ -43,6 +43,7 @@ class Nemesis {
   Machine& anyone();
   void later(Loop::Task undo);
   void start(Machine& machine);
+  void call_operator_if_asked();
   bool may_forget(Machine& machine);
   bool swap_disk(Machine& machine, const sim::Drive::Image& image);
   bool flip_bit(Machine& machine);
@@ -55,11 +56,13 @@ class Nemesis {
   size_t machines_needed_;
   std::vector<Fault> faults_;
   size_t left_;
+  size_t caused_ = 0;
   std::optional<Moment> aim_;
   size_t moments_to_skip_ = 0;
   Lifetime aiming_;
   std::map<size_t, std::vector<sim::Drive::Image>> old_images_;  ///< by machine
   Machine* destroyed_ = nullptr;
+  bool destroyed_before_founding_ = false;
   Machine* behind_ = nullptr;  ///< the last witness whose disk went back
   keeping::Saved forgotten_;   ///< the most that it had known
 };

@@ -103,6 +103,7 @@ void Nemesis::list_disk_faults() {
                          return false;
                        if (!swap_disk(victim, {})) return false;
                        destroyed_ = &victim;
+                       destroyed_before_founding_ = cluster_.etcd.foundings() == 0;
                        return true;
                      }});
 }

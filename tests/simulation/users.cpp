@@ -1,5 +1,7 @@
 #include "users.hpp"
 
+#include "keeper/recovery.hpp"
+
 namespace halo::simulation {
 
 Users::Users(const Scenario& scenario, Cluster& cluster, const Truth& truth, Findings& findings)
@@ -8,6 +10,8 @@ Users::Users(const Scenario& scenario, Cluster& cluster, const Truth& truth, Fin
       truth_(truth),
       findings_(findings),
       submitter_(cluster.world.add_client("submitter")),
+      rescuer_(cluster.world.add_client("rescuer")),
+      verifier_(cluster.world.add_client("verifier")),
       steering_(make_client(cluster, cluster.world.add_client("operator").process())) {
   for (const char* name : {"watcher-1", "watcher-2"})
     watchers_.emplace_back(name, cluster, truth, history_, findings);
@@ -20,14 +24,12 @@ bool Users::are_satisfied() const {
 }
 
 void Users::submit() {
-  submitter_.crash();
-  submitter_.start();
   Submission submission{scenario_.definition, truth_.plugin};
   if (scenario_.imports) {
     submission.model = truth_.model;
     submission.next_parcel = [parcel = truth_.first_parcel]() mutable { return std::exchange(parcel, {}); };
   }
-  make_client(cluster_, submitter_.process())
+  make_client(cluster_, submitter_.restart())
       .submit(std::move(submission), [this](const Answer<RunStatus>& answer) {
         if (answer.refusal) {
           findings_.expect(!answer.refusal->bad_input, "the submission was refused: {}",
@@ -80,10 +82,16 @@ void Users::drain(const sim::Machine& machine) {
   });
 }
 
+void Users::declare_gone(const sim::Machine& machine) {
+  findings_.count("an operator declares a machine gone");
+  sim::Process& process = rescuer_.restart();
+  process.emplace<Recovery>(process.loop(), process.network(), cluster_.addresses(),
+                            std::vector{machine.address()}, [](const std::string& /*obstacle*/) {});
+}
+
 void Users::verify(std::function<void()> done) {
-  submitter_.crash();
-  submitter_.start();
-  Client& client = make_client(cluster_, submitter_.process());
+  verification_.reset();
+  Client& client = make_client(cluster_, verifier_.restart());
   client.catalogue(run_, [=, this, &client](const Answer<RunCatalogue>& answer) {
     if (answer.refusal) return cluster_.world.after(1s, [=, this] { verify(done); });
     std::vector<Manifest> saves = RunFiles::of(answer.value.run).saves;

@@ -16,6 +16,8 @@ class Users {
   void restart_a_client();
   void stop_and_resume();
   void drain(const sim::Machine& machine);
+  /// As `halo cluster recover` does.
+  void declare_gone(const sim::Machine& machine);
   size_t drains() const { return drains_; }
 
   /// Reads every copy of every kept step back through a new client, and compares the digests.
@@ -34,6 +36,8 @@ class Users {
   std::vector<uint64_t> history_;
   std::deque<Watcher> watchers_;
   sim::Machine& submitter_;
+  sim::Machine& rescuer_;
+  sim::Machine& verifier_;
   Client& steering_;
   uint64_t run_ = 0;
   bool wants_stop_ = false;

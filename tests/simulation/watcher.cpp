@@ -20,11 +20,7 @@ Watcher::Watcher(const Address& name, Cluster& cluster, const Truth& truth, std:
       findings_(findings),
       machine_(cluster.world.add_client(name)) {}
 
-void Watcher::restart() {
-  machine_.crash();
-  machine_.start();
-  watch(make_client(cluster_, machine_.process()));
-}
+void Watcher::restart() { watch(make_client(cluster_, machine_.restart())); }
 
 void Watcher::watch(Client& client) {
   const auto ended = [this, &client](const Answer<RunStatus>& answer) {

@@ -1,8 +1,5 @@
 #include "cluster/client/submitter.hpp"
 
-#include <google/protobuf/io/coded_stream.h>
-#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
-
 #include "base/checksum.hpp"
 
 namespace halo {
@@ -11,17 +8,6 @@ namespace {
 constexpr size_t import_part_bytes = size_t{128} << 20;
 constexpr uint32_t most_failures = 10;
 constexpr Duration pause_after_failure = 2s;
-
-uint64_t fingerprint_of(const RunDefinition& definition) {
-  std::string bytes;
-  {
-    google::protobuf::io::StringOutputStream stream(&bytes);
-    google::protobuf::io::CodedOutputStream coded(&stream);
-    coded.SetSerializationDeterministic(true);
-    definition.SerializeToCodedStream(&coded);
-  }
-  return checksum(view_of(bytes));
-}
 
 std::string hash_of(ByteView plugin) {
   constexpr size_t digits = 64;
@@ -40,7 +26,7 @@ Submitter::Submitter(Loop& loop, Caller& caller, Vault& vault, Submission submis
       done_(std::move(done)) {
   RunDefinition& definition = *run_.mutable_definition() = submission_.definition;
   definition.set_model_hash(hash_of(submission_.plugin));
-  run_.set_fingerprint(fingerprint_of(definition));
+  run_.set_fingerprint(checksum(view_of(canonical_bytes(definition))));
   loop_.after({}, lifetime_.guard([this] { prepare(); }));
 }
 

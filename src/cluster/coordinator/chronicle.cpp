@@ -34,7 +34,8 @@ Announcer::Announcer(const Services& services, Custodian& custodian, const RunRe
                      HoldersPtr holders, Redundancy redundancy, std::function<void()> changed)
     : state_(std::move(state)) {
   // A state with nothing in it has no pieces, and is as safe as the record.
-  const CopyCount copies = state_.manifest.pieces.empty() ? custodian.count(run) : state_.copies;
+  const CopyCount of_nothing{redundancy.copies, redundancy.share_machines ? 1 : redundancy.copies};
+  const CopyCount copies = state_.manifest.pieces.empty() ? of_nothing : state_.copies;
   SavedStep& saved = *announcement_.mutable_saved() = std::move(state_.pages.told);
   saved.set_step(step());
   saved.set_agents(state_.agents);

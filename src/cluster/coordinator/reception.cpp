@@ -65,15 +65,23 @@ void Reception::advance() {
     if (response.outcome() == Response::NOT_YET && services_.loop.now() - held.since < longest_hold)
       return false;
     response.set_id(held.request.id());
-    response.set_record_version(registry_.record().version());
     wire::send(services_.network, held.client, std::move(response));
     return true;
   });
 }
 
+/// A watch that goes on from an earlier answer needs no proof of office: an old record only makes it late.
+bool Reception::may_answer(Held& held) {
+  if (!registry_.ready()) return false;
+  if (held.request.has_pin() || (held.request.has_watch() && held.request.record_version() != 0)) return true;
+  if (!held.ticket) held.ticket = registry_.confirm_office();
+  return registry_.confirmed(*held.ticket);
+}
+
 Response::Outcome Reception::attempt(Held& held, Response& response) {
   const Request& request = held.request;
-  if (!registry_.ready()) return Response::NOT_YET;
+  if (!may_answer(held)) return Response::NOT_YET;
+  response.set_record_version(registry_.record().version());
   if (registry_.record().version() < request.record_version()) return Response::ELSEWHERE;
   switch (request.what_case()) {
     case Request::kPrepare:

@@ -24,10 +24,12 @@ class Reception {
     Address client;
     wire::Request request;
     Duration since{};
+    std::optional<uint64_t> ticket;  ///< see Registry::confirm_office
     bool acted = false;
   };
   using Outcome = wire::Response::Outcome;
 
+  bool may_answer(Held& held);
   Outcome attempt(Held& held, wire::Response& response);
   Outcome attempt_on_run(Held& held, const RunRecord& run, wire::Response& response);
   Outcome prepare(const wire::Request::Prepare& request, wire::Response& response);

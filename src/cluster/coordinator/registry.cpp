@@ -95,6 +95,31 @@ void Registry::secure() {
                         }));
 }
 
+uint64_t Registry::confirm_office() {
+  HALO_CHECK(ready_);
+  // A look that is under way began too early to count.
+  const bool looking = looks_wanted_ > looks_ended_;
+  looks_wanted_ = looks_ended_ + (looking ? 2 : 1);
+  if (!looking) look_at_office();
+  return looks_wanted_;
+}
+
+void Registry::look_at_office() {
+  office_.store.list(coordinator_key, lifetime_.guard([this](std::optional<Store::Listing> listing) {
+    if (!listing) return retry(&Registry::look_at_office);
+    if (listing->entries.empty() || listing->entries.front().revision != office_.term.revision()) {
+      deposed_ = true;
+      return;
+    }
+    // The store itself may have been replaced. An anchor older than any other changes nothing.
+    office_.keeper.secure({.generation = office_.term.generation()}, lifetime_.guard([this](bool secured) {
+      if (!secured) return retry(&Registry::look_at_office);
+      if (++looks_ended_ < looks_wanted_) look_at_office();
+      changed_();
+    }));
+  }));
+}
+
 void Registry::retry(void (Registry::*attempt)()) {
   services_.loop.after(tick_period, lifetime_.guard([this, attempt] { (this->*attempt)(); }));
 }

@@ -29,7 +29,7 @@ class Registry {
  public:
   using Edit = std::function<void(Record&)>;
 
-  /// Reads the record and secures it. `changed` is called each time that the registry becomes idle.
+  /// Reads the record and secures it. `changed` is called when it becomes idle or confirms a ticket.
   Registry(const Services& services, Office office, std::function<void()> changed);
 
   bool ready() const { return ready_; }
@@ -40,6 +40,12 @@ class Registry {
   const Record& record() const { return record_; }
   /// The latest run, if it is active.
   const RunRecord* active_run() const;
+
+  /// A coordinator that was paused or cut off may have a successor, and then its record is old. This asks
+  /// the store and the keepers, and returns a ticket that is `confirmed` if there was none at the time of
+  /// the call. Only when ready.
+  uint64_t confirm_office();
+  bool confirmed(uint64_t ticket) const { return ticket <= looks_ended_; }
 
   /// Only when idle. Tries until it succeeds or is deposed.
   void change(const Edit& edit, std::function<void()> done = {});
@@ -58,6 +64,7 @@ class Registry {
   void commit();
   void find_out();
   void secure();
+  void look_at_office();
   void retry(void (Registry::*attempt)());
 
   const Services& services_;
@@ -68,6 +75,8 @@ class Registry {
   std::optional<Change> change_;
   bool ready_ = false;
   bool deposed_ = false;
+  uint64_t looks_wanted_ = 0;
+  uint64_t looks_ended_ = 0;
   Lifetime lifetime_;
 };
 

@@ -58,7 +58,17 @@ void Machine::start() {
   if (program_) program_(process());
 }
 
+Address Machine::next_address() const {
+  return listens_ || processes_.empty() ? address_ : address_ + '#' + std::to_string(processes_.size());
+}
+
 void Machine::crash() { process().end(true); }
+
+Process& Machine::restart() {
+  crash();
+  start();
+  return process();
+}
 
 void Machine::cut_power() {
   process().end(false);

@@ -83,6 +83,8 @@ class Machine {
   void start();
   /// Ends the process. Its connections close; what it wrote stays, synced or not.
   void crash();
+  /// Crashes and starts.
+  Process& restart();
   /// Ends the process without a word to its peers. What was not synced is kept, torn or lost.
   void cut_power();
   void pause();
@@ -96,6 +98,8 @@ class Machine {
   Drive& drive() { return drive_; }
   World& world() const { return world_; }
   const Address& address() const { return address_; }
+  /// For a process that is starting. As with real clients, each life of a client has a name of its own.
+  Address next_address() const;
   size_t index() const { return index_; }
 
   Faults faults;

@@ -36,7 +36,7 @@ struct SimNetwork::Socket {
   }
 };
 
-const Address& SimNetwork::address() const { return process_.machine().address(); }
+SimNetwork::SimNetwork(Process& process) : process_(process), address_(process.machine().next_address()) {}
 
 void SimNetwork::listen(Lane lane, Listener listener) {
   listeners_[static_cast<size_t>(lane)] = std::move(listener);

@@ -15,9 +15,9 @@ class Process;
 
 class SimNetwork final : public Network {
  public:
-  explicit SimNetwork(Process& process) : process_(process) {}
+  explicit SimNetwork(Process& process);
 
-  const Address& address() const override;
+  const Address& address() const override { return address_; }
   void listen(Lane lane, Listener listener) override;
   void send(const Address& to, Lane lane, Bytes message) override;
   size_t queued_bytes(const Address& to, Lane lane) const override;
@@ -44,6 +44,7 @@ class SimNetwork final : public Network {
   void arrive(const SocketPtr& socket);
 
   Process& process_;
+  Address address_;
   std::array<Listener, lane_count> listeners_;
   std::array<uint64_t, lane_count> sent_bytes_{};
   std::map<std::pair<Lane, Address>, SocketPtr> sockets_;

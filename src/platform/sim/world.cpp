@@ -24,7 +24,7 @@ Machine& World::add(const Address& address, bool listens) {
 }
 
 Machine* World::find(const Address& address) {
-  const auto found = by_address_.find(address);
+  const auto found = by_address_.find(address.substr(0, address.find('#')));
   return found == by_address_.end() ? nullptr : found->second;
 }
 
