@@ -107,7 +107,6 @@ void check_size(const Reference& reference, const Window& window) {
 
 Contents recompute(const Stretch& stretch, const Window& window, uint64_t& updates) {
   const Model& model = *stretch.model;
-  const double per_step = window.margin / static_cast<double>(stretch.to_step - stretch.from_step);
   const auto grown_by = [&](double margin) {
     return cube_around(model.domain, window.centre, window.half_side + margin);
   };
@@ -120,10 +119,10 @@ Contents recompute(const Stretch& stretch, const Window& window, uint64_t& updat
       check_size(reference, window);
     });
   }
-  const double blind_shell = std::min(sight(model), per_step);
   for (uint64_t left = stretch.to_step - stretch.from_step; left > 0; --left) {
     check_size(reference, window);
-    reference.step_within(grown_by(static_cast<double>(left) * per_step - blind_shell));
+    const double sees_all = static_cast<double>(left) * influence_per_step(model) - sight(model);
+    reference.step_within(grown_by(std::min(sees_all, window.margin)));
     updates += reference.ledger().agents;
   }
 

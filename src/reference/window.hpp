@@ -37,7 +37,8 @@ struct Stretch {
 struct Window {
   Vec3 centre;
   double half_side = 0;
-  /// If this is narrower than influence can cross, a difference may be the margin's fault.
+  /// If this is narrower than influence can cross, agents on its edge act on what they can see, and a
+  /// difference or a ModelFailure may be the margin's fault.
   double margin = 0;
   /// Rather than hold more agents than this, the check throws BadInput.
   uint64_t most_agents = UINT64_MAX;
