@@ -48,6 +48,12 @@ bool take_number(std::string_view& text, int base, char next, uint64_t& number) 
 
 }  // namespace
 
+uint64_t Manifest::bytes() const {
+  uint64_t sum = 0;
+  for (const Piece& piece : pieces) sum += piece.bytes;
+  return sum;
+}
+
 void Manifest::merge(const Manifest& part) {
   agents += part.agents;
   digest += part.digest;

@@ -41,6 +41,9 @@ struct Manifest {
   Digest digest;
   std::vector<Piece> pieces;
 
+  /// Of one copy of every piece.
+  uint64_t bytes() const;
+
   /// Adds another node's part of the same save.
   void merge(const Manifest& part);
 

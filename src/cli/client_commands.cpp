@@ -39,6 +39,7 @@ struct RunOptions {
   ClusterOptions cluster;
   uint64_t run = 0;
   uint64_t from_step = 0;
+  bool at_once = false;
   bool json = false;
 };
 
@@ -74,8 +75,8 @@ void stop(const RunOptions& options) {
   Reporter reporter(options.json);
   try {
     Connection connection(options.cluster, reporter);
-    reporter.stopped(
-        connection.ask<RunStatus>([&](Client& client, auto done) { client.stop(options.run, done); }));
+    reporter.stopped(connection.ask<RunStatus>(
+        [&](Client& client, auto done) { client.stop(options.run, done, options.at_once); }));
   } catch (const RunAtRest&) {
     reporter.stopped(RunFolder::existing(options.cluster.cluster).status_at_rest());
   }
@@ -136,6 +137,7 @@ void add_client_commands(CLI::App& app) {
   auto [stopper, stopped] = add_command(app, "stop", "Save the step that a run has reached, and stop it",
                                         "halo stop --cluster cluster.toml", stop);
   add_run_choice(stopper, stopped);
+  stopper.add_flag("--now", stopped.at_once, "Do not save first: give up the steps since the last saved one");
 
   auto [drainer, drained] =
       add_command(app, "drain", "Move a node's work and copies away, so that it can leave",

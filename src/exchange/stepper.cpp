@@ -72,10 +72,10 @@ class Stepper::Machine : public std::enable_shared_from_this<Machine> {
     region_.abandon();
   }
 
-  void generate(bool agents) {
-    run(&StepTimes::hand_over, [this, agents] {
+  void generate(bool agents, uint64_t most_bytes) {
+    run(&StepTimes::hand_over, [this, agents, most_bytes] {
       region_.grids().generate();
-      if (agents) region_.populate();
+      if (agents) region_.populate(most_bytes);
     });
   }
 
@@ -365,7 +365,7 @@ Stepper::Stepper(Loop& loop, std::shared_ptr<Workers> workers, ModelPtr model,
 
 Stepper::~Stepper() { machine_->stop(); }
 
-void Stepper::generate(bool agents) { machine_->generate(agents); }
+void Stepper::generate(bool agents, uint64_t most_bytes) { machine_->generate(agents, most_bytes); }
 void Stepper::load(Bytes parcel, std::function<void()> done) {
   machine_->load(std::move(parcel), 0, std::move(done));
 }

@@ -107,7 +107,8 @@ class Stepper {
   ~Stepper();
 
   /// Makes the region's part of the first state: the grids, and with `agents` the model's own population.
-  void generate(bool agents = true);
+  /// Fails as soon as that takes more than `most_bytes`.
+  void generate(bool agents = true, uint64_t most_bytes = UINT64_MAX);
   /// Adds whatever of a parcel lies in the region. `done` tells when its memory is free again.
   void load(Bytes parcel, std::function<void()> done);
   /// Says that all is generated or loaded, and is state `step`. To capture that very state, give the plan

@@ -48,7 +48,7 @@ class Region {
   bool abandoned() const { return abandoned_; }
 
   /// Adds the region's part of the model's first population. Throws ModelFailure.
-  void populate();
+  void populate(uint64_t most_bytes = UINT64_MAX);
   /// Adds whatever of the parcel lies in the region.
   void load(const ParcelView& parcel);
   /// Takes a new layout, and returns as parcels, for each node, what is now that node's.

@@ -99,7 +99,7 @@ void Region::cut_overfull_blocks() {
   }
 }
 
-void Region::populate() {
+void Region::populate(uint64_t most_bytes) {
   constexpr uint64_t batch_agents = 32768;  // for each thread: bounds the second copy
   const std::vector<uint64_t> plots = plots_touching(*model_, layout_->region(settings_.self));
   std::atomic<size_t> next = 0;
@@ -126,6 +126,11 @@ void Region::populate() {
     take_in_migrants(made);
     for (Outbox& outbox : interior_outboxes_) outbox.clear();
     cut_overfull_blocks();
+    if (memory_bytes() <= most_bytes) continue;
+    const double share_made = std::min(1.0, static_cast<double>(next) / static_cast<double>(plots.size()));
+    throw std::runtime_error(fmt::format(
+        "the first state does not fit: about {:.1f} times the memory is needed; add machines or memory",
+        static_cast<double>(memory_bytes()) / static_cast<double>(most_bytes) / share_made));
   }
   for (const auto& block : blocks_.all()) {
     for (Block::Kind& kind : block->kinds) kind.unsorted = 0;  // plot by plot is orderly enough

@@ -107,9 +107,9 @@ void Client::status(Done<ClusterStatus> done) {
   parts_->caller.call(std::move(request), with_cluster_status(std::move(done)));
 }
 
-void Client::stop(uint64_t run, Done<RunStatus> done) {
+void Client::stop(uint64_t run, Done<RunStatus> done, bool at_once) {
   wire::Request request = about(run);
-  request.mutable_stop();
+  request.mutable_stop()->set_at_once(at_once);
   parts_->caller.call(std::move(request), with_run_status(std::move(done)));
 }
 

@@ -81,7 +81,8 @@ class Client {
   void status(Done<ClusterStatus> done);
 
   /// Answers once the run has saved the step that it had reached, and stopped.
-  void stop(uint64_t run, Done<RunStatus> done);
+  /// `at_once` saves nothing more, for a model whose step never ends.
+  void stop(uint64_t run, Done<RunStatus> done, bool at_once = false);
   /// Goes on from the last saved step, to `steps` unless that is 0.
   void resume(uint64_t run, uint64_t steps, Done<RunStatus> done);
   /// Deletes a run that is not active, with its saved steps.

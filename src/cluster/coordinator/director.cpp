@@ -40,14 +40,13 @@ void Director::launch(const RunRecord& run) {
   if (stop_requested_ && (!ahead || !waiting_.empty())) return finish(RUN_STOPPED, "");
   if (!idle_since_) idle_since_ = services_.loop.now();
   if (waypoint_ && waypoint_->manifest.id.step >= run.definition().steps()) set_waypoint(std::nullopt);
-  if (is_leaving() && !run.stepping()) return;
 
   Launcher::Verdict verdict = launcher_.consider(run, waypoint_ ? &*waypoint_ : nullptr, orderly_);
   if (!verdict.waiting.empty() && verdict.waiting != waiting_) services_.log("{}", verdict.waiting);
   if (roster_.roll_answered()) waiting_ = verdict.waiting;
   if (verdict.done) return finish(RUN_DONE, "");
   if (!verdict.fatal.empty()) return finish(RUN_FAILED, verdict.fatal);
-  if (!verdict.launch) return;
+  if (!verdict.launch || (is_leaving() && !run.stepping())) return;
 
   const uint64_t step = verdict.launch->opening.step;
   if (waypoint_ && waypoint_->manifest.id.step != step) set_waypoint(std::nullopt);
@@ -84,7 +83,8 @@ void Director::watch_members(const RunRecord& run) {
   const auto name_of = [](const Member* member) -> const std::string& { return member->name(); };
   const auto key_of = [](const auto& entry) -> const std::string& { return entry.first; };
   const bool same = std::ranges::equal(crew.nodes, nodes_, {}, name_of, key_of);
-  if (!same && crew.lack.empty() && roster_.settled()) epoch_->halt();
+  const bool hands_over_role = is_leaving() && epoch_->reached_step() >= last_saved_step(run);
+  if ((!same || hands_over_role) && crew.lack.empty() && roster_.settled()) epoch_->halt();
 }
 
 void Director::supervise(const RunRecord& run) {
@@ -191,6 +191,11 @@ void Director::after_save(uint64_t step) {
   end_epoch();
 }
 
+void Director::request_stop(bool at_once) {
+  stop_requested_ = true;
+  if (at_once && epoch_) fault("the run was stopped");
+}
+
 void Director::receive(const wire::Report& report) {
   if (epoch_) epoch_->receive(report);
 }
@@ -205,7 +210,8 @@ void Director::troubled(const Member& member) {
     crash_leaves_too_few_ = survivors < redundancy_of(registry_.active_run()->definition(), survivors).copies;
     changed_();
   }
-  if (epoch_) fault(member.name(), trouble);
+  if (!epoch_) return;
+  trouble.kind() == wire::Trouble::MISTAKE ? epoch_->note_mistake(trouble) : fault(member.name(), trouble);
 }
 
 /// One crash may be the machine's fault. A second before the step has been saved is taken for the model's.

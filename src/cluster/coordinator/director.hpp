@@ -25,8 +25,8 @@ class Director {
   void receive(const wire::Report& report);
   void troubled(const Member& member);
   void broken(const Address& peer);
-  /// Of the active run.
-  void request_stop() { stop_requested_ = true; }
+  /// Of the active run. `at_once` gives up the steps since the last saved one.
+  void request_stop(bool at_once);
 
   /// The active run's provisional step, if an epoch has one.
   std::optional<uint64_t> step() const { return epoch_ ? epoch_->reached_step() : std::nullopt; }

@@ -131,7 +131,7 @@ std::optional<StoredState> Epoch::take_stored() {
   CostSums& costs = state.pages.costs;
   costs.set_saves(costs.saves() + 1);
   costs.set_save_seconds(costs.save_seconds() + *save_->seconds);
-  for (const Piece& piece : state.manifest.pieces) costs.set_save_bytes(costs.save_bytes() + piece.bytes);
+  costs.set_save_bytes(costs.save_bytes() + state.manifest.bytes());
   return std::move(state);
 }
 
@@ -139,6 +139,11 @@ void Epoch::release() {
   last_progress_ = services_.loop.now();
   schedule_.saved(last_progress_, *save_->seconds);
   save_.reset();
+  extend();
+}
+
+void Epoch::note_mistake(const wire::Trouble& mistake) {
+  if (!mistake_ || mistake.step() < mistake_->step()) mistake_ = mistake;
   extend();
 }
 
@@ -194,6 +199,9 @@ void Epoch::plan_save(wire::Plan& plan, uint64_t step) {
 
 void Epoch::extend() {
   if (trouble_) return;
+  if (mistake_ && reached_step_ >= mistake_->step() - 1 && (!save_ || save_->step >= mistake_->step())) {
+    return give_up(wire::Trouble::FATAL, mistake_->text());
+  }
   const auto before = std::pair(planned_step_, hurry_step_);
   wire::Plan plan = next_plan();
   if (before == std::pair(planned_step_, hurry_step_)) return;

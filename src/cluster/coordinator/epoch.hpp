@@ -31,6 +31,9 @@ class Epoch {
   void receive(const wire::Report& report);
   /// Set when the epoch cannot go on.
   const std::optional<wire::Trouble>& trouble() const { return trouble_; }
+  /// The epoch fails of it once every earlier step has been reached, and saved if it was to be. So the
+  /// outcome of a faulty model does not depend on which node was ahead.
+  void note_mistake(const wire::Trouble& mistake);
   /// Not empty if the epoch is halting for lack of memory.
   const std::string& shortage() const { return shortage_; }
 
@@ -88,6 +91,7 @@ class Epoch {
   std::optional<Save> save_;
   bool halting_ = false;
   std::string shortage_;
+  std::optional<wire::Trouble> mistake_;  ///< the earliest
   std::optional<wire::Trouble> trouble_;
 };
 

@@ -38,20 +38,21 @@ Succession inherit(const Domain& domain, const Ownership& old, const Crew& crew,
 void lay_out(Launch& launch, const Model& model, const RunDefinition& definition, const Ownership& old,
              const Crew& crew) {
   const auto nodes = static_cast<uint32_t>(crew.nodes.size());
+  double budget = 0, needed = 0;
+  for (const Capacity& node : launch.capacities) budget += static_cast<double>(node.memory_bytes);
   if (old.layout().empty()) {
     const Box populated =
         launch.source ? bounds_of(*launch.source, model.world.populated) : model.world.populated;
     launch.layout =
         first_layout(model.domain, intersection(populated, model.domain.box()), launch.capacities);
+    if (launch.source) needed = static_cast<double>(launch.source->bytes());
+    if (needed <= budget) needed = 0;
   } else {
     Succession succession = inherit(model.domain, old, crew, launch.capacities);
     launch.layout = std::move(succession.layout);
-    double budget = 0;
-    for (const Capacity& node : launch.capacities) budget += static_cast<double>(node.memory_bytes);
-    if (succession.bytes_needed != 0) {
-      launch.lack = memory_shortfall(static_cast<double>(succession.bytes_needed), budget);
-    }
+    needed = static_cast<double>(succession.bytes_needed);
   }
+  if (needed != 0) launch.lack = memory_shortfall(needed, budget);
   if (definition.balance_off()) launch.layout = equal_boxes(model.domain, nodes);
   if (definition.random_layout_every() != 0) {
     launch.layout = random_layout(model.domain, nodes, definition.seed() + launch.opening.step);

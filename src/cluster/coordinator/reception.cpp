@@ -116,7 +116,7 @@ Response::Outcome Reception::attempt_on_run(Held& held, const RunRecord& run, Re
       return watch(held, run, response);
     case Request::kStop:
       if (run.phase() != RUN_ACTIVE) return tell(run, response);
-      director_.request_stop();
+      director_.request_stop(held.request.stop().at_once());
       return Response::NOT_YET;
     case Request::kResume:
       return resume(held, run, response);

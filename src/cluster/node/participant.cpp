@@ -93,7 +93,7 @@ void Participant::make_stepper(const wire::Begin& begin, std::shared_ptr<Workers
 
 void Participant::load_state(const wire::Begin& begin) {
   if (begin.source().empty()) {
-    stepper_->generate();
+    stepper_->generate(true, memory_budget(options_.memory_limit_bytes));
     return stepper_->start(begin.step());
   }
   Manifest source = Manifest::parse(view_of(begin.source()));
@@ -191,8 +191,14 @@ void Participant::survey(const std::vector<BlockLoad>& blocks) {
 }
 
 void Participant::stepper_failed(const Stepper::Failure& failure) {
-  const bool passing = failure.cause == Stepper::Failure::Cause::frame;
-  give_up(passing ? wire::Trouble::PASSING : wire::Trouble::FATAL, failure.text);
+  using Cause = Stepper::Failure::Cause;
+  if (failure.cause == Cause::frame) return give_up(wire::Trouble::PASSING, failure.text);
+  if (failure.cause == Cause::memory || !reached_step_) return give_up(wire::Trouble::FATAL, failure.text);
+  mistake_.emplace();
+  mistake_->set_kind(wire::Trouble::MISTAKE);
+  mistake_->set_text(failure.text);
+  mistake_->set_step(*reached_step_ + 1);
+  services_.loop.after({}, lifetime_.guard([this] { troubled_(); }));
 }
 
 void Participant::broken(const Address& peer, Lane lane) {
@@ -221,7 +227,8 @@ void Participant::crashed() {
 
 void Participant::give_up(wire::Trouble::Kind kind, const std::string& text, const Address& peer) {
   if (trouble_) return;
-  services_.log("cannot go on with epoch {}: {}", epoch(), text);
+  // Links also break when peers leave an epoch that has ended in order.
+  if (kind != wire::Trouble::BROKEN_LINK) services_.log("cannot go on with epoch {}: {}", epoch(), text);
   trouble_.emplace();
   trouble_->set_kind(kind);
   trouble_->set_text(text);
@@ -252,7 +259,8 @@ void Participant::describe(wire::Heartbeat& heartbeat) const {
   }
   reporter_->describe(*heartbeat.mutable_status());
   heartbeat.mutable_status()->set_state(reached_step_ ? NodeStatus::STEPPING : NodeStatus::RESTORING);
-  const bool may_step = !reached_step_ || *reached_step_ < through_step_;
+  if (mistake_) *heartbeat.mutable_trouble() = *mistake_;
+  const bool may_step = !mistake_ && (!reached_step_ || *reached_step_ < through_step_);
   heartbeat.set_busy(restoring_ || saving_ || (may_step && stepper_->waiting_for().empty()));
 }
 

@@ -20,7 +20,7 @@ namespace halo {
 
 class Participant {
  public:
-  /// Passes `begin` on down the tree. `troubled` is called at most once, and never from inside a call.
+  /// Passes `begin` on down the tree. `troubled` is never called from inside a call.
   Participant(const Services& services, const NodeOptions& options, std::shared_ptr<Workers> workers,
               const wire::Begin& begin, std::function<void()> troubled);
 
@@ -56,6 +56,7 @@ class Participant {
   const NodeOptions& options_;
   std::function<void()> troubled_;
   std::optional<wire::Trouble> trouble_;
+  std::optional<wire::Trouble> mistake_;  ///< ends the stepping, but not the saving of earlier steps
 
   SaveId save_id_;  ///< of the epoch's first state, then of its latest save
   Redundancy redundancy_;

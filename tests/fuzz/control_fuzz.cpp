@@ -1,0 +1,73 @@
+// The cluster's record, and messages on the control lane, which are fed to three nodes in mid-run.
+#include <spdlog/spdlog.h>
+
+#include "cluster/client/client.hpp"
+#include "cluster/node/node.hpp"
+#include "cluster/wire.hpp"
+#include "keeper/fixed_keeper.hpp"
+#include "model/load.hpp"
+#include "platform/sim/world.hpp"
+
+using namespace halo;
+using namespace std::chrono_literals;
+
+namespace {
+
+void read_as_record(ByteView input) {
+  try {
+    Record record;
+    if (!record.ParseFromArray(input.data(), static_cast<int>(input.size())))
+      record = decode_record(string_of(input));
+    for (const RunRecord& run : record.runs()) {
+      status_of(run);
+      RunFiles::of(run);
+    }
+  } catch (const Corrupt&) {
+  }
+}
+
+bool is_message(ByteView input) {
+  try {
+    return wire::open(input).what_case() != wire::Envelope::WHAT_NOT_SET;
+  } catch (const Corrupt&) {
+    return false;
+  }
+}
+
+ModelPtr load_gossips(ByteView, const Settings&) {
+  static const ModelPtr model =
+      load_model(std::filesystem::path(HALO_BUILD_DIR "/lib/halo/test_models/gossips.so"),
+                 {{"side", "6"}, {"agents", "6"}, {"scent", "0"}});
+  return model;
+}
+
+void send_to_cluster(ByteView input) {
+  const std::vector<Address> nodes = {"a:1", "b:1", "c:1"};
+  sim::World world(1);
+  for (const Address& address : nodes) {
+    sim::Process& process = world.add_machine(address).process();
+    process.emplace<Node>(process.loop(), process.network(), process.disk(),
+                          process.emplace<FixedKeeper>(process.loop(), process.store()),
+                          NodeOptions{.expected_nodes = 3, .load_model = load_gossips});
+  }
+  sim::Process& user = world.add_client("user").process();
+  Submission submission{.plugin = bytes_of("gossips")};
+  submission.definition.set_steps(12);
+  user.emplace<Client>(user.loop(), user.network(), ClientOptions{nodes}).submit(submission, [](const auto&) {
+  });
+  world.run_for(120ms);
+  Network& intruder = world.add_client("intruder").process().network();
+  for (const Address& address : nodes) intruder.send(address, Lane::control, Bytes(input));
+  world.run_for(300ms);
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  spdlog::set_level(spdlog::level::off);
+  google::protobuf::SetLogHandler(nullptr);
+  const ByteView input = std::as_bytes(std::span(data, size));
+  read_as_record(input);
+  if (is_message(input)) send_to_cluster(input);
+  return 0;
+}

@@ -1,0 +1,167 @@
+// One fault at a time, and what the cluster does about it. All times are simulated.
+#include "small_cluster.hpp"
+
+namespace halo {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+/// From now until a step is saved that needs every node.
+Duration time_to_recover(SmallCluster& cluster, const Transcript& told) {
+  const Duration start = cluster.world.now();
+  cluster.await([&] {
+    return !told.rollbacks.empty() && told.saved.back().step() > told.rollbacks.back().from_step();
+  });
+  return cluster.world.now() - start;
+}
+
+std::string reason_after(SmallCluster& cluster, Duration time) {
+  cluster.world.run_for(time);
+  return cluster.status().runs(0).reason();
+}
+
+TEST(Recovery, AKilledProcessIsNoticedAtOnce) {
+  SmallCluster cluster(4);
+  const Transcript& told = cluster.run_until_saved(gossips(100), 20);
+  sim::Machine& victim = *cluster.followers()[0];
+  victim.crash();
+  EXPECT_LT(time_to_recover(cluster, told), 2s);
+  EXPECT_THAT(told.rollbacks[0].reason(), HasSubstr(victim.address()));
+  cluster.expect_right_ending(told);
+  EXPECT_THAT(told.ending->figures().recovery_seconds(), SizeIs(1));
+}
+
+TEST(Recovery, ASilentMachineIsDroppedAndItsCopiesAreMadeAgain) {
+  SmallCluster cluster(5);
+  RunDefinition definition = gossips(100);
+  definition.add_keep_steps(10);
+  const Transcript& told = cluster.run_until_saved(definition, 20);
+  cluster.followers()[0]->cut_power();
+  EXPECT_LT(time_to_recover(cluster, told), 7s);
+  cluster.expect_right_ending(told);
+  cluster.world.run_for(10s);
+  EXPECT_EQ(cluster.status().runs(0).machines(), 2);
+}
+
+TEST(Recovery, AnotherNodeTakesOverFromALostCoordinator) {
+  SmallCluster cluster(4);
+  const Transcript& told = cluster.run_until_saved(gossips(100), 20);
+  cluster.coordinator().cut_power();
+  EXPECT_LT(time_to_recover(cluster, told), 12s);
+  cluster.expect_right_ending(told);
+}
+
+TEST(Recovery, ACoordinatorThatWakesUpChangesNothingAndRejoins) {
+  SmallCluster cluster(4);
+  const Transcript& told = cluster.run_until_saved(gossips(400), 20);
+  sim::Machine& sleeper = cluster.coordinator();
+  sleeper.pause();
+  time_to_recover(cluster, told);
+  sleeper.resume();
+  cluster.expect_right_ending(told);
+  EXPECT_THAT(told.rollbacks, SizeIs(1));
+  EXPECT_EQ(cluster.status().nodes_size(), 4);
+}
+
+TEST(Recovery, ASlowProcessorAndASlowDiskAreNoDeath) {
+  SmallCluster cluster(4);
+  const Transcript& told = cluster.run_until_saved(gossips(40), 10);
+  cluster.followers()[0]->faults.compute_slowdown = 500;
+  cluster.followers()[1]->faults.disk_slowdown = 200;
+  cluster.expect_right_ending(told);
+  EXPECT_THAT(told.rollbacks, IsEmpty());
+}
+
+TEST(Recovery, OneOfTwoNodesThatCannotReachEachOtherIsSetAside) {
+  SmallCluster cluster(4);
+  const Transcript& told = cluster.run_until_saved(gossips(100), 20);
+  cluster.world.cut(*cluster.followers()[0], *cluster.followers()[1]);
+  EXPECT_LT(time_to_recover(cluster, told), 20s);
+  EXPECT_THAT(told.rollbacks.back().reason(), HasSubstr("set aside"));
+  cluster.expect_right_ending(told);
+}
+
+TEST(Recovery, ACoordinatorThatReachesOnlyTheStoreResigns) {
+  SmallCluster cluster(4);
+  const Transcript& told = cluster.run_until_saved(gossips(100), 20);
+  const sim::Machine& loner = cluster.coordinator();
+  for (const sim::Machine* other : cluster.followers()) cluster.world.cut(loner, *other);
+  cluster.expect_right_ending(told);
+}
+
+TEST(Recovery, OneMachineWaitsForASecondAndSaysSo) {
+  SmallCluster cluster(2);
+  const Transcript& told = cluster.run_until_saved(gossips(100), 20);
+  cluster.followers()[0]->cut_power();
+  EXPECT_THAT(reason_after(cluster, 60s), HasSubstr("waiting for machines"));
+  EXPECT_LE(told.saved.back().step(), 30);
+  cluster.add_node();
+  cluster.expect_right_ending(told);
+}
+
+TEST(Recovery, ASavedStepWithNoCopyLeftIsRecomputedAndNotAnnouncedAgain) {
+  SmallCluster cluster(6);
+  RunDefinition definition = gossips(100);
+  definition.add_keep_steps(30);
+  const Transcript& told = cluster.run_until_saved(definition, 50);
+  for (size_t node = 0; node < 6; ++node) {
+    cluster.machine(node).process().disk().list(
+        std::string(vault_folder), [&, node](auto, const auto& files) {
+          for (const Disk::Entry& file : files) {
+            const SaveId id = id_in_name(file.path).value();
+            if (id.step > 30) cluster.machine(node).process().disk().remove(file.path, [](auto) {});
+          }
+        });
+  }
+  cluster.world.run_for(50ms);
+  cluster.followers()[0]->crash();
+  cluster.expect_right_ending(told);
+  EXPECT_EQ(told.rollbacks.back().from_step(), 30);
+  EXPECT_THAT(told.rollbacks.back().reason(), HasSubstr("recomputed"));
+}
+
+TEST(Recovery, FullDisksDelayASaveAndSaySo) {
+  SmallCluster cluster(3);
+  const Transcript& told = cluster.run_until_saved(gossips(100), 20);
+  const uint64_t capacity = cluster.machine(0).drive().capacity_bytes;
+  for (sim::Machine* machine : cluster.followers()) machine->drive().capacity_bytes = 1 << 20;
+  EXPECT_THAT(reason_after(cluster, 60s), HasSubstr("not saved"));
+  EXPECT_LE(told.saved.back().step(), 30);
+  for (sim::Machine* machine : cluster.followers()) machine->drive().capacity_bytes = capacity;
+  cluster.expect_right_ending(told);
+}
+
+TEST(Failures, AModelThatThrowsFailsTheRunAndNamesTheStep) {
+  SmallCluster cluster(3);
+  RunDefinition definition = gossips(100);
+  definition.set_model_name("faulty");
+  *definition.mutable_settings() = {};
+  definition.mutable_settings()->insert({{"fault", "throw"}, {"at", "21"}});
+  const Transcript& told = cluster.run_until_saved(definition, 100);
+  EXPECT_EQ(told.ending.value().phase(), RUN_FAILED);
+  EXPECT_THAT(told.ending->reason(), HasSubstr("step 21"));
+  EXPECT_THAT(told.saved_steps(), testing::ElementsAre(10, 20));
+}
+
+TEST(Failures, OneCrashIsSurvivedButASecondBeforeTheNextSaveIsNot) {
+  SmallCluster cluster(5);
+  RunDefinition definition = gossips(1000);
+  definition.set_save_every(500);
+  cluster.submit(definition);
+  const Transcript& told = cluster.watch();
+  for (size_t crashes = 0; crashes < 2; ++crashes) {
+    cluster.world.run_for(5s);
+    ASSERT_THAT(told.rollbacks, SizeIs(crashes));
+    sim::Machine& victim = *cluster.followers()[0];
+    cluster.node(victim).note_crash();
+    cluster.world.run_for(2s);
+    victim.crash();
+  }
+  EXPECT_EQ(told.ending.value().phase(), RUN_FAILED);
+  EXPECT_THAT(told.ending->reason(), HasSubstr("in step"));
+}
+
+}  // namespace
+}  // namespace halo
