@@ -14,6 +14,8 @@ namespace halo {
 /// 300 gossips, saved every 10 steps. A step takes some tens of milliseconds of simulated time.
 RunDefinition gossips(uint64_t steps);
 
+inline void PrintTo(const Rollback& rollback, std::ostream* out) { *out << rollback.ShortDebugString(); }
+
 /// What one watch has been told.
 struct Transcript {
   std::vector<SavedStep> saved;
