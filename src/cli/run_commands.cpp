@@ -8,6 +8,7 @@
 #include "cli/folder_lock.hpp"
 #include "cli/local_cluster.hpp"
 #include "cli/run_options.hpp"
+#include "keeper/real_etcd.hpp"
 
 namespace halo::cli {
 namespace {
@@ -82,6 +83,7 @@ struct RunOptions {
 
 void run(const RunOptions& options) {
   RunFolder::unused(options.folder);  // before the model is built, which takes seconds
+  if (options.resources.nodes > 1) keeping::find_etcd();
   Submission submission = options.scenario.prepare();
   options.engine.write_to(submission.definition);
   submission.definition.set_share_machines(true);
@@ -124,6 +126,7 @@ void resume_here(const ResumeOptions& options) {
   const FolderLock lock(options.folder);
   LocalResources resources = options.resources;
   if (resources.nodes == 0) resources.nodes = folder.data_folders(1).size();
+  if (resources.nodes > 1) keeping::find_etcd();
 
   if (const std::optional<RunRecord> record = folder.record()) {
     LocalRun local(folder, resources, options.json);

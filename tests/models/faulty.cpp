@@ -8,18 +8,23 @@ struct Walker {
   HALO_PRIVATE(guilty)
 };
 
+uint64_t descend(uint64_t depth) {
+  const volatile uint64_t kept = depth;
+  return depth == std::numeric_limits<uint64_t>::max() ? 0 : descend(kept + 1) ^ kept;
+}
+
 struct Faulty {
-  enum Fault { none, exception, nan, too_far, far_birth, bad_deposit, segfault, hang, populating };
+  enum Fault { none, exception, nan, too_far, far_birth, bad_deposit, segfault, recursion, hang, populating };
   Fault fault = none;
   uint64_t at = 5;
   double side = 12;
   halo::Grid scent;
 
   void parameters(halo::Parameters& parameters) {
-    parameters.add(
-        "fault", fault,
-        {"none", "throw", "nan", "too_far", "far_birth", "bad_deposit", "segfault", "hang", "populate"},
-        "what goes wrong");
+    parameters.add("fault", fault,
+                   {"none", "throw", "nan", "too_far", "far_birth", "bad_deposit", "segfault", "recursion",
+                    "hang", "populate"},
+                   "what goes wrong");
     parameters.add("at", at, {1, 1e9}, "the step in which it does");
     parameters.add("side", side, {8, 1000}, "of the periodic cube");
   }
@@ -51,6 +56,7 @@ struct Faulty {
       volatile int* volatile nowhere = nullptr;
       *nowhere = 1;  // NOLINT(clang-analyzer-core.NullDereference): the fault that was asked for
     }
+    if (fault == recursion) self->guilty = descend(0) != 0;
     for (volatile bool forever = fault == hang; forever;) {
     }
   }

@@ -102,9 +102,10 @@ def test_a_models_mistake_names_the_agent_and_the_step(fault, run_dir):
     assert not failed.events("done")
 
 
+@pytest.mark.parametrize("fault", ["segfault", "recursion"])
 @pytest.mark.parametrize(("nodes", "threads"), [(1, 1), (1, 3), (3, 1)])
-def test_a_model_that_always_crashes_fails_the_run_and_names_the_step(nodes, threads, run_dir):
-    scenario = Scenario(plugin_for_tests("faulty"), 20, "fault=segfault at=7")
+def test_a_model_that_always_crashes_fails_the_run_and_names_the_step(fault, nodes, threads, run_dir):
+    scenario = Scenario(plugin_for_tests("faulty"), 20, f"fault={fault} at=7")
     failed = run(scenario, run_dir, "--nodes", nodes, "--threads", threads, "--save-every", 3, code=1)
     assert re.search(r"the run has failed.*step 7\b", failed.errors)
     assert not failed.events("done")
