@@ -140,6 +140,7 @@ void Save::take(Prepared prepared) {
 }
 
 void Save::uploaded(size_t index, const Upload::Result& result) {
+  if (!done_) return;
   if (result.piece.holders.empty())
     return end(fmt::format("no node has taken {}: {}", result.piece.name, result.reason));
   part_.pieces[index] = result.piece;

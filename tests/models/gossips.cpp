@@ -22,8 +22,10 @@ struct Gossips {
   int periodic = 1;
   int talk = 1;
   int scent = 1;
+  int crowded = 0;
+  int bins = 1;
   halo::Grid scent_grid;
-  halo::Observable opinions;
+  halo::Observable opinions, spread;
 
   void parameters(halo::Parameters& parameters) {
     parameters.add("side", side, {4, 1000}, "the side of the cube");
@@ -32,6 +34,9 @@ struct Gossips {
     parameters.add("periodic", periodic, {0, 1}, "whether the walls are periodic");
     parameters.add("talk", talk, {0, 1}, "whether agents send messages");
     parameters.add("scent", scent, {0, 1}, "whether there is a grid");
+    parameters.add("crowded", crowded, {0, 1},
+                   "whether all crowd into one corner, for the balancer to notice");
+    parameters.add("bins", bins, {1, 1000}, "of a histogram; many make a long ledger");
   }
 
   void setup(halo::World& world) {
@@ -43,6 +48,7 @@ struct Gossips {
     if (scent != 0)
       scent_grid = world.grid({.name = "scent", .voxels = side / 2, .diffusion = 0.3, .decay = 0.01});
     opinions = world.sum("opinions");
+    spread = world.histogram("spread", 0, 1, bins);
   }
 
   void populate(halo::Plot& plot) const {
@@ -68,10 +74,14 @@ struct Gossips {
     self->memory = 31 * self->memory + std::bit_cast<uint64_t>(heard);
     self->opinion = static_cast<double>(self->memory % 1009) / 1009;
     self.observe(opinions, self->opinion);
+    self.observe(spread, self->opinion);
 
     const double reach = jump > 0 ? 0.99 * jump : side / 2.0;
     const double length = self.chance(0.2) ? reach : 0.1;
-    self.move_by(length * self.random_direction());
+    const bool drawn = crowded != 0 && self.chance(0.6);
+    const halo::Vec3 to_corner = side / 5.0 * halo::Vec3{1, 1, 1} - self.position();
+    self.move_by(drawn && halo::length(to_corner) > side / 5.0 ? at_most(to_corner, reach)
+                                                               : length * self.random_direction());
     if (self.chance(0.04)) self.give_birth(*self, self.jitter(0.2));
     if (self.chance(0.04)) self.die();
   }

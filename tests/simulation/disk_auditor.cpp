@@ -20,19 +20,44 @@ void DiskAuditor::audit(const Anchor& anchor) {
   newest_revision_ = anchor.revision;
   const Record record = decode_record(anchor.value);
   if (record.runs().empty()) return;
-  RunFiles files = RunFiles::of(*find_run(record));
-  for (const Manifest& save : files.saves) saved_steps_.insert(save.id.step);
+  const size_t chapters = files_.chapters.size();
+  files_ = RunFiles::of(*find_run(record));
+  if (files_.chapters.size() > chapters) findings_.count("the history gains a chapter");
+  for (const Manifest& save : files_.saves) saved_steps_.insert(save.id.step);
 
   std::map<std::string, std::vector<uint64_t>> sizes_on_disks;
   for (sim::Machine& machine : world_.machines()) {
     for (const auto& [path, bytes] : machine.drive().durable()) sizes_on_disks[path].push_back(bytes->size());
   }
-  const size_t wanted = std::max(scenario_.definition.copies(), 2U);
-  for (const Piece* piece : files.pieces()) {
+  const size_t wanted = wanted_copies();
+  for (const Piece* piece : files_.pieces()) {
     const size_t copies = std::ranges::count(sizes_on_disks[piece->name], piece->bytes);
     findings_.expect(copies + destroyed_copies_[piece->name] >= wanted,
                      "{} is agreed on, but is durable on {} of {} machines", piece->name, copies, wanted);
   }
+}
+
+std::string DiskAuditor::untidiness() const {
+  RunFiles files = files_;
+  std::set<std::string> needed;
+  for (const Piece* piece : files.pieces()) {
+    needed.insert(piece->name);
+    const size_t copies = std::ranges::count_if(
+        world_.machines(), [&](sim::Machine& machine) { return has_sound_copy(machine, piece->name); });
+    if (copies < wanted_copies()) return fmt::format("{} has {} sound copies", piece->name, copies);
+  }
+  for (sim::Machine& machine : world_.machines()) {
+    for (const Disk::Entry& file : machine.drive().list(std::string(vault_folder))) {
+      const std::optional<SaveId> id = id_in_name(file.path);
+      if (needed.contains(file.path) || (id && id->epoch == 0)) continue;
+      return fmt::format("{} still has {}", machine.address(), file.path);
+    }
+  }
+  return "";
+}
+
+std::vector<Piece> DiskAuditor::last_saved_pieces() const {
+  return files_.saves.empty() ? std::vector<Piece>() : files_.saves.back().pieces;
 }
 
 bool DiskAuditor::has_sound_copy(sim::Machine& machine, const std::string& path) const {

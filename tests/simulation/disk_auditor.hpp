@@ -20,14 +20,21 @@ class DiskAuditor {
   /// Whether a record that passed the audit has listed this step.
   bool has_seen_saved(uint64_t step) const { return saved_steps_.contains(step); }
 
+  /// Empty if every piece of the newest record has all its copies, sound, and the disks hold no other save.
+  std::string untidiness() const;
+
+  /// The pieces of the newest record's last saved step.
+  std::vector<Piece> last_saved_pieces() const;
+
   /// Whether losing this file, or without one the whole disk, leaves enough for the promises to apply.
   bool can_spare(sim::Machine& machine, const std::string& path = "") const;
   /// To be told before the machine's disk goes back to `image`.
   void note_loss(sim::Machine& machine, const sim::Drive::Image& image = {});
-  /// To be told after a bit of the file was flipped.
+  /// To be told after the file was removed, or a bit of it flipped.
   void note_damage(sim::Machine& machine, const std::string& path);
 
  private:
+  size_t wanted_copies() const { return std::max(scenario_.definition.copies(), 2U); }
   bool has_sound_copy(sim::Machine& machine, const std::string& path) const;
 
   sim::World& world_;
@@ -35,6 +42,7 @@ class DiskAuditor {
   Findings& findings_;
   uint64_t newest_generation_ = 0;
   Store::Revision newest_revision_ = 0;
+  RunFiles files_;
   std::set<uint64_t> saved_steps_;
   std::map<std::string, size_t> destroyed_copies_;
   std::set<std::shared_ptr<const Bytes>> damaged_;

@@ -4,9 +4,22 @@
 #include <spdlog/spdlog.h>
 
 #include <map>
+#include <sstream>
 #include <string>
 
 namespace halo::simulation {
+
+/// The text without its names and numbers, so that messages from one place in the code count as one.
+inline std::string pattern_of(std::string_view text) {
+  constexpr size_t longest = 100;
+  std::string pattern;
+  std::istringstream words{std::string(text)};
+  for (std::string word; words >> word;) {
+    const bool has_digit = word.find_first_of("0123456789") != std::string::npos;
+    if (!has_digit || !pattern.ends_with("# ")) pattern += (has_digit ? "#" : word) + ' ';
+  }
+  return pattern.substr(0, std::min(pattern.size() - 1, longest));
+}
 
 struct Findings {
   /// Only the first is kept: the rest usually follow from it.

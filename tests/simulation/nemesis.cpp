@@ -25,6 +25,7 @@ Nemesis::Nemesis(const Scenario& scenario, Cluster& cluster, Users& users, Findi
       users_(users),
       findings_(findings),
       machines_needed_(std::max(scenario.definition.copies(), 2U)),
+      loses_saves_(scenario.loses_saves),
       left_(scenario.faults) {
   list_process_faults();
   list_network_faults();
@@ -44,7 +45,7 @@ void Nemesis::take_aim() {
   const bool is_frequent = moment <= Moment::control;
   moments_to_skip_ = random_.below(is_frequent ? 1 + random_.below(20 * cluster_.machines.size()) : 3);
   aim_ = moment;
-  const Duration patience = random_.chance(0.25) ? 2s : 40s;
+  const Duration patience = random_.chance(0.1) ? 20ms : random_.chance(0.15) ? 2s : 60s;
   world_.after(random_.within({0s, patience}), aiming_.guard([this] { strike(anyone(), "any time"); }));
 }
 
@@ -164,15 +165,29 @@ bool Nemesis::swap_disk(Machine& machine, const sim::Drive::Image& image) {
   return true;
 }
 
-bool Nemesis::flip_bit(Machine& machine) {
+bool Nemesis::damage_a_file(Machine& machine, bool removes) {
   const sim::Drive::Image files = machine.drive().durable();
-  if (files.empty()) return false;
-  const std::string& path = random_.pick(files).first;
+  return !files.empty() && damage(machine, random_.pick(files).first, removes);
+}
+
+bool Nemesis::damage(Machine& machine, const std::string& path, bool removes) {
+  if (!machine.drive().durable(path)) return false;
   if (path == keeping::saved_path ? !may_forget(machine) : !cluster_.auditor.can_spare(machine, path))
     return false;
-  if (!machine.drive().flip_bit(path, random_)) return false;
-  spdlog::debug("FAULT: a bit flips in {}", path);
+  spdlog::debug("FAULT: {} on {} is {}", path, machine.address(), removes ? "removed" : "damaged");
+  if (removes || !machine.drive().flip_bit(path, random_)) machine.drive().remove(path);
   cluster_.auditor.note_damage(machine, path);
+  return true;
+}
+
+/// The crash makes sure that the piece is needed.
+bool Nemesis::lose_a_piece(Machine& victim) {
+  const std::vector<Piece> pieces = cluster_.auditor.last_saved_pieces();
+  if (!loses_saves_ || pieces.empty()) return false;
+  const std::string& path = random_.pick(pieces).name;
+  for (Machine* machine : cluster_.machines) damage(*machine, path, random_.chance(0.5));
+  victim.crash();
+  later([this, &victim] { start(victim); });
   return true;
 }
 

@@ -46,7 +46,9 @@ class Nemesis {
   void call_operator_if_asked();
   bool may_forget(Machine& machine);
   bool swap_disk(Machine& machine, const sim::Drive::Image& image);
-  bool flip_bit(Machine& machine);
+  bool damage_a_file(Machine& machine, bool removes);
+  bool damage(Machine& machine, const std::string& path, bool removes);
+  bool lose_a_piece(Machine& victim);
 
   Cluster& cluster_;
   sim::World& world_;
@@ -54,6 +56,7 @@ class Nemesis {
   Users& users_;
   Findings& findings_;
   size_t machines_needed_;
+  bool loses_saves_;
   std::vector<Fault> faults_;
   size_t left_;
   size_t caused_ = 0;

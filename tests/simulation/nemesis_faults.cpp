@@ -81,6 +81,8 @@ void Nemesis::list_network_faults() {
         victim.faults.delay = random_.within({0s, 4s});
       },
       [](Machine& victim) { victim.faults.delay = {}; });
+  add("garbled message", 4,
+      [this](Machine& victim) { victim.faults.messages_to_garble = 1 + random_.below(3); }, {});
   add("connections reset", 5,
       [this](Machine& victim) { victim.process().network().reset_connections(random_.fraction()); }, {});
 }
@@ -92,7 +94,10 @@ void Nemesis::list_disk_faults() {
   add(
       "slow disk", 2, [](Machine& victim) { victim.faults.disk_slowdown = 500; },
       [](Machine& victim) { victim.faults.disk_slowdown = 1; });
-  faults_.push_back({"flipped bit", 5, [this](Machine& victim) { return flip_bit(victim); }});
+  faults_.push_back({"flipped bit", 5, [this](Machine& victim) { return damage_a_file(victim, false); }});
+  faults_.push_back({"missing file", 2, [this](Machine& victim) { return damage_a_file(victim, true); }});
+  faults_.push_back(
+      {"every copy of a saved piece lost", 8, [this](Machine& victim) { return lose_a_piece(victim); }});
   faults_.push_back({"empty disk", 4, [this](Machine& victim) { return swap_disk(victim, {}); }});
   faults_.push_back({"old disk", 4, [this](Machine& victim) {
                        return swap_disk(victim, random_.pick(old_images_[victim.index()]));

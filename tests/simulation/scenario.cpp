@@ -20,6 +20,8 @@ Settings draw_settings(sim::Random& random, size_t nodes) {
           {"jump", std::to_string(is_large ? one_of(random, {0, 1, 1}) : one_of(random, {0, 1, 1, 5}))},
           {"periodic", std::to_string(random.below(2))},
           {"talk", std::to_string(random.below(2))},
+          {"crowded", std::to_string(!is_large && random.chance(0.2) ? 1 : 0)},
+          {"bins", std::to_string(is_large ? 1 : one_of(random, {1, 1, 1, 600}))},
           {"scent", std::to_string(random.below(2))}};
 }
 
@@ -54,10 +56,11 @@ Scenario::Scenario(uint64_t chosen_seed) : seed(chosen_seed) {
     late_nodes = 1 + random.below(std::min<size_t>(nodes - keepers, 3));
   definition = draw_definition(random, nodes - late_nodes);
   imports = !is_large && random.chance(0.15);
-  if (imports) definition.set_import_hash("the reference's first state");
+  if (imports) definition.set_import_hash("a state of the reference");
+  if (imports && definition.keep_steps().empty()) definition.set_first_step(random.below(8));
   if (random.chance(0.15)) extra_steps = 1 + random.below(5);
 
-  node_options.modelled_seconds_per_agent = 1e-4;
+  node_options.modelled_seconds_per_agent = 1e-3;
   node_options.expected_nodes = random.chance(0.5) ? nodes - late_nodes : 0;
   node_options.vault.chunk_bytes = 4096 * one_of(random, {1, 256});
   node_options.vault.piece_bytes = 4096 * one_of(random, {1, 8192});

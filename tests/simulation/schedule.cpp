@@ -2,8 +2,6 @@
 
 #include <spdlog/sinks/base_sink.h>
 
-#include <sstream>
-
 #include "nemesis.hpp"
 
 namespace halo::simulation {
@@ -11,18 +9,6 @@ namespace {
 
 constexpr Duration longest_time_under_faults = 15min;
 constexpr Duration time_to_finish = 20min;
-
-/// The text without its names and numbers, so that messages from one place in the code count as one.
-std::string pattern_of(std::string_view text) {
-  constexpr size_t longest = 100;
-  std::string pattern;
-  std::istringstream words{std::string(text)};
-  for (std::string word; words >> word;) {
-    const bool has_digit = word.find_first_of("0123456789") != std::string::npos;
-    if (!has_digit || !pattern.ends_with("# ")) pattern += (has_digit ? "#" : word) + ' ';
-  }
-  return pattern.substr(0, std::min(pattern.size() - 1, longest));
-}
 
 /// The nodes log whatever unusual they do, so their logs tell which rare paths were reached.
 class LogTap final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
@@ -61,6 +47,13 @@ void play(const Scenario& scenario, Cluster& cluster, Users& users, Nemesis& nem
   users.verify([&] { verified = true; });
   findings.expect(run_until([&] { return verified; }, time_to_finish),
                   "the saved steps could not be read back");
+
+  std::string untidiness = cluster.auditor.untidiness();
+  for (const Duration end = world.now() + time_to_finish; !untidiness.empty() && world.now() < end;) {
+    run_until([] { return false; }, 5s);
+    untidiness = findings.violation.empty() ? cluster.auditor.untidiness() : "";
+  }
+  findings.expect(untidiness.empty(), "long after the end, {}", untidiness);
 }
 
 }  // namespace

@@ -31,10 +31,10 @@ Truth::Truth(const Scenario& scenario)
 
   Reference reference(model, scenario.definition.seed());
   reference.generate();
-  if (scenario.imports) first_parcel = pack(model->world, reference.state());
-  states.push_back(state_of(reference));
-  while (states.size() <= scenario.definition.steps() + scenario.extra_steps) {
-    reference.step();
+  first_step = scenario.definition.first_step();
+  for (uint64_t step = 0; step <= scenario.definition.steps() + scenario.extra_steps; ++step) {
+    if (step > 0) reference.step();
+    if (scenario.imports && step == first_step) first_parcel = pack(model->world, reference.state());
     states.push_back(state_of(reference));
   }
 }

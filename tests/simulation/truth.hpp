@@ -17,6 +17,7 @@ struct Truth {
   ModelPtr model;
   /// Stands for the plug-in, so that a thousand nodes can share one loaded model.
   Bytes plugin;
+  uint64_t first_step = 0;
   Bytes first_parcel;
   std::vector<State> states;  ///< by step
 };

@@ -94,33 +94,39 @@ void Users::verify(std::function<void()> done) {
   Client& client = make_client(cluster_, verifier_.restart());
   client.catalogue(run_, [=, this, &client](const Answer<RunCatalogue>& answer) {
     if (answer.refusal) return cluster_.world.after(1s, [=, this] { verify(done); });
-    std::vector<Manifest> saves = RunFiles::of(answer.value.run).saves;
-    findings_.expect(!saves.empty() && saves.back().id.step == history_.back(),
-                     "the last saved step is not kept");
-    for (const uint64_t step : scenario_.definition.keep_steps()) {
-      findings_.expect(std::ranges::any_of(saves, [&](const Manifest& save) { return save.id.step == step; }),
-                       "step {} was to be kept", step);
+    RunFiles files = RunFiles::of(answer.value.run);
+    std::vector<uint64_t> missing(scenario_.definition.keep_steps().begin(),
+                                  scenario_.definition.keep_steps().end());
+    missing.push_back(history_.back());
+    files.chapters.push_back(files.model);
+    std::vector<Check> checks = {{files.chapters}};
+    if (files.imported) checks.push_back({files.imported->pieces, truth_.model, truth_.first_step});
+    for (const Manifest& save : files.saves) {
+      checks.push_back({save.pieces, truth_.model, save.id.step});
+      std::erase(missing, save.id.step);
     }
-    verify_saves(client, answer.value.holders, std::move(saves), done);
+    findings_.expect(missing.empty(), "steps {} were to be kept", fmt::join(missing, ", "));
+    verify_each(client, answer.value.holders, std::move(checks), done);
   });
 }
 
-void Users::verify_saves(Client& client, HoldersPtr holders, std::vector<Manifest> saves,
-                         std::function<void()> done) {
-  if (saves.empty()) return done();
-  const Manifest save = std::move(saves.back());
-  saves.pop_back();
-  verification_ = client.vault().verify(
-      save.pieces, truth_.model, holders, [=, this, &client](const CheckResult& result) {
-        if (!result.unreadable.empty()) {
-          // Its holder may still be starting. If it never can be read, the schedule runs out of time.
-          spdlog::debug("cannot read {}", result.unreadable.front());
-          return cluster_.world.after(5s, [=, this] { verify(done); });
-        }
-        findings_.expect(result.digest.hex() == truth_.states.at(save.id.step).digest,
-                         "step {} reads back with another digest", save.id.step);
-        verify_saves(client, holders, saves, done);
-      });
+void Users::verify_each(Client& client, const HoldersPtr& holders, std::vector<Check> checks,
+                        std::function<void()> done) {
+  if (checks.empty()) return done();
+  const Check check = std::move(checks.back());
+  checks.pop_back();
+  const auto checked = [=, this, &client](const CheckResult& result) {
+    const auto is_silent = [](const CopyFault& fault) { return fault.kind == CopyFault::Kind::silent; };
+    if (!result.unreadable.empty() || std::ranges::any_of(result.faults, is_silent)) {
+      // A holder may still be starting. If a piece never can be read, the schedule runs out of time.
+      spdlog::debug("cannot read all of step {}", check.step);
+      return cluster_.world.after(5s, [=, this] { verify(done); });
+    }
+    findings_.expect(!check.model || result.digest.hex() == truth_.states.at(check.step).digest,
+                     "step {} reads back with another digest", check.step);
+    verify_each(client, holders, checks, done);
+  };
+  verification_ = client.vault().verify(check.pieces, check.model, holders, checked);
 }
 
 }  // namespace halo::simulation

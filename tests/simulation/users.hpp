@@ -20,14 +20,20 @@ class Users {
   void declare_gone(const sim::Machine& machine);
   size_t drains() const { return drains_; }
 
-  /// Reads every copy of every kept step back through a new client, and compares the digests.
+  /// Reads every copy of all that is kept back through a new client, and compares the digests.
   void verify(std::function<void()> done);
 
  private:
+  struct Check {
+    std::vector<Piece> pieces;
+    ModelPtr model;  ///< null for blobs
+    uint64_t step = 0;
+  };
+
   void submit();
   void steer();
-  void verify_saves(Client& client, HoldersPtr holders, std::vector<Manifest> saves,
-                    std::function<void()> done);
+  void verify_each(Client& client, const HoldersPtr& holders, std::vector<Check> checks,
+                   std::function<void()> done);
 
   const Scenario& scenario_;
   Cluster& cluster_;

@@ -33,7 +33,7 @@ void Watcher::watch(Client& client) {
                 .recovery =
                     [this](const Rollback& rollback) {
                       spdlog::debug("recovery from step {}: {}", rollback.from_step(), rollback.reason());
-                      findings_.count("a client hears of a recovery");
+                      findings_.count("recovery: " + pattern_of(rollback.reason()));
                     },
                 .progress = [](uint64_t /*step*/) {},
                 .ended = ended});
@@ -84,11 +84,26 @@ void Watcher::check_ending(const RunStatus& status) {
                    last_step());
   if (!findings_.violation.empty()) return;
   uint64_t updates = 0;
-  for (uint64_t step = 1; step <= steps; ++step) updates += truth_.states[step].row.agents();
+  for (uint64_t step = truth_.first_step + 1; step <= steps; ++step)
+    updates += truth_.states[step].row.agents();
   findings_.expect(status.digest() == truth_.states[steps].digest, "the final digest is not the reference's");
   findings_.expect(status.figures().updates() == updates, "{} updates are counted, not {}",
                    status.figures().updates(), updates);
+  check_no_save_skipped(status.definition());
+  if (done_at_ != steps && status.figures().rebalances() > 0 &&
+      status.definition().random_layout_every() == 0) {
+    findings_.count("the balancer moved blocks");
+  }
   done_at_ = steps;
+}
+
+void Watcher::check_no_save_skipped(const RunDefinition& definition) {
+  for (uint64_t step = truth_.first_step + 1; step <= definition.steps(); ++step) {
+    const bool is_named =
+        keeps(definition, step) || (definition.save_every() != 0 && step % definition.save_every() == 0);
+    findings_.expect(!is_named || std::ranges::binary_search(history_, step), "step {} was never announced",
+                     step);
+  }
 }
 
 }  // namespace halo::simulation

@@ -22,7 +22,8 @@ class Watcher {
   void check_saved(const SavedStep& saved);
   void check_ledger(const SavedStep& saved);
   void check_ending(const RunStatus& status);
-  uint64_t last_step() const { return heard_ == 0 ? 0 : history_[heard_ - 1]; }
+  void check_no_save_skipped(const RunDefinition& definition);
+  uint64_t last_step() const { return heard_ == 0 ? truth_.first_step : history_[heard_ - 1]; }
 
   Cluster& cluster_;
   const Truth& truth_;

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration credit_time = 5s;
 constexpr Duration pin_time = 30s;
+/// A copy that was on its way may arrive after the order that would have deleted it.
+constexpr Duration tidying_period = 60s;
 constexpr Duration check_period = 2s;
 constexpr Duration pause_after_failed_repair = 5s;
 constexpr uint64_t every_step = std::numeric_limits<uint64_t>::max();
@@ -185,7 +187,9 @@ void Custodian::keep_house() {
   const Record& record = registry_.record();
   const Duration now = services_.loop.now();
   const bool unpinned = std::erase_if(pins_, [&](const auto& pin) { return pin.second < now; }) > 0;
-  if (std::exchange(tidied_version_, record.version()) == record.version() && !unpinned) return;
+  const bool changed = std::exchange(tidied_version_, record.version()) != record.version();
+  if (!changed && !unpinned && now < next_tidying_) return;
+  next_tidying_ = now + tidying_period;
   wire::Housekeeping housekeeping;
   *housekeeping.mutable_forget() = record.forgotten();
   for (const RunRecord& run : record.runs()) {

@@ -72,6 +72,7 @@ class Custodian {
   std::map<SaveId, Duration> pins_;
   std::optional<SaveId> held_;
   std::optional<uint64_t> tidied_version_;
+  Duration next_tidying_{};
 
   uint64_t checked_version_ = 0;
   Duration next_check_{};

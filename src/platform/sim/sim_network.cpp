@@ -47,6 +47,7 @@ void SimNetwork::send(const Address& to, Lane lane, Bytes message) {
   World& world = process_.world();
   if (process_.alive() && world.on_send) world.on_send(process_.machine(), to, lane, message);
   if (!process_.alive()) return;
+  if (lane == Lane::halo || lane == Lane::bulk) garble(message);
   sent_bytes_[static_cast<size_t>(lane)] += frame_header_bytes + message.size();
   const auto found = sockets_.find({lane, to});
   const SocketPtr target = (found != sockets_.end() ? found->second : connect(to, lane))->other_end.lock();
@@ -128,6 +129,15 @@ void SimNetwork::fail(const SocketPtr& socket) {
   process_.loop().after({}, [this, peer = socket->peer, lane = socket->lane] {
     if (const auto broken = listeners_[static_cast<size_t>(lane)].broken) broken(peer);
   });
+}
+
+void SimNetwork::garble(Bytes& message) {
+  size_t& left = process_.machine().faults.messages_to_garble;
+  if (left == 0 || message.empty()) return;
+  --left;
+  Random& random = process_.world().random();
+  std::byte& byte = message[random.below(message.size())];
+  byte ^= std::byte{1} << random.below(8);
 }
 
 Duration SimNetwork::latency() {

@@ -39,6 +39,7 @@ class SimNetwork final : public Network {
   SocketPtr open(const Address& peer, Lane lane);
   void close(const SocketPtr& socket, Duration notice_delay);
   void fail(const SocketPtr& socket);
+  void garble(Bytes& message);
   Duration latency();
   static void schedule_arrival(const SocketPtr& socket, Duration time);
   void arrive(const SocketPtr& socket);
