@@ -9,7 +9,7 @@ namespace halo {
 
 class Check : public VaultJob {
  public:
-  /// The order wants the index or the digest, of everything.
+  /// The order wants the digest of everything.
   Check(Calls& calls, Fetch::Order order, Vault::Done<CheckResult> done);
 
  private:

@@ -10,7 +10,8 @@ namespace {
 using vault_wire::Reply;
 
 constexpr size_t most_open_pieces = 16;
-constexpr size_t window_chunks = 24;
+/// Reading draws on several holders at once.
+constexpr size_t windows = 6;
 constexpr size_t most_batch_entries = 1024;
 /// A connection may have broken only because its peer restarted, so a holder gets a second chance.
 constexpr int most_strikes = 2;
@@ -54,7 +55,7 @@ Fetch::Fetch(Calls& calls, Order order, Vault::Done<Result> done)
 }
 
 void Fetch::pump() {
-  const uint64_t window_bytes = window_chunks * calls_.settings().chunk_bytes;
+  const uint64_t window_bytes = windows * calls_.settings().window_chunks * calls_.settings().chunk_bytes;
   for (open_pieces(); done_ && held_bytes_ < window_bytes; open_pieces()) {
     const auto ready = std::ranges::find_if(open_, [](const auto& open) { return open->indexed; });
     if (ready == open_.end()) break;
@@ -168,7 +169,7 @@ void Fetch::take_index(Batch batch, const std::string& holder, ByteView tail) {
   try {
     PieceIndex index = PieceIndex::parse(tail);
     if (index.seal() != open.piece->seal) throw Corrupt("the index is another piece's");
-    if (order_.want != Want::index) open.entries = std::move(index.entries);
+    open.entries = std::move(index.entries);
   } catch (const Corrupt&) {
     return retry_elsewhere(std::move(batch), holder, CopyFault::Kind::damaged);
   }

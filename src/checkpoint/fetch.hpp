@@ -15,7 +15,7 @@ class Fetch : public VaultJob {
     content,  ///< delivers parcels or blobs
     stored,   ///< delivers entries as they are on disk
     digest,   ///< delivers nothing: checks every byte, and with a model counts and digests
-    index,    ///< delivers nothing: checks the index
+
   };
   struct Item {
     size_t number = 0;  ///< in its piece

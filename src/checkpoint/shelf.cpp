@@ -106,7 +106,6 @@ void Shelf::complete(const ArrivalKey& key, uint64_t offset, Bytes tail, Calls::
     arrivals_.erase(key);
     whole_[piece.name] = piece;
     damaged_.erase(piece.name);
-    announce_change();
     answer(reply_of(Reply::DONE), {});
   };
   const auto write_index = [=, this, tail = std::make_shared<const Bytes>(std::move(tail))] {
@@ -242,7 +241,6 @@ void Shelf::remove_if(uint64_t run, std::function<bool(const std::string&)> unwa
                  disk_.remove(file.path, from_disk([this, name = file.path, removed](std::error_code) {
                                 whole_.erase(name);
                                 damaged_.erase(name);
-                                announce_change();
                                 removed();
                               }));
                }
@@ -257,12 +255,8 @@ Piece Shelf::describe(const std::string& name, const PieceIndex& index) const {
 Reply Shelf::report(const std::string& name, Reply::Status fault) {
   if (fault == Reply::DAMAGED && damaged_.insert(name).second)
     spdlog::warn("this node's copy of {} is damaged", name);
-  if (fault != Reply::REFUSED && whole_.erase(name) != 0) announce_change();
+  if (fault != Reply::REFUSED) whole_.erase(name);
   return reply_of(fault, "cannot read its copy");
-}
-
-void Shelf::announce_change() {
-  if (changed_) calls_.loop().after({}, lifetime_.guard(changed_));
 }
 
 }  // namespace halo

@@ -23,7 +23,7 @@ class Shelf {
 
   void inventory(Vault::Done<std::vector<Piece>> done);
   std::vector<Piece> held() const;
-  void on_change(std::function<void()> changed) { changed_ = std::move(changed); }
+
   /// Removes the run's files whose names are `unwanted`.
   void remove_if(uint64_t run, std::function<bool(const std::string& name)> unwanted,
                  std::function<void()> done);
@@ -45,7 +45,6 @@ class Shelf {
   void recognise(const Disk::Entry& file, std::function<void()> done);
   Piece describe(const std::string& name, const PieceIndex& index) const;
   vault_wire::Reply report(const std::string& name, vault_wire::Reply::Status fault);
-  void announce_change();
 
   /// Wraps the callback of a disk operation.
   template <class Callback>
@@ -64,7 +63,7 @@ class Shelf {
   std::map<std::string, Piece> whole_;
   bool scanned_ = false;  ///< until then the disk may have more than `whole_`
   std::set<std::string> damaged_;
-  std::function<void()> changed_;
+
   Lifetime lifetime_;
 };
 

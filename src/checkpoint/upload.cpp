@@ -3,11 +3,6 @@
 #include <algorithm>
 
 namespace halo {
-namespace {
-
-constexpr size_t window_chunks = 4;
-
-}  // namespace
 
 Upload::Upload(Calls& calls, std::string name, uint64_t expected_bytes, const Holders& targets,
                Vault::Done<Result> done)
@@ -42,7 +37,8 @@ void Upload::pump() {
                                  [&](const Target& to) { return !to.failed && condition(to.unanswered); });
     };
     if (!any([&](size_t unanswered) { return !index_sent_ || unanswered != 0; })) return end();
-    if (index_sent_ || any([](size_t unanswered) { return unanswered >= window_chunks; })) return;
+    if (index_sent_ || any([&](size_t unanswered) { return unanswered >= calls_.settings().window_chunks; }))
+      return;
 
     fill_chunk();
     if (chunk_.size() < calls_.settings().chunk_bytes && !finishing_) return;

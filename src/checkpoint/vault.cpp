@@ -30,14 +30,6 @@ std::string CopyFault::text() const {
                      kind == Kind::damaged ? "damaged" : "missing");
 }
 
-void strike_off(std::vector<Piece>& pieces, const std::vector<CopyFault>& faults) {
-  for (const CopyFault& fault : faults) {
-    const auto piece = std::ranges::find(pieces, fault.piece, &Piece::name);
-    if (piece != pieces.end() && fault.kind != CopyFault::Kind::silent)
-      std::erase(piece->holders, fault.holder);
-  }
-}
-
 struct Vault::Parts {
   Parts(Loop& loop, Network& network, Disk* disk, const VaultSettings& settings)
       : calls(loop, network, settings, std::bind_front(&Parts::serve, this)), copier(calls) {
@@ -129,12 +121,6 @@ Vault::JobPtr Vault::repair(std::vector<Piece> pieces, HoldersPtr holders, Redun
                                   std::vector<std::string>(), std::move(done));
 }
 
-Vault::JobPtr Vault::audit(std::vector<Piece> pieces, HoldersPtr holders, Done<CheckResult> done) {
-  return std::make_unique<Check>(parts_->calls,
-                                 Fetch::Order{std::move(pieces), std::move(holders), Fetch::Want::index},
-                                 std::move(done));
-}
-
 Vault::JobPtr Vault::verify(std::vector<Piece> pieces, ModelPtr model, HoldersPtr holders,
                             Done<CheckResult> done) {
   Fetch::Order order{std::move(pieces), std::move(holders), Fetch::Want::digest};
@@ -145,8 +131,6 @@ Vault::JobPtr Vault::verify(std::vector<Piece> pieces, ModelPtr model, HoldersPt
 void Vault::inventory(Done<std::vector<Piece>> done) { parts_->shelf.value().inventory(std::move(done)); }
 
 std::vector<Piece> Vault::held() const { return parts_->shelf.value().held(); }
-
-void Vault::on_change(std::function<void()> changed) { parts_->shelf.value().on_change(std::move(changed)); }
 
 void Vault::keep_only(KeepOrder order, std::function<void()> done) {
   const uint64_t run = order.moment.run;

@@ -36,7 +36,9 @@ struct VaultSettings {
   double bytes_per_second = 48e6;
   /// Pieces are refused that would leave less than this on the disk, which the agreed store needs too.
   uint64_t reserve_bytes = uint64_t{128} << 20;
-  size_t chunk_bytes = size_t{1} << 20;       ///< of one write or read; a multiple of 4,096
+  /// Of one write or read; a multiple of 4,096. The allocator would map a larger buffer anew each time.
+  size_t chunk_bytes = size_t{240} << 10;
+  size_t window_chunks = 16;  ///< on their way to one holder; reading has six times as many on their way
   uint64_t piece_bytes = uint64_t{32} << 20;  ///< a node's part is not cut into pieces smaller than this
 };
 
@@ -53,9 +55,6 @@ struct CopyFault {
 
   std::string text() const;
 };
-
-/// Takes the holders of damaged and missing copies off the pieces' lists, for `repair` to make new ones.
-void strike_off(std::vector<Piece>& pieces, const std::vector<CopyFault>& faults);
 
 struct SaveOrder {
   SaveId id;
@@ -97,8 +96,8 @@ struct RepairResult {
 struct CheckResult {
   std::vector<CopyFault> faults;
   std::vector<std::string> unreadable;  ///< pieces that not even all their copies together could give
-  uint64_t agents = 0;                  ///< counted by `verify`
-  Digest digest;                        ///< recomputed by `verify`
+  uint64_t agents = 0;
+  Digest digest;  ///< recomputed from the copies
 };
 
 /// What a run still needs, as its coordinator knew at one moment. The order deletes only what was begun
@@ -147,8 +146,6 @@ class Vault {
   [[nodiscard]] JobPtr repair(std::vector<Piece> pieces, HoldersPtr holders, Redundancy redundancy,
                               Done<RepairResult> done);
 
-  /// Asks every listed holder whether it really has its copies, whole and with the right index. Quick.
-  [[nodiscard]] JobPtr audit(std::vector<Piece> pieces, HoldersPtr holders, Done<CheckResult> done);
   /// Has every byte of every copy read, and the digest recomputed. `model` is null for blobs.
   [[nodiscard]] JobPtr verify(std::vector<Piece> pieces, ModelPtr model, HoldersPtr holders,
                               Done<CheckResult> done);
@@ -158,8 +155,7 @@ class Vault {
   void inventory(Done<std::vector<Piece>> done);
   /// The same without waiting for the disk: the last inventory, and all changes made here since.
   std::vector<Piece> held() const;
-  /// `changed` is called soon after the inventory may have changed.
-  void on_change(std::function<void()> changed);
+
   /// Deletes from this node's disk what the run no longer needs.
   void keep_only(KeepOrder order, std::function<void()> done);
   /// Deletes all of a run from this node's disk.

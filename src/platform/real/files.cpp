@@ -11,7 +11,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t page_bytes = 4096;
-constexpr size_t least_direct_bytes = 256 << 10;
+constexpr size_t least_direct_bytes = 128 << 10;
 
 /// O_DIRECT needs memory aligned to a page, which Bytes is not.
 struct alignas(page_bytes) BounceBuffer {

@@ -1,5 +1,6 @@
 #include "checkpoint/manifest.hpp"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -14,7 +15,7 @@ namespace {
 Holders racked(size_t nodes, size_t per_machine, const std::function<std::string(size_t)>& rack_of) {
   Holders holders;
   for (size_t node = 0; node < nodes; ++node) {
-    holders.push_back({.name = "node" + std::to_string(node),
+    holders.push_back({.name = fmt::format("n{}", node),
                        .machine = "machine" + std::to_string(node / per_machine),
                        .rack = rack_of(node)});
   }
@@ -43,11 +44,11 @@ Manifest full_size(const Holders& holders) {
   return manifest;
 }
 
-TEST(Manifest, TakesAboutAHundredBytesForEachNode) {
+TEST(Manifest, TakesUnderAHundredBytesForEachNode) {
   const Manifest manifest = full_size(racked(1000, 1, no_rack));
   const Bytes bytes = manifest.serialise();
   RecordProperty("bytes", static_cast<int>(bytes.size()));
-  EXPECT_LT(bytes.size(), 110 * 1000);
+  EXPECT_LT(bytes.size(), 100 * 1000);
   EXPECT_EQ(Manifest::parse(bytes), manifest);
   EXPECT_EQ(parse_piece(serialise(manifest.pieces[9])), manifest.pieces[9]);
 }
@@ -103,10 +104,10 @@ TEST(Placement, PassesOverFullLeavingAndRefusingHolders) {
   Holders holders = racked(5, 1, no_rack);
   holders[1].free_bytes = 99;
   holders[2].leaving = true;
-  const Piece piece{.bytes = 100, .holders = {"node0"}};
-  EXPECT_EQ(place_copy(piece, holders, {}, 0, {"node3"}), &holders[4]);
-  EXPECT_EQ(place_copy(piece, holders, {}, 0, {"node3", "node4"}), nullptr);
-  EXPECT_EQ(count_copies({{.holders = {"node0", "node0", "node2", "gone"}}}, holders).copies, 1);
+  const Piece piece{.bytes = 100, .holders = {"n0"}};
+  EXPECT_EQ(place_copy(piece, holders, {}, 0, {"n3"}), &holders[4]);
+  EXPECT_EQ(place_copy(piece, holders, {}, 0, {"n3", "n4"}), nullptr);
+  EXPECT_EQ(count_copies({{.holders = {"n0", "n0", "n2", "gone"}}}, holders).copies, 1);
 }
 
 }  // namespace

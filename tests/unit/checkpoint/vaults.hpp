@@ -42,6 +42,7 @@ class Vaults {
             .bytes_per_second = 1e6,
             .reserve_bytes = 1000,
             .chunk_bytes = 16384,
+            .window_chunks = 4,
             .piece_bytes = 8192};
   }
 
