@@ -31,7 +31,7 @@ Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers);
 Written export_hdf5(SavedRun& run, const ExportOrder& order, Workers& workers);
 /// A time series of agents in `out`, with one of lines and one for each grid beside it.
 Written export_vtkhdf(SavedRun& run, const ExportOrder& order, Workers& workers);
-/// One file for each tree, in the folder `out`. It holds about 100 bytes for each chosen agent.
+/// One file for each tree, in the folder `out`. It holds 64 bytes for each chosen agent.
 Written export_swc(SavedRun& run, const ExportOrder& order, Workers& workers);
 /// The ledger and the observables of every step up to the state's, as CSV.
 Written export_observables(SavedRun& run, const ExportOrder& order, Workers& workers);
