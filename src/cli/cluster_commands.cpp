@@ -32,7 +32,7 @@ void init(const InitOptions& options) {
   fmt::print("Wrote {} and the keys in {}. Copy both to every machine, then start these keepers:\n",
              options.out, file.keys.string());
   for (const ClusterFile::Keeper& keeper : file.keepers) {
-    fmt::print("  halo node --cluster {} --address {} --dir DATA\n", options.out, keeper.address);
+    fmt::print("  halo node --cluster {} --address {} --data FOLDER\n", options.out, keeper.address);
   }
   fmt::print("Any other node starts the same way, with its own address, at any time.\n");
 }

@@ -115,6 +115,7 @@ bool Membership::tidy(Record& record) {
       continue;
     }
     if (const Health* health = health_of(member); health != nullptr && !member.serving()) {
+      spdlog::info("the etcd member on {} is serving", member.seat().address());
       member.set_serving(true);
       record.set_store_id(health->store_id());
       failed_foundings_ = 0;

@@ -1,3 +1,4 @@
+import contextlib
 import os
 import shutil
 
@@ -5,7 +6,7 @@ import pytest
 
 from harness import BUILD
 
-pytest.register_assert_rewrite("checks")
+pytest.register_assert_rewrite("checks", "cluster")
 
 
 def pytest_addoption(parser):
@@ -35,3 +36,12 @@ def run_dir(tmp_path, request):
     yield tmp_path / "run"
     if not hasattr(request.node, "has_failed"):
         shutil.rmtree(tmp_path)
+
+
+@pytest.fixture
+def make_cluster(run_dir):
+    """Makes a Cluster of a given size, whose nodes are not yet started, and ends it after the test."""
+    from cluster import Cluster  # after the line above that has pytest explain its assertions
+
+    with contextlib.ExitStack() as stack:
+        yield lambda size: stack.enter_context(Cluster(run_dir, size))

@@ -1,0 +1,251 @@
+"""A cluster of real nodes and real etcd, with clients that record all that they are told.
+
+A run here has no last step. A test causes its faults, sees the run go on, and calls `finish`, which stops
+the run and holds every client's record against the reference. So no test depends on how fast the steps are.
+"""
+
+import contextlib
+import dataclasses
+import json
+import os
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+from checks import joined
+from harness import HALO, Process, Scenario, halo, processes_using, reference, wait_until
+from networks import Bridge, Loopback, may_make_namespaces
+
+ENDLESS = 10**9
+JUMPERS = Scenario("jumpers", ENDLESS, "side=12 jump=5")  # births, deaths, and agents that skip regions
+CORTEX = Scenario("cortex", ENDLESS, "scale=0.002")  # grids, links and messages
+PORT = 7400
+
+
+class Node:
+    def __init__(self, cluster, name):
+        self.cluster, self.name = cluster, name
+        self.host, self.prefix = cluster.network.add_machine()
+        self.address = f"{self.host}:{PORT}"
+        self.data = cluster.folder / name
+        self.log = cluster.folder / f"{name}.log"
+        self.options, self.wrapper, self.env = [], [], {}
+        self.process = None
+        self._copies = 0
+
+    def start(self):
+        self.cluster.network.plug(self.host, True)
+        command = [*self.prefix, *self.wrapper, HALO, "node", f"--cluster={self.cluster.file}"]
+        command += [f"--data={self.data}", f"--address={self.address}", f"--name={self.name}"]
+        command += [f"--machine={self.name}", "--threads=1", *self.options]
+        with self.log.open("a") as log:
+            self.process = subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | self.env)
+
+    def running(self):
+        return self.process is not None and self.process.poll() is None
+
+    def kill(self):
+        """Its peers see its connections close."""
+        if self.process is not None:
+            self.process.kill()
+            self.process.wait()
+            wait_until(lambda: not processes_using(self.data), "etcd to die with its node")
+
+    def cut_power(self):
+        """Its peers hear nothing more. Unsynced writes survive: only the simulator can lose those."""
+        self.cluster.network.plug(self.host, False)
+        self.kill()
+
+    def etcd_pids(self):
+        return [pid for pid, command in processes_using(self.data).items() if "--initial-cluster" in command]
+
+    def signal(self, number):
+        """To the node and to its etcd member."""
+        for pid in (self.process.pid, *self.etcd_pids()):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+
+    @contextlib.contextmanager
+    def frozen(self):
+        self.signal(signal.SIGSTOP)
+        threads = Path(f"/proc/{self.process.pid}/task")
+        wait_until(lambda: all(") T " in stat.read_text() for stat in threads.glob("*/stat")), "it to stop")
+        yield
+        self.signal(signal.SIGCONT)
+
+    def copy_disk(self):
+        """A snapshot for `swap_disk`, with etcd's folder in it."""
+        self._copies += 1
+        with self.frozen():
+            return shutil.copytree(self.data, self.cluster.folder / f"copy{self._copies}-of-{self.name}")
+
+    def swap_disk(self, copy=None):
+        """For a snapshot, or else for an empty one."""
+        shutil.rmtree(self.data)
+        if copy:
+            shutil.copytree(copy, self.data)
+
+    def pieces(self, step="*"):
+        return sorted(self.data.glob(f"vault/*/{step}-*.piece"))
+
+    def at_each_sync(self, action):
+        """Has strace interfere with the node's syncs, until the Process that is returned ends."""
+        syncs = "fsync,fdatasync"
+        tracer = Process(
+            *("-f", "-p", self.process.pid, "-o", "/dev/null", f"--trace={syncs}", f"--inject={syncs}:{action}"),
+            program="strace",
+        )
+        wait_until(lambda: "attached" in tracer.errors or tracer.popen.poll() is not None, "strace")
+        assert "attached" in tracer.errors, tracer.errors
+        return tracer
+
+
+class Cluster:
+    """Use it in `with`. The first three nodes are the keepers."""
+
+    def __init__(self, folder, size):
+        self.folder = folder
+        self.file = folder / "cluster.toml"
+        self.network = Bridge() if may_make_namespaces() else Loopback()
+        self.nodes = [Node(self, f"node{i}") for i in range(size)]
+        self.watchers = []
+        halo("cluster", "init", *(node.address for node in self.nodes), "--out", self.file)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        for number, watcher in enumerate(self.watchers):
+            watcher.__exit__()
+            (self.folder / f"watcher{number}.log").write_text(watcher.output + watcher.errors)
+        for node in self.nodes:
+            node.kill()
+        self.network.close()
+
+    def command(self, *words, via=(), on=None):
+        """Starts a client that tries the nodes `via` first, then all. It runs beside the node `on`, if any."""
+        order = [f"--via={node.address}" for node in dict.fromkeys([*via, *self.nodes])]
+        prefix = on.prefix if on else self.network.client_prefix
+        return Process(*words, f"--cluster={self.file}", "--timeout=280", *order, prefix=prefix)
+
+    def ask(self, *words, **where):
+        with self.command(*words, **where) as client:
+            return client.finish()
+
+    def watch(self, **where):
+        self.watchers.append(self.command("watch", "--json", **where))
+        return self.watchers[-1]
+
+    def submit(self, scenario, *options, save_every=5):
+        self.scenario, self.save_every = scenario, save_every
+        options = ["--save-every", save_every, "--nodes", len(self.nodes), "--json", *options]
+        return self.ask("submit", *scenario.arguments(), *options).events("submitted")[0]
+
+    def begin(self, scenario=JUMPERS, *options, **saving):
+        """Returns once all nodes step, some steps are saved, and all who can be are witnesses."""
+        for node in self.nodes:
+            node.start()
+        self.submit(scenario, *options, **saving)
+        self.watch()
+        self.watch(via=self.nodes[-1:])
+        self.goes_on(self.nodes)
+        witnesses = min(len(self.nodes), 5)
+        wait_until(lambda: any(line.count(f":{PORT}") == witnesses for line in self.logged("is kept on")), "them")
+        return self
+
+    def logged(self, text):
+        return [line for node in self.nodes for line in node.log.read_text().splitlines() if text in line]
+
+    def status(self):
+        return json.loads(self.ask("status", "--json").output)
+
+    def saved_step(self):
+        return int(self.status()["runs"][-1].get("saved_step", 0))
+
+    def heard(self, kind="saved"):
+        return self.watchers[0].events(kind)
+
+    def role(self, role):
+        """The coordinator; or a keeper, or a node that is no keeper, that is not the coordinator."""
+        coordinator = self.status()["coordinator"]
+        if role == "coordinator":
+            return next(node for node in self.nodes if node.name == coordinator)
+        among = self.nodes[:3] if role == "keeper" else self.nodes[3:]
+        return next(node for node in among if node.name != coordinator)
+
+    def without(self, *nodes):
+        return [node for node in self.nodes if node not in nodes]
+
+    def cut(self, senders, receivers):
+        """One way only."""
+        for receiver in receivers:
+            self.network.filter(receiver.host, f"ip saddr {{ {', '.join(node.host for node in senders)} }} drop")
+
+    def partition(self, side):
+        self.cut(side, self.without(*side))
+        self.cut(self.without(*side), side)
+
+    def cut_all_power(self):
+        running = [node for node in self.nodes if node.running()]
+        for node in running:
+            node.signal(signal.SIGSTOP)
+        for node in running:
+            node.cut_power()
+
+    def goes_on(self, nodes=None):
+        """Waits until just these nodes step, if any are named, and then for steps that are newly saved."""
+
+        def stepping():
+            return {node["name"] for node in self.status()["nodes"] if node["state"] == "STEPPING"}
+
+        if nodes is not None:
+            wait_until(lambda: stepping() == {node.name for node in nodes}, "those nodes to step")
+        goal = self.saved_step() + 3 * self.save_every
+        self.watchers[0].wait_for("saved", lambda event: event["step"] >= goal)
+
+    def waits_because(self, reason):
+        """Waits until a client is told the reason."""
+        with self.command("watch", "--json") as client:
+            wait_until(lambda: reason in client.errors, f"a client to be told '{reason}'")
+
+    def finish(self, verify=True):
+        """Stops the run, and checks what every client was told, and what is on the disks."""
+        (stopped,) = self.ask("stop", "--json").events("stopped")
+        late = self.watch()
+        for watcher in self.watchers:
+            watcher.wait_for("stopped")
+        history = [event for event in late.events() if event["event"] != "progress"]
+        for watcher in self.watchers:
+            assert [event for event in watcher.events() if event["event"] != "progress"] == history
+        check_history(dataclasses.replace(self.scenario, steps=stopped["step"]), self.save_every, history)
+        assert stopped["digest"] == late.events("saved")[-1]["digest"]
+        wait_until(lambda: self.status()["runs"][-1]["machines"] >= 2, "two copies of all that is kept")
+        if verify:
+            self.ask("verify")
+
+
+def check_history(scenario, save_every, history):
+    """Saved steps rise, each is the reference's and on two machines, and no rollback passes one."""
+    saved = [event for event in history if event["event"] == "saved"]
+    steps = [event["step"] for event in saved]
+    assert steps == sorted(set(steps))
+    assert steps[-1] == scenario.steps
+    assert all(event["copies"] >= 2 and event["machines"] >= 2 for event in saved)
+
+    states = reference(scenario, save_every).events("state")
+    expected = {state["step"]: (state["agents"], state["digest"]) for state in states}
+    for event in saved:
+        if event["step"] not in expected:
+            done = reference(dataclasses.replace(scenario, steps=event["step"])).done
+            expected[event["step"]] = (done["agents"], done["digest"])
+        assert (event["agents"], event["digest"]) == expected[event["step"]], f"step {event['step']}"
+    assert joined(saved, "ledger") == joined(states, "ledger")
+    assert joined(saved, "observables") == joined(states, "observables")
+
+    last_saved = 0
+    for event in history:
+        if event["event"] == "saved":
+            last_saved = event["step"]
+        elif event["event"] == "recovery" and "every copy" not in event["reason"]:
+            assert event["from_step"] >= last_saved or last_saved == 0, event

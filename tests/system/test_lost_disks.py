@@ -1,0 +1,177 @@
+"""Power cuts everywhere, and disks that are old, empty, gone, damaged, full or slow."""
+
+import subprocess
+
+import pytest
+
+from cluster import CORTEX, JUMPERS
+from harness import wait_until
+from networks import needs_root
+
+
+def start(nodes):
+    for node in nodes:
+        node.start()
+
+
+@pytest.mark.parametrize("size", [2, 3, 7])
+def test_power_cut_everywhere(make_cluster, size):
+    cluster = make_cluster(size).begin(CORTEX)
+    cluster.cut_all_power()
+    start(cluster.nodes)
+    cluster.goes_on(cluster.nodes)
+    cluster.finish()
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+@pytest.mark.parametrize("everywhere", [False, True], ids=["alone", "power_cut"])
+def test_keeper_comes_back_with_a_wrong_disk(make_cluster, disk, everywhere):
+    cluster = make_cluster(3).begin()
+    node = cluster.role("coordinator")
+    copy = node.copy_disk() if disk == "old" else None
+    cluster.goes_on(cluster.nodes)
+    cluster.cut_all_power() if everywhere else node.kill()
+    node.swap_disk(copy)
+    start(cluster.nodes if everywhere else [node])
+    cluster.goes_on(cluster.nodes)
+    cluster.finish()
+
+
+def test_power_cut_everywhere_and_one_machine_gone(make_cluster):
+    cluster = make_cluster(4).begin()
+    gone = cluster.role("coordinator")
+    cluster.cut_all_power()
+    start(cluster.without(gone))
+    cluster.goes_on(cluster.without(gone))
+    cluster.finish()
+
+
+def test_old_disk_and_a_node_that_was_away_do_not_outvote_the_third(make_cluster):
+    cluster = make_cluster(3).begin()
+    away, old, good = cluster.nodes
+    copy = old.copy_disk()
+    away.cut_power()
+    cluster.goes_on([old, good])
+    cluster.cut_all_power()
+    old.swap_disk(copy)
+    start([away, old])
+    cluster.waits_because(f"no answer from {good.address}")
+    assert not away.etcd_pids() and not old.etcd_pids()
+
+    good.start()
+    cluster.goes_on(cluster.nodes)
+    cluster.finish()
+
+
+def test_operator_declares_a_machine_gone_after_a_power_cut(make_cluster):
+    cluster = make_cluster(3).begin()
+    gone, *left = cluster.nodes
+    cluster.cut_all_power()
+    start(left)
+    cluster.waits_because("halo cluster recover")
+    cluster.ask("cluster", "recover", "--gone", gone.host)
+    cluster.goes_on(left)
+    cluster.finish()
+
+
+def test_operator_declares_all_of_etcd_gone(make_cluster):
+    cluster = make_cluster(5).begin(JUMPERS, "--copies", 4)
+    gone, left = cluster.nodes[:3], cluster.nodes[3:]
+    cluster.cut_all_power()
+    start(left)
+    cluster.waits_because("halo cluster recover")
+    cluster.ask("cluster", "recover", "--gone", *(node.address for node in gone))
+    for node in gone:
+        node.swap_disk()
+    start(gone)
+    cluster.goes_on(cluster.nodes)
+    cluster.finish()
+
+
+def flip_bits(file):
+    content = bytearray(file.read_bytes())
+    for at in range(100, len(content), 1000):
+        content[at] ^= 1
+    file.write_bytes(content)
+
+
+def shorten(file):
+    file.write_bytes(file.read_bytes()[:-50])
+
+
+@pytest.mark.parametrize("harm", [flip_bits, shorten, lambda file: file.unlink()], ids=["flip", "cut", "remove"])
+def test_harmed_pieces_are_read_from_their_other_copies(make_cluster, harm):
+    cluster = make_cluster(3).begin()
+    cluster.cut_all_power()
+    harmed = [file for file in cluster.nodes[0].pieces() if file.stat().st_size > 0]
+    assert harmed
+    for file in harmed:
+        harm(file)
+    start(cluster.nodes)
+    cluster.goes_on(cluster.nodes)
+    assert not any("every copy" in event["reason"] for event in cluster.heard("recovery"))
+    cluster.finish()
+
+
+def test_missing_copies_of_a_kept_step_are_made_again(make_cluster):
+    cluster = make_cluster(3).begin(JUMPERS, "--keep", 5)
+    copies = sum(len(node.pieces(5)) for node in cluster.nodes)
+    cluster.nodes[0].kill()
+    for file in cluster.nodes[0].pieces(5):
+        file.unlink()
+    cluster.nodes[0].start()
+    wait_until(lambda: sum(len(node.pieces(5)) for node in cluster.nodes) >= copies, "the repair")
+    cluster.goes_on(cluster.nodes)
+    cluster.finish()
+    cluster.ask("verify", "--step", 5)
+
+
+@pytest.mark.parametrize("kept", [0, 10], ids=["first_state", "older_save"])
+def test_step_whose_copies_are_all_gone_is_computed_again_and_not_announced_twice(make_cluster, kept):
+    cluster = make_cluster(3).begin(JUMPERS, *(["--keep", kept] if kept else []))
+    cluster.cut_all_power()
+    for node in cluster.nodes:
+        for file in set(node.pieces()) - set(node.pieces(kept)):
+            file.unlink()
+    start(cluster.nodes)
+    recovery = cluster.watchers[0].wait_for("recovery", lambda event: "every copy" in event["reason"])
+    assert recovery["from_step"] == kept
+    cluster.goes_on(cluster.nodes)
+    cluster.finish()
+
+
+def on(node, script):
+    subprocess.run([*node.prefix, "sh", "-c", script], capture_output=True)
+
+
+@needs_root
+@pytest.mark.parametrize("full", [1, 2])
+def test_full_disks_move_copies_or_delay_the_save(make_cluster, full):
+    cluster = make_cluster(3)
+    small = cluster.nodes[:full]
+    for node in small:
+        on(node, f"mkdir {node.data} && mount -t tmpfs -o size=400m small {node.data}")
+    cluster.begin()
+    for node in small:
+        on(node, f"cat /dev/zero > {node.data}/filler")
+    if full == 1:
+        cluster.goes_on()
+    else:
+        cluster.waits_because("disk")
+        heard = cluster.heard()
+        cluster.waits_because("disk")
+        assert cluster.heard() == heard
+    for node in small:
+        on(node, f"rm {node.data}/filler")
+    cluster.goes_on(cluster.nodes)
+    cluster.finish()
+
+
+@needs_root
+@pytest.mark.parametrize("action", ["delay_enter=1s", "delay_enter=20s", "error=EIO"])
+def test_disk_that_is_slow_hangs_or_fails_to_sync(make_cluster, action):
+    cluster = make_cluster(4).begin()
+    with cluster.role("coordinator").at_each_sync(action):
+        cluster.goes_on()
+    cluster.goes_on(cluster.nodes)
+    cluster.finish()

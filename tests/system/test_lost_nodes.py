@@ -1,0 +1,172 @@
+"""Nodes that crash or freeze, and nodes that only seem to."""
+
+import contextlib
+import glob
+import os
+import signal
+
+import pytest
+
+from cluster import CORTEX, ENDLESS, JUMPERS
+from harness import Process, Scenario, plugin_for_tests, wait_until
+from networks import needs_root
+
+ROLES = ["coordinator", "keeper", "worker"]
+
+
+@pytest.mark.parametrize("role", ROLES)
+def test_crashed_node_is_dropped_and_rejoins(make_cluster, role):
+    cluster = make_cluster(5).begin(CORTEX)
+    node = cluster.role(role)
+    node.kill()
+    cluster.goes_on(cluster.without(node))
+    assert cluster.heard("recovery")
+    node.start()
+    cluster.goes_on(cluster.nodes)
+    cluster.finish()
+
+
+@pytest.mark.parametrize("role", ROLES)
+def test_frozen_node_wakes_up_and_changes_nothing(make_cluster, role):
+    cluster = make_cluster(5).begin()
+    node = cluster.role(role)
+    cluster.watch(via=[node])
+    with node.frozen():
+        cluster.goes_on(cluster.without(node))
+    cluster.goes_on(cluster.nodes)
+    cluster.finish()
+
+
+@needs_root
+@pytest.mark.parametrize("role", ["coordinator", "worker"])
+@pytest.mark.parametrize("sync", [1, 2, 3, 5])
+def test_crash_inside_a_save(make_cluster, role, sync):
+    cluster = make_cluster(5).begin(save_every=2)
+    node = cluster.role(role)
+    with node.at_each_sync(f"signal=KILL:when={sync}"):
+        wait_until(lambda: not node.running(), "the node to reach that sync")
+    node.kill()
+    cluster.goes_on(cluster.without(node))
+    cluster.finish()
+
+
+def test_coordinator_dies_during_a_recovery(make_cluster):
+    cluster = make_cluster(5).begin()
+    coordinator, first, slow = cluster.role("coordinator"), cluster.role("worker"), cluster.role("keeper")
+    with slow.frozen():  # so that the recovery cannot be over in time
+        first.kill()
+        wait_until(lambda: first.name not in {node["name"] for node in cluster.status()["nodes"]}, "its loss")
+        coordinator.kill()
+    coordinator.start()
+    cluster.goes_on(cluster.without(first))
+    cluster.finish()
+
+
+def test_copies_are_restored_so_that_machines_can_go_one_by_one(make_cluster):
+    cluster = make_cluster(5).begin(JUMPERS, "--keep", 5)
+    for count, node in enumerate(cluster.nodes[:3], start=1):
+        node.cut_power()
+        node.swap_disk()
+        left = cluster.nodes[count:]
+        cluster.goes_on(left)
+        wait_until(lambda: cluster.status()["runs"][-1]["machines"] >= 2, "two copies again")
+        members = min(3, len(left))
+        wait_until(lambda: sum(len(each.etcd_pids()) for each in left) == members, "etcd's members")  # noqa: B023
+    cluster.finish()
+    cluster.ask("verify", "--step", 5)
+
+
+def test_last_machine_waits_and_says_why(make_cluster):
+    cluster = make_cluster(2).begin()
+    cluster.nodes[1].kill()
+    cluster.waits_because(cluster.nodes[1].address)
+    heard = cluster.heard()
+    cluster.waits_because(cluster.nodes[1].address)
+    assert cluster.heard() == heard
+    cluster.nodes[1].start()
+    cluster.goes_on(cluster.nodes)
+    cluster.finish()
+
+
+def test_all_of_etcd_dies(make_cluster):
+    cluster = make_cluster(3).begin()
+    for pid in [pid for node in cluster.nodes for pid in node.etcd_pids()]:
+        os.kill(pid, signal.SIGKILL)
+    cluster.goes_on(cluster.nodes)
+    assert cluster.logged("founding generation 2")
+    cluster.finish()
+
+
+def test_restarted_etcd_members_rejoin_as_learners(make_cluster):
+    cluster = make_cluster(3).begin()
+    for node in cluster.nodes:
+        node.kill()
+        node.start()
+        wait_until(lambda: cluster.logged(f"{node.address} is serving")[1:], "its promotion")  # noqa: B023
+        assert cluster.logged(f"{node.address} as a learner")
+    cluster.goes_on(cluster.nodes)
+    assert not cluster.logged("founding generation 2")
+    cluster.finish()
+
+
+def test_busy_node_on_one_core_is_not_taken_for_dead(make_cluster):
+    cluster = make_cluster(3)
+    one_core = ["taskset", "--cpu-list", str(max(os.sched_getaffinity(0)))]
+    cluster.nodes[0].wrapper = one_core
+    cluster.begin(Scenario("spheres", ENDLESS, "side=30"), "--balance=off")
+    with contextlib.ExitStack() as rivals:
+        for _ in range(6):
+            rivals.enter_context(Process("-c", "while :; do :; done", program="sh", prefix=one_core))
+        cluster.goes_on(cluster.nodes)
+        cluster.goes_on(cluster.nodes)
+    assert not cluster.heard("recovery")
+    cluster.finish()
+
+
+def test_clocks_need_not_agree(make_cluster):
+    cluster = make_cluster(4)
+    (library,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+    for node, offset in zip(cluster.nodes, ["-400d", "+400d", "+2h", "-30"], strict=True):
+        node.env = {"LD_PRELOAD": library, "FAKETIME": offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+    cluster.begin()
+    coordinator = cluster.role("coordinator")
+    coordinator.kill()
+    cluster.goes_on(cluster.without(coordinator))
+    cluster.finish()
+
+
+def test_model_that_always_crashes_fails_the_run_and_names_the_step(make_cluster):
+    cluster = make_cluster(4)
+    for node in cluster.nodes:
+        node.start()
+    cluster.submit(Scenario(plugin_for_tests("faulty"), 50, "fault=segfault at=23"))
+    watcher = cluster.watch()
+    restarts = []
+
+    def restart_until_it_fails():
+        for node in cluster.nodes:
+            if not node.running():
+                restarts.append(node)
+                node.start()
+        return watcher.popen.poll() is not None
+
+    wait_until(restart_until_it_fails, "the run to fail")
+    assert "step 23" in watcher.finish(code=1).errors
+    assert len(restarts) <= 3
+    assert all(event["step"] < 23 for event in watcher.events("saved"))
+
+
+def test_run_goes_on_without_clients_and_submitting_again_is_safe(make_cluster):
+    cluster = make_cluster(3).begin()
+    while cluster.watchers:
+        cluster.watchers.pop().__exit__()
+    left_at = cluster.saved_step()
+    coordinator = cluster.role("coordinator")
+    coordinator.kill()
+    assert cluster.submit(JUMPERS)["run"] == 1
+    wait_until(lambda: cluster.saved_step() > left_at + 20, "steps with nobody watching")
+    with cluster.command("watch", "--json", "--from", left_at + 1) as returned:
+        everything = cluster.watch()
+        cluster.finish()
+        returned.wait_for("stopped")
+    assert returned.events("saved") == [event for event in everything.events("saved") if event["step"] > left_at]
