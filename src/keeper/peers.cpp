@@ -5,7 +5,8 @@
 namespace halo::keeping {
 namespace {
 
-constexpr size_t max_peers = 3 * max_witnesses;
+/// Two are spares, ready to take a seat. Every peer syncs every anchor, so more would only cost.
+constexpr ptrdiff_t max_live_peers = max_witnesses + 2;
 
 /// Nodes on loopback addresses are a trial on one machine, where each stands for a machine.
 bool share_machine(const Address& a, const Address& b) {
@@ -35,7 +36,8 @@ void Peers::heard(const Address& from, const Status& status) {
   peers_[from] = {status, context_.loop.now()};
   for (const Address& follower : status.followers()) {
     const auto beside = [&](const auto& peer) { return share_machine(peer.first, follower); };
-    if (peers_.size() < max_peers && std::ranges::none_of(peers_, beside)) add(follower);
+    const auto live = std::ranges::count_if(peers_, [&](const auto& peer) { return !down(peer.first); });
+    if (live < max_live_peers && std::ranges::none_of(peers_, beside)) add(follower);
   }
 }
 

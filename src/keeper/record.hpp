@@ -17,8 +17,8 @@ using Seats = google::protobuf::RepeatedPtrField<Seat>;
 std::strong_ordering operator<=>(const Ballot& a, const Ballot& b);
 std::strong_ordering operator<=>(const Version& a, const Version& b);
 std::strong_ordering operator<=>(const StoredAnchor& a, const StoredAnchor& b);
-inline bool operator==(const Ballot& a, const Ballot& b) { return (a <=> b) == 0; }
-inline bool operator==(const Version& a, const Version& b) { return (a <=> b) == 0; }
+inline bool operator==(const Ballot& a, const Ballot& b) { return std::is_eq(a <=> b); }
+inline bool operator==(const Version& a, const Version& b) { return std::is_eq(a <=> b); }
 bool operator==(const Seat& a, const Seat& b);
 
 Seat make_seat(const Address& address, uint64_t incarnation);
