@@ -88,6 +88,19 @@ def test_last_machine_waits_and_says_why(make_cluster):
     cluster.finish()
 
 
+def test_survivors_without_the_memory_wait_for_machines(make_cluster):
+    cluster = make_cluster(3)
+    large, *small = cluster.nodes
+    for node in small:
+        node.options = ["--memory-limit=16MiB"]
+    cluster.begin(Scenario("spheres", ENDLESS, "side=36"))
+    large.kill()
+    cluster.waits_because("memory")
+    large.start()
+    cluster.goes_on(cluster.nodes)
+    cluster.finish()
+
+
 def test_all_of_etcd_dies(make_cluster):
     cluster = make_cluster(3).begin()
     for pid in [pid for node in cluster.nodes for pid in node.etcd_pids()]:
