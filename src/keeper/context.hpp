@@ -18,7 +18,7 @@ using namespace std::chrono_literals;
 // Times decide only who acts and when. No anchor is lost if they prove too short.
 constexpr Duration tick_interval = 250ms;
 constexpr Duration steward_silence = 3s;  ///< after this another node stands
-constexpr Duration node_silence = 5s;     ///< after this a witness or member is replaced
+constexpr Duration node_silence = 5s;     ///< after this a witness is replaced
 constexpr Duration broken_silence = 1s;   ///< the same, if its connection has failed too
 
 constexpr size_t max_witnesses = 5;

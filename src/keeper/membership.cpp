@@ -8,6 +8,10 @@
 namespace halo::keeping {
 namespace {
 
+/// etcd 3.4 applies nothing while it closes its streams to a removed member, and one to a silent machine
+/// can block for half a minute before it fails. So such a member stays until its streams have failed.
+constexpr Duration silent_member_patience = 90s;
+
 std::string initial_cluster(const auto& members) {
   std::string text;
   for (const Member& member : members) {
@@ -41,15 +45,19 @@ bool Membership::plan(Record& record) {
 
 const Health* Membership::health_of(const Member& member) const {
   const MemberStatus& status = peers_.status(member.seat().address()).member();
-  const bool healthy = status.ticket() == member.ticket() && status.has_health() && !ended(member);
+  const bool healthy = status.ticket() == member.ticket() && status.has_health() && may_run(member);
   return healthy ? &status.health() : nullptr;
 }
 
 bool Membership::ended(const Member& member) const {
   const Status& status = peers_.status(member.seat().address());
   const bool restarted = status.incarnation() != 0 && status.incarnation() != member.seat().incarnation();
-  return restarted || peers_.down(member.seat().address()) ||
+  return restarted || peers_.crashed(member.seat().address()) ||
          (status.member().ticket() == member.ticket() && status.member().ended());
+}
+
+bool Membership::may_run(const Member& member) const {
+  return !ended(member) && !peers_.down(member.seat().address());
 }
 
 Duration Membership::patience() const { return 10s * std::clamp(failed_foundings_, 1, 4); }
@@ -61,7 +69,7 @@ bool Membership::lost(const Record& record) const {
   for (const Member& member : record.members()) {
     if (member.joins() && !member.serving()) continue;
     ++voters;
-    if (!ended(member)) ++running;
+    if (may_run(member)) ++running;
     working |= context_.since(healthy_at_.at(member.ticket())) <= patience();
   }
   return 2 * running <= voters || !working;
@@ -109,7 +117,8 @@ bool Membership::tidy(Record& record) {
   bool changed = added_.has_value();
   google::protobuf::RepeatedPtrField<Member> kept;
   for (Member member : record.members()) {
-    if (ended(member) || context_.since(healthy_at_.at(member.ticket())) > 2 * patience()) {
+    const Duration allowed = may_run(member) ? 2 * patience() : silent_member_patience;
+    if (ended(member) || context_.since(healthy_at_.at(member.ticket())) > allowed) {
       spdlog::info("the etcd member on {} is lost", member.seat().address());
       changed = true;
       continue;

@@ -23,7 +23,8 @@ class Membership {
  private:
   const Health* health_of(const Member& member) const;
   bool ended(const Member& member) const;
-  /// How long the store may commit nothing. A single member is given twice as long.
+  bool may_run(const Member& member) const;
+  /// How long the store may commit nothing.
   Duration patience() const;
   bool lost(const Record& record) const;
   std::vector<Member> volunteers(const Record& record);

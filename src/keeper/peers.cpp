@@ -42,7 +42,9 @@ void Peers::heard(const Address& from, const Status& status) {
 }
 
 void Peers::broken(const Address& address) {
-  if (peers_.contains(address)) peers_[address].broken = true;
+  const auto found = peers_.find(address);
+  if (found == peers_.end() || found->second.broken_after) return;
+  found->second.broken_after = context_.since(found->second.heard_at);
 }
 
 std::vector<Address> Peers::addresses() const {
@@ -60,13 +62,20 @@ const Status& Peers::status(const Address& address) const {
 bool Peers::down(const Address& address) const {
   const auto found = peers_.find(address);
   if (found == peers_.end()) return true;
-  return context_.since(found->second.heard_at) > (found->second.broken ? broken_silence : node_silence);
+  return context_.since(found->second.heard_at) >
+         (found->second.broken_after ? broken_silence : node_silence);
+}
+
+bool Peers::crashed(const Address& address) const {
+  const auto found = peers_.find(address);
+  return found != peers_.end() && down(address) &&
+         found->second.broken_after.value_or(Duration::max()) < broken_silence;
 }
 
 std::vector<Seat> Peers::fit(const Ballot& ballot) const {
   std::vector<Seat> seats;
   for (const auto& [address, peer] : peers_) {
-    const bool answers = !peer.broken && context_.since(peer.heard_at) <= steward_silence;
+    const bool answers = !peer.broken_after && context_.since(peer.heard_at) <= steward_silence;
     if (answers && !peer.status.disk_failed() && peer.status.synced().ballot() == ballot) {
       seats.push_back(make_seat(address, peer.status.incarnation()));
     }

@@ -23,6 +23,8 @@ class Peers {
   const Status& status(const Address& address) const;
   /// Silent for so long that it should be replaced.
   bool down(const Address& address) const;
+  /// Down, on a machine that closed its connections at once instead of falling silent.
+  bool crashed(const Address& address) const;
 
   /// Those that answer and hold a record of `ballot`, the cluster file's keepers first.
   std::vector<Seat> fit(const Ballot& ballot) const;
@@ -35,7 +37,7 @@ class Peers {
   struct Peer {
     Status status;
     Duration heard_at{};
-    bool broken = false;
+    std::optional<Duration> broken_after;  ///< how much silence came before its connection failed
   };
 
   void add(const Address& address);

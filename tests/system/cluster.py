@@ -21,6 +21,7 @@ ENDLESS = 10**9
 JUMPERS = Scenario("jumpers", ENDLESS, "side=12 jump=5")  # births, deaths, and agents that skip regions
 CORTEX = Scenario("cortex", ENDLESS, "scale=0.002")  # grids, links and messages
 PORT = 7400
+RECOMPUTED = "is being recomputed"  # in the reason of a rollback that passes a saved step
 
 
 class Node:
@@ -108,7 +109,7 @@ class Cluster:
         self.folder = folder
         self.file = folder / "cluster.toml"
         self.network = Bridge() if may_make_namespaces() else Loopback()
-        self.nodes = [Node(self, f"node{i}") for i in range(size)]
+        self.nodes = [Node(self, f"n{i}") for i in range(size)]
         self.watchers = []
         halo("cluster", "init", *(node.address for node in self.nodes), "--out", self.file)
 
@@ -123,11 +124,14 @@ class Cluster:
             node.kill()
         self.network.close()
 
+    def _via(self, first=()):
+        others = sorted(self.nodes, key=lambda node: not node.running())
+        return [f"--via={node.address}" for node in dict.fromkeys([*first, *others])]
+
     def command(self, *words, via=(), on=None):
         """Starts a client that tries the nodes `via` first, then all. It runs beside the node `on`, if any."""
-        order = [f"--via={node.address}" for node in dict.fromkeys([*via, *self.nodes])]
         prefix = on.prefix if on else self.network.client_prefix
-        return Process(*words, f"--cluster={self.file}", "--timeout=280", *order, prefix=prefix)
+        return Process(*words, f"--cluster={self.file}", "--timeout=280", *self._via(via), prefix=prefix)
 
     def ask(self, *words, **where):
         with self.command(*words, **where) as client:
@@ -209,7 +213,7 @@ class Cluster:
         with self.command("watch", "--json") as client:
             wait_until(lambda: reason in client.errors, f"a client to be told '{reason}'")
 
-    def finish(self, verify=True):
+    def finish(self):
         """Stops the run, and checks what every client was told, and what is on the disks."""
         (stopped,) = self.ask("stop", "--json").events("stopped")
         late = self.watch()
@@ -221,8 +225,10 @@ class Cluster:
         check_history(dataclasses.replace(self.scenario, steps=stopped["step"]), self.save_every, history)
         assert stopped["digest"] == late.events("saved")[-1]["digest"]
         wait_until(lambda: self.status()["runs"][-1]["machines"] >= 2, "two copies of all that is kept")
-        if verify:
-            self.ask("verify")
+        self.verify()
+
+    def verify(self, *options):
+        halo("verify", self.file, *options, *self._via(), prefix=self.network.client_prefix)
 
 
 def check_history(scenario, save_every, history):
@@ -247,5 +253,5 @@ def check_history(scenario, save_every, history):
     for event in history:
         if event["event"] == "saved":
             last_saved = event["step"]
-        elif event["event"] == "recovery" and "every copy" not in event["reason"]:
-            assert event["from_step"] >= last_saved or last_saved == 0, event
+        elif event["event"] == "recovery" and RECOMPUTED not in event["reason"]:
+            assert event["from_step"] >= last_saved, event

@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from cluster import CORTEX, JUMPERS
+from cluster import CORTEX, JUMPERS, RECOMPUTED
 from harness import wait_until
 from networks import needs_root
 
@@ -109,7 +109,7 @@ def test_harmed_pieces_are_read_from_their_other_copies(make_cluster, harm):
         harm(file)
     start(cluster.nodes)
     cluster.goes_on(cluster.nodes)
-    assert not any("every copy" in event["reason"] for event in cluster.heard("recovery"))
+    assert not any(RECOMPUTED in event["reason"] for event in cluster.heard("recovery"))
     cluster.finish()
 
 
@@ -123,7 +123,7 @@ def test_missing_copies_of_a_kept_step_are_made_again(make_cluster):
     wait_until(lambda: sum(len(node.pieces(5)) for node in cluster.nodes) >= copies, "the repair")
     cluster.goes_on(cluster.nodes)
     cluster.finish()
-    cluster.ask("verify", "--step", 5)
+    cluster.verify("--step", 5)
 
 
 @pytest.mark.parametrize("kept", [0, 10], ids=["first_state", "older_save"])
@@ -134,7 +134,7 @@ def test_step_whose_copies_are_all_gone_is_computed_again_and_not_announced_twic
         for file in set(node.pieces()) - set(node.pieces(kept)):
             file.unlink()
     start(cluster.nodes)
-    recovery = cluster.watchers[0].wait_for("recovery", lambda event: "every copy" in event["reason"])
+    recovery = cluster.watchers[0].wait_for("recovery", lambda event: RECOMPUTED in event["reason"])
     assert recovery["from_step"] == kept
     cluster.goes_on(cluster.nodes)
     cluster.finish()

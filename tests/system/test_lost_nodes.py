@@ -65,7 +65,7 @@ def test_coordinator_dies_during_a_recovery(make_cluster):
 def test_copies_are_restored_so_that_machines_can_go_one_by_one(make_cluster):
     cluster = make_cluster(5).begin(JUMPERS, "--keep", 5)
     for count, node in enumerate(cluster.nodes[:3], start=1):
-        node.cut_power()
+        node.kill()
         node.swap_disk()
         left = cluster.nodes[count:]
         cluster.goes_on(left)
@@ -73,7 +73,20 @@ def test_copies_are_restored_so_that_machines_can_go_one_by_one(make_cluster):
         members = min(3, len(left))
         wait_until(lambda: sum(len(each.etcd_pids()) for each in left) == members, "etcd's members")  # noqa: B023
     cluster.finish()
-    cluster.ask("verify", "--step", 5)
+    cluster.verify("--step", 5)
+
+
+@needs_root
+@pytest.mark.long
+@pytest.mark.parametrize("save_every", [5, 2000])
+def test_replacing_a_silent_etcd_member_costs_no_second_rollback(make_cluster, save_every):
+    cluster = make_cluster(4).begin(Scenario("epidemic", ENDLESS), save_every=save_every)
+    gone = cluster.role("keeper")
+    gone.cut_power()
+    wait_until(lambda: cluster.logged(f"{cluster.nodes[3].address} is serving"), "its replacement")
+    cluster.goes_on(cluster.without(gone))
+    assert len(cluster.heard("recovery")) == 1
+    cluster.finish()
 
 
 def test_last_machine_waits_and_says_why(make_cluster):
@@ -173,10 +186,11 @@ def test_run_goes_on_without_clients_and_submitting_again_is_safe(make_cluster):
     cluster = make_cluster(3).begin()
     while cluster.watchers:
         cluster.watchers.pop().__exit__()
+    (run,) = cluster.status()["runs"]
     left_at = cluster.saved_step()
     coordinator = cluster.role("coordinator")
     coordinator.kill()
-    assert cluster.submit(JUMPERS)["run"] == 1
+    assert cluster.submit(JUMPERS)["run"] == int(run["run"])
     wait_until(lambda: cluster.saved_step() > left_at + 20, "steps with nobody watching")
     with cluster.command("watch", "--json", "--from", left_at + 1) as returned:
         everything = cluster.watch()

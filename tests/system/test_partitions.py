@@ -49,9 +49,9 @@ def test_minority_with_the_coordinator_publishes_nothing(make_cluster, companion
 
     cluster.goes_on(cluster.without(*minority))
     wait_until(lambda: "Waiting" in inside.errors, "the minority to say that it waits")
-    before_recovery = cluster.watchers[0].wait_for("recovery")["from_step"]
-    assert inside.events("saved")[-1]["step"] <= before_recovery
-    assert not inside.events("recovery")
+    outside = cluster.watchers[0].events()
+    recovery = outside.index(cluster.watchers[0].wait_for("recovery"))
+    assert all(event in outside[:recovery] for event in inside.events("saved") + inside.events("recovery"))
 
     cluster.network.heal()
     cluster.goes_on(cluster.nodes)

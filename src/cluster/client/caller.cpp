@@ -49,11 +49,12 @@ void Caller::receive(const Address& from, const wire::Response& response) {
   const auto found = calls_.find(response.id());
   if (found == calls_.end() || from != target_) return;
   if (response.outcome() == wire::Response::ELSEWHERE) {
-    if (!response.text().empty()) tell_waiting(response.text());
+    if (!response.text().empty()) tell_waiting(obstacle_ = response.text());
     const bool leads_on = !response.coordinator().empty() && response.coordinator() != from;
     return leads_on ? turn_to(response.coordinator()) : turn_to_next();
   }
   attempts_ = 0;
+  obstacle_.clear();
   target_heard_ = coordinator_heard_ = clock_.now();
   record_version_ = std::max(record_version_, response.record_version());
   Call call = std::move(calls_.extract(found).mapped());
@@ -99,10 +100,12 @@ void Caller::tick() {
       std::ranges::find_if(calls_, [](const auto& entry) { return !entry.second.request.has_watch(); });
   if (impatient == calls_.end()) return;
   const Call call = std::move(calls_.extract(impatient).mapped());
-  call.done(
-      {.refusal = Refusal{false, fmt::format("no coordinator has answered for {:.0f} s: check that the nodes "
-                                             "are running, and that they have this cluster file and its keys",
-                                             seconds_of(options_.patience))}});
+  const std::string advice =
+      obstacle_.empty()
+          ? "check that the nodes are running, and that they have this cluster file and its keys"
+          : obstacle_;
+  call.done({.refusal = Refusal{false, fmt::format("no coordinator has answered for {:.0f} s: {}",
+                                                   seconds_of(options_.patience), advice)}});
 }
 
 }  // namespace halo

@@ -47,6 +47,7 @@ class Caller {
   uint32_t attempts_ = 0;  ///< since a coordinator last answered
   Duration target_heard_{};
   Duration coordinator_heard_{};
+  std::string obstacle_;  ///< why there is no coordinator, if a node has said
   std::string told_;
 
   Ticker ticker_;

@@ -100,7 +100,9 @@ class Node::Parts {
     if (message.has_pulse()) return follower_.receive(message.pulse());
     if (message.has_begin()) return begin(message.begin());
     if (message.has_probe()) return probed(from, message.probe());
-    if (message.has_request() && !coordinator_) return redirect(from, message.request());
+    // A coordinator that is cut off from the keepers may keep its lease, but another may have the run.
+    const bool serves = coordinator_ && store_trouble_.empty();
+    if (message.has_request() && !serves) return redirect(from, message.request());
     if (message.has_plan() && participant_) return participant_->follow(message.plan());
     if (message.has_report() && parent_of(message.report().sender())) {
       if (participant_) participant_->relay(message.report());
@@ -161,7 +163,7 @@ class Node::Parts {
     wire::Response response;
     response.set_id(request.id());
     response.set_outcome(wire::Response::ELSEWHERE);
-    response.set_coordinator(follower_.coordinator());
+    if (store_trouble_.empty()) response.set_coordinator(follower_.coordinator());
     response.set_text(store_trouble_);
     wire::send(services_.network, client, std::move(response));
   }

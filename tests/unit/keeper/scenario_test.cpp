@@ -70,8 +70,11 @@ TEST_P(Scenario, SecuresWithOneKeeperOfThreeDead) {
 TEST_P(Scenario, KeepersGoneForGoodAreReplacedOneAfterAnother) {
   SimulatedCluster& cluster = begin(9);
   for (size_t i = 0; i < 3; ++i) {
-    cluster[node(i)].cut_power();
+    const bool silently = i == 1;
+    silently ? cluster[node(i)].cut_power() : cluster[node(i)].crash();
     cluster.world.run_for(25s);
+    EXPECT_THAT(cluster.etcd.voters(), SizeIs(silently ? 2 : 3));
+    cluster.world.run_for(silently ? 90s : 0s);
     EXPECT_THAT(cluster.etcd.voters(), SizeIs(3));
   }
   EXPECT_EQ(cluster.etcd.foundings(), 1U);
@@ -154,7 +157,7 @@ TEST_P(Scenario, OperatorDeclaresAllOfEtcdGone) {
   EXPECT_FALSE(cluster.progresses(7, 60s));
   for (size_t i = 3; i < 8; ++i) EXPECT_THAT(cluster.nodes[i].waiting, HasSubstr("halo cluster recover"));
 
-  EXPECT_TRUE(recover({"node0", "node1", "node2:1"}, 7));
+  EXPECT_TRUE(recover({"n0", "n1", "n2:1"}, 7));
   EXPECT_TRUE(cluster.progresses(7));
 }
 
@@ -167,7 +170,7 @@ TEST_P(Scenario, EmptyReplacementsOfAllKeepersDoNotFoundASecondCluster) {
   cluster.world.run_for(5s);
   for (size_t i = 0; i < 3; ++i) cluster[i].start();
   EXPECT_FALSE(cluster.progresses(0, 60s));
-  EXPECT_TRUE(recover({"node0", "node1", "node2"}, 0));
+  EXPECT_TRUE(recover({"n0", "n1", "n2"}, 0));
   EXPECT_TRUE(cluster.progresses(0));
 }
 

@@ -37,7 +37,7 @@ class SimulatedCluster {
     }
   }
 
-  static Address address(size_t node) { return "node" + std::to_string(node) + ":1"; }
+  static Address address(size_t node) { return fmt::format("n{}:1", node); }
   sim::Machine& operator[](size_t node) { return *nodes[node].machine; }
 
   /// True if the node secures a few more anchors within `limit`.
