@@ -94,7 +94,13 @@ Layout equal_boxes(const Domain& domain, uint32_t nodes) {
 
 Layout first_layout(const Domain& domain, const Box& populated, std::span<const Capacity> nodes) {
   std::vector<Share> shares;
-  for (NodeIndex node = 0; node < nodes.size(); ++node) shares.push_back({node, nodes[node].power()});
+  double mean_bytes = 0;
+  for (const Capacity& node : nodes) mean_bytes += static_cast<double>(node.memory_bytes) / nodes.size();
+  for (NodeIndex node = 0; node < nodes.size(); ++node) {
+    // The state's size is not known yet, and a node that overflows would end the run.
+    const double room = std::min(1.0, 1.25 * static_cast<double>(nodes[node].memory_bytes) / mean_bytes);
+    shares.push_back({node, nodes[node].power() * room});
+  }
   Layout layout{BoxTree(domain.box()), static_cast<uint32_t>(nodes.size())};
   share_out(layout.tree, BoxTree::root, worth_cutting(domain, populated, nodes.size()), shares);
   return layout;

@@ -42,9 +42,7 @@ void Peers::heard(const Address& from, const Status& status) {
 }
 
 void Peers::broken(const Address& address) {
-  const auto found = peers_.find(address);
-  if (found == peers_.end() || found->second.broken_after) return;
-  found->second.broken_after = context_.since(found->second.heard_at);
+  if (peers_.contains(address)) ++peers_[address].breaks;
 }
 
 std::vector<Address> Peers::addresses() const {
@@ -62,20 +60,19 @@ const Status& Peers::status(const Address& address) const {
 bool Peers::down(const Address& address) const {
   const auto found = peers_.find(address);
   if (found == peers_.end()) return true;
-  return context_.since(found->second.heard_at) >
-         (found->second.broken_after ? broken_silence : node_silence);
+  return context_.since(found->second.heard_at) > (found->second.breaks > 0 ? broken_silence : node_silence);
 }
 
 bool Peers::crashed(const Address& address) const {
   const auto found = peers_.find(address);
-  return found != peers_.end() && down(address) &&
-         found->second.broken_after.value_or(Duration::max()) < broken_silence;
+  if (found == peers_.end() || !down(address)) return false;
+  return context_.since(found->second.heard_at) < 2 * tick_interval * found->second.breaks;
 }
 
 std::vector<Seat> Peers::fit(const Ballot& ballot) const {
   std::vector<Seat> seats;
   for (const auto& [address, peer] : peers_) {
-    const bool answers = !peer.broken_after && context_.since(peer.heard_at) <= steward_silence;
+    const bool answers = peer.breaks == 0 && context_.since(peer.heard_at) <= steward_silence;
     if (answers && !peer.status.disk_failed() && peer.status.synced().ballot() == ballot) {
       seats.push_back(make_seat(address, peer.status.incarnation()));
     }

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <vector>
 
 #include "keeper/context.hpp"
@@ -23,7 +22,7 @@ class Peers {
   const Status& status(const Address& address) const;
   /// Silent for so long that it should be replaced.
   bool down(const Address& address) const;
-  /// Down, on a machine that closed its connections at once instead of falling silent.
+  /// Down, on a machine that refuses each tick's connection at once instead of being silent.
   bool crashed(const Address& address) const;
 
   /// Those that answer and hold a record of `ballot`, the cluster file's keepers first.
@@ -37,7 +36,7 @@ class Peers {
   struct Peer {
     Status status;
     Duration heard_at{};
-    std::optional<Duration> broken_after;  ///< how much silence came before its connection failed
+    int breaks = 0;  ///< failed connections since it was heard
   };
 
   void add(const Address& address);
