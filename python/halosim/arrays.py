@@ -1,0 +1,92 @@
+"""States as NumPy arrays, to and from the HDF5 files of `halo export` and `halo run --import`."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import h5py
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from halosim.errors import BadInput
+
+#: Agents of one kind: "id", "position" and the model's fields, each with a row for every agent.
+#: A vector is a row of three, and an id is a row of two 64-bit numbers, the higher first.
+Agents = dict[str, NDArray[Any]]
+
+
+@dataclass(frozen=True)
+class FirstState:
+    """Takes the place of a model's `populate`.
+
+    `agents` has the arrays of each kind, as Run.agents returns them. Only "position" is needed. Fields that
+    are left out get the model's defaults, and agents without ids are numbered from 1. An id may be given as
+    one number. `grids` has arrays indexed [x, y, z]; those left out start as the model says.
+    """
+
+    agents: Mapping[str, Mapping[str, ArrayLike]]
+    grids: Mapping[str, ArrayLike] = field(default_factory=dict)
+
+
+def numbers_of(values: ArrayLike, name: str) -> NDArray[Any]:
+    try:
+        array = np.asarray(values)
+    except ValueError as error:
+        raise BadInput(f"the rows of {name} must all have the same length") from error
+    if array.dtype.kind not in "biuf":
+        raise BadInput(f"{name} must hold numbers, not {array.dtype}; give an enum as its number")
+    return array.astype(np.uint8) if array.dtype.kind == "b" else array
+
+
+def write_first_state(state: FirstState, path: Path) -> None:
+    """The command checks names, shapes and values against the model."""
+    with h5py.File(path, "w") as file:
+        kinds = file.create_group("agents")
+        for kind, fields in state.agents.items():
+            if not hasattr(fields, "items"):
+                raise BadInput("agents must have arrays for each kind, such as {'Cell': {'position': array}}")
+            group = kinds.create_group(kind)
+            for name, values in fields.items():
+                group[name] = numbers_of(values, f"{kind}'s {name!r}")
+        for name, values in state.grids.items():
+            file[f"grids/{name}"] = numbers_of(values, f"grid {name!r}").T
+
+
+def only_or_named(group: h5py.Group, name: str | None, what: str) -> h5py.Group | h5py.Dataset:
+    names = list(group)
+    if name is None and len(names) == 1:
+        return group[names[0]]
+    if name in names:
+        return group[name]
+    problem = f"say which {what}" if name is None else f"there is no {what} {name!r}"
+    raise BadInput(f"{problem}; the model has {', '.join(names) or 'none'}")
+
+
+def read_rows(kind: h5py.Group, rows: slice) -> Agents:
+    return {name: dataset[rows] for name, dataset in kind.items()}
+
+
+def id_keys(ids: NDArray[np.uint64]) -> NDArray[np.bytes_]:
+    """One value for each id, which sorts as the id does."""
+    return np.ascontiguousarray(ids, dtype=">u8").view("S16")[..., 0]
+
+
+def sorted_by_id(agents: Agents) -> Agents:
+    order = np.argsort(id_keys(agents["id"]))
+    return {name: values[order] for name, values in agents.items()}
+
+
+def rows_of(ids: NDArray[np.uint64], agents: Agents) -> NDArray[np.intp]:
+    """Follows links: the row of `agents` that has each of `ids`, or -1 where there is none.
+
+    parents = halosim.rows_of(segments["parent"], segments)
+    """
+    if np.shape(ids)[-1:] != (2,):
+        raise BadInput("ids must be a field of type halo::Id, whose rows have two numbers")
+    wanted, present = id_keys(ids), id_keys(agents["id"])
+    if len(present) == 0:
+        return np.full(wanted.shape, -1, np.intp)
+    order = np.argsort(present)
+    rows = order[np.searchsorted(present, wanted, sorter=order) % len(present)]
+    return np.where(present[rows] == wanted, rows, -1)

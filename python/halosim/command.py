@@ -1,0 +1,114 @@
+"""Finds and runs the `halo` command."""
+
+import atexit
+import contextlib
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from halosim.errors import BadInput, HaloError, RunFailed
+
+Event = dict[str, Any]
+BAD_INPUT_CODE = 2
+
+
+def find_halo() -> str:
+    """The program that $HALO names, or else the one on the PATH, or else that of the clone we are in."""
+    if named := os.environ.get("HALO"):
+        if found := shutil.which(named):
+            return found
+        raise HaloError(f"$HALO is {named!r}, which is no program; set it to the path of build/bin/halo")
+    builds = [str(folder / "build" / "bin" / "halo") for folder in (Path.cwd(), *Path.cwd().parents)]
+    if found := next(filter(None, map(shutil.which, ["halo", *builds])), None):
+        return found
+    raise HaloError("cannot find the halo command; run scripts/build, and put build/bin on the PATH")
+
+
+def failure(code: int, errors: str) -> HaloError:
+    kind = BadInput if code == BAD_INPUT_CODE else RunFailed
+    return kind(errors.strip() or f"halo ended with code {code}")
+
+
+def call(*arguments: str) -> str:
+    """Runs a command to its end, and returns what it printed."""
+    done = subprocess.run(
+        [find_halo(), *arguments], stdin=subprocess.DEVNULL, capture_output=True, text=True, errors="replace"
+    )
+    if done.returncode != 0:
+        raise failure(done.returncode, done.stderr)
+    return done.stdout
+
+
+def events_of(*arguments: str) -> list[Event]:
+    """Runs a command to its end, and returns its events."""
+    return [json.loads(line) for line in call(*arguments, "--json").splitlines()]
+
+
+class Background:
+    """A command that goes on whether or not anyone reads its events. It ends when Python does."""
+
+    def __init__(self, *arguments: str, keep: contextlib.ExitStack | None = None) -> None:
+        """`keep` holds whatever the command needs, and is closed when the command has ended."""
+        self._resources = keep or contextlib.ExitStack()
+        self._errors = self._resources.enter_context(tempfile.TemporaryFile("w+", errors="replace"))  # noqa: SIM115
+        self._process = subprocess.Popen(
+            [find_halo(), *arguments, "--json"],
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=self._errors,
+            text=True,
+        )
+        self._events: list[Event] = []
+        self._failure: HaloError | None = None
+        self._ended = False
+        self._news = threading.Condition()
+        self._reader = threading.Thread(target=self._read, daemon=True)
+        atexit.register(self.end)
+        self._reader.start()
+
+    def _read(self) -> None:
+        assert self._process.stdout
+        with self._resources, self._process.stdout as lines:
+            for line in lines:
+                if line.endswith("\n"):  # or else the command was killed as it wrote
+                    self._add(json.loads(line))
+            code = self._process.wait()
+            if code != 0 and not any(event["event"] == "stopped" for event in self._events):
+                self._errors.seek(0)
+                self._failure = failure(code, self._errors.read())
+        atexit.unregister(self.end)
+        with self._news:
+            self._ended = True
+            self._news.notify_all()
+
+    def _add(self, event: Event) -> None:
+        event.pop("ledger", None)  # Run.observables reads these when they are wanted
+        event.pop("observables", None)
+        with self._news:
+            self._events.append(event)
+            self._news.notify_all()
+
+    def events(self) -> Iterator[Event]:
+        """Every event from the first, as it comes. Raises at the end if the command has failed."""
+        seen = 0
+        while True:
+            with self._news:
+                while seen == len(self._events) and not self._ended:
+                    self._news.wait()
+                if seen == len(self._events):
+                    break
+            yield self._events[seen]
+            seen += 1
+        if self._failure:
+            raise self._failure
+
+    def end(self) -> None:
+        """Asks the command to end, and waits until it has. A run saves the step that it has reached."""
+        self._process.terminate()
+        self._reader.join()

@@ -1,0 +1,13 @@
+"""What can go wrong."""
+
+
+class HaloError(Exception):
+    """The base of every error of this package."""
+
+
+class BadInput(HaloError, ValueError):
+    """An argument, a parameter or a model is wrong. The message says what to change."""
+
+
+class RunFailed(HaloError, RuntimeError):
+    """The input was accepted, but the work could not be finished. Saved steps are intact."""

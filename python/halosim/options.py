@@ -1,0 +1,76 @@
+"""Turns Python's arguments into the command's."""
+
+import difflib
+import os
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, Literal, TypedDict
+
+import numpy as np
+
+from halosim.errors import BadInput
+
+PathLike = str | os.PathLike[str]
+Value = bool | int | float | str
+Parameters = Mapping[str, Value]
+
+
+class Options(TypedDict, total=False):
+    """How a run is carried out and saved. None of them changes its result.
+
+    Each is the option of `halo run` with the same name; `halo run --help` has their defaults.
+    """
+
+    nodes: int  #: how many to start here, or to wait for on a cluster
+    threads: int  #: for each node; not on a cluster, whose nodes are already running
+    memory_limit: int | str  #: for each node, such as "3GiB"; not on a cluster
+    save_every: int  #: 0 saves only the last step
+    keep: Sequence[int]  #: steps to save, and to keep when later ones are saved
+    keep_every: int
+    copies: int
+    balance: bool
+    halo_codec: Literal["auto", "raw", "delta"]
+
+
+def text_of(value: Any, name: str) -> str:
+    if isinstance(value, bool | np.bool_):
+        return "true" if value else "false"
+    if isinstance(value, int | float | str | np.number):
+        return str(value)
+    raise BadInput(f"{name} must be a number, a string or a bool, not {value!r}")
+
+
+def flags(**values: Any) -> list[str]:
+    """--name=value for each that is not None. The items of a list are joined with commas."""
+    words = []
+    for name, value in values.items():
+        if value is None:
+            continue
+        if isinstance(value, os.PathLike):
+            value = os.fspath(value)
+        items = value if isinstance(value, Iterable) and not isinstance(value, str) else [value]
+        if text := ",".join(text_of(item, name) for item in items):
+            words.append(f"--{name.replace('_', '-')}={text}")
+    return words
+
+
+def option_flags(options: Options) -> list[str]:
+    known = list(Options.__annotations__)
+    for name in options:
+        if name not in known:
+            close = difflib.get_close_matches(name, known, 1)
+            advice = f"did you mean {close[0]!r}?" if close else f"the options are {', '.join(known)}."
+            raise BadInput(f"there is no option {name!r}; {advice} A model's own go in parameters={{...}}")
+    values: dict[str, Any] = dict(options)
+    if isinstance(values.get("balance"), bool):
+        values["balance"] = "on" if values["balance"] else "off"
+    return flags(**values)
+
+
+def scenario_flags(model: PathLike, seed: int, steps: int, parameters: Parameters | None) -> list[str]:
+    """All that decides a result, but for a first state."""
+    if not isinstance(parameters, Mapping | None):
+        raise BadInput(f"parameters must be a dict, such as {{'scale': 2}}, not {parameters!r}")
+    settings = [
+        f"--set={key}={text_of(value, f'parameter {key!r}')}" for key, value in (parameters or {}).items()
+    ]
+    return [os.fspath(model), *flags(seed=seed, steps=steps), *settings]

@@ -1,0 +1,217 @@
+"""A run, on this machine or on a cluster: following it, and reading what it has saved."""
+
+import contextlib
+import json
+import tempfile
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Literal, Self
+
+import h5py
+import numpy as np
+import pandas as pd
+from numpy.typing import ArrayLike, NDArray
+
+from halosim.arrays import Agents, only_or_named, read_rows, sorted_by_id
+from halosim.command import Background, Event, call
+from halosim.errors import BadInput
+from halosim.options import PathLike, flags
+
+NO_AGENTS = 1e-30  # as a sample
+
+
+@dataclass(frozen=True)
+class SavedStep:
+    """Two states with the same digest are the same, bit for bit."""
+
+    step: int
+    agents: int
+    digest: str
+
+
+@dataclass(frozen=True)
+class Status:
+    phase: Literal["active", "done", "stopped", "failed"]
+    reason: str  #: why it is waiting, has stopped or has failed
+    saved: SavedStep | None  #: the latest
+    kept_steps: list[int]  #: those that can be read
+
+
+def saved_step_of(event: Event) -> SavedStep:
+    return SavedStep(event["step"], event["agents"], event["digest"])
+
+
+def box_numbers(box: ArrayLike | None) -> list[float] | None:
+    if box is None:
+        return None
+    with contextlib.suppress(TypeError, ValueError):
+        corners = np.asarray(box, dtype=float)
+        if corners.shape == (2, 3) and (corners[0] < corners[1]).all():
+            return list(corners.flat)
+    raise BadInput(f"box must be a low and a high corner, such as ((0, 0, 0), (10, 10, 10)), not {box!r}")
+
+
+class Run:
+    """Get one from run, start, submit or open_run. All that it returns comes from saved steps.
+
+    Where a method takes `step`, the default is the latest saved step. Earlier ones are deleted, unless the
+    run was told to keep them: see the options `keep` and `keep_every`.
+    As a context manager, it stops a run that this process started on this machine.
+    """
+
+    def __init__(self, path: PathLike, number: int | None = None, process: Background | None = None) -> None:
+        self.path = Path(path).absolute()  #: the run's folder, or the cluster file
+        self.number = number  #: among a cluster's runs; None for a folder
+        self._process = process
+
+    def __repr__(self) -> str:
+        return f"Run({str(self.path)!r}, {self.number})"
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        if self._process:
+            self._process.end()
+
+    def _where(self) -> list[str]:
+        return [str(self.path), *flags(run=self.number)]
+
+    def status(self) -> Status:
+        runs = json.loads(call("status", str(self.path), "--json"))["runs"]
+        matching = [run for run in runs if self.number in (None, int(run["run"]))]
+        if not matching:
+            known = ", ".join(run["run"] for run in runs) or "none"
+            raise BadInput(f"{self.path} has no such run; it has {known}")
+        run = matching[-1]
+        saved = (
+            SavedStep(int(run["saved_step"]), int(run["agents"]), run["digest"])
+            if "saved_step" in run
+            else None
+        )
+        phase = run["phase"].removeprefix("RUN_").lower()
+        return Status(phase, run["reason"], saved, [int(step) for step in run["kept_steps"]])
+
+    def saved_steps(self) -> Iterator[SavedStep]:
+        """Each saved step, in order, waiting for those to come. Raises RunFailed if the run fails.
+
+        It begins with the run's first, or after `resume` on this machine with the first since then.
+        """
+        process = self._process or Background("watch", *self._where())
+        try:
+            yield from (saved_step_of(event) for event in process.events() if event["event"] == "saved")
+        finally:
+            if process is not self._process:
+                process.end()
+
+    def wait(self) -> Self:
+        """Returns when the run is done or has been stopped. Raises RunFailed if it fails."""
+        for _ in self.saved_steps():
+            pass
+        return self
+
+    def stop(self) -> None:
+        """Saves the step that the run has reached, and stops it."""
+        if self._process:
+            self._process.end()
+        elif self.status().phase == "active":
+            call("stop", *self._where())
+
+    def resume(self, *, steps: int | None = None, nodes: int | None = None) -> Self:
+        """Goes on from the last saved step, in the background, to `steps` in all if that is given."""
+        if self.number is None:
+            self._process = start_local("resume", str(self.path), *flags(steps=steps, nodes=nodes))
+        elif nodes is None:
+            call("resume", *flags(cluster=self.path, run=self.number, steps=steps))
+        else:
+            raise BadInput("leave out nodes: a run on a cluster uses all that are there")
+        return self
+
+    def observables(self) -> pd.DataFrame:
+        """A row for each step up to the latest saved one: agents, births, deaths and the model's observables.
+
+        Row t has the count in state t, and what was observed by the rules that read state t - 1.
+        A histogram has a column for each bin: name.0, name.1 and so on.
+        """
+        with self._exported("observables") as path:
+            text = pd.read_csv(path, dtype=str)  # since pandas's own parser may get the last bit wrong
+        types = dict.fromkeys(text.columns, float) | dict.fromkeys(
+            ("step", "agents", "births", "deaths"), int
+        )
+        return text.astype(types).set_index("step")
+
+    def agents(
+        self,
+        kind: str | None = None,
+        *,
+        step: int | None = None,
+        fields: Sequence[str] | None = None,
+        box: ArrayLike | None = None,
+        sample: float | None = None,
+    ) -> Agents:
+        """The agents of one kind, in order of id. `kind` may be left out if the model has only one.
+
+        fields: which to read, beside "id" and "position"; all by default.
+        box: only those with low <= position < high, given as (low, high).
+        sample: only about this fraction, and the same agents in every step.
+        """
+        with self._kind(kind, step, fields, box, sample) as group:
+            return sorted_by_id(read_rows(group, slice(None)))
+
+    def agent_chunks(
+        self,
+        kind: str | None = None,
+        *,
+        rows: int = 1_000_000,
+        step: int | None = None,
+        fields: Sequence[str] | None = None,
+        box: ArrayLike | None = None,
+        sample: float | None = None,
+    ) -> Iterator[Agents]:
+        """Like `agents`, for more than fits in memory: `rows` at a time, in no particular order.
+
+        They pass through a file, for which $TMPDIR must have room.
+        """
+        if not isinstance(rows, int | np.integer) or rows < 1:
+            raise BadInput(f"rows must be a whole number of at least 1, not {rows!r}")
+        with self._kind(kind, step, fields, box, sample) as group:
+            for first in range(0, len(group["id"]), rows):
+                yield read_rows(group, slice(first, first + rows))
+
+    def grid(self, name: str | None = None, *, step: int | None = None) -> NDArray[np.float64]:
+        """The concentration in each voxel, indexed [x, y, z]. `name` may be left out if there is one grid."""
+        with self._exported("hdf5", step=step, sample=NO_AGENTS) as path, h5py.File(path) as file:
+            return np.transpose(only_or_named(file["grids"], name, "grid")[...])
+
+    def export(self, out: PathLike, format: str, *, step: int | None = None) -> None:
+        """Writes files for other tools, in any format of `halo export`, such as "csv", "vtkhdf" or "swc"."""
+        call("export", *self._where(), *flags(out=out, format=format, step=step))
+
+    @contextlib.contextmanager
+    def _kind(
+        self,
+        kind: str | None,
+        step: int | None,
+        fields: Sequence[str] | None,
+        box: ArrayLike | None,
+        sample: float | None,
+    ) -> Iterator[h5py.Group]:
+        fields = None if fields is None else fields or ["id"]
+        selection = {"kinds": kind, "step": step, "fields": fields, "box": box_numbers(box), "sample": sample}
+        with self._exported("hdf5", **selection) as path, h5py.File(path) as file:
+            yield only_or_named(file["agents"], kind, "kind")
+
+    @contextlib.contextmanager
+    def _exported(self, format: str, **selection: Any) -> Iterator[Path]:
+        with tempfile.TemporaryDirectory(prefix="halosim-") as folder:
+            path = Path(folder, "export")
+            call("export", *self._where(), *flags(out=path, format=format, **selection))
+            yield path
+
+
+def start_local(*arguments: str, keep: contextlib.ExitStack | None = None) -> Background:
+    """Returns once the nodes have taken the run, so that bad input is raised here and not later."""
+    process = Background(*arguments, keep=keep)
+    next((event for event in process.events() if event["event"] != "node"), None)
+    return process

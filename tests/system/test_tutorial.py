@@ -1,0 +1,56 @@
+"""The tutorial, and the Python package's README, work as they are written."""
+
+import os
+import re
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+from harness import HALO, ROOT, Scenario, reference
+
+
+@pytest.fixture(scope="module")
+def environment(tmp_path_factory):
+    """That of a user who has run `pip install ./python`, and has halo on the PATH."""
+    folder = tmp_path_factory.mktemp("installed")
+    source = shutil.copytree(ROOT / "python", folder / "source", ignore=shutil.ignore_patterns("build"))
+    offline = ["--no-deps", "--no-build-isolation", "--no-index"]
+    subprocess.run(
+        [sys.executable, "-m", "pip", "install", *offline, "--target", folder / "site", source], check=True
+    )
+    assert (folder / "site" / "halosim" / "py.typed").exists()
+    path = f"{HALO.parent}:{os.environ['PATH']}"
+    return os.environ | {"PATH": path, "PYTHONPATH": str(folder / "site"), "MPLBACKEND": "agg", "HALO": ""}
+
+
+def follow(document, folder, environment):
+    """Writes the blocks that name a file, and returns what those for the shell and for Python print."""
+    scripts = {"sh": "", "python": ""}
+    blocks = re.findall(r"^```(\w+) ?(\S*)\n(.*?)^```", document.read_text(), re.DOTALL | re.MULTILINE)
+    for language, file, code in blocks:
+        if file:
+            with (folder / file).open("a") as source:
+                source.write(code)
+        else:
+            scripts[language] += code
+    commands = (["bash", "-ec", scripts["sh"]], [sys.executable, "-c", scripts["python"]])
+    return "".join(
+        subprocess.check_output(command, cwd=folder, env=environment, text=True) for command in commands
+    )
+
+
+def test_the_tutorial(environment, run_dir):
+    run_dir.mkdir()
+    output = follow(ROOT / "docs" / "tutorial.md", run_dir, environment)
+    shipped_digest = reference(Scenario("epidemic", 500)).done["digest"]
+    assert output.count(f"Done: step 500, 2010 agents, digest {shipped_digest}") == 3
+    assert 90 < int(re.search(r"The peak is at step (\d+)", output)[1]) < 170
+    assert {file.name for file in run_dir.glob("*.png")} == {"measles.png", "flatten.png", "hunt.png"}
+
+
+def test_the_python_readme(environment, run_dir):
+    run_dir.mkdir()
+    output = follow(ROOT / "python" / "README.md", run_dir, environment)
+    assert f"300 2010 {reference(Scenario('epidemic', 300)).done['digest']}" in output
