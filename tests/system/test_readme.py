@@ -17,7 +17,7 @@ def test_the_readmes_model_runs_as_shown(tmp_path):
 
 
 def test_links_between_documents_lead_somewhere():
-    folders = ("bench", "docs", "journal", "models")
+    folders = ("bench", "docs", "journal", "models", "python")
     documents = [*ROOT.glob("*.md"), *(file for folder in folders for file in (ROOT / folder).rglob("*.md"))]
     dead = []
     for document in documents:
