@@ -45,6 +45,7 @@ struct Services {
   Network& network;
   Vault& vault;
   ModelCache& models;
+  const std::string& store_trouble;  ///< why the keepers have no usable store, if they have none
 
   template <class... Arguments>
   void log(fmt::format_string<Arguments...> format, Arguments&&... arguments) const {

@@ -5,7 +5,7 @@
 namespace halo {
 namespace {
 
-constexpr Duration longest_wait_for_node = longest_hold + 3s;
+constexpr Duration longest_wait_for_node = longest_hold + 4s;
 constexpr Duration longest_pause = 250ms;
 constexpr Duration time_to_mention = 10s;
 

@@ -59,10 +59,9 @@ Announcer::Announcer(const Services& services, Custodian& custodian, const RunRe
 }
 
 void Announcer::apply(RunRecord& run) const {
-  RunFiles files = RunFiles::of(run);
-  std::erase_if(files.saves, [&](const Manifest& save) { return !keeps(run.definition(), save.id.step); });
-  files.saves.push_back(state_.manifest);
-  files.write_to(run);
+  if (run.has_last_saved() && !keeps(run.definition(), run.last_saved().step()))
+    run.mutable_saves()->RemoveLast();
+  run.add_saves(string_of(state_.manifest.serialise()));
 
   History& history = *run.mutable_history();
   *history.add_recent() = announcement_;

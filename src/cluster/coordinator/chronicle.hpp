@@ -20,7 +20,7 @@ class Announcer {
   /// Once ready: why the step cannot be announced, if that is so.
   const std::string& failure() const { return failure_; }
 
-  /// Adds the step to the run as it was given to the constructor, and takes off saves that it supersedes.
+  /// Adds the step to the run as it was given to the constructor, and takes off the save that it supersedes.
   void apply(RunRecord& run) const;
 
  private:

@@ -9,6 +9,7 @@ using wire::Request;
 using wire::Response;
 
 constexpr Duration progress_period = 200ms;
+constexpr Duration time_to_prove_office = 3s;
 constexpr int most_forgotten_runs = 32;
 
 Response::Outcome say(Response& response, Response::Outcome outcome, std::string text) {
@@ -30,6 +31,14 @@ const RunRecord* find_same(const Record& record, uint64_t fingerprint) {
 uint64_t id_for(const Record& record, uint64_t fingerprint) {
   const uint64_t hash = checksum(view_of(fmt::format("{} {}", fingerprint, record.submissions())));
   return (record.submissions() + 1) * 1'000'000 + hash % 1'000'000;
+}
+
+/// At best: a manifest takes more once each node's part has several pieces.
+uint64_t most_kept_saves(size_t nodes) { return max_record_bytes / (100 + 30 * nodes); }
+
+uint64_t kept_saves(const RunDefinition& run) {
+  return run.keep_steps_size() +
+         (run.keep_every() == 0 ? 0 : (run.steps() - run.first_step()) / run.keep_every());
 }
 
 void remove_run(Record& record, uint64_t id) {
@@ -56,14 +65,20 @@ void Reception::receive(const Address& client, Request request) {
 
 void Reception::advance() {
   held_.remove_if([&](Held& held) {
+    const Duration waited = services_.loop.now() - held.since;
     Response response;
-    try {
-      response.set_outcome(attempt(held, response));
-    } catch (const Corrupt& error) {
-      response.set_outcome(say(response, Response::BAD_INPUT, error.what()));
+    if (may_answer(held)) {
+      try {
+        response.set_outcome(attempt(held, response));
+      } catch (const Corrupt& error) {
+        response.set_outcome(say(response, Response::BAD_INPUT, error.what()));
+      }
+      if (response.outcome() == Response::NOT_YET && waited < longest_hold) return false;
+    } else {
+      if (waited < time_to_prove_office) return false;
+      response.set_outcome(Response::ELSEWHERE);
     }
-    if (response.outcome() == Response::NOT_YET && services_.loop.now() - held.since < longest_hold)
-      return false;
+    if (response.text().empty()) response.set_text(services_.store_trouble);
     response.set_id(held.request.id());
     wire::send(services_.network, held.client, std::move(response));
     return true;
@@ -80,7 +95,6 @@ bool Reception::may_answer(Held& held) {
 
 Response::Outcome Reception::attempt(Held& held, Response& response) {
   const Request& request = held.request;
-  if (!may_answer(held)) return Response::NOT_YET;
   response.set_record_version(registry_.record().version());
   if (registry_.record().version() < request.record_version()) return Response::ELSEWHERE;
   switch (request.what_case()) {
@@ -141,6 +155,12 @@ Response::Outcome Reception::prepare(const Request::Prepare& request, Response& 
   if (wanted == 0 && !roster_.settled()) return Response::NOT_YET;
   const Crew crew = choose_crew(roster_, request.definition());
   if (!crew.lack.empty()) return say(response, Response::NOT_YET, crew.lack);
+  if (const uint64_t most = most_kept_saves(crew.nodes.size()); kept_saves(request.definition()) > most) {
+    return say(
+        response, Response::BAD_INPUT,
+        fmt::format("on these nodes at most {} saved steps can be kept: keep fewer, and archive others",
+                    most));
+  }
   response.set_run(id_for(record, request.fingerprint()));
   *response.mutable_holders() = wire::encode(*crew.holders);
   response.set_copies(crew.redundancy.copies);

@@ -36,7 +36,7 @@ class Node::Parts {
         keeper_(keeper),
         vault_(loop, network, &disk, options_.vault),
         models_(options_.load_model),
-        services_{options_.name, loop, network, vault_, models_},
+        services_{options_.name, loop, network, vault_, models_, store_trouble_},
         workers_(std::make_shared<Workers>(options_.threads)),
         follower_(services_, {.describe = [this](wire::Heartbeat& heartbeat) { describe(heartbeat); },
                               .heard = [this](const wire::Pulse& pulse) { obey(pulse); },
@@ -194,9 +194,9 @@ class Node::Parts {
   Keeper& keeper_;
   Vault vault_;
   ModelCache models_;
+  std::string store_trouble_;
   const Services services_;
   std::shared_ptr<Workers> workers_;
-  std::string store_trouble_;
   bool leaving_ = false;
 
   uint64_t latest_epoch_ = 0;  ///< that has begun here, or is known to have ended
