@@ -35,13 +35,13 @@ Shuffling made it worse. My guess is that it breaks up the 16-byte ids and the a
 with its neighbours, which are what LZ4 finds.
 
 So a parcel is compressed only if 8 KB from its middle shrink below half, as grids of zeros and fields left
-at their defaults do. No parcel of `cortex` or `spheres` passes that test.
+at their defaults do. By that test the saves of `cortex` and `spheres` keep their size, to within 1%.
 
 ## Page faults cost more than hashing
 
-A profile of the first version, with chunks of 1 MiB, had the kernel's zeroing of fresh pages on top (24%).
-The engine has the allocator map everything from 256 KiB up, so that a state's memory really goes back to
-the system, and so every chunk was mapped, faulted in and unmapped: twice by its sender and once by its
+A profile of the first version, with chunks of 1 MiB, had the kernel's zeroing of fresh pages on top (24%,
+the experiment's own set-up included). It then got worse: the engine came to have the allocator map everything
+from 256 KiB up, so that a state's memory really goes back to the system. Every chunk was now mapped, faulted in and unmapped: twice by its sender and once by its
 holder. Four alternating runs each, in ns for each byte saved, with both copies and the digest:
 
 | Chunk | Save | Restore |
