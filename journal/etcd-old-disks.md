@@ -68,6 +68,23 @@ These were found by reasoning, before any code:
 The tests with real etcd found one more: after a power cut, nodes were first handed the dead generation,
 with its long outdated anchor, because a new steward begins by repeating the record that it found.
 
+## When to remove a member
+
+At first a member was removed as soon as its node had been silent for 5 s. The fault tests passed, but their
+logs showed a second rollback after some power losses. A dump of etcd's goroutines gave the cause: etcd 3.4
+applies nothing while it closes its streams to a removed member, and a stream to a silent machine, once its
+socket is full, takes several write timeouts of 5 s to fail. The coordinator's lease ran out meanwhile.
+Longest gap between saves after the removal, on four nodes saving many times a second (load 60 to 100):
+
+| Removed after | Gaps |
+| --- | --- |
+| 5 to 8 s | over 3 s in five trials of six (they were cut short for the dump); 6.7 s in the first log |
+| 18 to 20 s, our first fix, which made it worse | over 3 s in seven trials of eleven, up to 14.8 s |
+| 93 to 95 s | 0.2 to 0.4 s in four trials of four |
+
+So a silent member stays for 90 s. That is cheap, since a second loss meanwhile only costs a generation.
+A member whose machine refuses connections has no such streams, and is removed at once.
+
 ## Start-up
 
 Time from starting etcd to its first write, without TLS; nine starts each, on a busy machine (load 15):

@@ -48,8 +48,9 @@ void Calls::receive(const Address& from, Bytes bytes) {
   Reply& reply = *message.envelope.mutable_reply();
   const auto answered = pending_.find(reply.request());
   if (answered == pending_.end()) return;
+  // BUSY comes from a timer, so it says nothing of a disk that may hang.
   for (auto& [key, call] : pending_) {
-    if (call.address == answered->second.address) call.silent_ticks = 0;
+    if (call.address == answered->second.address && reply.status() != Reply::BUSY) call.silent_ticks = 0;
   }
   if (reply.status() == Reply::WORKING) return;
   pending_.extract(answered).mapped().answer(std::move(reply), std::move(message.payload));

@@ -94,10 +94,15 @@ void Connection::raise(const Refusal& refusal) {
 }
 
 void Connection::tell_if_it_lasts(const std::string& reason) {
-  hold_up_.cancel();
-  if (reason.empty()) return;
-  loop_.after(hold_up_worth_telling,
-              hold_up_.guard([this, reason] { reporter_.note("Waiting: " + reason); }));
+  obstacle_ = reason;
+  if (reason.empty()) {
+    told_obstacles_.clear();
+    return hold_up_.cancel();
+  }
+  // Nodes may take turns to give different reasons, as the two sides of a partition do.
+  loop_.after(hold_up_worth_telling, hold_up_.guard([this] {
+    if (told_obstacles_.insert(obstacle_).second) reporter_.note("Waiting: " + obstacle_);
+  }));
 }
 
 }  // namespace halo::cli

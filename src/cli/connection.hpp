@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -69,6 +70,8 @@ class Connection {
   RealLoop loop_;
   TcpNetwork network_;
   Client client_;
+  std::string obstacle_;
+  std::set<std::string> told_obstacles_;
   Lifetime hold_up_;
 };
 

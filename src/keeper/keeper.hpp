@@ -38,6 +38,7 @@ class Keeper {
 
   /// Syncs `anchor` on enough machines that every later generation starts from it or a newer one.
   /// Always answers. Fails if too few can be reached, or if its generation has been fenced.
+  /// An anchor older than one already secured changes nothing, and succeeds or fails in the same way.
   virtual void secure(Anchor anchor, std::function<void(bool secured)> done) = 0;
 };
 

@@ -60,6 +60,7 @@ bool Steward::take_requests() {
       answer(request, false);
       continue;
     }
+    // An older anchor changes nothing, but is written all the same: that shows the generation to be alive.
     if (anchor > record_.anchor()) *record_.mutable_anchor() = anchor;
     writing_.push_back(std::move(request));
   }

@@ -42,7 +42,7 @@ void Caller::call(wire::Request request, Done done) {
 }
 
 void Caller::tell_waiting(const std::string& reason) {
-  if (std::exchange(told_, reason) != reason && !reason.empty() && options_.waiting) options_.waiting(reason);
+  if (std::exchange(told_, reason) != reason && options_.waiting) options_.waiting(reason);
 }
 
 void Caller::receive(const Address& from, const wire::Response& response) {

@@ -61,7 +61,7 @@ struct ClientOptions {
   std::vector<Address> nodes;  ///< any nodes of the cluster
   /// A request fails when no coordinator has answered for this long. A watch never does.
   Duration patience = std::chrono::seconds(60);
-  /// Tells, when it changes, why a request or the watched run is being held up.
+  /// Tells, when it changes, why a request or the watched run is being held up; empty once it is not.
   std::function<void(const std::string& reason)> waiting;
 };
 

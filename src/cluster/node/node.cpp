@@ -47,11 +47,13 @@ class Node::Parts {
         ticker_(loop, tick_period, [this] { tick(); }) {
     listen(Lane::control, &Parts::receive_control);
     listen(Lane::halo, &Parts::receive_frame);
-    keeper.start(
-        {.ready = lifetime_.guard([this](uint64_t generation, Store& store, const Anchor& carried) {
-           use_store(generation, store, carried);
-         }),
-         .waiting = lifetime_.guard([this](const std::string& reason) { store_trouble_ = reason; })});
+    keeper.start({.ready = lifetime_.guard([this](uint64_t generation, Store& store, const Anchor& carried) {
+                    use_store(generation, store, carried);
+                  }),
+                  .waiting = lifetime_.guard([this](const std::string& reason) {
+                    if (!reason.empty()) services_.log("waiting: {}", reason);
+                    store_trouble_ = reason;
+                  })});
   }
 
   std::atomic<bool> crashed = false;
