@@ -2,10 +2,12 @@ find_package(GTest REQUIRED)
 include(GoogleTest)
 
 # Models that exist only to be tested.
+add_custom_target(test_models)
 file(GLOB sources CONFIGURE_DEPENDS models/*.cpp)
 foreach(source ${sources})
   get_filename_component(name ${source} NAME_WE)
   halo_add_model(${name} ${source} ${PROJECT_BINARY_DIR}/lib/halo/test_models)
+  add_dependencies(test_models model_${name})
 endforeach()
 
 # tests/unit/<layer> mirrors src/<layer>, and becomes the program <layer>_test.
