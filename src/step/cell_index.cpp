@@ -47,7 +47,7 @@ void CellIndex::build(const Window& window, std::span<const Point> points, size_
   detail::with_simd(simd, [&] { locate(points, own, cells, unsorted_codes_.data()); });
 
   // A counting sort. One spare row lets the outermost cell be searched from, should rounding fill it.
-  starts_.assign(size_t{slab_cells_} * (counts[2] + 1) + row_cells_ + 4, 0);
+  starts_.assign(size_t{slab_cells_} * (counts[2] + 1) + row_cells_ + CellView::overrun, 0);
   uint32_t* const next = starts_.data() + 1;
   for (size_t i = 0; i < count; ++i) ++next[cells[i]];
   uint32_t total = 0;

@@ -54,8 +54,8 @@ void PairSums::add_term(const Job& job) {
     seekers = {cells_.data(), codes_.data(), counting_.data(), count};
   }
 
-  constexpr size_t enough = 4 * batch_pairs - 16;
-  seeker_.resize(enough + index.members().count + CellView::overrun);
+  constexpr size_t enough = 4 * batch_pairs - 64;
+  seeker_.resize(enough + 16 * index.members().count + CellView::overrun);
   found_.resize(seeker_.size());
   const CellView cells = index.view(job.range + model_.domain.slack());
   const uint32_t* self = selves_seek ? seeker_.data() : found_.data();

@@ -37,11 +37,14 @@ HWY_INLINE hn::Vec<Ints> sums_of_squares(hn::Vec<Chars> v) {
 #endif
 }
 
-/// Which of a vector of codes may be near `code`.
-HWY_INLINE hn::Mask<Words> near(const CellView& cells, uint32_t code, hn::Vec<Words> others) {
-  const auto own = hn::BitCast(Chars(), hn::Set(Words(), code & 0xffffffU));
-  const auto kept = hn::BitCast(Chars(), hn::Set(Words(), kept_bytes(code)));
-  const auto squares = sums_of_squares(hn::Abs(hn::And(hn::Sub(hn::BitCast(Chars(), others), own), kept)));
+/// Which of the codes `others` may be near the code in the same lane of `own`.
+HWY_INLINE hn::Mask<Words> near(const CellView& cells, hn::Vec<Words> own, hn::Vec<Words> others) {
+  const auto position = hn::Set(Words(), 0xffffffU);
+  const auto kept =
+      hn::Or(position, hn::BitCast(Words(), hn::ShiftRight<7>(hn::ShiftLeft<1>(hn::BitCast(Ints(), own)))));
+  const auto differences =
+      hn::Sub(hn::BitCast(Chars(), others), hn::BitCast(Chars(), hn::And(own, position)));
+  const auto squares = sums_of_squares(hn::Abs(hn::And(differences, hn::BitCast(Chars(), kept))));
   return hn::RebindMask(Words(), hn::Lt(squares, hn::Set(Ints(), cells.limit)));
 }
 
@@ -52,26 +55,12 @@ HWY_INLINE uint32_t* append(hn::Vec<Words> agents, hn::Mask<Words> hits, uint32_
 
 /// Appends the agents in the runs that may be near `code`.
 template <size_t count>
-HWY_INLINE uint32_t* scan(const CellView& cells, uint32_t code, const std::array<Run, count>& runs, uint32_t* out) {
+HWY_INLINE uint32_t* scan(const CellView& cells, uint32_t code, const std::array<Run, count>& runs,
+                          uint32_t* out) {
   const auto hits_at = [&](uint32_t from, uint32_t length) HWY_ATTR {
-    return hn::And(near(cells, code, hn::LoadU(Words(), cells.codes + from)), hn::FirstN(Words(), length));
+    return hn::And(near(cells, hn::Set(Words(), code), hn::LoadU(Words(), cells.codes + from)),
+                   hn::FirstN(Words(), length));
   };
-  uint32_t lengths = 0;
-  HWY_UNROLL(9)
-  for (const Run& run : runs) lengths |= run.length;
-  if (HWY_LIKELY(lengths < lanes)) {
-    // All loads come before the first store, whose address they would otherwise have to wait for.
-    hn::Mask<Words> hits[count];
-    hn::Vec<Words> agents[count];
-    HWY_UNROLL(9)
-    for (size_t i = 0; i < count; ++i) {
-      hits[i] = hits_at(runs[i].from, runs[i].length);
-      agents[i] = hn::LoadU(Words(), cells.agents + runs[i].from);
-    }
-    HWY_UNROLL(9)
-    for (size_t i = 0; i < count; ++i) out = append(agents[i], hits[i], out);
-    return out;
-  }
   HWY_UNROLL(9)
   for (const Run& run : runs) {
     for (uint32_t from = run.from, end = from + run.length; from < end; from += lanes) {
@@ -161,9 +150,13 @@ size_t search(const CellView& view, const Seekers& all, size_t first, size_t eno
     };
     if constexpr (within) {
       const auto next = static_cast<uint32_t>(seeker + 1);
-      found = scan(cells, code, std::array{Run{next, here[2] - next}, row(1, 0), row(-1, 1), row(0, 1), row(1, 1)}, found);
+      found = scan(cells, code,
+                   std::array{Run{next, here[2] - next}, row(1, 0), row(-1, 1), row(0, 1), row(1, 1)}, found);
     } else {
-      found = scan(cells, code, std::array{row(-1, -1), row(0, -1), row(1, -1), row(-1, 0), row(0, 0), row(1, 0), row(-1, 1), row(0, 1), row(1, 1)}, found);
+      found = scan(cells, code,
+                   std::array{row(-1, -1), row(0, -1), row(1, -1), row(-1, 0), row(0, 0), row(1, 0),
+                              row(-1, 1), row(0, 1), row(1, 1)},
+                   found);
     }
     fill(room.seeker + (own_first - room.found), room.seeker + (found - room.found), seekers.agents[seeker]);
   }
@@ -171,11 +164,81 @@ size_t search(const CellView& view, const Seekers& all, size_t first, size_t eno
   return seeker;
 }
 
+#if HWY_TARGET == HWY_AVX3
+
+/// 32 items in two registers, from which each lane can pick any.
+struct Stretch {
+  static constexpr uint32_t size = 32;
+  hn::Vec<Words> low, high;
+
+  explicit Stretch(const uint32_t* items)
+      : low(hn::LoadU(Words(), items)), high(hn::LoadU(Words(), items + lanes)) {}
+  hn::Vec<Words> operator[](hn::Vec<Words> places) const {
+    return {_mm512_permutex2var_epi32(low.raw, places.raw, high.raw)};
+  }
+};
+
+// A row seldom has sixteen candidates for one seeker. So here each lane is a seeker, and walks its own
+// run. Sixteen seekers that follow each other have runs that lie close, and are held in registers.
+size_t search_within(const CellView& view, const Seekers& all, size_t first, size_t enough, Candidates& out) {
+  const Words words;
+  const CellView cells = view;
+  const Seekers seekers = all;
+  const Candidates room = out;
+  const auto every = [&](uint32_t value) HWY_ATTR { return hn::Set(words, value); };
+  size_t count = 0;
+  auto seeker = static_cast<uint32_t>(first);
+  const auto iota = hn::Iota(words, 0);
+  while (seeker < seekers.count && count < enough) {
+    const uint32_t first_cell = seekers.cells[seeker];
+    const auto cell = hn::Sub(hn::LoadU(words, seekers.cells + seeker), every(first_cell));
+    const auto seeking = hn::And(hn::FirstN(words, HWY_MIN(seekers.count - seeker, lanes)),
+                                 hn::Lt(cell, every(Stretch::size - 3)));
+    const auto group = static_cast<uint32_t>(hn::CountTrue(words, seeking));
+    const uint32_t last_cell = seekers.cells[seeker + group - 1] - first_cell;
+    const auto codes = hn::LoadU(words, seekers.codes + seeker);
+    const auto agents = hn::LoadU(words, seekers.agents + seeker);
+
+    const auto walk = [&](hn::Vec<Words> from, hn::Vec<Words> to, uint32_t begin, uint32_t end) HWY_ATTR {
+      for (; begin < end; begin += Stretch::size) {
+        const Stretch other_codes(cells.codes + begin);
+        const Stretch other_agents(cells.agents + begin);
+        auto at = hn::Sub(hn::Max(from, every(begin)), every(begin));
+        const auto stop = hn::IfThenElseZero(
+            seeking, hn::Min(hn::Sub(hn::Max(to, every(begin)), every(begin)), every(Stretch::size)));
+        for (auto walking = hn::Lt(at, stop); !hn::AllFalse(words, walking); walking = hn::Lt(at, stop)) {
+          const auto hits = hn::And(walking, near(cells, codes, other_codes[at]));
+          append(agents, hits, room.seeker + count);
+          count = append(other_agents[at], hits, room.found + count) - room.found;
+          at = hn::Add(at, every(1));
+        }
+      }
+    };
+    const uint32_t* const before = cells.starts + first_cell - 1;
+    const auto after = hn::Add(cell, every(3));
+    walk(hn::Add(iota, every(seeker + 1)), Stretch(before)[after], seeker + 1, before[last_cell + 3]);
+    for (const uint32_t row : {cells.row_cells, cells.slab_cells - cells.row_cells, cells.slab_cells,
+                               cells.slab_cells + cells.row_cells}) {
+      const Stretch starts(before + row);
+      walk(starts[cell], starts[after], before[row], before[row + last_cell + 3]);
+    }
+    seeker += group;
+  }
+  out.count = count;
+  return seeker;
+}
+
+#else
+
+constexpr Kernels::Search* search_within = search<true>;
+
+#endif
+
 void draw(const Id* ids, size_t count, uint64_t key, detail::RandomWords* out) {
   for (size_t i = draw_vectors(ids, count, key, out); i < count; ++i) out[i] = detail::philox(ids[i], key);
 }
 
-[[maybe_unused]] Kernels kernels(Simd simd) { return {simd, search<true>, search<false>, draw}; }
+[[maybe_unused]] Kernels kernels(Simd simd) { return {simd, search_within, search<false>, draw}; }
 
 }  // namespace
 }  // namespace halo::HWY_NAMESPACE

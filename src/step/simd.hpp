@@ -16,7 +16,7 @@ struct CellView {
   int32_t limit = 0;  ///< two codes nearer than this, squared, may be neighbours
 
   static constexpr uint32_t ghost_mark = 127U << 24;
-  static constexpr size_t overrun = 16;  ///< items that a search may read or write past any end
+  static constexpr size_t overrun = 32;  ///< items that a search may read or write past any end
 };
 
 /// Agents that look for partners in a CellView.
@@ -35,7 +35,7 @@ struct Kernels {
   Simd simd = Simd::scalar;
 
   /// Both searches go through seekers from `first` until they have `enough` pairs, and return the next
-  /// seeker. They need room for `enough`, plus every agent in `cells`, plus the overrun.
+  /// seeker. They need room for `enough`, plus sixteen times the agents in `cells`, plus the overrun.
   using Search = size_t(const CellView& cells, const Seekers& seekers, size_t first, size_t enough,
                         Candidates& out);
   /// The seekers are the view's own agents, in its order. Finds each pair once.
