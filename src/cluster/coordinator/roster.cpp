@@ -5,6 +5,9 @@ namespace {
 
 /// Nodes that never stop arriving must not hold a run up for ever.
 constexpr Duration longest_gathering = 60s;
+/// A longer silence was a fault, and not an overload that may come again.
+constexpr Duration most_lateness = 12s;
+constexpr Duration time_to_forget_lateness = 120s;
 
 Duration time_to_settle(size_t nodes) {
   return std::min<Duration>(2s + static_cast<int64_t>(nodes) * 10ms, 8s);
@@ -57,6 +60,7 @@ void Roster::receive(wire::Heartbeat heartbeat) {
 void Roster::consider(wire::Heartbeat heartbeat) {
   const NodeStatus status = heartbeat.status();
   if (heartbeat.trouble().kind() == wire::Trouble::CRASH) return;
+  forgive(heartbeat);
   const Member* namesake = find(status.name());
   if (namesake || heartbeat.roll_call() != roll_call_ || !heartbeat.has_inventory()) {
     wire::Pulse pulse = pulse_for(nullptr);
@@ -102,12 +106,30 @@ void Roster::broken(const Address& peer) {
 }
 
 void Roster::tick() {
-  const Duration limit = clock_.now() - longest_silence(members_.size());
+  const Duration now = clock_.now();
+  std::erase_if(silent_, [&](const auto& entry) { return now - entry.second.heard > most_lateness; });
+  const Duration limit = now - patience();
   std::vector<std::string> silent;
   for (const auto& [name, member] : members_) {
-    if (member.heard < limit) silent.push_back(name);
+    if (member.heard >= limit) continue;
+    silent.push_back(name);
+    silent_[name] = {member.latest.incarnation(), member.heard};
   }
   for (const std::string& name : silent) drop(name, "it is silent");
+}
+
+void Roster::forgive(const wire::Heartbeat& heartbeat) {
+  const auto entry = silent_.extract(heartbeat.status().name());
+  if (!entry || entry.mapped().incarnation != heartbeat.incarnation()) return;
+  const Duration now = clock_.now();
+  if (now - lateness_noted_ > time_to_forget_lateness) longest_lateness_ = {};
+  longest_lateness_ = std::clamp(now - entry.mapped().heard, longest_lateness_, most_lateness);
+  lateness_noted_ = now;
+}
+
+Duration Roster::patience() const {
+  const bool remembered = clock_.now() - lateness_noted_ <= time_to_forget_lateness;
+  return std::max(longest_silence(members_.size()), remembered ? longest_lateness_ * 5 / 4 : 0s);
 }
 
 void Roster::drop(const std::string& name, std::string_view why) {

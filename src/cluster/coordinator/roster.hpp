@@ -1,6 +1,7 @@
 // The nodes that the coordinator hears from. Nothing here is stored: a new coordinator learns it anew.
 //
-// A node is dropped after a long silence, or at once if two connections to it fail in a row. A roll call
+// A node is dropped after a long silence, or at once if two connections to it fail in a row. If one that
+// was dropped turns out to have been only late, longer silences are borne for a while. A roll call
 // asks every node for a fresh heartbeat, so once all have answered or been dropped, the roster is right
 // about who is there, what each holds, and that each has left the epochs that have ended.
 #pragma once
@@ -68,6 +69,8 @@ class Roster {
  private:
   void consider(wire::Heartbeat heartbeat);
   void update(Member& member, wire::Heartbeat heartbeat);
+  void forgive(const wire::Heartbeat& heartbeat);
+  Duration patience() const;
   void drop(const std::string& name, std::string_view why);
   wire::Pulse pulse_for(const Member* member) const;
   void call(const Member& member);
@@ -86,6 +89,14 @@ class Roster {
   uint64_t inventories_ = 0;
   Duration last_arrival_{};
   Duration arriving_since_{};
+
+  struct Silent {
+    uint64_t incarnation = 0;
+    Duration heard{};
+  };
+  std::map<std::string, Silent> silent_;  ///< who has lately been dropped for it
+  Duration longest_lateness_{};
+  Duration lateness_noted_{};
 
   uint64_t roll_call_ = 1;
   size_t unanswered_ = 0;

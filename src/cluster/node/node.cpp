@@ -147,7 +147,8 @@ class Node::Parts {
     latest_epoch_ = std::max(latest_epoch_, pulse.ended_epoch());
     if (early_epoch_ <= pulse.ended_epoch()) early_frames_.clear();
     if (participant_ && participant_->epoch() <= pulse.ended_epoch() && !crashed) {
-      participant_->hang_up();
+      const bool is_member = pulse.inventory() != 0;
+      participant_->hang_up(!is_member);
       participant_.reset();
     }
   }

@@ -6,6 +6,8 @@
 namespace halo {
 namespace {
 
+constexpr size_t clog_bytes = size_t{8} << 20;
+
 HaloCodec codec_of(const RunDefinition& definition) {
   if (definition.codec() == RunDefinition::RAW) return HaloCodec::raw;
   return definition.codec() == RunDefinition::DELTA ? HaloCodec::delta : HaloCodec::automatic;
@@ -227,7 +229,7 @@ void Participant::crashed() {
 
 void Participant::give_up(wire::Trouble::Kind kind, const std::string& text, const Address& peer) {
   if (trouble_) return;
-  // Links also break when peers leave an epoch that has ended in order.
+  // One lost node breaks many links, and the coordinator logs the first.
   if (kind != wire::Trouble::BROKEN_LINK) services_.log("cannot go on with epoch {}: {}", epoch(), text);
   trouble_.emplace();
   trouble_->set_kind(kind);
@@ -239,9 +241,12 @@ void Participant::give_up(wire::Trouble::Kind kind, const std::string& text, con
   services_.loop.after({}, lifetime_.guard([this] { troubled_(); }));
 }
 
-void Participant::hang_up() {
-  for (const Address& peer : halo_peers_) services_.network.disconnect(peer, Lane::halo);
-  if (services_.network.address() == coordinator_) return;
+void Participant::hang_up(bool was_out_of_touch) {
+  for (const Address& peer : halo_peers_) {
+    const bool clogged = services_.network.queued_bytes(peer, Lane::halo) > clog_bytes;
+    if (was_out_of_touch || clogged) services_.network.disconnect(peer, Lane::halo);
+  }
+  if (!was_out_of_touch || services_.network.address() == coordinator_) return;
   for (const Address& peer : tree_peers_) {
     if (peer != coordinator_) services_.network.disconnect(peer, Lane::control);
   }

@@ -34,8 +34,9 @@ class Participant {
   void tick();
   void crashed();
 
-  /// Closes the epoch's connections, so that the next does not inherit one that is dead or clogged.
-  void hang_up();
+  /// Closes the connections that the next epoch should not inherit: those that are clogged or, if this
+  /// node has been out of touch, all. The others stay, since every new one costs a handshake.
+  void hang_up(bool was_out_of_touch);
 
   void describe(wire::Heartbeat& heartbeat) const;
 

@@ -74,6 +74,21 @@ TEST(Recovery, ASlowProcessorAndASlowDiskAreNoDeath) {
   EXPECT_THAT(told.rollbacks, IsEmpty());
 }
 
+TEST(Recovery, ANodeThatIsLateAgainAndAgainCostsOneRollback) {
+  SmallCluster cluster(4);
+  const Transcript& told = cluster.run_until_saved(gossips(600), 10);
+  sim::Machine& laggard = *cluster.followers()[0];
+  for (int time = 0; time < 3; ++time) {
+    laggard.pause();
+    cluster.world.run_for(6s);
+    laggard.resume();
+    cluster.world.run_for(5s);
+    ASSERT_FALSE(told.ending);
+  }
+  cluster.expect_right_ending(told);
+  EXPECT_THAT(told.rollbacks, SizeIs(1));
+}
+
 TEST(Recovery, OneOfTwoNodesThatCannotReachEachOtherIsSetAside) {
   SmallCluster cluster(4);
   const Transcript& told = cluster.run_until_saved(gossips(100), 20);
