@@ -37,10 +37,10 @@ class Neighbour {
   friend class Found<Kind>;
   Neighbour() = default;
 
-  // Plain numbers, which the compiler keeps in registers.
+  // g++ 12 keeps a const variable in memory, and stalls on reading it back, unless a member is mutable.
   const detail::Crowd* crowd_ = nullptr;
   double x_ = 0, y_ = 0, z_ = 0;
-  size_t index_ = 0;
+  mutable size_t index_ = 0;
 };
 
 /// A neighbour or nothing. It reads like a std::optional, which would be copied through memory.

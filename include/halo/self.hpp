@@ -63,8 +63,7 @@ class Agent : public Random {
       const uint32_t place = *guess;
       if (place < crowd.count && crowd.ids[place] == id) [[likely]] {
         const size_t at = place * crowd.stride;
-        const Vec3 offset =
-            nearest_image(Vec3{crowd.x[at], crowd.y[at], crowd.z[at]} - position_, batch_.period);
+        Vec3 offset = nearest_image(Vec3{crowd.x[at], crowd.y[at], crowd.z[at]} - position_, batch_.period);
         const double distance_squared = dot(offset, offset);
         if (!(distance_squared < world_.radius * world_.radius)) return {};
         return {crowd, {offset, distance_squared, place}};
