@@ -167,6 +167,7 @@ class AgreedKeeper final : public Keeper {
 
   void written(const Address& from, const Write& write) {
     if (!witness_.promise(write.ballot())) return send_status(from);
+    call_ = write.call();
     const bool accepted = witness_.accept(write.record());
     leader_ = {from, context_.loop.now(), witness_.record().version().ballot() == write.ballot()};
     if (from != context_.address()) campaign_.reset();
@@ -185,6 +186,7 @@ class AgreedKeeper final : public Keeper {
 
   void send_status(const Address& to) {
     Status status;
+    status.set_call(call_);
     status.set_incarnation(context_.seat.incarnation());
     *status.mutable_promised() = witness_.promised();
     *status.mutable_accepted() = witness_.record().version();
@@ -229,6 +231,7 @@ class AgreedKeeper final : public Keeper {
   std::optional<Campaign> campaign_;
   std::optional<Steward> steward_;
   std::optional<Leader> leader_;
+  uint64_t call_ = 0;
   uint64_t highest_round_ = 0;
   std::set<std::string> gone_;
   Duration declared_at_{};

@@ -83,10 +83,13 @@ std::vector<Seat> Peers::fit(const Ballot& ballot) const {
   return seats;
 }
 
-Answers Peers::holding(const Version& version) const {
+Answers Peers::holding(const Version& version, uint64_t call) const {
   Answers answers;
   for (const auto& [address, peer] : peers_) {
-    if (peer.status.synced() == version) answers[address] = {peer.status.incarnation()};
+    const Status& status = peer.status;
+    if (status.synced() == version && status.promised() == version.ballot() && status.call() == call) {
+      answers[address] = {status.incarnation()};
+    }
   }
   return answers;
 }

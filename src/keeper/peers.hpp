@@ -27,8 +27,8 @@ class Peers {
 
   /// Those that answer and hold a record of `ballot`, the cluster file's keepers first.
   std::vector<Seat> fit(const Ballot& ballot) const;
-  /// Those that have synced `version`.
-  Answers holding(const Version& version) const;
+  /// Those that have synced `version`, and had promised nobody else when they heard `call`.
+  Answers holding(const Version& version, uint64_t call) const;
   /// Those that have answered lately, or have not yet had the time.
   Answers in_touch(const Record& record) const;
 

@@ -6,6 +6,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <cstdlib>
+#include <fstream>
 #include <nlohmann/json.hpp>
 #include <sstream>
 
@@ -54,6 +55,17 @@ Health health_from(const json& list) {
     listed.set_learner(member.value("isLearner", false));
   }
   return health;
+}
+
+/// The log is replaced at the next start, so what matters of it goes into the node's own.
+std::string last_error_in(const fs::path& log) {
+  std::string error;
+  std::ifstream file(log);
+  for (std::string line; std::getline(file, line);) {
+    const json entry = json::parse(line, nullptr, false);
+    if (entry.is_object()) error = ": " + entry.value("error", entry.value("msg", ""));
+  }
+  return error;
 }
 
 class RealClient final : public Etcd::Client {
@@ -188,7 +200,7 @@ void RealEtcd::start(const Member& member, uint64_t token, std::function<void(co
 void RealEtcd::watch_child(std::function<void(const std::string&)> ended) {
   const fs::path log = folder_ / "etcd.log";
   if (const auto ending = child_->ending()) {
-    return ended(fmt::format("etcd on {} {}; see {}", host_, *ending, log.string()));
+    return ended(fmt::format("etcd on {} {}{}", host_, *ending, last_error_in(log)));
   }
   std::error_code ignored;
   if (fs::file_size(log, ignored) > max_log_bytes) fs::resize_file(log, 0, ignored);

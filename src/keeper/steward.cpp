@@ -38,7 +38,7 @@ void Steward::secure(const Address& from, Secure request) {
 }
 
 void Steward::advance() {
-  if (!agreed_ && !is_quorum(record_, peers_.holding(record_.version()))) return;
+  if (!agreed_ && !is_quorum(record_, peers_.holding(record_.version(), call_))) return;
   agreed_ = true;
   for (const Request& request : std::exchange(writing_, {})) answer(request, true);
   if (deposed()) return;
@@ -47,24 +47,30 @@ void Steward::advance() {
   bool changed = take_requests();
   changed |= plan_witnesses();
   changed |= membership_.plan(record_);
-  if (!changed && record_.version().serial() > 1) return;
-  record_.mutable_version()->set_serial(record_.version().serial() + 1);
+  changed |= record_.version().serial() == 1;  // Followers are told nothing of a first record.
+  if (changed) record_.mutable_version()->set_serial(record_.version().serial() + 1);
+  // An older anchor needs no disk, but a fresh quorum all the same, to show that it is not fenced.
+  if (!changed && writing_.empty()) return;
+  ++call_;
   agreed_ = false;
   for (const Address& address : peers_.addresses()) write(address);
 }
 
 bool Steward::take_requests() {
+  bool changed = false;
   for (Request& request : std::exchange(queued_, {})) {
     const StoredAnchor& anchor = request.body.anchor();
     if (anchor.generation() != record_.generation()) {
       answer(request, false);
       continue;
     }
-    // An older anchor changes nothing, but is written all the same: that shows the generation to be alive.
-    if (anchor > record_.anchor()) *record_.mutable_anchor() = anchor;
+    if (anchor > record_.anchor()) {
+      *record_.mutable_anchor() = anchor;
+      changed = true;
+    }
     writing_.push_back(std::move(request));
   }
-  return !writing_.empty();
+  return changed;
 }
 
 bool Steward::plan_witnesses() {
@@ -83,6 +89,7 @@ bool Steward::plan_witnesses() {
 void Steward::write(const Address& to) {
   if (context_.congested(to)) return;
   Write write;
+  write.set_call(call_);
   *write.mutable_ballot() = record_.version().ballot();
   if (peers_.status(to).accepted() != record_.version()) *write.mutable_record() = record_;
   context_.send(to, &Envelope::mutable_write, std::move(write));

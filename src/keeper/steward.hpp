@@ -42,6 +42,7 @@ class Steward {
 
   Context& context_;
   Record record_;
+  uint64_t call_ = 1;
   bool agreed_ = false;
   uint64_t outvoted_by_ = 0;
   Peers peers_;

@@ -85,12 +85,22 @@ class SimulatedCluster {
   void secure_soon(Life& life) {
     life.process.loop().after(world.random().within({10ms, 1500ms}), [this, &life] {
       if (life.node.generation == 0 || !life.node.secures) return secure_soon(life);
+      if (world.random().chance(0.2)) return confirm(life);
       ++revision_;
       const Anchor anchor{life.node.generation, revision_, std::to_string(revision_)};
       life.keeper.secure(anchor, [this, &life, anchor](bool done) {
         if (done) secured(life.node, to_stored(anchor));
         secure_soon(life);
       });
+    });
+  }
+
+  /// An anchor older than all others, as a coordinator sends to learn whether it has been fenced.
+  void confirm(Life& life) {
+    const bool fenced = carried_.rbegin()->first > life.node.generation;
+    life.keeper.secure({life.node.generation, 0, "0"}, [this, &life, fenced](bool done) {
+      if (done && fenced) violations.emplace_back("a fenced generation was confirmed");
+      secure_soon(life);
     });
   }
 
