@@ -69,6 +69,21 @@ failed the save, and would have failed every later one: the last request waits f
 of writes. A longer wait would make every real failure cost more. Now a holder whose disk is finishing
 operations, anyone's, says so to those who wait. A stuck disk stays silent, and is passed over as before.
 
+## In the whole program
+
+One run each, on the same busy machine, with `spheres` at side 150 (3.9 million agents, 1.05 GB a save):
+
+| | Seconds | Largest process |
+| --- | --- | --- |
+| A save on two nodes, beside the steps (mean of three; the last is hurried) | 7.1 | 1,120 MiB |
+| Of which the steps stand still, for the copy in memory | 0.21 | |
+| `halo resume` on three nodes: start, restore, one step and a save | 3.2 | 737 MiB |
+| `halo verify`, both copies | 3.7 | 113 MiB |
+| `halo archive` | 1.1 | 49 MiB |
+| `halo export` on 8 threads, as HDF5, VTKHDF and CSV | 1.9, 1.8, 6.4 | 270 MiB |
+
+The copy in memory takes as long as a step (0.22 s), so it doubles that one step.
+
 ## Not tried
 
 Saving only the columns that changed. It would make a save depend on older ones, on holders that may be

@@ -43,14 +43,14 @@ void Repair::advance(Work work) {
     return end(work, false);
   }
   const Holder* target = place_copy(piece, *holders_, redundancy_, turn_++, work.refused);
-  if (target != nullptr) return ask(std::move(work), *target, false);
+  if (target != nullptr) return ask(work, *target, false);
   if (work.refused.empty() || work.last_round) return end(work, false);
   work.last_round = true;
   work.refused.clear();
   advance(std::move(work));
 }
 
-void Repair::ask(Work work, const Holder& target, bool again) {
+void Repair::ask(const Work& work, const Holder& target, bool again) {
   const Piece& piece = result_.pieces[work.piece];
   vault_wire::Request request;
   request.set_piece(piece.name);
@@ -67,8 +67,8 @@ void Repair::ask(Work work, const Holder& target, bool again) {
     }
   }
   calls_.call(
-      target, request, {}, lifetime_.guard([this, work, &target](const Reply& reply, const Bytes&) mutable {
-        if (reply.status() == Reply::BUSY) return ask(std::move(work), target, true);
+      target, request, {}, lifetime_.guard([this, work = work, &target](const Reply& reply, const Bytes&) mutable {
+        if (reply.status() == Reply::BUSY) return ask(work, target, true);
         if (reply.status() == Reply::DONE) {
           result_.pieces[work.piece].holders.push_back(target.name);
         } else if (reply.status() == Reply::MISSING) {  // the sources failed, as they would for any target

@@ -26,7 +26,7 @@ class Repair : public VaultJob {
 
   void pump();
   void advance(Work work);
-  void ask(Work work, const Holder& target, bool again);
+  void ask(const Work& work, const Holder& target, bool again);
   void end(const Work& work, bool met);
 
   HoldersPtr holders_;
