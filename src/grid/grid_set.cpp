@@ -55,14 +55,14 @@ struct GridSet::Grids {
   ModelPtr model;
   std::vector<Box> boxes;
   std::vector<GridRule> rules;
-  std::vector<std::vector<Patch>> patches;  ///< by grid, then box
+  std::vector<std::vector<GridPatch>> patches;  ///< by grid, then box
   std::vector<LocalCopy> local_copies;
   std::map<NodeIndex, Peer> peers;
   DepositTable deposits;
   std::vector<VoxelDeposit> received;  ///< kept apart, so that none is ever passed on
   Bytes scratch;
 
-  const Patch& patch_at(uint32_t grid, Vec3 position) const {
+  const GridPatch& patch_at(uint32_t grid, Vec3 position) const {
     size_t box = 0;
     while (box < boxes.size() && !boxes[box].contains(position)) ++box;
     HALO_CHECK(box < boxes.size());
@@ -139,7 +139,7 @@ GridSet::GridSet(ModelPtr model, const Layout& layout, NodeIndex self) : grids_(
   all.boxes = layout.region(self);
   for (uint32_t grid = 0; grid < world.grids.size(); ++grid) {
     const GridRule& rule = all.rules.emplace_back(grid_rule(world, grid));
-    std::vector<Patch>& patches = all.patches.emplace_back();
+    std::vector<GridPatch>& patches = all.patches.emplace_back();
     for (const Box& box : all.boxes)
       patches.emplace_back(world.grids[grid], rule, Extent(world, grid, rule, box));
     all.plan_local_copies(grid);
@@ -163,7 +163,7 @@ double GridSet::reach(const World& world) {
 void GridSet::generate() {
   for (uint32_t grid = 0; grid < grids_->rules.size(); ++grid) {
     const GridSettings& settings = grids_->model->world.grids[grid];
-    for (Patch& patch : grids_->patches[grid]) {
+    for (GridPatch& patch : grids_->patches[grid]) {
       for_each_voxel(patch.extent().owned, [&](Voxel voxel) {
         patch.newest(voxel) = initial_value(settings, grids_->rules[grid], voxel);
       });
@@ -175,7 +175,7 @@ void GridSet::load(const GridPart& part) {
   const Voxel low = part.range.low;
   const ptrdiff_t row = part.range.high[0] - low[0];
   const ptrdiff_t plane = row * (part.range.high[1] - low[1]);
-  for (Patch& patch : grids_->patches[part.grid]) {
+  for (GridPatch& patch : grids_->patches[part.grid]) {
     for_each_row(intersection(part.range, patch.extent().owned), [&](Voxel first, size_t width) {
       const ptrdiff_t at = (first[0] - low[0]) + (first[1] - low[1]) * row + (first[2] - low[2]) * plane;
       std::copy_n(part.values + at, width, &patch.newest(first));
@@ -188,7 +188,7 @@ std::vector<Bytes> GridSet::parcels() const {
   std::vector<Bytes> parcels;
   for (uint32_t grid = 0; grid < grids_->rules.size(); ++grid) {
     for (size_t box = 0; box < grids_->boxes.size(); ++box) {
-      const Patch& patch = grids_->patches[grid][box];
+      const GridPatch& patch = grids_->patches[grid][box];
       std::vector<VoxelRange> parts;
       split_for_parcels(patch.extent().owned, parts);
       for (const VoxelRange& range : parts) {
@@ -206,8 +206,8 @@ std::vector<Bytes> GridSet::parcels() const {
 
 uint64_t GridSet::memory_bytes() const {
   uint64_t bytes = 0;
-  for (const std::vector<Patch>& patches : grids_->patches) {
-    for (const Patch& patch : patches) bytes += patch.memory_bytes();
+  for (const std::vector<GridPatch>& patches : grids_->patches) {
+    for (const GridPatch& patch : patches) bytes += patch.memory_bytes();
   }
   return bytes;
 }
@@ -221,8 +221,8 @@ Vec3 GridSet::gradient(uint32_t grid, Vec3 position) const {
 }
 
 void GridSet::diffuse(Workers& workers) {
-  for (std::vector<Patch>& patches : grids_->patches) {
-    for (Patch& patch : patches) patch.diffuse(workers, detail::widest_simd());
+  for (std::vector<GridPatch>& patches : grids_->patches) {
+    for (GridPatch& patch : patches) patch.diffuse(workers, detail::widest_simd());
   }
 }
 
@@ -272,7 +272,7 @@ void GridSet::finish_step() {
   for (const VoxelDeposit& deposit : all.received) all.deposits.add(deposit, false);
   for (size_t i = 0; i < all.deposits.size(); ++i) {
     const VoxelDeposit total = all.deposits.total(i);
-    for (Patch& patch : all.patches[total.grid]) {
+    for (GridPatch& patch : all.patches[total.grid]) {
       if (const std::optional<Voxel> voxel = patch.extent().find(total.voxel)) {
         double& value = patch.newest(*voxel);
         value = (value + total.amount) / (1 + total.uptake);
@@ -281,8 +281,8 @@ void GridSet::finish_step() {
   }
   all.received.clear();
   all.deposits.clear();
-  for (std::vector<Patch>& patches : all.patches) {
-    for (Patch& patch : patches) patch.publish();
+  for (std::vector<GridPatch>& patches : all.patches) {
+    for (GridPatch& patch : patches) patch.publish();
   }
 }
 

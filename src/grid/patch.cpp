@@ -49,7 +49,7 @@ double bilinear(const double* at, Lean first, Lean second, Read read) {
 
 }  // namespace
 
-Patch::Patch(const GridSettings& settings, const GridRule& rule, const Extent& extent)
+GridPatch::GridPatch(const GridSettings& settings, const GridRule& rule, const Extent& extent)
     : rule_(rule), extent_(extent) {
   const VoxelRange all = grown(extent.held, 1);
   strides_[0] = 1;
@@ -70,11 +70,11 @@ Patch::Patch(const GridSettings& settings, const GridRule& rule, const Extent& e
   });
 }
 
-uint64_t Patch::memory_bytes() const {
+uint64_t GridPatch::memory_bytes() const {
   return sizeof(double) * (present_.size() + next_.size() + between_.size() + sources_.size());
 }
 
-double Patch::concentration(Vec3 position) const {
+double GridPatch::concentration(Vec3 position) const {
   const Spot spot(rule_, position);
   const double* at = &present_[index(spot.voxel)];
   const Lean x(spot.fraction[0], 1), y(spot.fraction[1], strides_[1]), z(spot.fraction[2], strides_[2]);
@@ -82,7 +82,7 @@ double Patch::concentration(Vec3 position) const {
   return mix(bilinear(at, x, y, value), bilinear(at + z.step, x, y, value), z.weight);
 }
 
-Vec3 Patch::gradient(Vec3 position) const {
+Vec3 GridPatch::gradient(Vec3 position) const {
   const Spot spot(rule_, position);
   const double* at = &present_[index(spot.voxel)];
   const Lean x(spot.fraction[0], 1), y(spot.fraction[1], strides_[1]), z(spot.fraction[2], strides_[2]);
@@ -95,12 +95,12 @@ Vec3 Patch::gradient(Vec3 position) const {
   return {along(0, y, z), along(1, x, z), along(2, x, y)};
 }
 
-bool Patch::holds_whole(size_t axis) const {
+bool GridPatch::holds_whole(size_t axis) const {
   return extent_.held.high[axis] - extent_.held.low[axis] == rule_.voxels[axis];
 }
 
 /// The voxels that must be right, for the owned ones to be right after so many more sub-steps.
-VoxelRange Patch::still_exact(int sub_steps_left) const {
+VoxelRange GridPatch::still_exact(int sub_steps_left) const {
   if (sub_steps_left == 0 || extent_.owned.count() == 0) return extent_.owned;
   VoxelRange range = intersection(grown(extent_.owned, sub_steps_left), extent_.held);
   for (size_t axis = 0; axis < 3; ++axis) {
@@ -111,7 +111,7 @@ VoxelRange Patch::still_exact(int sub_steps_left) const {
   return range;
 }
 
-void Patch::diffuse(Workers& workers, Simd simd) {
+void GridPatch::diffuse(Workers& workers, Simd simd) {
   diffused_ = true;
   if (extent_.owned.count() == 0) return;
   const Array<double>* from = &present_;
@@ -123,8 +123,8 @@ void Patch::diffuse(Workers& workers, Simd simd) {
   }
 }
 
-void Patch::sub_step(const VoxelRange& range, const Array<double>& from, Array<double>& to, Workers& workers,
-                     Simd simd) const {
+void GridPatch::sub_step(const VoxelRange& range, const Array<double>& from, Array<double>& to,
+                         Workers& workers, Simd simd) const {
   // Slabs along z, or along y where that gives more of them, as in a flat world.
   const size_t axis = range.high[2] - range.low[2] >= (range.high[1] - range.low[1]) / 4 ? 2 : 1;
   const auto layers = static_cast<size_t>(range.high[axis] - range.low[axis]);
@@ -148,13 +148,13 @@ void Patch::sub_step(const VoxelRange& range, const Array<double>& from, Array<d
   });
 }
 
-void Patch::publish() {
+void GridPatch::publish() {
   if (diffused_) present_.swap(next_);
   diffused_ = false;
   fill_beyond_walls(present_);
 }
 
-void Patch::fill_beyond_walls(Array<double>& values) const {
+void GridPatch::fill_beyond_walls(Array<double>& values) const {
   for (size_t axis = 0; axis < 3; ++axis) {
     if (extent_.period[axis] != 0 && !holds_whole(axis)) continue;
     if (extent_.held.low[axis] == 0) fill_beyond_wall(values, axis, false);
@@ -163,7 +163,7 @@ void Patch::fill_beyond_walls(Array<double>& values) const {
 }
 
 /// Covers the outer layers of the other axes too, so that edges and corners are right after the last axis.
-void Patch::fill_beyond_wall(Array<double>& values, size_t axis, bool upper) const {
+void GridPatch::fill_beyond_wall(Array<double>& values, size_t axis, bool upper) const {
   VoxelRange layer = grown(extent_.held, 1);
   layer.low[axis] = upper ? rule_.voxels[axis] : -1;
   layer.high[axis] = layer.low[axis] + 1;
@@ -177,7 +177,7 @@ void Patch::fill_beyond_wall(Array<double>& values, size_t axis, bool upper) con
   });
 }
 
-void Patch::write(const VoxelRange& range, Bytes& out) const {
+void GridPatch::write(const VoxelRange& range, Bytes& out) const {
   std::byte* next = out.extend(range.count() * sizeof(double));
   for_each_row(range, [&](Voxel first, size_t width) {
     std::memcpy(next, &newest(first), width * sizeof(double));
@@ -185,7 +185,7 @@ void Patch::write(const VoxelRange& range, Bytes& out) const {
   });
 }
 
-void Patch::read(const VoxelRange& range, const std::byte* values) {
+void GridPatch::read(const VoxelRange& range, const std::byte* values) {
   for_each_row(range, [&](Voxel first, size_t width) {
     std::memcpy(&newest(first), values, width * sizeof(double));
     values += width * sizeof(double);

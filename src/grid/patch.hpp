@@ -9,10 +9,10 @@
 
 namespace halo {
 
-class Patch {
+class GridPatch {
  public:
   /// Every value starts as 0.
-  Patch(const GridSettings& settings, const GridRule& rule, const Extent& extent);
+  GridPatch(const GridSettings& settings, const GridRule& rule, const Extent& extent);
 
   const Extent& extent() const { return extent_; }
   uint64_t memory_bytes() const;

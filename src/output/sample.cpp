@@ -181,7 +181,7 @@ void check_sample(SavedRun& run, const SampleOrder& order,
   Workers workers(std::min(order.threads, centres.size()));
   const uint64_t most_agents = agents_that_fit(model.world, order.memory_bytes / workers.threads());
   workers.for_each(centres.size(), [&](size_t index, size_t /*thread*/) {
-    const Window window{centres[index], half_side, margin, most_agents};
+    const SampleWindow window{centres[index], half_side, margin, most_agents};
     const WindowResult result = check_window(stretch, window);
     const std::scoped_lock lock(turn);
     report({stretch.from_step, stretch.to_step, window, margin >= full_margin,

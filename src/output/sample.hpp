@@ -24,7 +24,7 @@ struct SampleOrder {
 
 struct SampledWindow {
   uint64_t from_step = 0, to_step = 0;
-  Window window;
+  SampleWindow window;
   bool full_margin = true;
   size_t regions = 0;  ///< that had a part of the window at `to_step`
   WindowResult result;

@@ -98,14 +98,14 @@ double sight(const Model& model) {
   return farthest + model.domain.slack();
 }
 
-void check_size(const Reference& reference, const Window& window) {
+void check_size(const Reference& reference, const SampleWindow& window) {
   if (reference.ledger().agents <= window.most_agents) return;
   throw BadInput(fmt::format(
       "a window with a margin of {:g} holds more than {} agents; check fewer steps, or narrow the margin",
       window.margin, window.most_agents));
 }
 
-Contents recompute(const Stretch& stretch, const Window& window, uint64_t& updates) {
+Contents recompute(const Stretch& stretch, const SampleWindow& window, uint64_t& updates) {
   const Model& model = *stretch.model;
   const auto grown_by = [&](double margin) {
     return cube_around(model.domain, window.centre, window.half_side + margin);
@@ -173,7 +173,7 @@ std::vector<Box> cube_around(const Domain& domain, Vec3 centre, double reach) {
   return boxes;
 }
 
-WindowResult check_window(const Stretch& stretch, const Window& window) {
+WindowResult check_window(const Stretch& stretch, const SampleWindow& window) {
   HALO_CHECK(stretch.from_step < stretch.to_step);
   const World& world = stretch.model->world;
   const std::vector<Box> boxes = cube_around(stretch.model->domain, window.centre, window.half_side);

@@ -34,7 +34,7 @@ struct Stretch {
   ParcelSource later;
 };
 
-struct Window {
+struct SampleWindow {
   Vec3 centre;
   double half_side = 0;
   /// If this is narrower than influence can cross, agents on its edge act on what they can see, and a
@@ -51,6 +51,6 @@ struct WindowResult {
 };
 
 /// Throws Corrupt for a bad parcel, and whatever the sources throw.
-WindowResult check_window(const Stretch& stretch, const Window& window);
+WindowResult check_window(const Stretch& stretch, const SampleWindow& window);
 
 }  // namespace halo

@@ -6,7 +6,7 @@ using namespace halo;
 namespace {
 
 std::vector<Bytes> messages_in(ByteView stream, size_t bytes_per_read) {
-  Inbox inbox;
+  Reassembler inbox;
   std::vector<Bytes> messages;
   while (!stream.empty()) {
     size_t count = 0;

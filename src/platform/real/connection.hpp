@@ -80,8 +80,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Lane lane_ = Lane::control;
   Bytes greeting_;
   std::optional<Greeting> agreed_;
-  Outbox outbox_;
-  Inbox inbox_;
+  SendQueue outbox_;
+  Reassembler inbox_;
   uint64_t tls_bytes_counted_ = 0;
   bool awaits_answer_ = false;
   bool open_ = false;

@@ -42,13 +42,13 @@ Greeting decode_greeting(ByteView bytes) {
   return greeting;
 }
 
-void Outbox::push(Bytes message) {
+void SendQueue::push(Bytes message) {
   HALO_CHECK(message.size() <= max_message_bytes);
   bytes_ += sizeof(Item::length) + message.size();
   items_.push_back({static_cast<uint32_t>(message.size()), std::move(message)});
 }
 
-std::vector<ByteView> Outbox::front(size_t max_views) const {
+std::vector<ByteView> SendQueue::front(size_t max_views) const {
   std::vector<ByteView> views;
   size_t to_skip = front_taken_;
   for (const Item& item : items_) {
@@ -63,7 +63,7 @@ std::vector<ByteView> Outbox::front(size_t max_views) const {
   return views;
 }
 
-void Outbox::taken(size_t count) {
+void SendQueue::taken(size_t count) {
   bytes_ -= count;
   front_taken_ += count;
   while (!items_.empty() && front_taken_ >= sizeof(Item::length) + items_.front().length) {
@@ -72,12 +72,12 @@ void Outbox::taken(size_t count) {
   }
 }
 
-std::array<std::span<std::byte>, 2> Inbox::space() {
+std::array<std::span<std::byte>, 2> Reassembler::space() {
   return {message_ ? std::span(*message_).subspan(message_filled_) : std::span<std::byte>(),
           std::span(staging_).subspan(staged_)};
 }
 
-std::vector<Bytes> Inbox::filled(size_t count) {
+std::vector<Bytes> Reassembler::filled(size_t count) {
   const size_t direct = std::min(count, space()[0].size());
   message_filled_ += direct;
   Reader staged(ByteView(staging_).first(staged_ + count - direct));

@@ -30,7 +30,7 @@ Bytes encode(const Greeting& greeting);
 Greeting decode_greeting(ByteView bytes);
 
 /// Messages waiting to be written. They are never copied.
-class Outbox {
+class SendQueue {
  public:
   void push(Bytes message);
   size_t bytes() const { return bytes_; }
@@ -50,7 +50,7 @@ class Outbox {
 };
 
 /// Cuts a stream into messages. Past its first few KiB, a message is read straight into its own memory.
-class Inbox {
+class Reassembler {
  public:
   /// Where the next bytes belong: first the one, then the other. The first may be empty.
   std::array<std::span<std::byte>, 2> space();

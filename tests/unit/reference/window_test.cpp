@@ -40,7 +40,7 @@ class LongRun {
   uint64_t most_agents = UINT64_MAX;
 };
 
-TEST(Window, AgreesWithTheWholeRunGivenTheMarginAndNotGivenLess) {
+TEST(SampleWindow, AgreesWithTheWholeRunGivenTheMarginAndNotGivenLess) {
   for (const Settings& settings : std::vector<Settings>{{},
                                                         {{"wall_x", "closed"}},
                                                         {{"grids", "false"}},
@@ -61,7 +61,7 @@ TEST(Window, AgreesWithTheWholeRunGivenTheMarginAndNotGivenLess) {
   }
 }
 
-TEST(Window, StepsOnlyAPart) {
+TEST(SampleWindow, StepsOnlyAPart) {
   const WindowResult result = LongRun(Settings{}).check(0, 4, 0);
   EXPECT_GT(result.agents, 50);
   EXPECT_GT(result.letters, 50);
@@ -69,7 +69,7 @@ TEST(Window, StepsOnlyAPart) {
   EXPECT_LT(result.updates, 4 * 160 * 4 * 3 * 1.5 / 5);
 }
 
-TEST(Window, NeedsTheWholeWorldIfMovesAreUnbounded) {
+TEST(SampleWindow, NeedsTheWholeWorldIfMovesAreUnbounded) {
   LongRun run(Settings{{"motion", "anywhere"}});
   EXPECT_EQ(run.check(1, 4, 80).difference, "");
   run.most_agents = 1000;
@@ -82,7 +82,7 @@ void flip_lowest_bit(const T& value) {
   *const_cast<std::byte*>(reinterpret_cast<const std::byte*>(&value)) ^= std::byte{1};
 }
 
-TEST(Window, NamesOneWrongBit) {
+TEST(SampleWindow, NamesOneWrongBit) {
   LongRun run(Settings{});
   const ParcelView last = unpack(run.model->world, run.states[4]);
   const auto spoilt = [&](const auto& value, double x) {
@@ -101,7 +101,7 @@ TEST(Window, NamesOneWrongBit) {
   EXPECT_THAT(spoilt(last.grids[1].values[0], 0), HasSubstr("voxel (0, 0, 0) of grid 'food' differs"));
 }
 
-TEST(Window, SeesAnAgentThatWasSavedTwice) {
+TEST(SampleWindow, SeesAnAgentThatWasSavedTwice) {
   const LongRun run(Settings{});
   const ParcelSource twice = [&](const std::vector<Box>& /*boxes*/, const auto& take) {
     take(run.states[1]);

@@ -1,0 +1,31 @@
+"""What neither the compiler nor the linker would notice."""
+
+import re
+from collections import defaultdict
+
+from harness import ROOT
+
+
+def types_defined_in(file):
+    """With their namespaces, unless one of those has no name."""
+    namespaces = []
+    for line in file.read_text().splitlines():
+        if opened := re.match(r"namespace ?([\w:]*) \{|package ([\w.]+);", line):
+            namespaces.append((opened[2] or opened[1]).replace(".", "::"))
+        elif line.startswith("}  // namespace"):
+            namespaces.pop()
+        elif defined := re.match(r"(?:struct|class|message|enum class|enum) (\w+)( final)?( :.*)? \{", line):
+            if "" not in namespaces:
+                yield "::".join([*namespaces, defined[1]])
+
+
+def test_no_two_types_share_a_name():
+    """The linker would keep one std::vector of them, and use it for both."""
+    places = defaultdict(set)
+    for folder in ("src", "include"):
+        for file in (ROOT / folder).rglob("*"):
+            if file.suffix in (".hpp", ".cpp", ".proto"):
+                for name in types_defined_in(file):
+                    places[name].add(file)
+    assert "halo::Layout" in places
+    assert {name: files for name, files in places.items() if len(files) > 1} == {}
