@@ -11,7 +11,7 @@ namespace halo::cli {
 namespace {
 
 std::string event_of(const SampledWindow& sampled) {
-  const Window& window = sampled.window;
+  const SampleWindow& window = sampled.window;
   const WindowResult& result = sampled.result;
   return nlohmann::ordered_json{{"event", "window"},
                                 {"from_step", sampled.from_step},
