@@ -1,0 +1,31 @@
+# Ids: 128 bits, made by the generator that makes the random numbers
+
+**The problem.** A parent must know its child's id at once, to link to it. The id may not depend on the
+layout, and 40 billion of them may not collide.
+
+| Option | Why not |
+| --- | --- |
+| A counter on each node | Depends on the layout. |
+| Numbered by a prefix sum over all births | A global round in every step, and the id is known a step late. |
+| The path in the family tree | Unique by construction, but of no bounded length: each neurite is a lineage hundreds deep. |
+| A 64-bit hash of parent, step and birth | n^2 / 2^65: about 43 collisions among 40 billion. |
+| **A 128-bit hash of the same** | n^2 / 2^129: 2 in 10^18 for 40 billion alive at once. |
+
+These were settled by that arithmetic, not by trial. The hash is Philox4x32-10 with the parent's id as the
+counter, and a key made of the seed, the step and the number of the birth. For one key Philox is a
+bijection, so the first children of different parents in one step cannot collide at all. The id is in turn
+the counter of the agent's own draws, so a draw is a function of seed, agent, step and draw with no state.
+
+**What the second eight bytes cost.** 3% of a 256-byte agent in memory and in saves. Nothing in a steady
+halo, where a ghost keeps its row and its id is not sent again. The vectorised generator is 3% of the
+profile of `spheres` and 1.4% of `cortex`.
+
+**Following a link.** `find(id)` was 19-25% of the profile of `cortex`: a hash table for each block, built
+each step, and two or three probes for each segment. An annotated profile showed a third of that to be
+stalls on reading back a struct that had just been written field by field, and a third to be cache misses.
+Now each agent remembers, in 8 bytes, where its first four finds succeeded. Agents keep their places, so
+the guess is nearly always right, and it is checked against the id in the rule itself with no call. That
+left 5%. A guess is only a hint: it is not saved, moved or digested.
+
+Imported ids may simply count up, so the table multiplies before it takes bits, and the short sort, which
+compares upper halves, falls back when two are equal.
