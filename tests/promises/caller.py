@@ -14,10 +14,10 @@ LONGEST_CALL_S = 40
 
 
 class Caller:
-    def __init__(self, halo, cluster_file, writer, beside=lambda address: []):
-        """`beside(address)` is a prefix that runs a command on that node's side of any partition."""
+    def __init__(self, halo, cluster_file, writer, place=lambda client, via: []):
+        """`place` gives the words before a command, which may put it on one side of a partition."""
         self.halo, self.cluster_file, self.writer = str(halo), str(cluster_file), writer
-        self._beside = beside
+        self._place = place
         self._ids = itertools.count(1)
         self.listeners = []  # each is called with (call, event), on the call's thread
 
@@ -25,7 +25,7 @@ class Caller:
         """A command to the cluster, by way of the node `via`."""
         connection = ["--cluster", cluster_file or self.cluster_file, "--via", via]
         patience = [] if "--timeout" in argv else ["--timeout", GIVE_UP_S]
-        return self.call(client, run, [*argv, *connection, *patience], self._beside(via), **limits)
+        return self.call(client, run, [*argv, *connection, *patience], self._place(client, via), **limits)
 
     def call(self, client, run, argv, prefix=(), seconds=LONGEST_CALL_S, until=None):
         """The command is killed after `seconds`, or when the threading.Event `until` is set."""

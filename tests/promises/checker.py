@@ -30,6 +30,9 @@ def tally(history):
     return counts + Counter(
         {
             "faults": len(record.entries["fault"]),
+            "faults that struck the coordinator": sum(
+                fault["coordinator"] for fault in record.entries["fault"]
+            ),
             "saved steps": sum(len(history.announced(run)) for run in record.runs),
             "digests compared": len(history.all_claims()),
             "recoveries": sum(len(call.events("recovery")) for call in steady),

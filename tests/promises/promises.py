@@ -22,7 +22,7 @@ def same_bits(history):
     for claim in history.all_claims():
         truth = history.truth(claim.run, claim.step)
         if claim.step and (claim.digest, claim.agents) != (truth.get("digest"), truth.get("agents")):
-            yield f"{claim.call}: step {claim.step} of {claim.run} is {claim.digest}, not {truth.get('digest')}"
+            yield f"{claim.call}: step {claim.step} of {claim.run} is {claim.digest}, unlike the reference"
 
 
 @check
@@ -96,7 +96,7 @@ def announced_steps_are_on_two_disks(history):
             if save["agents"] == save["ids"] == history.truth(found["run"], save["step"]).get("agents")
         ]
         if step > max(whole, default=0):
-            yield f"step {step} of {found['run']} was announced, but at {found['t']} s the disks had {found['saves']}"
+            yield f"step {step} of {found['run']} was announced, but the disks had {found}"
 
 
 @check
@@ -140,7 +140,7 @@ def progress_carries_no_results(history):
 
 @check
 def no_answer_is_stale(history):
-    """Whoever asks after a step was announced, through whichever node, is told of that step or a later one."""
+    """Whoever asks any node after a step was announced is told of that step or a later one."""
     for claim in history.all_claims():
         if claim.source in ("status", "stopped", "done"):
             known = history.saved_before(claim.run, claim.call.started)
@@ -233,6 +233,12 @@ def commands_keep_their_interface(history):
             )
             if event["updates"] != updates:
                 yield f"{call}: {event['updates']} updates, and not {updates}"
+
+
+@check
+def no_node_ends_by_itself(history):
+    for crash in history.record.entries["crash"]:
+        yield f"by {crash['t']:.0f} s the node of {crash['machine']} had ended with {crash['code']}"
 
 
 @check

@@ -6,6 +6,7 @@
     exit     it ended: id, code (null if the recorder ended it), stderr
     export   what an exported file held        knock    a connection without the key
     fault    what the fault driver did         disks    what the disks held after a power cut
+    mended   it ended all faults               crash    a node ended by itself
     stall    something was waited for in vain  end      the recording is complete
 
 A call is written before it starts and a line after it is read, so if one entry comes before a call, it

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Loads a running cluster with runs and clients, and records all that they send and get back.
 
-Faults may be injected by any other means meanwhile. Then give the record to checker.py. Only Python's standard
-library is needed, and the two models of models/, built with `halo compile`.
+Faults may be injected by any other means meanwhile. Then give the record to checker.py. Only Python's
+standard library is needed, and the two models of models/, built with `halo compile`.
 """
 
 import argparse
