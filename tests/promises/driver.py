@@ -1,4 +1,4 @@
-"""Strikes a cluster with one episode of faults after another, all within what docs/faults.md says is survived.
+"""Strikes a cluster with episodes of faults, all within what docs/faults.md says is survived.
 
 An episode starts with a whole cluster. It harms the data of at most one disk, and ends by mending every
 machine and waiting until all are members again, steps are being saved, and every copy is sound. Where the
@@ -28,6 +28,7 @@ class Driver:
         self._decks = {}
 
     def strike(self, count):
+        self.caller.writer.add("whole")
         self.await_health()
         while self.struck < count:
             for machine in self.machines:
@@ -180,6 +181,7 @@ class Driver:
         self.await_progress("with every machine mended")
         for run in self.submitted_runs():
             self.insist(lambda run=run: self.is_sound(run), f"two sound copies of {run.name}")
+        self.caller.writer.add("whole")
 
     def all_are_members(self):
         self.note_crashes()

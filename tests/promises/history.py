@@ -65,6 +65,12 @@ class History:
         """The latest step that anybody had been told was saved."""
         return max((claim.step for claim in self.claims[run] if claim.time < time), default=0)
 
+    def met_no_fault(self, call):
+        """Whether the fault driver knew the cluster to be whole for all the time that the call took."""
+        entries = self.record.entries
+        whole = [entry["t"] for entry in entries["whole"] if entry["t"] < call.started]
+        return bool(whole) and not any(whole[-1] < fault["t"] < call.ended for fault in entries["fault"])
+
     def announced(self, run):
         return sorted({event["step"] for call, event in self.saves if call.run == run})
 

@@ -86,6 +86,16 @@ def verify_notices_a_missing_copy(history):
 
 
 @check
+def a_whole_cluster_can_read_its_saves(history):
+    for call in history.record.calls_of("verify", "export"):
+        is_lost = "no sound copy" in call.stderr or not all(
+            event["intact"] for event in call.events("verified")
+        )
+        if is_lost and history.met_no_fault(call):
+            yield f"{call}: with no fault, {call.stderr}"
+
+
+@check
 def announced_steps_are_on_two_disks(history):
     """After a power cut, the pieces that two disks have must make up the announced step, or a later one."""
     for found in history.record.entries["disks"]:

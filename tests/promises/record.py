@@ -7,6 +7,7 @@
     export   what an exported file held        knock    a connection without the key
     fault    what the fault driver did         disks    what the disks held after a power cut
     mended   it ended all faults               crash    a node ended by itself
+    whole    it found the cluster repaired
     stall    something was waited for in vain  end      the recording is complete
 
 A call is written before it starts and a line after it is read, so if one entry comes before a call, it
@@ -42,6 +43,7 @@ class Call:
     run: str
     argv: list
     started: float = 0
+    ended: float = float("inf")
     lines: list = field(default_factory=list)  # (time, event)
     code: int | None = None
     stderr: str = ""
@@ -72,7 +74,8 @@ class Record:
             elif entry["kind"] == "line":
                 calls[entry["id"]].lines.append((entry["t"], entry["event"]))
             elif entry["kind"] == "exit":
-                calls[entry["id"]].code, calls[entry["id"]].stderr = entry["code"], entry["stderr"]
+                call = calls[entry["id"]]
+                call.ended, call.code, call.stderr = entry["t"], entry["code"], entry["stderr"]
             else:
                 self.entries[entry["kind"]].append(entry)
         self.strangers = [call for call in calls.values() if call.client == "stranger"]
