@@ -9,11 +9,11 @@
 #include <optional>
 
 #include "cli/reporter.hpp"
-#include "cli/reserved_port.hpp"
 #include "cli/run_folder.hpp"
 #include "keeper/cluster_file.hpp"
 #include "platform/loop.hpp"
 #include "platform/real/child_process.hpp"
+#include "platform/real/reserved_port.hpp"
 
 namespace halo::cli {
 

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <cfenv>
+#include <halo/detail/plugin.hpp>
 #include <limits>
 #include <map>
 #include <mutex>
@@ -70,9 +71,8 @@ std::unique_ptr<detail::Plugin> make_plugin(void* library) {
   if (version == nullptr || make == nullptr) {
     throw BadInput("the plug-in holds no model: end its source with HALO_MODEL(YourModel, YourKinds...)");
   }
-  if (version() != detail::abi_version) {
-    throw BadInput(fmt::format("the plug-in is for version {} of the model interface, not {}; build it again",
-                               version(), detail::abi_version));
+  if (version() != detail::abi_stamp) {
+    throw BadInput("the plug-in was built for another version of halo; build it again from its source");
   }
   std::unique_ptr<detail::Plugin> plugin(make());
   if (plugin->fuses_multiply_add()) {

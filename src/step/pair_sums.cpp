@@ -25,6 +25,7 @@ const detail::ExactSum* PairSums::of(uint32_t index, uint32_t kind) {
         return term.self_kind == k || term.other_kind == k;
       });
       sums[k].resize(has_term ? surroundings_.gathered(k).points.size() : surroundings_.own(k));
+      if (sums[k].empty()) continue;
       std::memset(static_cast<void*>(sums[k].data()), 0, sums[k].size() * sizeof(detail::ExactSum));
     }
     for (const detail::PairTerm& term : sum.terms) {

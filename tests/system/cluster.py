@@ -94,7 +94,15 @@ class Node:
         """Has strace interfere with the node's syncs, until the Process that is returned ends."""
         syncs = "fsync,fdatasync"
         tracer = Process(
-            *("-f", "-p", self.process.pid, "-o", "/dev/null", f"--trace={syncs}", f"--inject={syncs}:{action}"),
+            *(
+                "-f",
+                "-p",
+                self.process.pid,
+                "-o",
+                "/dev/null",
+                f"--trace={syncs}",
+                f"--inject={syncs}:{action}",
+            ),
             program="strace",
         )
         wait_until(lambda: "attached" in tracer.errors or tracer.popen.poll() is not None, "strace")
@@ -155,7 +163,9 @@ class Cluster:
         self.watch(via=self.nodes[-1:])
         self.goes_on(self.nodes)
         witnesses = min(len(self.nodes), 5)
-        wait_until(lambda: any(line.count(f":{PORT}") == witnesses for line in self.logged("is kept on")), "them")
+        wait_until(
+            lambda: any(line.count(f":{PORT}") == witnesses for line in self.logged("is kept on")), "them"
+        )
         return self
 
     def logged(self, text):
@@ -184,7 +194,9 @@ class Cluster:
     def cut(self, senders, receivers):
         """One way only."""
         for receiver in receivers:
-            self.network.filter(receiver.host, f"ip saddr {{ {', '.join(node.host for node in senders)} }} drop")
+            self.network.filter(
+                receiver.host, f"ip saddr {{ {', '.join(node.host for node in senders)} }} drop"
+            )
 
     def partition(self, side):
         self.cut(side, self.without(*side))

@@ -42,7 +42,9 @@ class Bridge:
 
     def __init__(self):
         self._hub = Namespace()
-        self._hub.run("ip link add name hub type bridge; ip addr add 10.0.0.254/24 dev hub; ip link set hub up")
+        self._hub.run(
+            "ip link add name hub type bridge; ip addr add 10.0.0.254/24 dev hub; ip link set hub up"
+        )
         self.client_prefix = self._hub.prefix
         self._machines = {}
 

@@ -99,7 +99,9 @@ def shorten(file):
     file.write_bytes(file.read_bytes()[:-50])
 
 
-@pytest.mark.parametrize("harm", [flip_bits, shorten, lambda file: file.unlink()], ids=["flip", "cut", "remove"])
+@pytest.mark.parametrize(
+    "harm", [flip_bits, shorten, lambda file: file.unlink()], ids=["flip", "cut", "remove"]
+)
 def test_harmed_pieces_are_read_from_their_other_copies(make_cluster, harm):
     cluster = make_cluster(3).begin()
     cluster.cut_all_power()

@@ -196,4 +196,6 @@ def test_run_goes_on_without_clients_and_submitting_again_is_safe(make_cluster):
         everything = cluster.watch()
         cluster.finish()
         returned.wait_for("stopped")
-    assert returned.events("saved") == [event for event in everything.events("saved") if event["step"] > left_at]
+    assert returned.events("saved") == [
+        event for event in everything.events("saved") if event["step"] > left_at
+    ]

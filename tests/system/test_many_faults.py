@@ -34,7 +34,9 @@ def mend(cluster):
 
 
 @needs_root
-@pytest.mark.parametrize("seed", [0, 1, *(pytest.param(seed, marks=pytest.mark.long) for seed in range(2, 30))])
+@pytest.mark.parametrize(
+    "seed", [0, 1, *(pytest.param(seed, marks=pytest.mark.long) for seed in range(2, 30))]
+)
 def test_rounds_of_random_faults(make_cluster, seed):
     draw = random.Random(seed)
     cluster = make_cluster(draw.randint(3, 7)).begin([JUMPERS, CORTEX][seed % 2])

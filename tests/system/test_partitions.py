@@ -71,7 +71,8 @@ def test_even_split_waits_until_it_heals(make_cluster):
 
 
 @pytest.mark.parametrize(
-    "rule", ["numgen random mod 100 lt 3 drop", "meta l4proto tcp numgen random mod 3000 0 reject with tcp reset"]
+    "rule",
+    ["numgen random mod 100 lt 3 drop", "meta l4proto tcp numgen random mod 3000 0 reject with tcp reset"],
 )
 def test_lost_packets_and_reset_connections(make_cluster, rule):
     cluster = make_cluster(4).begin()

@@ -125,6 +125,12 @@ def test_plugins_built_with_the_wrong_flags_are_refused(tmp_path):
     assert "-ffp-contract=off" in halo("describe", build_by_hand(source, "-mfma")[1], code=2).errors
 
 
+def test_a_plugin_of_another_version_is_refused(tmp_path):
+    source = tmp_path / "old.cpp"
+    source.write_text('extern "C" { int halo_abi_version() { return 0; } void halo_make_plugin() {} }')
+    assert "another version of halo" in halo("describe", build_by_hand(source)[1], code=2).errors
+
+
 def test_a_prebuilt_plugin_that_calls_libm_is_refused(tmp_path):
     source = write_model(tmp_path, "self->value = std::log(self->value);")
     assert "halo::log" in halo("describe", build_by_hand(source, "-ffp-contract=off")[1], code=2).errors

@@ -18,7 +18,7 @@
 /// Names the model and its kinds of agent. Write it once, at the end of the file.
 #define HALO_MODEL(Model, ...)                                                           \
   extern "C" [[gnu::visibility("default")]] uint32_t halo_abi_version() {                \
-    return ::halo::detail::abi_version;                                                  \
+    return ::halo::detail::abi_stamp;                                                    \
   }                                                                                      \
   extern "C" [[gnu::visibility("default")]] ::halo::detail::Plugin* halo_make_plugin() { \
     return new ::halo::detail::PluginOf<Model, __VA_ARGS__>(                             \
@@ -27,6 +27,17 @@
 #define HALO_DETAIL_NAME(kind) #kind,
 
 namespace halo::detail {
+
+/// The version, mixed with the sizes of what is shared, which catches most changes that forget to raise it.
+inline constexpr uint32_t abi_stamp = [] {
+  uint32_t stamp = abi_version;
+  for (const size_t size : {sizeof(Batch), sizeof(PairBatch), sizeof(PairTerm), sizeof(Crowd),
+                            sizeof(Sighting), sizeof(ExactSum), sizeof(SumTable), sizeof(Letter),
+                            sizeof(World), sizeof(GridSettings), sizeof(Field), sizeof(Parameter)}) {
+    stamp = stamp * 1021 + static_cast<uint32_t>(size);
+  }
+  return stamp;
+}();
 
 template <class Kind>
 void show_one(const Kind& record, std::byte* visible, size_t index) {
@@ -44,12 +55,14 @@ void prefetch(const Kind* record) {
   if constexpr (sizeof(Kind) <= 512) {
     for (size_t at = 0; at < sizeof(Kind); at += 64) {
       // NOLINTNEXTLINE(performance-no-int-to-ptr): it may lie past the end, where a pointer may not
-      __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(record) + ahead_bytes + at), 0, 3);
+      __builtin_prefetch(
+          reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(record) + ahead_bytes + at), 0, 3);
     }
   }
 }
 
-template <class Model, class Kind> void step_batch(const Model& model, const World& world, Batch& batch) {
+template <class Model, class Kind>
+void step_batch(const Model& model, const World& world, Batch& batch) {
   const size_t count = batch.count;
   for (size_t i = 0; i < count; ++i) {
     batch.current = i;

@@ -1,11 +1,13 @@
 #include "rigs.hpp"
 
 #include <fmt/format.h>
-#include <netinet/in.h>
 #include <spawn.h>
 #include <sys/wait.h>
 
 #include <csignal>
+#include <deque>
+
+#include "platform/real/reserved_port.hpp"
 
 namespace halo {
 namespace {
@@ -57,13 +59,8 @@ Recorder::Recorder(Network& network, Lane lane) {
 }
 
 Address free_address() {
-  const int socket = ::socket(AF_INET, SOCK_STREAM, 0);
-  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  socklen_t size = sizeof address;
-  HALO_CHECK(::bind(socket, reinterpret_cast<sockaddr*>(&address), size) == 0);
-  ::getsockname(socket, reinterpret_cast<sockaddr*>(&address), &size);
-  ::close(socket);
-  return fmt::format("127.0.0.1:{}", ntohs(address.sin_port));
+  static std::deque<ReservedPort> ports;
+  return ports.emplace_back().address();
 }
 
 EtcdCluster::EtcdCluster(RealRig& rig, const std::string& token,

@@ -1,4 +1,4 @@
-#include "cli/reserved_port.hpp"
+#include "platform/real/reserved_port.hpp"
 
 #include <netinet/in.h>
 #include <sys/socket.h>
@@ -6,7 +6,7 @@
 
 #include <system_error>
 
-namespace halo::cli {
+namespace halo {
 
 ReservedPort::ReservedPort() : socket_(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
   sockaddr_in place{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
@@ -24,4 +24,4 @@ ReservedPort::ReservedPort() : socket_(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXE
 
 ReservedPort::~ReservedPort() { close(socket_); }
 
-}  // namespace halo::cli
+}  // namespace halo

@@ -3,7 +3,7 @@
 
 #include "platform/network.hpp"
 
-namespace halo::cli {
+namespace halo {
 
 /// Holds the port bound, without listening. The kernel then gives it to nobody who asks for any port,
 /// but lets a program that names it, with SO_REUSEADDR, listen there.
@@ -22,4 +22,4 @@ class ReservedPort {
   Address address_;
 };
 
-}  // namespace halo::cli
+}  // namespace halo
