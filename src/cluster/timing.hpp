@@ -10,9 +10,9 @@ namespace halo {
 
 using namespace std::chrono_literals;
 
-/// Grows with the cluster, so that the coordinator hears about a thousand heartbeats a second at most.
+/// Grows with the cluster, so that up to 1,000 nodes the coordinator hears 250 heartbeats a second at most.
 constexpr Duration heartbeat_interval(size_t nodes) {
-  return std::clamp<Duration>(static_cast<int64_t>(nodes) * 2ms, 1s, 2s);
+  return std::clamp<Duration>(static_cast<int64_t>(nodes) * 4ms, 1s, 4s);
 }
 
 /// A node that has not been heard for this long is dropped.

@@ -5,7 +5,7 @@
 namespace halo {
 namespace {
 
-constexpr Duration credit_time = 5s;
+constexpr Duration credit_time = 8s;
 constexpr Duration pin_time = 30s;
 /// A copy that was on its way may arrive after the order that would have deleted it.
 constexpr Duration tidying_period = 60s;

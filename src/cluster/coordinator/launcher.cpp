@@ -6,6 +6,7 @@ namespace halo {
 namespace {
 
 constexpr Duration time_for_holders = 30s;
+constexpr Duration time_for_old_coordinator = 1s;
 constexpr Duration longest_back_off = 8s;
 constexpr size_t most_nodes_named = 4;
 
@@ -101,9 +102,11 @@ bool Launcher::gathered(const RunRecord& run, Verdict& verdict) {
     return false;
   }
   if (!run.stepping()) return roster_.settled();
-  return has_launched_ || roster_.settled() ||
-         std::ranges::all_of(registry_.record().members(),
-                             [&](const auto& name) { return roster_.find(name); });
+  if (has_launched_ || roster_.settled()) return true;
+  // This coordinator is new. If just one node is absent, it is most likely the old one.
+  const auto absent = std::ranges::count_if(registry_.record().members(),
+                                            [&](const auto& name) { return !roster_.find(name); });
+  return absent == 0 || (absent == 1 && roster_.since_last_arrival() > time_for_old_coordinator);
 }
 
 bool Launcher::has_model(const RunRecord& run, Verdict& verdict) {

@@ -57,6 +57,7 @@ class Roster {
   uint64_t copies_version() const { return version_ + inventories_; }
   /// Whether nodes have stopped arriving.
   bool settled() const;
+  Duration since_last_arrival() const { return clock_.now() - last_arrival_; }
 
   void call_roll();
   void end_epoch(uint64_t epoch);
