@@ -137,7 +137,7 @@ class Cluster:
         return [f"--via={node.address}" for node in dict.fromkeys([*first, *others])]
 
     def command(self, *words, via=(), on=None):
-        """Starts a client that tries the nodes `via` first, then all. It runs beside the node `on`, if any."""
+        """Starts a client that tries the nodes `via` first, then all. It runs on the machine `on`, if any."""
         prefix = on.prefix if on else self.network.client_prefix
         return Process(*words, f"--cluster={self.file}", "--timeout=280", *self._via(via), prefix=prefix)
 

@@ -177,3 +177,16 @@ def test_disk_that_is_slow_hangs_or_fails_to_sync(make_cluster, action):
         cluster.goes_on()
     cluster.goes_on(cluster.nodes)
     cluster.finish()
+
+
+def test_submitted_run_outlives_a_power_cut_and_an_empty_disk(make_cluster):
+    cluster = make_cluster(3)
+    start(cluster.nodes)
+    coordinator = cluster.role("coordinator")
+    cluster.submit(JUMPERS)
+    cluster.cut_all_power()
+    coordinator.swap_disk()
+    start(cluster.nodes)
+    cluster.watch()
+    cluster.goes_on(cluster.nodes)
+    cluster.finish()
