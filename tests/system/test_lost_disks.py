@@ -37,6 +37,17 @@ def test_keeper_comes_back_with_a_wrong_disk(make_cluster, disk, everywhere):
     cluster.finish()
 
 
+def test_each_disk_in_turn_is_lost_as_soon_as_a_step_is_saved(make_cluster):
+    """Nothing that a saved step needs may still be waiting for its second copy: the model, above all."""
+    cluster = make_cluster(3).begin()
+    for node in cluster.nodes:
+        cluster.cut_all_power()
+        node.swap_disk()
+        start(cluster.nodes)
+        cluster.goes_on()
+    cluster.finish()
+
+
 def test_power_cut_everywhere_and_one_machine_gone(make_cluster):
     cluster = make_cluster(4).begin()
     gone = cluster.role("coordinator")

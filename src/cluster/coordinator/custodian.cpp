@@ -103,6 +103,14 @@ bool Custodian::can_spare(const std::string& node) {
   return true;
 }
 
+bool Custodian::insist_on_blobs(const RunRecord& run) {
+  RunFiles files = RunFiles::of(run);
+  const Redundancy wanted = redundancy_of(run.definition(), room().copies);
+  const auto lacking = [&](Piece& blob) { return locate(blob) && !count(blob).meets(wanted); };
+  urgent_ = lacking(files.model) || std::ranges::any_of(files.chapters, lacking);
+  return !urgent_;
+}
+
 void Custodian::credit(Piece& piece) {
   credits_[key_of(piece.name, piece.seal)] = {std::exchange(piece.holders, {}),
                                               services_.loop.now() + credit_time};
@@ -122,7 +130,8 @@ void Custodian::advance(Pace pace) {
     return;
   }
   if (repair_ && pace == Pace::hurried) repair_->hurry();
-  if (repair_ || now < next_check_ || !roster_.settled() || !roster_.roll_answered()) return;
+  const bool due = (urgent_ && failed_repairs_ == 0) || (now >= next_check_ && roster_.settled());
+  if (repair_ || !due || !roster_.roll_answered()) return;
 
   const bool expired =
       std::erase_if(credits_, [&](const auto& entry) { return entry.second.until < now; }) > 0;

@@ -28,6 +28,10 @@ class Custodian {
   /// Whether every piece that the node holds has enough copies elsewhere.
   bool can_spare(const std::string& node);
 
+  /// Whether the model and the history, which cannot be recomputed, have as many copies as a saved step.
+  /// If not, they are copied without the usual delay.
+  bool insist_on_blobs(const RunRecord& run);
+
   /// Believes for a moment in copies that have just been synced, until the inventories show them.
   /// Then takes their holders off the pieces, as the record wants them.
   void credit(Piece& piece);
@@ -77,6 +81,7 @@ class Custodian {
   uint64_t checked_version_ = 0;
   Duration next_check_{};
   bool confirming_ = false;
+  bool urgent_ = false;
   size_t failed_repairs_ = 0;
   Vault::JobPtr repair_;
 };

@@ -104,7 +104,11 @@ void Director::supervise(const RunRecord& run) {
   if (std::optional<StoredState> state = epoch_->take_stored()) take(run, std::move(*state));
   if (!epoch_ || !registry_.idle()) return;
   if (epoch_->trouble()) return fault(services_.name, wire::Trouble(*epoch_->trouble()));
-  if (announcer_ && announcer_->ready()) return commit_announcement();
+  if (announcer_ && announcer_->ready()) {
+    const bool safe = custodian_.insist_on_blobs(run);
+    waiting_ = safe ? "" : "copying the model and the history to another disk, before a step counts as saved";
+    if (safe) return commit_announcement();
+  }
   watch_for_stall();
 }
 
