@@ -33,10 +33,8 @@ class Driver:
         while self.struck < count:
             for machine in self.machines:
                 if not machine.disk.backup.exists() or self.random.random() < 0.3:
-                    machine.send(signal.SIGSTOP)
-                    machine.disk.back_up()
-                    machine.send(signal.SIGCONT)
-            self.draw(self.one, self.one, self.one, self.several, self.several, self.split, self.blackout)()
+                    self.back_up(machine)
+            self.draw(*[self.one] * 4, *[self.several, self.blackout] * 2, self.split, self.outvote)()
             self.mend()
             self.await_health()
 
@@ -78,14 +76,7 @@ class Driver:
         worse = self.draw("", "old_disk", "empty_disk", "damaged_disk", "stays_away", "drained")
         if worse == "drained":
             self.drain(victim)
-        self.note("power_loss_everywhere", self.aim(self.draw(*AIMS[1:3]), victim), self.machines, 5)
-        for machine in self.machines:
-            machine.send(signal.SIGSTOP)
-        for machine in self.machines:
-            machine.disk.cut_power()
-        for machine in self.machines:
-            machine.kill()
-            machine.disk.restore_power()
+        self.cut_power_everywhere(self.aim(self.draw(*AIMS[1:3]), victim))
         self.read_disks([machine for machine in self.machines if worse != "drained" or machine is not victim])
         if worse == "stays_away":
             self.note(worse, "a power cut", [victim], 5)
@@ -94,6 +85,36 @@ class Driver:
             self.await_progress(f"after a power cut, without {victim.name}")
         elif worse:
             self.hit(getattr(faults, worse, faults.empty_disk), "a power cut", 5, victim)
+
+    def outvote(self):
+        """Two machines miss some steps. After a power cut they come back first, with a third whose disk is as
+        old as theirs: a majority, all of it behind."""
+        old, *absent = self.random.sample(self.machines, 3)
+        self.lookout.wait_for("saved", AIM_S)
+        self.back_up(old)
+        for machine in absent:
+            self.hit(faults.kill, "the same moment", 5, machine)
+        self.lookout.wait_for("saved", 2 * AIM_S, 2 * STEPS_THAT_SHOW_PROGRESS)
+        self.cut_power_everywhere("any time")
+        self.hit(faults.old_disk, "a power cut", 5, old)
+        for machine in (old, *absent):
+            machine.start()
+        self.caller.ask("driver", "", ["status", "--json"], old.address)
+
+    def back_up(self, machine):
+        machine.send(signal.SIGSTOP)
+        machine.disk.back_up()
+        machine.send(signal.SIGCONT)
+
+    def cut_power_everywhere(self, aim):
+        self.note("power_loss_everywhere", aim, self.machines, 5)
+        for machine in self.machines:
+            machine.send(signal.SIGSTOP)
+        for machine in self.machines:
+            machine.disk.cut_power()
+        for machine in self.machines:
+            machine.kill()
+            machine.disk.restore_power()
 
     def drain(self, victim):
         self.note("drain", "any time", [victim], 1)
