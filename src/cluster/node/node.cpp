@@ -119,6 +119,7 @@ class Node::Parts {
     if (participant_ && epoch == participant_->epoch())
       return participant_->receive_frame(from, std::move(frame));
     if (epoch <= latest_epoch_ || epoch < early_epoch_) return;
+    frame_body(frame);  // A damaged epoch number must not shut out the early frames of all later epochs.
     if (std::exchange(early_epoch_, epoch) != epoch) early_frames_.clear();
     early_frames_.emplace_back(from, std::move(frame));
   }
