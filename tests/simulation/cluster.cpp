@@ -32,7 +32,7 @@ class Cluster::TappedKeeper final : public Keeper {
   void start(Listener listener) override {
     listener.ready = [this, ready = listener.ready](uint64_t generation, Store& store,
                                                     const Anchor& carried) {
-      cluster_.auditor.audit(carried);
+      cluster_.auditor.audit_founding(generation, carried);
       ready(generation, store, carried);
     };
     listener.waiting = [this, waiting = listener.waiting](const std::string& reason) {
@@ -43,6 +43,7 @@ class Cluster::TappedKeeper final : public Keeper {
   }
 
   void secure(Anchor anchor, std::function<void(bool)> done) override {
+    if (anchor.value.empty()) return keeper_.secure(std::move(anchor), std::move(done));
     cluster_.reach(Moment::commit, process_.machine());
     keeper_.secure(anchor, [this, anchor, done](bool secured) {
       if (secured) {

@@ -14,11 +14,24 @@ bool is_irreplaceable(const std::string& path, const SaveId& id) {
 DiskAuditor::DiskAuditor(sim::World& world, const Scenario& scenario, Findings& findings)
     : world_(world), scenario_(scenario), findings_(findings) {}
 
+void DiskAuditor::audit_founding(uint64_t generation, const Anchor& carried) {
+  const bool is_newest =
+      std::tie(carried.generation, carried.revision) >= std::tie(newest_generation_, newest_revision_);
+  findings_.expect(is_newest || generation <= newest_generation_, "generation {} has lost a secured record",
+                   generation);
+  audit(carried);
+}
+
 void DiskAuditor::audit(const Anchor& anchor) {
+  if (anchor.value.empty()) return;
   if (std::tie(anchor.generation, anchor.revision) <= std::tie(newest_generation_, newest_revision_)) return;
   newest_generation_ = anchor.generation;
   newest_revision_ = anchor.revision;
   const Record record = decode_record(anchor.value);
+  findings_.expect(record.version() > newest_version_,
+                   "version {} of the record took the place of version {}", record.version(),
+                   newest_version_);
+  newest_version_ = record.version();
   if (record.runs().empty()) return;
   const size_t chapters = files_.chapters.size();
   files_ = RunFiles::of(*find_run(record));

@@ -17,6 +17,8 @@ class DiskAuditor {
   /// A record has been secured, or carried into a new generation. Every piece that it lists must be synced
   /// on as many machines as the run asks for, but for the copies that faults have destroyed.
   void audit(const Anchor& anchor);
+  /// A generation must start from a record that is no older than any that was secured before it.
+  void audit_founding(uint64_t generation, const Anchor& carried);
   /// Whether a record that passed the audit has listed this step.
   bool has_seen_saved(uint64_t step) const { return saved_steps_.contains(step); }
 
@@ -42,6 +44,7 @@ class DiskAuditor {
   Findings& findings_;
   uint64_t newest_generation_ = 0;
   Store::Revision newest_revision_ = 0;
+  uint64_t newest_version_ = 0;
   RunFiles files_;
   std::set<uint64_t> saved_steps_;
   std::map<std::string, size_t> destroyed_copies_;
