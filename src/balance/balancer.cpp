@@ -76,9 +76,6 @@ Balancer::Balancer(const Domain& domain, std::vector<Capacity> nodes, bool may_m
 Advice Balancer::advise(const Layout& layout, const Survey& survey) {
   HALO_CHECK(layout.nodes == forecast_.nodes().size() && survey.loads.size() == layout.nodes);
   if (!move_step_) move_step_ = review_step_ = survey.step;
-  if (agents_after_move_.empty()) {
-    for (const LoadSummary& load : survey.loads) agents_after_move_.push_back(load.total(&Patch::agents));
-  }
   forecast_.observe(layout, std::exchange(moved_, false), survey.step, survey.loads);
   Advice advice{.steps_to_next_survey = steps_to_next_survey(survey)};
   if (survey.steps_left <= survey.lead_steps) return advice;
@@ -87,8 +84,10 @@ Advice Balancer::advise(const Layout& layout, const Survey& survey) {
   const double life = std::max(std::min(steps_since_move(survey), 100.0), lead + advice.steps_to_next_survey);
   const Horizon horizon{forecast_.loads_after(lead),
                         forecast_.loads_after(std::min<double>(lead + life, survey.steps_left))};
-  // The slowest of many nodes is slow by this many standard errors through chance alone.
-  const Outlook now = outlook(layout, horizon, std::sqrt(2 * std::log(layout.nodes)));
+  // The slowest of many nodes is slow by this many standard errors through chance alone. While the agents
+  // change, a move will be needed anyway, and one that is too early costs little.
+  const double doubts = std::sqrt(2 * std::log(layout.nodes)) * (forecast_.changing() ? 0.3 : 1);
+  const Outlook now = outlook(layout, horizon, doubts);
   std::optional<Proposal> best = choose(layout, now, horizon, survey);
   advice.bytes_needed = bytes_needed(survey, !best && now.fill > 1);
   if (best && advice.bytes_needed == 0) {
@@ -176,19 +175,14 @@ std::optional<Balancer::Proposal> Balancer::choose(const Layout& layout, const O
 }
 
 void Balancer::note_move(const Proposal& proposal, const Outlook& now, const Survey& survey) {
-  bool explained = now.slowest_seconds > (1 + plain_gain) * proposal.outlook.slowest_seconds;
-  for (size_t node = 0; node < survey.loads.size(); ++node) {
-    const double before = agents_after_move_[node];
-    explained |=
-        std::abs(survey.loads[node].total(&Patch::agents) - before) > 0.01 * before + 3 * std::sqrt(before);
-  }
+  const bool explained =
+      forecast_.changing() || now.slowest_seconds > (1 + plain_gain) * proposal.outlook.slowest_seconds;
   spdlog::info(
       "step {}: a new layout of {} boxes should take a step from {:.2f} to {:.2f} ms, and cost {:.0f} ms",
       survey.step + survey.lead_steps, proposal.layout.tree.branches().size() / 2 + 1,
       1e3 * now.slowest_seconds, 1e3 * proposal.outlook.slowest_seconds,
       1e3 * seconds_per_byte_ * proposal.outlook.hand_over_bytes);
   patience_ = explained ? 1 : std::min(4 * patience_, most_patience);
-  agents_after_move_.clear();
   last_hand_over_bytes_ = proposal.outlook.hand_over_bytes;
   move_step_ = survey.step + survey.lead_steps;
   moved_ = true;

@@ -86,8 +86,7 @@ class Balancer {
   std::optional<uint64_t> move_step_;  // of the last move, or else of the first survey
   uint64_t review_step_ = 0;           // when the planners were last asked
   double patience_ = 1;
-  std::vector<double> agents_after_move_;  // of each node
-  double seconds_per_byte_;                // of Outlook::hand_over_bytes
+  double seconds_per_byte_;  // of Outlook::hand_over_bytes
   double last_hand_over_bytes_ = 0;
 };
 

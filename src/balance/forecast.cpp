@@ -16,8 +16,9 @@ constexpr double moved_error = 0.15;     // of the expected cost of space that c
 /// Work is taken to grow as this power of the agents in a box, since crowded agents cost more.
 constexpr double crowding = 1.5;
 constexpr double passing_trust = 0.35;  // in the work's trend, if the population as a whole has none
-constexpr double few_agents = 50;       // fewer say little about growth
-constexpr double most_growth = 1.4;     // no forecast multiplies agents by more than e to this
+constexpr uint64_t settling_steps = 150;
+constexpr double few_agents = 50;    // fewer say little about growth
+constexpr double most_growth = 1.4;  // no forecast multiplies agents by more than e to this
 
 double square(double value) { return value * value; }
 
@@ -52,6 +53,7 @@ Forecast::Forecast(std::vector<Capacity> nodes)
 
 void Forecast::observe(const Layout& layout, bool moved, uint64_t step,
                        std::span<const LoadSummary> summaries) {
+  watch_counts(moved, step, summaries);
   Loads measured;
   for (NodeIndex node = 0; node < nodes_.size(); ++node) {
     for (const Patch& patch : summaries[node].patches) {
@@ -116,6 +118,17 @@ std::vector<Forecast::Comparison> Forecast::compare(const Layout& layout, bool m
   return comparisons;
 }
 
+void Forecast::watch_counts(bool moved, uint64_t step, std::span<const LoadSummary> summaries) {
+  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+    const double agents = summaries[node].total(&Patch::agents);
+    double& before = beliefs_[node].agents;
+    if (moved || loads_.empty()) before = agents;
+    if (std::abs(agents - before) <= 0.01 * before + 3 * std::sqrt(before)) continue;
+    before = agents;
+    changing_until_step_ = step + settling_steps;
+  }
+}
+
 void Forecast::learn_noise(std::vector<double> surprises) {
   if (surprises.size() < 2) return;
   const double common = median(surprises);
@@ -130,9 +143,9 @@ double Forecast::weigh(NodeIndex node, const Comparison& comparison, double surp
   Belief& belief = beliefs_[node];
   const double new_share = comparison.new_work / comparison.expected;
   const double unrelated_variance = belief.time_variance + drift_variance * steps +
-                                    square(0.5 * comparison.change / comparison.expected) +
-                                    square(moved_error * new_share);
-  const double repetition = 1 + noise_steps / steps;
+                                    square(1.5 * comparison.change / comparison.expected) +
+                                    square((changing() ? 3 : 1) * moved_error * new_share);
+  const double repetition = 1 + (changing() ? 0.25 : 1) * noise_steps / steps;
   const double noise = repetition * noise_variance_;
   double variance = unrelated_variance + square(new_share) * belief.speed_variance;
 

@@ -23,6 +23,9 @@ class Forecast {
   /// `moved` says that the layout is not that of the last survey.
   void observe(const Layout& layout, bool moved, uint64_t step, std::span<const LoadSummary> summaries);
 
+  /// Whether agents have lately grown, shrunk or moved in bulk. Old times then say less about new ones.
+  bool changing() const { return step_ < changing_until_step_; }
+
   /// The loads this many steps after the last survey. All lie within the layout's box.
   Loads loads_after(double steps) const;
 
@@ -36,6 +39,7 @@ class Forecast {
   struct Belief {
     double time_variance = 0;
     double speed_variance = 0.1;
+    double agents = 0;         ///< when its region was last seen to change; not a logarithm
     double last_surprise = 0;  ///< in standard deviations
   };
 
@@ -50,6 +54,7 @@ class Forecast {
 
   std::vector<Comparison> compare(const Layout& layout, bool moved, double steps,
                                   std::vector<Loads>& leaves) const;
+  void watch_counts(bool moved, uint64_t step, std::span<const LoadSummary> summaries);
   void learn_noise(std::vector<double> surprises);
   /// Returns the factor on the node's measured work.
   double weigh(NodeIndex node, const Comparison& comparison, double surprise, double steps);
@@ -58,6 +63,7 @@ class Forecast {
   std::vector<Belief> beliefs_;
   Loads loads_;
   uint64_t step_ = 0;
+  uint64_t changing_until_step_ = 0;
   double noise_variance_;
   int noise_samples_ = 0;
 };
