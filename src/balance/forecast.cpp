@@ -13,9 +13,7 @@ constexpr double first_spread = 0.15;  // of the cost of an agent from node to n
 constexpr double least_noise = 0.005;
 constexpr double drift_variance = 2e-6;  // of a node's time in one step, with no cause that counts show
 constexpr double moved_error = 0.15;     // of the expected cost of space that changed hands
-/// Work is taken to grow as this power of the agents in a box, since crowded agents cost more.
-constexpr double crowding = 1.5;
-constexpr double passing_trust = 0.35;  // in the work's trend, if the population as a whole has none
+constexpr double passing_trust = 0.35;   // in the work's trend, if the population as a whole has none
 constexpr uint64_t settling_steps = 150;
 constexpr double few_agents = 50;    // fewer say little about growth
 constexpr double most_growth = 1.4;  // no forecast multiplies agents by more than e to this
@@ -149,7 +147,8 @@ double Forecast::weigh(NodeIndex node, const Comparison& comparison, double surp
   const double noise = repetition * noise_variance_;
   double variance = unrelated_variance + square(new_share) * belief.speed_variance;
 
-  const double speed_gain = belief.speed_variance * new_share / (variance + noise);
+  // Amid change, what moves is often not what was measured, and that must not be blamed on the machine.
+  const double speed_gain = (changing() ? 0.2 : 1) * belief.speed_variance * new_share / (variance + noise);
   const double old_speed = nodes_[node].speed;
   nodes_[node].speed *= std::exp(std::clamp(-speed_gain * surprise, -0.5, 0.5));
   belief.speed_variance *= 1 - speed_gain * new_share;

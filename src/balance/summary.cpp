@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <numeric>
 
 namespace halo {
 namespace {
@@ -12,23 +11,21 @@ constexpr size_t bins = 16;
 constexpr double tolerated_error = 0.002;  // of the node's load
 constexpr double largest_share = 0.2;      // flat profiles can hide a chequered load, so big patches are cut
 
-/// A block, with its spread summed up for quick looks.
-class Source {
+/// Where in a block an amount lies, if it follows a power of the agents' density.
+class Spread {
  public:
-  explicit Source(const BlockLoad& load) : load_(&load) {
+  Spread(const BlockLoad& block, double power) : box_(block.box) {
     for (size_t axis = 0; axis < 3; ++axis) {
-      const auto& spread = load.spread[axis];
-      const double all = std::accumulate(spread.begin(), spread.end(), 0.0);
+      auto& below = below_[axis];
       for (size_t slice = 0; slice < slices; ++slice) {
-        below_[axis][slice + 1] = below_[axis][slice] + (all > 0 ? spread[slice] / all : 1.0 / slices);
+        below[slice + 1] = below[slice] + std::pow(block.spread[axis][slice], power) + trace;
       }
+      for (double& share : below) share /= below.back();
     }
   }
 
-  const BlockLoad& load() const { return *load_; }
-
   double share_below(size_t axis, double at) const {
-    const double low = load_->box.low[axis], high = load_->box.high[axis];
+    const double low = box_.low[axis], high = box_.high[axis];
     if (at <= low) return 0;
     if (at >= high) return 1;
     const double place = (at - low) / (high - low) * slices;
@@ -36,18 +33,25 @@ class Source {
     return std::lerp(below_[axis][slice], below_[axis][slice + 1], place - static_cast<double>(slice));
   }
 
-  Vec3 shares_in(const Box& box) const {
-    Vec3 shares;
-    for (size_t axis = 0; axis < 3; ++axis) {
-      shares[axis] = share_below(axis, box.high[axis]) - share_below(axis, box.low[axis]);
-    }
-    return shares;
+  double share_along(size_t axis, const Box& box) const {
+    return share_below(axis, box.high[axis]) - share_below(axis, box.low[axis]);
+  }
+  double share_in(const Box& box) const {
+    return share_along(0, box) * share_along(1, box) * share_along(2, box);
   }
 
  private:
   static constexpr size_t slices = BlockLoad::slices;
-  const BlockLoad* load_;
+  static constexpr double trace = 1e-12;  // spreads a block with no agents evenly
+  Box box_;
   std::array<std::array<double, slices + 1>, 3> below_{};
+};
+
+struct Source {
+  explicit Source(const BlockLoad& load) : block(&load), agents(load, 1), seconds(load, crowding) {}
+
+  const BlockLoad* block;
+  Spread agents, seconds;
 };
 
 /// A patch, and the cut that would most improve it.
@@ -83,33 +87,35 @@ void choose_cut(Draft& draft, const Marginals& below, double share) {
   }
 }
 
+void add_to(Marginals& below, const Box& box, const Spread& spread, double share) {
+  for (size_t axis = 0; axis < 3 && share > 0; ++axis) {
+    const double before = spread.share_below(axis, box.low[axis]);
+    const double scale = share / spread.share_along(axis, box);
+    for (size_t bin = 1; bin < bins; ++bin) {
+      below[axis][bin] += scale * (spread.share_below(axis, bin_edge(box, axis, bin)) - before);
+    }
+  }
+}
+
 /// `whole` holds the node's totals.
 Draft draft_of(const Box& box, std::span<const Source* const> sources, const Patch& whole) {
+  const double per_second = whole.seconds > 0 ? 0.75 / whole.seconds : 0;
+  const double per_byte = whole.bytes > 0 ? 0.25 / whole.bytes : 0;
   Draft draft{.patch = {box}};
   Marginals below{};
-  double draft_share = 0;
   for (const Source* source : sources) {
-    const Vec3 shares = source->shares_in(box);
-    const double inside = shares.x * shares.y * shares.z;
-    if (!(inside > 0)) continue;
-    const double seconds = inside * source->load().seconds;
-    const double bytes = inside * static_cast<double>(source->load().bytes);
-    const double share = (whole.seconds > 0 ? 0.75 * seconds / whole.seconds : 0) +
-                         (whole.bytes > 0 ? 0.25 * bytes / whole.bytes : 0);
+    if (intersection(box, source->block->box).empty()) continue;
+    const double inside = source->agents.share_in(box);
+    const double seconds = source->seconds.share_in(box) * source->block->seconds;
+    const double bytes = inside * static_cast<double>(source->block->bytes);
     draft.sources.push_back(source);
     draft.patch.seconds += seconds;
     draft.patch.bytes += bytes;
-    draft.patch.agents += inside * static_cast<double>(source->load().agents);
-    draft_share += share;
-    for (size_t axis = 0; axis < 3; ++axis) {
-      const double before = source->share_below(axis, box.low[axis]);
-      for (size_t bin = 1; bin < bins; ++bin) {
-        below[axis][bin] +=
-            share * (source->share_below(axis, bin_edge(box, axis, bin)) - before) / shares[axis];
-      }
-    }
+    draft.patch.agents += inside * static_cast<double>(source->block->agents);
+    add_to(below, box, source->seconds, per_second * seconds);
+    add_to(below, box, source->agents, per_byte * bytes);
   }
-  choose_cut(draft, below, draft_share);
+  choose_cut(draft, below, per_second * draft.patch.seconds + per_byte * draft.patch.bytes);
   return draft;
 }
 
@@ -148,8 +154,8 @@ LoadSummary summarise(std::span<const Box> region, std::span<const BlockLoad> bl
   Patch whole;
   for (const Source& source : sources) {
     all.push_back(&source);
-    whole.seconds += source.load().seconds;
-    whole.bytes += static_cast<double>(source.load().bytes);
+    whole.seconds += source.block->seconds;
+    whole.bytes += static_cast<double>(source.block->bytes);
   }
 
   std::vector<Draft> drafts;

@@ -10,6 +10,9 @@
 
 namespace halo {
 
+/// The time that a place takes is taken to grow as this power of its agents, who have ever more neighbours.
+constexpr double crowding = 1.5;
+
 struct Patch {
   Box box;
   double seconds = 0;  ///< of one thread, for one step
