@@ -114,10 +114,14 @@ std::string piece_name(const SaveId& id, uint32_t part, uint32_t index) {
   return fmt::format("{}/{}-{}-{}-{}.piece", run_folder(id.run), id.step, id.epoch, part, index);
 }
 
-std::string blob_name(const SaveId& id, ByteView content) {
+std::string sha256_hex(ByteView content) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> hash{};
   SHA256(reinterpret_cast<const unsigned char*>(content.data()), content.size(), hash.data());
-  return fmt::format("{}/{}-{}-{:02x}.blob", run_folder(id.run), id.step, id.epoch, fmt::join(hash, ""));
+  return fmt::format("{:02x}", fmt::join(hash, ""));
+}
+
+std::string blob_name(const SaveId& id, ByteView content) {
+  return fmt::format("{}/{}-{}-{}.blob", run_folder(id.run), id.step, id.epoch, sha256_hex(content));
 }
 
 bool is_blob(std::string_view name) { return name.ends_with(".blob"); }

@@ -63,6 +63,7 @@ inline constexpr std::string_view vault_folder = "vault";
 
 std::string run_folder(uint64_t run);
 std::string piece_name(const SaveId& id, uint32_t part, uint32_t index);
+std::string sha256_hex(ByteView content);
 /// Has the SHA-256 of `content`.
 std::string blob_name(const SaveId& id, ByteView content);
 bool is_blob(std::string_view name);

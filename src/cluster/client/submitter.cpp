@@ -9,12 +9,6 @@ constexpr size_t import_part_bytes = size_t{128} << 20;
 constexpr uint32_t most_failures = 10;
 constexpr Duration pause_after_failure = 2s;
 
-std::string hash_of(ByteView plugin) {
-  constexpr size_t digits = 64;
-  const std::string name = blob_name({}, plugin);
-  return name.substr(name.size() - digits);
-}
-
 }  // namespace
 
 Submitter::Submitter(Loop& loop, Caller& caller, Vault& vault, Submission submission,
@@ -25,7 +19,7 @@ Submitter::Submitter(Loop& loop, Caller& caller, Vault& vault, Submission submis
       submission_(std::move(submission)),
       done_(std::move(done)) {
   RunDefinition& definition = *run_.mutable_definition() = submission_.definition;
-  definition.set_model_hash(hash_of(submission_.plugin));
+  definition.set_model_hash(sha256_hex(submission_.plugin));
   run_.set_fingerprint(checksum(view_of(canonical_bytes(definition))));
   loop_.after({}, lifetime_.guard([this] { prepare(); }));
 }

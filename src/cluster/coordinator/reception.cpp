@@ -265,6 +265,8 @@ Response::Outcome Reception::catalogue(const RunRecord& run, Response& response)
   for (const Manifest& save : files.saves) custodian_.pin(save.id);
   files.write_to(*response.mutable_run_record() = run);
   *response.mutable_holders() = wire::encode(*custodian_.holders());
+  // To a reader, a copy on a node that is being drained is as good as any.
+  for (wire::Holder& holder : *response.mutable_holders()) holder.clear_leaving();
   return Response::GRANTED;
 }
 

@@ -36,6 +36,8 @@ TEST(Runs, OneNodeKeepsOneCopyAndSaysSo) {
   cluster.expect_right_ending(told);
   EXPECT_THAT(told.saved_steps(), ElementsAre(10, 20, 25));
   EXPECT_EQ(told.saved.back().copies(), 1);
+  EXPECT_EQ(told.ending->definition().model_hash(),
+            "9c9aa08622cd83979ec03bbbe506740baec6ab3a41989f677b95438ec115d4f7");
 }
 
 TEST(Runs, ATreeOfTwoLevelsAddsUpEveryNode) {

@@ -71,6 +71,17 @@ TEST_P(Draining, ADrainedNodeCanVanishWithNoRollbackAndNoCopyShort) {
 
 INSTANTIATE_TEST_SUITE_P(IsCoordinator, Draining, testing::Bool());
 
+TEST(Joining, AReaderCountsTheCopiesOfANodeThatIsBeingDrained) {
+  SmallCluster cluster(3);
+  cluster.run_until_saved(gossips(10), 10);
+  const auto drain_and_look = [&](Client& client, Client::Done<RunCatalogue> done) {
+    client.drain(cluster.followers()[0]->address(), [](const auto&) {});
+    client.catalogue(0, std::move(done));
+  };
+  const RunCatalogue catalogue = cluster.ask<RunCatalogue>(drain_and_look).value;
+  EXPECT_GE(count_copies(RunFiles::of(catalogue.run).saves.back().pieces, *catalogue.holders).machines, 2);
+}
+
 TEST(Joining, TheSecondLastMachineIsNotDrained) {
   SmallCluster cluster(2);
   cluster.run_until_saved(gossips(10), 10);
