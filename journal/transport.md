@@ -53,9 +53,19 @@ agents on a node: 1.2 ms a step for 0.6 MB of halo, about 1% of a 130 ms step, a
 dear it will cost more than here. Encryption is therefore the default, and a cluster may turn it off for
 the halo and bulk lanes. Those connections still begin with mutual TLS (SECURITY.md).
 
+**That warning came true.** On the real one-core machines, whose network charges for each packet as well
+as each byte, a 530 MB save took 9.2 s with TLS and 7.0 s in the clear. So Asio's stream now does only the
+handshake, and `TlsRecords` then seals and opens 256 KiB for each system call. The table above is from
+before. CPU per byte on loopback, side by side, on a machine that was very busy (load 170):
+
+| Message | A record at a time | Batched | In the clear |
+| --- | --- | --- | --- |
+| 100 kB | 2.26 ns | 1.10 ns | 0.28 ns |
+| 4 MB | 2.45 ns | 1.82 ns | 0.65 ns |
+
 ## Smaller decisions
 
-- **Leaving TLS cleanly.** Asio's TLS layer reads ahead, so a message sent in the clear straight after
+- **Leaving TLS cleanly.** Asio's TLS layer reads ahead, so a message sent straight after
   the greeting could be swallowed. The caller sends one bare byte, and the other end waits for it.
 - **One connection, both ways.** Neighbours call each other at the same moment, so this is the usual
   case and not a rare one. The lower address's call is kept, and the other's queue moves over before

@@ -123,8 +123,8 @@ void Connection::on_greeting(const Greeting& greeting) {
   if (closed_) return;
   write_greeting(answer, [this, answer] {
     if (answer.declined) return fail("");
-    if (!answer.in_clear) return open(false);
-    asio::async_read(socket_, asio::buffer(greeting_.data(), 1), then([this] { open(true); }));
+    asio::async_read(socket_, asio::buffer(greeting_.data(), 1),
+                     then([this, answer] { open(answer.in_clear); }));
   });
 }
 
@@ -136,38 +136,48 @@ void Connection::on_answer(const Greeting& answer) {
     return redial_.async_wait(then([this] { dial(); }));
   }
   agreed_ = answer;
-  if (!answer.in_clear) return open(false);
-  asio::async_write(socket_, asio::buffer(greeting_.data(), 1), then([this] { open(true); }));
+  asio::async_write(socket_, asio::buffer(greeting_.data(), 1), then([this] { open(agreed_->in_clear); }));
 }
 
 void Connection::open(bool in_clear) {
   open_ = true;
   deadline_.cancel();
-  tls_bytes_counted_ = BIO_number_written(SSL_get_wbio(tls_->native_handle()));
-  if (in_clear) tls_.reset();
+  if (!in_clear) records_.emplace(tls_->native_handle());
+  tls_.reset();
   read();
   write();
 }
 
 void Connection::read() {
-  const auto [direct, staging] = inbox_.space();
-  const std::array buffers{asio::buffer(direct.data(), direct.size()),
-                           asio::buffer(staging.data(), staging.size())};
-  auto handler = then([this](size_t count) {
-    std::vector<Bytes> messages;
-    try {
-      messages = inbox_.filled(count);
-    } catch (const Corrupt& error) {
-      return fail(error.what());
-    }
-    for (Bytes& message : messages) {
-      owner_.received(*this, std::move(message));
-      if (closed_) return;
-    }
-    read();
-  });
-  tls_ ? tls_->async_read_some(buffers, std::move(handler))
-       : socket_.async_read_some(buffers, std::move(handler));
+  const auto [first, second] =
+      records_ ? std::array{records_->space(), std::span<std::byte>()} : inbox_.space();
+  const std::array buffers{asio::buffer(first.data(), first.size()),
+                           asio::buffer(second.data(), second.size())};
+  socket_.async_read_some(buffers, then([this](size_t count) {
+                            std::vector<Bytes> messages;
+                            try {
+                              messages = messages_in(count);
+                            } catch (const Corrupt& error) {
+                              return fail(error.what());
+                            }
+                            for (Bytes& message : messages) {
+                              owner_.received(*this, std::move(message));
+                              if (closed_) return;
+                            }
+                            read();
+                          }));
+}
+
+std::vector<Bytes> Connection::messages_in(size_t count) {
+  if (!records_) return inbox_.filled(count);
+  records_->filled(count);
+  std::vector<Bytes> messages;
+  while (true) {
+    const auto [direct, staging] = inbox_.space();
+    const size_t opened = records_->open(direct.empty() ? staging : direct);
+    if (opened == 0) return messages;
+    std::ranges::move(inbox_.filled(opened), std::back_inserter(messages));
+  }
 }
 
 void Connection::send(Bytes message) {
@@ -176,23 +186,21 @@ void Connection::send(Bytes message) {
 }
 
 void Connection::write() {
-  if (!open_ || writing_ || outbox_.bytes() == 0) return;
+  if (!open_ || writing_ || queued_bytes() == 0) return;
   writing_ = true;
+  std::vector<ByteView> views = outbox_.front(max_gathered_buffers);
+  if (records_) {
+    if (records_->output().empty()) outbox_.taken(records_->seal(views));
+    views = {records_->output()};
+  }
   std::vector<asio::const_buffer> buffers;
-  for (const ByteView view : outbox_.front(max_gathered_buffers))
-    buffers.emplace_back(view.data(), view.size());
-  auto handler = then([this](size_t count) {
-    outbox_.taken(count);
-    if (tls_) {
-      const uint64_t total = BIO_number_written(SSL_get_wbio(tls_->native_handle()));
-      count = total - std::exchange(tls_bytes_counted_, total);
-    }
-    owner_.wrote(lane_, count);
-    writing_ = false;
-    write();
-  });
-  tls_ ? tls_->async_write_some(buffers, std::move(handler))
-       : socket_.async_write_some(buffers, std::move(handler));
+  for (const ByteView view : views) buffers.emplace_back(view.data(), view.size());
+  socket_.async_write_some(buffers, then([this](size_t count) {
+                             records_ ? records_->taken(count) : outbox_.taken(count);
+                             owner_.wrote(lane_, count);
+                             writing_ = false;
+                             write();
+                           }));
 }
 
 }  // namespace halo

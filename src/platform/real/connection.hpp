@@ -2,12 +2,13 @@
 //
 //   1. TLS, in which each end proves that it holds the cluster's key.
 //   2. The caller's greeting and the answer, inside TLS. A declined caller starts again a little later.
-//   3. If both agreed to go on in the clear, one bare byte from the caller. Until it comes the other end
-//      is silent, so that neither end's TLS layer can have read ahead into the messages.
-//   4. Messages, both ways.
+//   3. One bare byte from the caller. Until it comes the other end is silent, so that neither end's TLS
+//      stream can have read ahead into the messages.
+//   4. Messages, both ways: in the clear if both agreed to that, and otherwise through TlsRecords.
 #pragma once
 
 #include "platform/real/asio.hpp"
+#include "platform/real/tls_records.hpp"
 #include "platform/real/wire.hpp"
 
 namespace halo {
@@ -40,7 +41,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   /// Queues the message until stage 4.
   void send(Bytes message);
-  size_t queued_bytes() const { return outbox_.bytes(); }
+  size_t queued_bytes() const { return outbox_.bytes() + (records_ ? records_->output().size() : 0); }
   /// Takes over the queue of a call that has not been answered.
   void inherit_queue(Connection& call) { outbox_ = std::exchange(call.outbox_, {}); }
 
@@ -67,13 +68,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void on_answer(const Greeting& answer);
   void open(bool in_clear);
   void read();
+  std::vector<Bytes> messages_in(size_t count);
   void write();
 
   Owner& owner_;
   asio::ssl::context& tls_context_;
   Timeouts timeouts_;
   Tcp::socket socket_;
-  std::optional<TlsStream> tls_;  ///< none once in the clear
+  std::optional<TlsStream> tls_;       ///< until stage 4
+  std::optional<TlsRecords> records_;  ///< from then on, unless in the clear
   asio::steady_timer deadline_;
   asio::steady_timer redial_;
   Address peer_;
@@ -82,7 +85,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<Greeting> agreed_;
   SendQueue outbox_;
   Reassembler inbox_;
-  uint64_t tls_bytes_counted_ = 0;
   bool awaits_answer_ = false;
   bool open_ = false;
   bool writing_ = false;

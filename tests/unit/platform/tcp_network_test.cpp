@@ -102,12 +102,23 @@ TEST_F(TcpNetworkTest, RefusesAnotherVersion) {
 TEST_F(TcpNetworkTest, RefusesAnOversizedMessage) {
   call(keys, [](RawCaller& caller) {
     caller.greet({.address = "x:1"});
+    asio::write(caller.socket, asio::buffer("", 1));
     const uint32_t length = max_message_bytes + 1;
     asio::write(caller.tls, asio::buffer(&length, sizeof length));
     caller.await_close();
   });
   EXPECT_THAT(log.str(), HasSubstr("too long"));
   EXPECT_EQ(at_node.broken, std::vector<Address>{"x:1"});
+}
+
+TEST_F(TcpNetworkTest, RefusesWhatDoesNotDecrypt) {
+  call(keys, [](RawCaller& caller) {
+    caller.greet({.address = "x:1"});
+    const std::string forged_record = std::string("\x17\x03\x03\x00\x20", 5) + std::string(32, 'x');
+    asio::write(caller.socket, asio::buffer('\0' + forged_record));
+    caller.await_close();
+  });
+  EXPECT_THAT(log.str(), HasSubstr("does not decrypt"));
 }
 
 TEST_F(TcpNetworkTest, GoesInTheClearOnlyOnBulkLanesAndIfBothWish) {
