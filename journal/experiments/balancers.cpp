@@ -18,8 +18,10 @@ namespace {
 /// Two million agents a node, a slow network, and machines that differ.
 ToyCluster real_machines(ToyCluster cluster, uint64_t steps, double spread = 1) {
   cluster.steps = steps;
-  cluster.seconds_per_byte = 5e-9;
-  cluster.noise = 0.05;
+  cluster.seconds_per_byte = 20e-9;
+  cluster.noise = 0.08;
+  cluster.noise_steps = 20;
+  cluster.lead_steps = 13;
   std::mt19937 random(5);
   for (Capacity& node : cluster.nodes) {
     node.memory_bytes = 1800e6;

@@ -10,9 +10,10 @@ namespace halo {
 namespace {
 
 // What things are taken to cost.
-constexpr double first_seconds_per_byte = 5e-9;  // of a hand-over, until one has been measured
-constexpr double fixed_share = 0.2;              // of a node's bytes: what even the least hand-over costs
-constexpr double fixed_bytes = 1e6;
+constexpr double first_seconds_per_byte = 15e-9;  // of a hand-over, until one has been measured
+constexpr double fixed_steps = 1.5;  // in any hand-over, for cutting blocks anew and the first ghosts
+constexpr double fixed_bytes = 1e5;
+constexpr double telling_bytes = 5e6;
 constexpr double ghost_share = 0.4;     // of what the agent itself costs
 constexpr double box_seconds = 200e-6;  // for the frames and blocks of one more box
 
@@ -20,6 +21,7 @@ constexpr double least_gain = 0.02;     // of a step
 constexpr double plain_gain = 0.3;      // so much is not noise, whatever the counts say
 constexpr double lasting_steps = 1000;  // how long a first move, or a better shape, is trusted to pay
 constexpr uint64_t review_steps = 200;  // a balanced layout's shape is questioned this often
+constexpr double longest_life = 120;    // no forecast looks more steps ahead
 constexpr double most_patience = 256;
 
 // Shares of a node's memory.
@@ -81,7 +83,7 @@ Advice Balancer::advise(const Layout& layout, const Survey& survey) {
   if (survey.steps_left <= survey.lead_steps) return advice;
 
   const auto lead = static_cast<double>(survey.lead_steps);
-  const double life = std::max(std::min(steps_since_move(survey), 100.0), lead + advice.steps_to_next_survey);
+  const double life = std::max(expected_life(survey), lead + advice.steps_to_next_survey);
   const Horizon horizon{forecast_.loads_after(lead),
                         forecast_.loads_after(std::min<double>(lead + life, survey.steps_left))};
   // The slowest of many nodes is slow by this many standard errors through chance alone. While the agents
@@ -99,8 +101,11 @@ Advice Balancer::advise(const Layout& layout, const Survey& survey) {
 }
 
 void Balancer::handed_over(double seconds) {
-  if (!(seconds > 0) || last_hand_over_bytes_ == 0) return;
-  seconds_per_byte_ *= std::pow(seconds / last_hand_over_bytes_ / seconds_per_byte_, moves_ == 1 ? 0.9 : 0.5);
+  if (!(seconds > 0) || moves_ == 0) return;
+  const double carrying = std::max(seconds - fixed_steps * adopted_.slowest_seconds, 0.3 * seconds);
+  // A small hand-over says little about the cost of a byte.
+  const double trust = (moves_ == 1 ? 0.9 : 0.5) * std::min(1.0, adopted_.hand_over_bytes / telling_bytes);
+  seconds_per_byte_ *= std::pow(carrying / adopted_.hand_over_bytes / seconds_per_byte_, trust);
 }
 
 /// Each node's time is lowered by `doubts` standard errors.
@@ -120,8 +125,7 @@ Balancer::Outlook Balancer::outlook(const Layout& layout, const Horizon& horizon
       outlook.hand_over_fill =
           std::max(outlook.hand_over_fill, (move.bytes + move.bytes_out) / memory_of(capacity));
     }
-    outlook.hand_over_bytes = std::max(
-        outlook.hand_over_bytes, move.bytes_in + move.bytes_out + fixed_share * move.bytes + fixed_bytes);
+    outlook.hand_over_bytes = std::max(outlook.hand_over_bytes, move.bytes_in + move.bytes_out + fixed_bytes);
   }
   return outlook;
 }
@@ -143,13 +147,17 @@ std::vector<Balancer::Proposal> Balancer::proposals(const Layout& layout, const 
   return found;
 }
 
+double Balancer::hand_over_seconds(const Outlook& next) const {
+  return fixed_steps * next.slowest_seconds + seconds_per_byte_ * next.hand_over_bytes;
+}
+
 double Balancer::profit(const Outlook& now, const Outlook& next, const Survey& survey) const {
   const auto left = static_cast<double>(survey.steps_left - survey.lead_steps);
   const double lasting = std::min(left, lasting_steps);
-  const double paying = moves_ == 0 ? lasting : std::min(left, steps_since_move(survey) / patience_);
+  const double paying = std::clamp(steps_since_move(survey) / patience_, moves_ == 0 ? lasting : 0, left);
   const double balance_gain = now.slowest_seconds - next.slowest_seconds;
   const double border_gain = now.border_seconds - next.border_seconds;
-  const double cost = seconds_per_byte_ * next.hand_over_bytes;
+  const double cost = hand_over_seconds(next);
   const double profit =
       balance_gain * paying + border_gain * std::max(paying, lasting / 4 / patience_) - cost;
   return balance_gain + border_gain > least_gain * now.slowest_seconds ? profit : std::min(profit, 0.0);
@@ -181,9 +189,9 @@ void Balancer::note_move(const Proposal& proposal, const Outlook& now, const Sur
       "step {}: a new layout of {} boxes should take a step from {:.2f} to {:.2f} ms, and cost {:.0f} ms",
       survey.step + survey.lead_steps, proposal.layout.tree.branches().size() / 2 + 1,
       1e3 * now.slowest_seconds, 1e3 * proposal.outlook.slowest_seconds,
-      1e3 * seconds_per_byte_ * proposal.outlook.hand_over_bytes);
+      1e3 * hand_over_seconds(proposal.outlook));
   patience_ = explained ? 1 : std::min(4 * patience_, most_patience);
-  last_hand_over_bytes_ = proposal.outlook.hand_over_bytes;
+  adopted_ = proposal.outlook;
   move_step_ = survey.step + survey.lead_steps;
   moved_ = true;
   ++moves_;
@@ -222,6 +230,17 @@ uint64_t Balancer::steps_to_next_survey(const Survey& survey) const {
   const double fewest = std::clamp((0.03 + 4e-4 * nodes.size()) / slowest, 8.0, 200.0);
   const double steps = std::max(fewest, std::min({for_time, 0.5 * steps_since_move(survey), 80.0}));
   return static_cast<uint64_t>(std::max(1.0, std::min(steps, for_memory)));
+}
+
+/// In steps, of a new layout. Where bytes are dear it is long, which also moves agents before they multiply.
+double Balancer::expected_life(const Survey& survey) const {
+  double bytes = 0, seconds = 1e-9;
+  for (size_t node = 0; node < survey.loads.size(); ++node) {
+    bytes += survey.loads[node].total(&Patch::bytes);
+    seconds += survey.loads[node].total(&Patch::seconds) / forecast_.nodes()[node].threads;
+  }
+  const double steps_to_move_all = seconds_per_byte_ * bytes / seconds;
+  return std::min(std::max(steps_since_move(survey), 1.5 * steps_to_move_all), longest_life);
 }
 
 double Balancer::steps_since_move(const Survey& survey) const {

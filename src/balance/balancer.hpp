@@ -57,7 +57,7 @@ class Balancer {
     double border_seconds = 0;   ///< what ghosts and extra boxes add to the mean step
     double fill = 0;             ///< of the fullest node's memory
     double hand_over_fill = 0;   ///< the same during the hand-over, among nodes that receive
-    double hand_over_bytes = 0;  ///< of the busiest node, with an allowance for the fixed cost
+    double hand_over_bytes = 0;  ///< sent and received by the busiest node
   };
 
   struct Proposal {
@@ -69,6 +69,7 @@ class Balancer {
 
   Outlook outlook(const Layout& layout, const Horizon& horizon, double doubts = 0) const;
   std::vector<Proposal> proposals(const Layout& layout, const Horizon& horizon) const;
+  double hand_over_seconds(const Outlook& next) const;
   /// Seconds saved, less the cost, if `next` replaces `now`.
   double profit(const Outlook& now, const Outlook& next, const Survey& survey) const;
   std::optional<Proposal> choose(const Layout& layout, const Outlook& now, const Horizon& horizon,
@@ -76,6 +77,7 @@ class Balancer {
   void note_move(const Proposal& proposal, const Outlook& now, const Survey& survey);
   uint64_t bytes_needed(const Survey& survey, bool stuck) const;
   uint64_t steps_to_next_survey(const Survey& survey) const;
+  double expected_life(const Survey& survey) const;
   double steps_since_move(const Survey& survey) const;
 
   double radius_;
@@ -87,7 +89,7 @@ class Balancer {
   uint64_t review_step_ = 0;           // when the planners were last asked
   double patience_ = 1;
   double seconds_per_byte_;  // of Outlook::hand_over_bytes
-  double last_hand_over_bytes_ = 0;
+  Outlook adopted_;          // of the last layout that was advised
 };
 
 }  // namespace halo

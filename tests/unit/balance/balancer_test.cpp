@@ -88,6 +88,7 @@ TEST(Balancer, DoesNotMoveWhenTooFewStepsAreLeftToRepayIt) {
   ToyCluster cluster = even(27, 360);
   cluster.nodes[0].threads = 4;
   cluster.noise = 0;
+  cluster.steps = 10'000;
   EXPECT_FALSE(cluster.run().move_steps.empty());
   cluster.steps = 60;
   EXPECT_TRUE(cluster.run().move_steps.empty());

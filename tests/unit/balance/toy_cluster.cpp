@@ -5,9 +5,9 @@
 namespace halo {
 namespace {
 
-constexpr double ghost_share = 0.3;     // of what the agent costs
-constexpr double box_seconds = 200e-6;  // not compute
-constexpr double rebuild_share = 0.1;   // of a node's bytes, in every hand-over
+constexpr double ghost_share = 0.3;                  // of what the agent costs
+constexpr double box_seconds = 200e-6;               // not compute
+constexpr double rebuild_seconds_per_byte = 0.2e-9;  // of all of a node's bytes, in every hand-over
 
 /// Each crowd's part of the box is one block.
 void add_blocks(const Loads& parts, double slowness, std::vector<BlockLoad>& blocks) {
@@ -103,8 +103,9 @@ class ToyRun {
     double seconds = 0;
     for (NodeIndex node = 0; node < nodes.size(); ++node) {
       const Burden& burden = nodes[node];
-      const double bytes = burden.bytes_in + burden.bytes_out + rebuild_share * burden.bytes;
-      seconds = std::max(seconds, 2e-3 + cluster_.seconds_per_byte * bytes);
+      const double bytes = burden.bytes_in + burden.bytes_out;
+      seconds = std::max(seconds,
+                         2e-3 + cluster_.seconds_per_byte * bytes + rebuild_seconds_per_byte * burden.bytes);
       result_.bytes_moved += burden.bytes_in;
       result_.fill =
           std::max(result_.fill, (burden.bytes + burden.bytes_out) / cluster_.nodes[node].memory_bytes);
