@@ -74,8 +74,12 @@ def heartbeats(halo, folder, nodes):
         before = {pid: cpu_seconds(pid) for pid in pids + members}
         time.sleep(10)
         used = {pid: round((cpu_seconds(pid) - seconds) * 10, 2) for pid, seconds in before.items()}
-        print(f"heartbeats of {len(status['nodes'])}: coordinator {used[running[status['coordinator']].pid]}%")
-        print(f"  median node {sorted(used.values())[nodes // 2]}%, keepers {[used[pid] for pid in pids[:3]]}%")
+        print(
+            f"heartbeats of {len(status['nodes'])}: coordinator {used[running[status['coordinator']].pid]}%"
+        )
+        print(
+            f"  median node {sorted(used.values())[nodes // 2]}%, keepers {[used[pid] for pid in pids[:3]]}%"
+        )
         print(f"  etcd members {[used[pid] for pid in members]}%")
     finally:
         for node in running.values():

@@ -67,7 +67,8 @@ void Repair::ask(const Work& work, const Holder& target, bool again) {
     }
   }
   calls_.call(
-      target, request, {}, lifetime_.guard([this, work = work, &target](const Reply& reply, const Bytes&) mutable {
+      target, request, {},
+      lifetime_.guard([this, work = work, &target](const Reply& reply, const Bytes&) mutable {
         if (reply.status() == Reply::BUSY) return ask(work, target, true);
         if (reply.status() == Reply::DONE) {
           result_.pieces[work.piece].holders.push_back(target.name);

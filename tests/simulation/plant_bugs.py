@@ -13,13 +13,27 @@ from pathlib import Path
 # For each bug: the file, the text that is there, and what takes its place.
 BUGS = {
     "announce after one copy": [
-        ("checkpoint/save.cpp", "while (targets.size() < order_.redundancy.copies)", "while (targets.empty())"),
-        ("checkpoint/save.cpp", "part_.pieces, order_.holders, order_.redundancy,", "part_.pieces, order_.holders, order_.id.epoch ? Redundancy{1} : order_.redundancy,"),
+        (
+            "checkpoint/save.cpp",
+            "while (targets.size() < order_.redundancy.copies)",
+            "while (targets.empty())",
+        ),
+        (
+            "checkpoint/save.cpp",
+            "part_.pieces, order_.holders, order_.redundancy,",
+            "part_.pieces, order_.holders, order_.id.epoch ? Redundancy{1} : order_.redundancy,",
+        ),
         ("cluster/coordinator/epoch.cpp", "count_copies(state.manifest.pieces, *holders_)", "{9, 9}"),
     ],
-    "no fsync": [("checkpoint/shelf.cpp", "disk_.sync(key.first, unless_failed(key, answer, confirm));", "confirm();")],
+    "no fsync": [
+        ("checkpoint/shelf.cpp", "disk_.sync(key.first, unless_failed(key, answer, confirm));", "confirm();")
+    ],
     "announce before the keepers have it": [
-        ("cluster/coordinator/registry.cpp", "{office_.term.generation(), revision_, change_->value}", "{office_.term.generation()}"),
+        (
+            "cluster/coordinator/registry.cpp",
+            "{office_.term.generation(), revision_, change_->value}",
+            "{office_.term.generation()}",
+        ),
     ],
     "accept frames of an old epoch": [
         ("cluster/node/node.cpp", "epoch == participant_->epoch()", "epoch <= participant_->epoch()"),
@@ -27,22 +41,38 @@ BUGS = {
         ("exchange/links.cpp", "header.part != received_[header.sender]++", "false"),
     ],
     "a deposed coordinator commits": [
-        ("cluster/coordinator/registry.cpp", "{{coordinator_key, office_.term.revision()}, {record_key, revision_}}", "{}"),
+        (
+            "cluster/coordinator/registry.cpp",
+            "{{coordinator_key, office_.term.revision()}, {record_key, revision_}}",
+            "{}",
+        ),
     ],
     "step on a missing halo": [
-        ("exchange/stepper.cpp", "if (!arrivals_->complete(links_)) return;", "if (!arrivals_->complete(links_) && (step_ != 7 || waiting_for().size() > 1)) return;"),
+        (
+            "exchange/stepper.cpp",
+            "if (!arrivals_->complete(links_)) return;",
+            "if (!arrivals_->complete(links_) && (step_ != 7 || waiting_for().size() > 1)) return;",
+        ),
     ],
     "a stale delta base": [("exchange/ghost_receiver.cpp", "table.patched = {};", "")],
     "drop a parcel in a hand-over": [
         ("exchange/links.cpp", "if (!body.empty())", "if (!body.empty() && header.part != 9)"),
     ],
     "double a parcel in a hand-over": [
-        ("exchange/links.cpp", "if (!body.empty())", "if (!body.empty() && header.part == 9) pending.pieces.push_back(frame); if (!body.empty())"),
+        (
+            "exchange/links.cpp",
+            "if (!body.empty())",
+            "if (!body.empty() && header.part == 9) pending.pieces.push_back(frame); if (!body.empty())",
+        ),
     ],
     "trust an old disk": [("keeper/record.cpp", "witnesses - majority + 2", "majority")],
     "trust a damaged piece": [("checkpoint/shelf.cpp", "checksum(bytes) != entry.checksum()", "false")],
     "delete a step that is kept": [
-        ("cluster/coordinator/custodian.cpp", "*keep.add_saves() = wire::encode(save.id);", "if (&save == &files.saves.back()) *keep.add_saves() = wire::encode(save.id);"),
+        (
+            "cluster/coordinator/custodian.cpp",
+            "*keep.add_saves() = wire::encode(save.id);",
+            "if (&save == &files.saves.back()) *keep.add_saves() = wire::encode(save.id);",
+        ),
     ],
 }
 
@@ -58,7 +88,9 @@ def plant(edits):
 
 
 def simulate(seeds, jobs):
-    subprocess.run(["cmake", "--build", "build", "-t", "halo_simulate", "-j", jobs], check=True, capture_output=True)
+    subprocess.run(
+        ["cmake", "--build", "build", "-t", "halo_simulate", "-j", jobs], check=True, capture_output=True
+    )
     command = ["build/bin/halo_simulate", "--seeds", seeds, "--jobs", jobs, "--cpu-limit", "30"]
     output = subprocess.run(command, check=False, capture_output=True, text=True).stdout
     violations = re.findall(r"^seed \d+: (.*)", output, re.MULTILINE)

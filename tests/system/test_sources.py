@@ -5,6 +5,8 @@ from collections import defaultdict
 
 from harness import ROOT
 
+DEFINITION = re.compile(r"(?:struct|class|message|enum class|enum) (\w+)( final)?( :.*)? \{")
+
 
 def types_defined_in(file):
     """With their namespaces, unless one of those has no name."""
@@ -14,9 +16,8 @@ def types_defined_in(file):
             namespaces.append((opened[2] or opened[1]).replace(".", "::"))
         elif line.startswith("}  // namespace"):
             namespaces.pop()
-        elif defined := re.match(r"(?:struct|class|message|enum class|enum) (\w+)( final)?( :.*)? \{", line):
-            if "" not in namespaces:
-                yield "::".join([*namespaces, defined[1]])
+        elif "" not in namespaces and (defined := DEFINITION.match(line)):
+            yield "::".join([*namespaces, defined[1]])
 
 
 def test_no_two_types_share_a_name():
