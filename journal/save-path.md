@@ -6,8 +6,9 @@ must not double any step's time either, nor need memory beyond the one copy of t
 
 **What was built.** Parcels are digested and checksummed in the background, cut into aligned chunks, and
 sent to two holders, of which one is the node itself. A holder writes each chunk as it comes, past the page
-cache. At most 16 chunks are on their way, and each parcel is freed once it is in a chunk. The pace is
-48 MB/s, which at 7 ns a byte is a third of the core, and is dropped when steps are waiting for the save.
+cache. At most 16 chunks are on their way, and each parcel is freed once it is in a chunk. The pace was
+48 MB/s at first, which at 7 ns a byte is a third of the core; [save-interval.md](save-interval.md) tells why it
+now follows the time until the next save. It is dropped when steps are waiting for the save.
 
 The node's own disk is reached by the same messages as any other. That costs a copy and two checksums, and
 means that a full or stuck own disk is no special case.

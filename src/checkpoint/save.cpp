@@ -71,6 +71,9 @@ void Save::begin_piece() {
   uploads_.push_back(
       std::make_unique<Upload>(calls_, piece.name, piece.bytes, targets,
                                [this, index](const Upload::Result& result) { uploaded(index, result); }));
+  double bytes = 0;
+  for (const Cut& cut : cuts_) bytes += static_cast<double>(cut.bytes);
+  uploads_.back()->keep_up(order_.seconds > 0 ? bytes / order_.seconds : calls_.settings().bytes_per_second);
   if (hurried_) uploads_.back()->hurry();
   feed();
 }

@@ -10,7 +10,8 @@ Upload::Upload(Calls& calls, std::string name, uint64_t expected_bytes, const Ho
       expected_bytes_(expected_bytes),
       done_(std::move(done)),
       result_{.piece = {.name = std::move(name)}},
-      bytes_per_second_(calls.settings().bytes_per_second) {
+      bytes_per_second_(
+          std::min(calls.settings().gentle_bytes_per_second, calls.settings().bytes_per_second)) {
   for (const Holder& holder : targets) targets_.push_back({holder});
 }
 
@@ -23,6 +24,10 @@ void Upload::add(StoredEntry entry, std::function<void()> taken) {
 void Upload::finish() {
   finishing_ = true;
   pump();
+}
+
+void Upload::keep_up(double bytes_per_second) {
+  bytes_per_second_ = std::clamp(bytes_per_second, bytes_per_second_, calls_.settings().bytes_per_second);
 }
 
 void Upload::hurry() {

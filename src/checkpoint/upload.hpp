@@ -22,6 +22,8 @@ class Upload : public VaultJob {
   /// Appends an entry. `taken` is told once its memory has been freed.
   void add(StoredEntry entry, std::function<void()> taken);
   void finish();
+  /// Goes faster than the gentle pace, if this is.
+  void keep_up(double bytes_per_second);
   void hurry() override;
 
  private:

@@ -32,8 +32,10 @@ struct VaultSettings {
   std::string name;  ///< this node's Holder::name; empty in a client
   /// A holder that answers nothing for this long is passed over.
   Duration patience = std::chrono::seconds(8);
-  /// The pace of a save or a repair that is not hurried, so that steps go on beside it. 0: no limit.
-  double bytes_per_second = 48e6;
+  /// A save or a repair that is not hurried is paced, so that steps go on beside it. It goes at the gentle
+  /// pace, or faster if a save is due sooner, but never beyond the limit. A limit of 0 turns pacing off.
+  double gentle_bytes_per_second = 10e6;
+  double bytes_per_second = 200e6;
   /// Pieces are refused that would leave less than this on the disk, which the agreed store needs too.
   uint64_t reserve_bytes = uint64_t{128} << 20;
   /// Of one write or read; a multiple of 4,096. The allocator would map a larger buffer anew each time.
@@ -63,6 +65,7 @@ struct SaveOrder {
   std::vector<Bytes> parcels;  ///< may be none; each is freed once it is on its way
   HoldersPtr holders;
   Redundancy redundancy;
+  double seconds = 0;  ///< that it may take; 0 for as little as the limit on the pace allows
 };
 
 struct SaveResult {

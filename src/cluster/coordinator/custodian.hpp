@@ -47,6 +47,7 @@ class Custodian {
   /// Repairs wait while nodes are restoring, and are paced while they step.
   enum class Pace : uint8_t { paused, gentle, hurried };
   void advance(Pace pace);
+  bool is_repairing() const { return repair_ != nullptr; }
 
  private:
   struct Credit {

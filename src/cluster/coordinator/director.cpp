@@ -97,6 +97,7 @@ void Director::supervise(const RunRecord& run) {
       delays_.set_first_step_seconds(seconds);
     }
   }
+  if (custodian_.is_repairing()) epoch_->disturb();
   if (stop_requested_) {
     if (!epoch_->reached_step() && !waypoint_) return finish(RUN_STOPPED, "");
     epoch_->halt();

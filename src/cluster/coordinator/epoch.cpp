@@ -83,6 +83,7 @@ void Epoch::enter(const StepTotal& step) {
   if (!reached_step_) schedule_.started(last_progress_, static_cast<double>(sum.memory_bytes()) / nodes_);
   reached_step_ = sum.step();
   lead_.note(sum);
+  if (save_ && save_->reached) steering_.disturb();
   if (steering_.note(sum)) ledger_.costs().set_rebalances(ledger_.costs().rebalances() + 1);
   check_memory(sum);
   if (save_ && save_->step == sum.step()) {
@@ -128,6 +129,8 @@ std::optional<StoredState> Epoch::take_stored() {
   }
   if (trouble_) return std::nullopt;
   save_->seconds = seconds_of(services_.loop.now() - *save_->reached);
+  const double stepping_seconds = static_cast<double>(*reached_step_ - save_->step) * save_->step_seconds;
+  schedule_.cost(*save_->seconds - stepping_seconds, static_cast<double>(state.manifest.bytes()) / nodes_);
   CostSums& costs = state.pages.costs;
   costs.set_saves(costs.saves() + 1);
   costs.set_save_seconds(costs.save_seconds() + *save_->seconds);
@@ -137,7 +140,6 @@ std::optional<StoredState> Epoch::take_stored() {
 
 void Epoch::release() {
   last_progress_ = services_.loop.now();
-  schedule_.saved(last_progress_, *save_->seconds);
   save_.reset();
   extend();
 }
@@ -179,7 +181,7 @@ wire::Plan Epoch::next_plan() {
     if (saves) plan_save(plan, step);
     planned_step_ = step;
   }
-  if (planned_step_ == final_step_) hurry_step_ = final_step_;
+  if (planned_step_ == final_step_ || mistake_) hurry_step_ = planned_step_;
   plan.set_epoch(number_);
   plan.set_through_step(planned_step_);
   plan.set_hurry_step(hurry_step_);
@@ -189,7 +191,8 @@ wire::Plan Epoch::next_plan() {
 
 void Epoch::plan_save(wire::Plan& plan, uint64_t step) {
   plan.add_captures(step);
-  save_ = Save{.step = step, .missing_parts = nodes_};
+  plan.set_save_seconds(schedule_.begin(services_.loop.now(), step, lead_.step_seconds()));
+  save_ = Save{.step = step, .missing_parts = nodes_, .step_seconds = lead_.step_seconds()};
   save_->state.manifest.id = {run_, step, number_};
   for (NodeIndex node = 0; node < nodes_; ++node) {
     save_->state.ownership.add_nodes((*holders_)[node].name);

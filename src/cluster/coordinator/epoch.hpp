@@ -41,6 +41,9 @@ class Epoch {
   std::optional<StoredState> take_stored();
   void release();
 
+  /// Other work is taking the nodes' time just now.
+  void disturb() { steering_.disturb(); }
+
   /// Saves as soon as it can, and goes no further.
   void halt();
   bool halts_at(uint64_t step) const { return final_step_ == step && halting_; }
@@ -51,6 +54,7 @@ class Epoch {
   struct Save {
     uint64_t step = 0;
     uint32_t missing_parts = 0;
+    double step_seconds = 0;  ///< before it began
     std::optional<Duration> reached;
     std::optional<double> seconds;  ///< once it has been given out
     StoredState state;

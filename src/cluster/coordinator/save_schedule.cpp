@@ -5,12 +5,14 @@
 namespace halo {
 namespace {
 
-/// A save costs at most the time that it takes, so this keeps its share of the run at 5% or less.
-constexpr double intervals_per_save = 20;
+/// Aims to spend 5% of the time on saves.
+constexpr double costs_per_interval = 20;
 constexpr double shortest_interval_seconds = 10;
-/// From the end of one save to the start of the next. Only saves that take very long make it longer.
-constexpr double longest_interval_seconds = 100;
-/// For the first guess.
+/// From start to start. Only saves that cost very much make it longer.
+constexpr double longest_interval_seconds = 118;
+/// Of the time until the next save. The rest is slack for a slow disk, and bounds the age of a saved step.
+constexpr double share_for_saving = 0.4;
+/// No save is taken to cost less than at this rate, since the measured cost is noisy.
 constexpr double bytes_per_second = 100e6;
 
 uint64_t next_multiple(uint64_t step, uint64_t every) {
@@ -32,20 +34,29 @@ uint64_t SaveSchedule::next_after(uint64_t step) const {
 }
 
 void SaveSchedule::started(Duration now, double bytes_per_node) {
-  saved(now, bytes_per_node / bytes_per_second);
+  since_ = now;
+  cost(0, bytes_per_node);
 }
 
-void SaveSchedule::saved(Duration now, double seconds) {
+double SaveSchedule::begin(Duration now, uint64_t step, double step_seconds) {
   since_ = now;
-  save_seconds_ = seconds;
+  const double until_named = static_cast<double>(next_after(step) - step) * step_seconds;
+  return share_for_saving * std::min(until_named, interval_seconds());
+}
+
+void SaveSchedule::cost(double seconds, double bytes_per_node) {
+  cost_seconds_ = std::max(seconds, bytes_per_node / bytes_per_second);
+}
+
+double SaveSchedule::interval_seconds() const {
+  const double longest = std::max(longest_interval_seconds, 4 * cost_seconds_);
+  return std::clamp(costs_per_interval * cost_seconds_, shortest_interval_seconds, longest);
 }
 
 bool SaveSchedule::is_due(Duration now, double seconds_left) const {
-  // A save that is still under way at the end would hold up the last one.
-  if (definition_.has_save_every() || !since_ || seconds_left < 2 * save_seconds_) return false;
-  const double longest = std::max(longest_interval_seconds, 2 * save_seconds_);
-  return seconds_of(now - *since_) >=
-         std::clamp(intervals_per_save * save_seconds_, shortest_interval_seconds, longest);
+  // So near the end, a save would cost more than the work that it keeps safe is worth.
+  if (definition_.has_save_every() || !since_ || seconds_left < 4 * cost_seconds_) return false;
+  return seconds_of(now - *since_) >= interval_seconds();
 }
 
 }  // namespace halo

@@ -21,16 +21,21 @@ class SaveSchedule {
 
   /// The epoch's first state is there, and takes this much memory on the mean node.
   void started(Duration now, double bytes_per_node);
-  /// A save that took `seconds` has been committed.
-  void saved(Duration now, double seconds);
+  /// A save of `step` is being planned. Returns how many seconds it may take: a slow one costs less, since
+  /// it fills time in which nodes would wait for each other.
+  double begin(Duration now, uint64_t step, double step_seconds);
+  /// The save has held the steps up by this much in all.
+  void cost(double seconds, double bytes_per_node);
   /// Whether it is time for a save that the run does not name.
   bool is_due(Duration now, double seconds_left) const;
 
  private:
+  double interval_seconds() const;
+
   RunDefinition definition_;
   uint64_t announced_step_;
-  std::optional<Duration> since_;
-  double save_seconds_ = 0;
+  std::optional<Duration> since_;  ///< the start of the last save
+  double cost_seconds_ = 0;
 };
 
 }  // namespace halo

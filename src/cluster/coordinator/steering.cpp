@@ -1,5 +1,7 @@
 #include "cluster/coordinator/steering.hpp"
 
+#include <cmath>
+
 #include "balance/first_layout.hpp"
 
 namespace halo {
@@ -43,6 +45,10 @@ void Steering::take(const wire::Report::Survey& part, uint64_t last_step, uint64
   if (missing_loads_ == 0 || part.node() >= survey_.loads.size()) throw Corrupt("a survey was not asked for");
   survey_.loads[part.node()] = LoadSummary::parse(view_of(part.summary()));
   if (--missing_loads_ > 0) return;
+  if (passes_over_survey()) {
+    next_survey_ = survey_.step + steps_to_survey_;
+    return;
+  }
   survey_.steps_left = last_step - survey_.step;
   survey_.lead_steps = planned_step + 1 - survey_.step;
   Advice advice = balancer_.advise(layouts_.back().layout, survey_);
@@ -50,6 +56,16 @@ void Steering::take(const wire::Report::Survey& part, uint64_t last_step, uint64
   steps_to_survey_ = std::max<uint64_t>(1, advice.steps_to_next_survey);
   advised_ = std::move(advice.layout);
   if (!advised_) next_survey_ = survey_.step + steps_to_survey_;
+}
+
+bool Steering::passes_over_survey() {
+  constexpr double real_change = 0.05;
+  std::vector<double> bytes;
+  for (const LoadSummary& load : survey_.loads) bytes.push_back(load.total(&Patch::bytes));
+  const auto alike = [](double now, double then) { return std::abs(now - then) <= real_change * then; };
+  if (std::exchange(disturbed_, false) && std::ranges::equal(bytes, known_bytes_, alike)) return true;
+  known_bytes_ = std::move(bytes);
+  return false;
 }
 
 bool Steering::note(const wire::StepSum& sum) {

@@ -24,6 +24,10 @@ class Steering {
   /// Takes every step in turn. Returns whether it is the first to be made under a new layout.
   bool note(const wire::StepSum& sum);
 
+  /// Times are being distorted by a save or a repair. A survey that covers this moment is passed over,
+  /// unless some node's state has grown or shrunk too.
+  void disturb() { disturbed_ = true; }
+
   /// The layout under which the step last noted was made.
   const Layout& layout() const { return layouts_.front().layout; }
   /// If not 0, no layout fits any longer; see Advice.
@@ -35,6 +39,7 @@ class Steering {
     Layout layout;
   };
 
+  bool passes_over_survey();
   void change(wire::Plan& plan, uint64_t step, Layout layout);
 
   const Domain& domain_;
@@ -44,10 +49,12 @@ class Steering {
   std::deque<Change> layouts_;  ///< the one in force, then those that are planned
 
   std::optional<Layout> advised_;
-  uint64_t steps_to_survey_ = 0;         ///< after the advised layout starts
+  uint64_t steps_to_survey_ = Balancer::steps_to_first_survey;
   std::optional<uint64_t> next_survey_;  ///< nothing while one is under way, or a layout is advised
   Survey survey_;
   size_t missing_loads_ = 0;
+  bool disturbed_ = false;
+  std::vector<double> known_bytes_;  ///< of each node, in the last survey that was used
   uint64_t bytes_needed_ = 0;
 };
 

@@ -139,6 +139,7 @@ void Participant::adopt(const wire::Plan& message) {
   }
   through_step_ = plan.through_step;
   hurry_step_ = message.hurry_step();
+  if (!plan.captures.empty()) save_seconds_ = message.save_seconds();
   if (saving_ && save_id_.step <= hurry_step_) saving_->hurry();
   reporter_->expect(through_step_);
   stepper_->follow(plan);
@@ -175,16 +176,16 @@ void Participant::stepped(StepReport report) {
 
 void Participant::save(uint64_t step, std::vector<Bytes> parcels) {
   save_id_.step = step;
-  saving_ =
-      services_.vault.save({save_id_, self_, model_, std::move(parcels), holders_, redundancy_},
-                           [this, step, memory_bytes = memory_bytes_](const SaveResult& result) {
-                             if (!result.failure.empty()) {
-                               return give_up(wire::Trouble::PASSING,
-                                              fmt::format("step {} was not saved: {}", step, result.failure));
-                             }
-                             reporter_->add_save(result.part, memory_bytes);
-                             saving_.reset();
-                           });
+  saving_ = services_.vault.save(
+      {save_id_, self_, model_, std::move(parcels), holders_, redundancy_, save_seconds_},
+      [this, step, memory_bytes = memory_bytes_](const SaveResult& result) {
+        if (!result.failure.empty()) {
+          return give_up(wire::Trouble::PASSING,
+                         fmt::format("step {} was not saved: {}", step, result.failure));
+        }
+        reporter_->add_save(result.part, memory_bytes);
+        saving_.reset();
+      });
   if (step <= hurry_step_) saving_->hurry();
 }
 

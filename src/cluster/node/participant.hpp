@@ -73,6 +73,7 @@ class Participant {
   uint64_t plans_ = 0;
   uint64_t through_step_ = 0;
   uint64_t hurry_step_ = 0;
+  double save_seconds_ = 0;
   std::optional<uint64_t> reached_step_;
   uint64_t memory_bytes_ = 0;
 
