@@ -26,4 +26,17 @@ function(halo_add_layer folder)
   endif()
 endfunction()
 
+# Lets `target` include <folder>.inc, which lists the files of that folder as {"name", "text"}.
+function(halo_embed_folder target folder)
+  file(GLOB paths CONFIGURE_DEPENDS ${folder}/*)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${paths})
+  foreach(path ${paths})
+    get_filename_component(name ${path} NAME)
+    file(READ ${path} text)
+    string(APPEND entries "{\"${name}\", R\"embedded(${text})embedded\"},\n")
+  endforeach()
+  file(CONFIGURE OUTPUT ${folder}.inc CONTENT "@entries@" @ONLY)
+  target_include_directories(${target} PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+endfunction()
+
 include(${CMAKE_CURRENT_LIST_DIR}/HaloModel.cmake)

@@ -34,6 +34,17 @@ install_listed() {
   install_missing "${packages[@]}"
 }
 
+# unpack_packages FOLDER PACKAGE... takes out the files of packages whose installation would start a service.
+unpack_packages() {
+  local scratch package
+  scratch=$(mktemp -d)
+  chmod 777 "$scratch" # apt downloads as a user of its own
+  (cd "$scratch" && { apt-get -qq download "${@:2}" 2>/dev/null || { apt_get update && apt-get -qq download "${@:2}"; }; })
+  mkdir -p "$1"
+  for package in "$scratch"/*.deb; do dpkg-deb --extract "$package" "$1"; done
+  rm -rf "$scratch"
+}
+
 # configure PRESET [CMAKE_OPTION]...
 configure() {
   local launcher

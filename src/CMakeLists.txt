@@ -29,9 +29,12 @@ halo_add_layer(cluster halo_model halo_exchange halo_balance halo_checkpoint hal
 
 halo_add_layer(output halo_cluster halo_reference PkgConfig::hdf5 ${csv_library})
 
+halo_add_layer(web halo_output PkgConfig::httplib PkgConfig::prometheus)
+halo_embed_folder(halo_web web/page)
+
 # The commands. They are never hot, and CLI11 is slow to optimise.
 file(GLOB sources CONFIGURE_DEPENDS cli/*.cpp)
 add_executable(halo ${sources})
 target_compile_definitions(halo PRIVATE HALO_VERSION="${PROJECT_VERSION}")
 target_compile_options(halo PRIVATE -Og)
-target_link_libraries(halo PRIVATE halo_output halo_reference CLI11::CLI11 tomlplusplus::tomlplusplus)
+target_link_libraries(halo PRIVATE halo_web halo_reference CLI11::CLI11 tomlplusplus::tomlplusplus)

@@ -173,8 +173,21 @@ void Fetch::take_index(Batch batch, const std::string& holder, ByteView tail) {
   } catch (const Corrupt&) {
     return retry_elsewhere(std::move(batch), holder, CopyFault::Kind::damaged);
   }
+  if (order_.share < 1) thin_out(open.entries);
   open.indexed = true;
   pump();
+}
+
+/// An entry with an empty box touches no region, and so is passed over.
+void Fetch::thin_out(std::vector<IndexEntry>& entries) {
+  for (IndexEntry& entry : entries) {
+    share_credit_bytes_ += order_.share * entry.stored_bytes;
+    if (share_credit_bytes_ > 0) {
+      share_credit_bytes_ -= entry.stored_bytes;
+    } else {
+      entry.box = {};
+    }
+  }
 }
 
 void Fetch::take_entries(Batch batch, const std::string& holder, Reply reply, Bytes payload) {

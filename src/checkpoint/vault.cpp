@@ -83,7 +83,8 @@ Vault::JobPtr Vault::restore(RestoreOrder order, Done<RestoreResult> done) {
                                  Fetch::Order{.pieces = std::move(order.pieces),
                                               .holders = std::move(order.holders),
                                               .region = std::move(order.region),
-                                              .deliver = deliver},
+                                              .deliver = deliver,
+                                              .share = order.share},
                                  std::move(done));
 }
 

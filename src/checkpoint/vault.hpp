@@ -81,6 +81,8 @@ struct RestoreOrder {
   /// Gets, once, each parcel that touches the region. It may still hold things outside the region.
   /// Reading stops while a few are not yet `freed`. This fits Stepper::load.
   std::function<void(Bytes parcel, std::function<void()> freed)> deliver;
+  /// Below 1, only evenly spaced parcels are read: this share of the stored bytes, and at most one more.
+  double share = 1;
 };
 
 struct RestoreResult {

@@ -19,6 +19,9 @@ void add_export_command(CLI::App& app);
 void add_verify_command(CLI::App& app);
 void add_saved_step_commands(CLI::App& app);
 void add_cluster_commands(CLI::App& app);
+void add_serve_command(CLI::App& app);
+void add_doctor_command(CLI::App& app);
+void add_plan_command(CLI::App& app);
 
 constexpr uint64_t most_steps = uint64_t{1} << 48;
 constexpr uint64_t most_threads = 4096;

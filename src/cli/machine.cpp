@@ -83,6 +83,13 @@ uint64_t usable_memory_bytes() {
   return bytes - bytes / 10;
 }
 
+std::string bytes_text(double bytes) {
+  constexpr std::array units = {"KiB", "MiB", "GiB", "TiB", "PiB"};
+  size_t unit = 0;
+  for (bytes /= 1024; bytes >= 1024 && unit + 1 < units.size(); bytes /= 1024) ++unit;
+  return fmt::format("{:.1f} {}", bytes, units[unit]);
+}
+
 Address own_address(const ClusterFile& cluster) {
   std::vector<Address> listed;
   Address routed;

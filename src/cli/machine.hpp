@@ -16,6 +16,9 @@ size_t usable_cores();
 /// The machine's memory or its control group's, less a share for the system.
 uint64_t usable_memory_bytes();
 
+/// Such as "3.6 GiB".
+std::string bytes_text(double bytes);
+
 /// This machine's entry among the keepers. If it has none, the IP address from which it reaches the first
 /// of them, with the same port. Throws BadInput if that is ambiguous or unknown.
 Address own_address(const ClusterFile& cluster);

@@ -58,7 +58,10 @@ int run_command(int count, char** arguments) {
   add_node_command(app);
   add_client_commands(app);
   add_status_command(app);
+  add_serve_command(app);
   add_cluster_commands(app);
+  add_plan_command(app);
+  add_doctor_command(app);
   add_export_command(app);
   add_verify_command(app);
   add_saved_step_commands(app);

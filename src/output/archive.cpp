@@ -97,6 +97,9 @@ void write_archive(SavedRun& run, const Manifest& state, const fs::path& folder)
   record.set_id(run.record().id());
   record.set_phase(RUN_STOPPED);
   *record.mutable_definition() = run.definition();
+  record.mutable_last_saved()->set_step(state.id.step);
+  record.mutable_last_saved()->set_agents(state.agents);
+  record.mutable_last_saved()->set_digest(state.digest.hex());
   files.write_to(record);
   copy_history(run, state.id.step, writer, *record.mutable_history());
   writer.finish(record);

@@ -61,21 +61,22 @@ Bytes SavedRun::blob(const Piece& piece) {
   return std::move(*content);
 }
 
-void SavedRun::for_each_announced(const std::function<void(const SavedStep&)>& visit) {
-  const auto visit_all = [&](const auto& announcements) {
-    for (const Announcement& announcement : announcements) {
-      if (announcement.has_saved()) visit(announcement.saved());
-    }
-  };
+void SavedRun::for_each_announcement(const std::function<void(const Announcement&)>& visit) {
   for (const Piece& piece : files_.chapters) {
     const Bytes bytes = blob(piece);
     Announcements chapter;
     if (!chapter.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
       throw Corrupt(piece.name + " is not a part of a run's history");
     }
-    visit_all(chapter.entries());
+    std::ranges::for_each(chapter.entries(), visit);
   }
-  visit_all(record_.history().recent());
+  std::ranges::for_each(record_.history().recent(), visit);
+}
+
+void SavedRun::for_each_announced(const std::function<void(const SavedStep&)>& visit) {
+  for_each_announcement([&](const Announcement& announcement) {
+    if (announcement.has_saved()) visit(announcement.saved());
+  });
 }
 
 CheckResult SavedRun::verify(const std::vector<Piece>& pieces) {
@@ -95,17 +96,19 @@ void SavedRun::take(const RestoreResult& result) {
   if (!result.failure.empty()) throw std::runtime_error(result.failure);
 }
 
-ParcelStream::ParcelStream(SavedRun& run, std::vector<Piece> pieces, std::vector<Box> region) : run_(run) {
+ParcelStream::ParcelStream(SavedRun& run, std::vector<Piece> pieces, std::vector<Box> region, double share)
+    : run_(run) {
   const auto deliver = [this](Bytes parcel, std::function<void()> freed) {
     arrived_.emplace_back(std::move(parcel), std::move(freed));
     run_.access_.loop->stop();
   };
-  job_ = run.access_.vault->restore({std::move(pieces), std::move(region), run.access_.holders, deliver},
-                                    [this](const RestoreResult& result) {
-                                      run_.take(result);
-                                      ended_ = true;
-                                      run_.access_.loop->stop();
-                                    });
+  job_ =
+      run.access_.vault->restore({std::move(pieces), std::move(region), run.access_.holders, deliver, share},
+                                 [this](const RestoreResult& result) {
+                                   run_.take(result);
+                                   ended_ = true;
+                                   run_.access_.loop->stop();
+                                 });
 }
 
 Bytes ParcelStream::next() {

@@ -42,6 +42,8 @@ class SavedRun {
   const Manifest& state(std::optional<uint64_t> step = {}) const;
 
   Bytes blob(const Piece& piece);
+  /// The whole history, in order.
+  void for_each_announcement(const std::function<void(const Announcement&)>& visit);
   /// Calls `visit` for every step that was ever announced as saved, in order.
   void for_each_announced(const std::function<void(const SavedStep&)>& visit);
   /// Has every copy read. The pieces are of one state, or all blobs.
@@ -65,7 +67,9 @@ class SavedRun {
 class ParcelStream {
  public:
   /// Leaves out parcels that do not touch `region`. The others may hold things outside it.
-  ParcelStream(SavedRun& run, std::vector<Piece> pieces, std::vector<Box> region = {everywhere});
+  /// `share` is as in RestoreOrder.
+  ParcelStream(SavedRun& run, std::vector<Piece> pieces, std::vector<Box> region = {everywhere},
+               double share = 1);
   ParcelStream(const ParcelStream&) = delete;
 
   /// No bytes at the end.

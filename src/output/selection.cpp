@@ -24,11 +24,6 @@ void check_names(const std::vector<std::string>& names, const std::set<std::stri
   }
 }
 
-bool in_sample(const std::byte* row, double share) {
-  return share >= 1 ||
-         static_cast<double>(checksum({row + offsetof(AgentHead, id), sizeof(Id)})) * 0x1p-64 < share;
-}
-
 /// Clips `bytes` to the selection's box, and leaves `rows` pointing into them.
 bool read_rows(const World& world, const std::vector<Table>& tables, const Selection& selection, Bytes& bytes,
                Rows& rows) {
@@ -47,6 +42,11 @@ bool read_rows(const World& world, const std::vector<Table>& tables, const Selec
 }
 
 }  // namespace
+
+bool in_sample(const std::byte* row, double share) {
+  return share >= 1 ||
+         static_cast<double>(checksum({row + offsetof(AgentHead, id), sizeof(Id)})) * 0x1p-64 < share;
+}
 
 std::vector<Table> chosen_tables(const World& world, const Selection& selection) {
   std::vector<Table> tables;

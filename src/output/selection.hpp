@@ -16,6 +16,9 @@ struct Selection {
   uint32_t part = 0, parts = 1;
 };
 
+/// Whether the agent with this row is among a `share` of all, which depends on its id alone.
+bool in_sample(const std::byte* row, double share);
+
 /// The chosen agents' tables with the chosen fields, then the messages unless kinds or a sample are
 /// chosen, then the grids. Throws BadInput for a kind or field that the model does not have.
 std::vector<Table> chosen_tables(const World& world, const Selection& selection);

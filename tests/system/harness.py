@@ -3,6 +3,7 @@
 import functools
 import json
 import os
+import socket
 import subprocess
 import threading
 import time
@@ -12,6 +13,9 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = ROOT / os.environ.get("HALO_BUILD", "build")
 HALO = BUILD / "bin" / "halo"
+UNPACKED = (
+    ROOT / "build" / "unpacked"
+)  # Debian packages that scripts/test does not install, for their services
 PATIENCE_S = 300  # only ends a test that hangs; no test depends on speed
 
 
@@ -138,6 +142,11 @@ def run(scenario, folder, *arguments, code=0, **options):
 @functools.cache
 def reference(scenario, save_every=0):
     return halo("reference", *scenario.arguments(), "--save-every", save_every, "--json")
+
+
+def free_port():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        return server.getsockname()[1]
 
 
 def wait_until(look, what):

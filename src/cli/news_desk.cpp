@@ -1,0 +1,80 @@
+#include "cli/news_desk.hpp"
+
+#include <set>
+#include <thread>
+
+#include "cli/opened_run.hpp"
+#include "cli/run_folder.hpp"
+#include "output/archive.hpp"
+
+namespace halo::cli {
+namespace {
+
+constexpr auto status_period = std::chrono::seconds(2);
+
+uint64_t announcements_heard(const web::Bulletin& bulletin) {
+  return bulletin.read([](const web::News& news) { return news.story.announcements(); });
+}
+
+/// Throws once the cluster does not answer.
+void follow_cluster(const ClusterOptions& source, web::Bulletin& bulletin, const std::stop_token& stop) {
+  Reporter reporter(/*json=*/false);
+  Connection connection(source, reporter);
+  std::set<uint64_t> watched;
+  while (!stop.stop_requested()) {
+    const auto cluster = connection.ask<ClusterStatus>(&Client::status);
+    bulletin.post(cluster);
+    const RunStatus run = cluster.runs().empty() ? RunStatus() : *cluster.runs().rbegin();
+    const uint64_t id = run.run(), heard = announcements_heard(bulletin);
+    if (heard < run.announcements() && watched.insert(id).second) {
+      const auto post = [&bulletin, id](const auto& announcement) { bulletin.post(id, announcement); };
+      connection.client().watch({.run = id,
+                                 .from_announcement = heard,
+                                 .saved = post,
+                                 .recovery = post,
+                                 .ended = [&watched, id](const auto&) { watched.erase(id); }});
+    }
+    connection.loop().after(status_period, [&] { connection.loop().stop(); });
+    connection.loop().run();
+  }
+}
+
+void read_at_rest(const ClusterOptions& source, web::Bulletin& bulletin) {
+  const std::shared_ptr<SavedRun> run = OpenedRun({.place = source}).saved();
+  ClusterStatus cluster;
+  RunStatus& status = *cluster.add_runs() = status_of(run->record());
+  if (status.phase() == RUN_ACTIVE) status.set_phase(RUN_STOPPED);
+  bulletin.post(cluster);
+  const uint64_t heard = announcements_heard(bulletin);
+  if (heard >= status.announcements()) return;
+  uint64_t number = 0;
+  run->for_each_announcement([&](const Announcement& announcement) {
+    if (number++ < heard) return;
+    if (announcement.has_saved()) bulletin.post(status.run(), announcement.saved());
+    if (announcement.has_recovery()) bulletin.post(status.run(), announcement.recovery());
+  });
+}
+
+void gather_once(const ClusterOptions& source, web::Bulletin& bulletin, const std::stop_token& stop) {
+  if (is_archive(source.cluster)) return read_at_rest(source, bulletin);
+  try {
+    follow_cluster(source, bulletin, stop);
+  } catch (const RunAtRest&) {
+    read_at_rest(source, bulletin);
+  }
+}
+
+}  // namespace
+
+void gather_news(const ClusterOptions& source, web::Bulletin& bulletin, const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    try {
+      gather_once(source, bulletin, stop);
+    } catch (const std::exception& error) {
+      bulletin.post_trouble(error.what());
+    }
+    std::this_thread::sleep_for(status_period);
+  }
+}
+
+}  // namespace halo::cli

@@ -1,0 +1,71 @@
+#include "web/bulletin.hpp"
+
+#include <nlohmann/json.hpp>
+
+namespace halo::web {
+namespace {
+
+using nlohmann::json;
+
+json describe(const RunStatus& run) {
+  const RunDefinition& definition = run.definition();
+  return {{"id", run.run()},
+          {"model", definition.model_name()},
+          {"seed", std::to_string(definition.seed())},
+          {"settings", std::map(definition.settings().begin(), definition.settings().end())},
+          {"first_step", definition.first_step()},
+          {"last_step", definition.steps()},
+          {"phase", RunPhase_Name(run.phase())},
+          {"reason", run.reason()},
+          {"step", std::max(run.step(), run.saved_step())},
+          {"saved_step", run.has_saved_step() ? json(run.saved_step()) : json()},
+          {"agents", run.agents()},
+          {"digest", run.digest()},
+          {"copies", run.copies()},
+          {"machines", run.machines()},
+          {"step_ms", run.figures().step_ms_p50()}};
+}
+
+json describe(const NodeStatus& node) {
+  const StepSplit& step = node.recent_step();
+  return {{"name", node.name()},       {"state", NodeStatus::State_Name(node.state())},
+          {"agents", node.agents()},   {"memory_bytes", node.memory_bytes()},
+          {"compute", step.compute()}, {"exchange", step.codec() + step.hand_over()},
+          {"saving", step.capture()},  {"waiting", step.waiting()}};
+}
+
+}  // namespace
+
+std::string News::to_json() const {
+  json all = story.to_json();
+  all["trouble"] = trouble;
+  all["run"] = run() != nullptr ? describe(*run()) : json();
+  all["nodes"] = json::array();
+  for (const NodeStatus& node : cluster.nodes()) all["nodes"].push_back(describe(node));
+  return all.dump(-1, ' ', false, json::error_handler_t::replace);
+}
+
+void Bulletin::post(ClusterStatus cluster) {
+  const std::lock_guard lock(mutex_);
+  if (cluster.runs().empty() || !is_latest(cluster.runs().rbegin()->run())) news_.story = {};
+  news_.cluster = std::move(cluster);
+  news_.trouble.clear();
+  if (const RunStatus* run = news_.run()) news_.story.note_rebalances(*run);
+}
+
+void Bulletin::post(uint64_t run, const SavedStep& saved) {
+  const std::lock_guard lock(mutex_);
+  if (is_latest(run)) news_.story.add(saved);
+}
+
+void Bulletin::post(uint64_t run, const Rollback& recovery) {
+  const std::lock_guard lock(mutex_);
+  if (is_latest(run)) news_.story.add(recovery);
+}
+
+void Bulletin::post_trouble(std::string trouble) {
+  const std::lock_guard lock(mutex_);
+  news_.trouble = std::move(trouble);
+}
+
+}  // namespace halo::web

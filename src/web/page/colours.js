@@ -1,0 +1,48 @@
+// Turns the values of a cloud's column into colours, each [red, green, blue], and a legend.
+import { brief, extent, swatch } from "./drawing.js";
+
+const distinct = [
+  [86, 180, 233], [230, 159, 0], [31, 185, 140], [204, 121, 167],
+  [240, 228, 66], [240, 112, 58], [122, 130, 245], [225, 230, 238],
+];
+const ramp = [[84, 62, 160], [52, 120, 184], [36, 168, 152], [122, 209, 81], [253, 231, 37]];
+const absent = [86, 98, 116];
+
+export const css = (colour) => `rgb(${colour.map(Math.round).join(" ")})`;
+
+export function colourOfCategory(index) {
+  if (index < distinct.length) return distinct[index];
+  // Steps of the golden angle keep near numbers far apart in hue.
+  return [0, 1, 2].map((channel) => 160 + 90 * Math.cos(2.39996 * index + 2.0944 * channel));
+}
+
+function alongRamp(share) {
+  const place = share * (ramp.length - 1);
+  const below = Math.min(Math.floor(place), ramp.length - 2);
+  return ramp[below].map((low, channel) => low + (place - below) * (ramp[below + 1][channel] - low));
+}
+
+function byName(names) {
+  const listed = names.slice(0, distinct.length);
+  const legend = listed.flatMap((name, index) => [swatch(css(colourOfCategory(index))), name]);
+  if (listed.length < names.length) legend.push(` and ${names.length - listed.length} more`);
+  return { colourOf: colourOfCategory, legend };
+}
+
+function byValue(values) {
+  const [low, high] = extent(values);
+  if (high - low < 4 && values.every((value) => value === null || Number.isInteger(value))) {
+    const { legend } = byName(Array.from({ length: high - low + 1 }, (_, index) => String(low + index)));
+    return { colourOf: (value) => colourOfCategory(value - low), legend };
+  }
+  const bar = swatch(`linear-gradient(to right, ${ramp.map(css).join(", ")})`);
+  bar.className = "ramp";
+  return { colourOf: (value) => alongRamp((value - low) / (high - low || 1)), legend: [brief(low), bar, brief(high)] };
+}
+
+export function paint({ colour, values, kinds, owners }) {
+  const names = new Map([["kind", kinds], ["owner", owners]]).get(colour);
+  const { colourOf, legend } = names ? byName(names) : byValue(values);
+  if (values.includes(null)) legend.push(swatch(css(absent)), "has none");
+  return { colours: values.map((value) => (value === null ? absent : colourOf(value))), legend };
+}

@@ -1,0 +1,131 @@
+#include "web/server.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <httplib.h>
+#include <openssl/crypto.h>
+#include <openssl/rand.h>
+
+#include "web/metrics.hpp"
+
+namespace halo::web {
+namespace {
+
+using httplib::Request;
+using httplib::Response;
+
+constexpr int no_content = 204, unauthorised = 401, forbidden = 403, not_found = 404;
+/// A browser keeps a few connections open, and each holds a thread.
+constexpr size_t threads = 32;
+
+const std::map<std::string, std::string_view> page_files = {
+#include "web/page.inc"
+};
+
+const std::map<std::string, std::string> content_types = {{".html", "text/html; charset=utf-8"},
+                                                          {".css", "text/css"},
+                                                          {".js", "text/javascript"},
+                                                          {".svg", "image/svg+xml"}};
+
+/// By way of a provider, or else the library would spend seconds on compressing a cloud.
+void send(Response& response, std::string body, const std::string& type) {
+  const auto text = std::make_shared<std::string>(std::move(body));
+  response.set_content_provider(
+      text->size(), type, [text](size_t offset, size_t length, httplib::DataSink& sink) {
+        // The range comes from the request, and the library does not check it.
+        return offset < text->size() &&
+               sink.write(text->data() + offset, std::min(length, text->size() - offset));
+      });
+}
+
+void send_page_file(const Request& request, Response& response) {
+  const auto file = page_files.find(request.path == "/" ? "index.html" : request.path.substr(1));
+  if (file == page_files.end()) {
+    response.status = not_found;
+    return;
+  }
+  send(response, std::string(file->second), content_types.at(std::filesystem::path(file->first).extension()));
+}
+
+void send_cloud(CloudCache& clouds, const Request& request, Response& response) {
+  const std::shared_ptr<const PointCloud> cloud = clouds.latest();
+  if (!cloud || request.get_param_value("have") == fmt::format("{}-{}", cloud->run, cloud->step)) {
+    response.status = no_content;
+    return;
+  }
+  send(response, cloud->to_json(request.get_param_value("colour")), "application/json");
+}
+
+std::string host_named(const Request& request) {
+  const std::string host = request.get_header_value("Host");
+  return host.starts_with('[') ? host.substr(1, host.find(']') - 1) : host.substr(0, host.find(':'));
+}
+
+bool shows(const Request& request, const std::string& token) {
+  const std::string given = request.get_header_value("Authorization"), wanted = "Bearer " + token;
+  return given.size() == wanted.size() && CRYPTO_memcmp(given.data(), wanted.data(), wanted.size()) == 0;
+}
+
+httplib::Server::Handler guarded(const std::string& token, const httplib::Server::Handler& handler) {
+  return [token, handler](const Request& request, Response& response) {
+    if (token.empty() ? is_loopback(host_named(request)) : shows(request, token))
+      return handler(request, response);
+    response.status = token.empty() ? forbidden : unauthorised;
+    if (!token.empty()) response.set_header("WWW-Authenticate", "Bearer");
+    send(response, "Open the address that `halo serve` printed, with its token if it has one.\n",
+         "text/plain");
+  };
+}
+
+/// The library's own choice would let a second server share the port unnoticed.
+void allow_quick_restart(socket_t socket) {
+  const int on = 1;
+  setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+}
+
+}  // namespace
+
+bool is_loopback(const std::string& host) {
+  in_addr address{};
+  if (inet_pton(AF_INET, host.c_str(), &address) == 1) return ntohl(address.s_addr) >> 24 == IN_LOOPBACKNET;
+  return host == "localhost" || host == "::1";
+}
+
+std::string random_token() {
+  std::array<unsigned char, 16> bytes{};
+  HALO_CHECK(RAND_bytes(bytes.data(), bytes.size()) == 1);
+  return fmt::format("{:02x}", fmt::join(bytes, ""));
+}
+
+Server::Server(const Bulletin& bulletin, CloudCache& clouds, const std::string& token)
+    : http_(std::make_unique<httplib::Server>()) {
+  http_->new_task_queue = [] { return new httplib::ThreadPool(threads); };
+  http_->set_socket_options(allow_quick_restart);
+  http_->set_payload_max_length(0);
+  http_->set_default_headers({{"Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'"},
+                              {"X-Content-Type-Options", "nosniff"},
+                              {"Cache-Control", "no-store"}});
+  http_->Get("/news", guarded(token, [&bulletin](const Request&, Response& response) {
+               send(response, bulletin.read(&News::to_json), "application/json");
+             }));
+  http_->Get("/metrics", guarded(token, [&bulletin](const Request&, Response& response) {
+               send(response, bulletin.read(metrics_text), "text/plain; version=0.0.4");
+             }));
+  http_->Get("/cloud", guarded(token, [&clouds](const Request& request, Response& response) {
+               send_cloud(clouds, request, response);
+             }));
+  http_->Get("/[a-z.]{0,32}", send_page_file);
+}
+
+Server::~Server() = default;
+
+int Server::bind(const std::string& host, int port) {
+  const int bound = port == 0 ? http_->bind_to_any_port(host) : http_->bind_to_port(host, port) ? port : -1;
+  if (bound < 0)
+    throw BadInput(fmt::format("cannot listen on {} port {}; choose another --listen or --port", host, port));
+  return bound;
+}
+
+void Server::run() { http_->listen_after_bind(); }
+
+}  // namespace halo::web

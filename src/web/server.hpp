@@ -1,0 +1,42 @@
+// The HTTP server of the live page. It only ever reads.
+//
+//   /                    the page, whose files are built into the program and hold no data
+//   /news                News::to_json
+//   /cloud?colour=NAME   PointCloud::to_json; no content if &have=RUN-STEP names the cloud that would be sent
+//   /metrics             for Prometheus
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "web/cloud_cache.hpp"
+
+namespace httplib {
+class Server;
+}
+
+namespace halo::web {
+
+/// Whether only this machine can be meant. `host` is a name or an IP address, without brackets or port.
+bool is_loopback(const std::string& host);
+
+std::string random_token();
+
+class Server {
+ public:
+  /// Data is given only for "Authorization: Bearer `token`". With no token, it is given only to requests
+  /// that name a loopback host, which a page of another site cannot make by pointing its own name here.
+  /// `bulletin` and `clouds` must outlive this.
+  Server(const Bulletin& bulletin, CloudCache& clouds, const std::string& token);
+  ~Server();
+
+  /// Returns the port, which is a free one if 0 is given. Throws BadInput.
+  int bind(const std::string& host, int port);
+  /// Returns only if the socket fails.
+  void run();
+
+ private:
+  std::unique_ptr<httplib::Server> http_;
+};
+
+}  // namespace halo::web
