@@ -68,7 +68,15 @@ class Driver:
         self.note("split_in_two", self.aim(self.draw(*AIMS), minority[0]), minority, 2)
         for machine in minority:
             faults.cut_off(machine, majority, self.random)
-        self.lookout.wait_for("saved", self.random.uniform(4, 12), 2 * STEPS_THAT_SHOW_PROGRESS)
+        if self.draw(True, False):
+            self.insist(self.goes_on_or_is_idle, "the majority to recompute what only the minority has")
+        else:
+            time.sleep(self.random.uniform(4, 12))
+
+    def goes_on_or_is_idle(self):
+        """An idle cluster may stay so: the recorder waits to read back a run that has ended."""
+        goes_on = self.lookout.wait_for("saved", AIM_S, STEPS_THAT_SHOW_PROGRESS)
+        return goes_on or all(run["phase"] != "RUN_ACTIVE" for run in self.lookout.status["runs"])
 
     def blackout(self):
         """A power cut everywhere. The disks are read, and then one machine may fare worse than the others."""

@@ -7,7 +7,7 @@ from collections import Counter, defaultdict
 
 class Lookout:
     def __init__(self, caller):
-        self.status = {"coordinator": "", "nodes": []}
+        self.status = {"coordinator": "", "runs": []}
         self._changed = threading.Condition()
         self._counts = Counter()
         self._latest = defaultdict(int)  # run -> saved step

@@ -9,7 +9,7 @@ import parade
 from history import rows
 
 CHECKS = []
-REPAIR_S = 60  # a recovery may be reported this long after the fault that caused it
+HEARING_S = 3  # a watcher may hear of a recovery this long after the cluster is whole again
 
 
 def check(function):
@@ -161,9 +161,10 @@ def no_answer_is_stale(history):
 @check
 def rollbacks_stop_at_the_last_saved_step(history):
     """Only the loss of two nodes may take a run further back, so this needs a fault driver's entries."""
-    faults = history.record.entries["fault"]
-    for call, time, event, saved in deep_rollbacks(history) if faults else ():
-        if not any(fault["victims"] > 1 and fault["t"] < time < fault["t"] + REPAIR_S for fault in faults):
+    entries = history.record.entries
+    for call, time, event, saved in deep_rollbacks(history) if entries["fault"] else ():
+        whole = max((entry["t"] for entry in entries["whole"] if entry["t"] < time - HEARING_S), default=0)
+        if not any(fault["victims"] > 1 and whole < fault["t"] < time for fault in entries["fault"]):
             yield f"{call}: {event} at {time:.1f} s, after step {saved} was announced"
 
 
