@@ -10,3 +10,4 @@
 | In an even split, `halo watch` never said why it waited | A reason was told once it had lasted 3 s, and the two sides gave different ones in turn | The time counts from the start of the wait |
 | With one disk hanging, a save took 64 s instead of passing that disk over after 8 s | A repair's "busy" replies from that node counted as signs that its disk was working | They no longer count |
 | A run failed as "too small" at step 0 on a cluster with ample memory, when two nodes had little | The first layout went by threads alone | Nodes with less than the mean memory get smaller first regions |
+| In `test_clocks_need_not_agree`, on a busy machine, a node never followed the next coordinator | The test, not halo: libfaketime also moves absolute monotonic timers, which Asio uses for those already due (shown by a four-line program) | The test moves the calendar clock with a small library of its own, and the monotonic one with a time namespace |

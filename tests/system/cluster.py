@@ -13,6 +13,8 @@ import signal
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from checks import joined
 from harness import HALO, Process, Scenario, halo, processes_using, reference, wait_until
 from networks import Bridge, Loopback, may_make_namespaces
@@ -22,6 +24,11 @@ JUMPERS = Scenario("jumpers", ENDLESS, "side=12 jump=5")  # births, deaths, and 
 CORTEX = Scenario("cortex", ENDLESS, "scale=0.002")  # grids, links and messages
 PORT = 7400
 RECOMPUTED = "is being recomputed"  # in the reason of a rollback that passes a saved step
+
+
+def long(*values):
+    """Cases of a parametrised test that run only with --long."""
+    return [pytest.param(value, marks=pytest.mark.long) for value in values]
 
 
 class Node:

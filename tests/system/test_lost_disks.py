@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from cluster import CORTEX, JUMPERS, RECOMPUTED
+from cluster import CORTEX, JUMPERS, RECOMPUTED, long
 from harness import wait_until
 from networks import needs_root
 
@@ -14,7 +14,7 @@ def start(nodes):
         node.start()
 
 
-@pytest.mark.parametrize("size", [2, 3, 7])
+@pytest.mark.parametrize("size", [2, *long(3, 7)])
 def test_power_cut_everywhere(make_cluster, size):
     cluster = make_cluster(size).begin(CORTEX)
     cluster.cut_all_power()
@@ -181,7 +181,7 @@ def test_full_disks_move_copies_or_delay_the_save(make_cluster, full):
 
 
 @needs_root
-@pytest.mark.parametrize("action", ["delay_enter=1s", "delay_enter=20s", "error=EIO"])
+@pytest.mark.parametrize("action", [*long("delay_enter=1s"), "delay_enter=20s", "error=EIO"])
 def test_disk_that_is_slow_hangs_or_fails_to_sync(make_cluster, action):
     cluster = make_cluster(4).begin()
     with cluster.role("coordinator").at_each_sync(action):

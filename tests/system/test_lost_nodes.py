@@ -1,17 +1,18 @@
 """Nodes that crash or freeze, and nodes that only seem to."""
 
 import contextlib
-import glob
 import os
 import signal
+import subprocess
+from pathlib import Path
 
 import pytest
 
-from cluster import CORTEX, ENDLESS, JUMPERS
+from cluster import CORTEX, ENDLESS, JUMPERS, long
 from harness import Process, Scenario, plugin_for_tests, wait_until
-from networks import needs_root
+from networks import may_make_namespaces, needs_root
 
-ROLES = ["coordinator", "keeper", "worker"]
+ROLES = ["coordinator", *long("keeper", "worker")]
 
 
 @pytest.mark.parametrize("role", ROLES)
@@ -39,7 +40,7 @@ def test_frozen_node_wakes_up_and_changes_nothing(make_cluster, role):
 
 @needs_root
 @pytest.mark.parametrize("role", ["coordinator", "worker"])
-@pytest.mark.parametrize("sync", [1, 2, 3, 5])
+@pytest.mark.parametrize("sync", [2, *long(1, 3, 5)])
 def test_crash_inside_a_save(make_cluster, role, sync):
     cluster = make_cluster(5).begin(save_every=2)
     node = cluster.role(role)
@@ -151,10 +152,17 @@ def test_busy_node_on_one_core_is_not_taken_for_dead(make_cluster):
 
 def test_clocks_need_not_agree(make_cluster):
     cluster = make_cluster(4)
-    (library,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-    for node, offset in zip(cluster.nodes, ["-400d", "+400d", "+2h", "-30"], strict=True):
-        node.env = {"LD_PRELOAD": library, "FAKETIME": offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+    library = cluster.folder / "skewed_clock.so"
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", Path(__file__).with_name("skewed_clock.c"), "-o", library], check=True
+    )
+    day_s = 24 * 3600
+    for node, skew_s in zip(cluster.nodes, [-400 * day_s, 400 * day_s, 7200, -30], strict=True):
+        node.env = {"LD_PRELOAD": str(library), "SKEW_S": str(skew_s)}
+        if may_make_namespaces():
+            node.wrapper = ["unshare", "--time", f"--monotonic={abs(skew_s)}"]
     cluster.begin()
+    assert len({line[:4] for line in cluster.logged("listening on")}) == 3, "the logs should show three years"
     coordinator = cluster.role("coordinator")
     coordinator.kill()
     cluster.goes_on(cluster.without(coordinator))

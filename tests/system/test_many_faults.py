@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from cluster import CORTEX, JUMPERS
+from cluster import CORTEX, JUMPERS, long
 from networks import needs_root
 
 
@@ -34,9 +34,7 @@ def mend(cluster):
 
 
 @needs_root
-@pytest.mark.parametrize(
-    "seed", [0, 1, *(pytest.param(seed, marks=pytest.mark.long) for seed in range(2, 30))]
-)
+@pytest.mark.parametrize("seed", [2, *long(0, 1, *range(3, 30))])  # 2 once lost the model
 def test_rounds_of_random_faults(make_cluster, seed):
     draw = random.Random(seed)
     cluster = make_cluster(draw.randint(3, 7)).begin([JUMPERS, CORTEX][seed % 2])

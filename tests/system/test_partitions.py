@@ -2,15 +2,15 @@
 
 import pytest
 
-from cluster import CORTEX
+from cluster import CORTEX, long
 from harness import wait_until
 from networks import needs_root
 
 pytestmark = needs_root
 
 
-@pytest.mark.parametrize("role", ["coordinator", "worker"])
-@pytest.mark.parametrize("way", ["both", "mute", "deaf"])
+@pytest.mark.parametrize("role", [*long("coordinator"), "worker"])
+@pytest.mark.parametrize("way", [*long("both"), "mute", "deaf"])
 def test_node_that_is_cut_off_is_dropped_and_rejoins(make_cluster, role, way):
     cluster = make_cluster(5).begin()
     node = cluster.role(role)
@@ -25,7 +25,7 @@ def test_node_that_is_cut_off_is_dropped_and_rejoins(make_cluster, role, way):
     cluster.finish()
 
 
-@pytest.mark.parametrize("role", ["coordinator", "keeper"])
+@pytest.mark.parametrize("role", ["coordinator", *long("keeper")])
 def test_broken_link_between_two_nodes_that_both_reach_etcd(make_cluster, role):
     cluster = make_cluster(5).begin(CORTEX)
     one, other = cluster.role(role), cluster.role("worker")
@@ -38,7 +38,7 @@ def test_broken_link_between_two_nodes_that_both_reach_etcd(make_cluster, role):
     cluster.finish()
 
 
-@pytest.mark.parametrize("companion", ["worker", "keeper"])
+@pytest.mark.parametrize("companion", [*long("worker"), "keeper"])
 def test_minority_with_the_coordinator_publishes_nothing(make_cluster, companion):
     """Two machines could hold two copies. If both are keepers, they even have etcd's quorum."""
     cluster = make_cluster(5).begin()
@@ -72,7 +72,10 @@ def test_even_split_waits_until_it_heals(make_cluster):
 
 @pytest.mark.parametrize(
     "rule",
-    ["numgen random mod 100 lt 3 drop", "meta l4proto tcp numgen random mod 3000 0 reject with tcp reset"],
+    [
+        "numgen random mod 100 lt 3 drop",
+        *long("meta l4proto tcp numgen random mod 3000 0 reject with tcp reset"),
+    ],
 )
 def test_lost_packets_and_reset_connections(make_cluster, rule):
     cluster = make_cluster(4).begin()
