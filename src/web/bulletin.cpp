@@ -55,7 +55,14 @@ void Bulletin::post(ClusterStatus cluster) {
 
 void Bulletin::post(uint64_t run, const SavedStep& saved) {
   const std::lock_guard lock(mutex_);
-  if (is_latest(run)) news_.story.add(saved);
+  if (!is_latest(run)) return;
+  news_.story.add(saved);
+  // An announcement comes sooner than the next status, and the page should name one step throughout.
+  RunStatus& status = *news_.cluster.mutable_runs()->rbegin();
+  if (saved.step() <= status.saved_step()) return;
+  status.set_saved_step(saved.step());
+  status.set_agents(saved.agents());
+  status.set_digest(saved.digest());
 }
 
 void Bulletin::post(uint64_t run, const Rollback& recovery) {

@@ -23,7 +23,9 @@ std::shared_ptr<const PointCloud> CloudCache::latest() {
   const std::unique_lock reading(reading_, std::try_to_lock);
   const std::shared_ptr<const PointCloud> held = held_of(run.run());
   const bool outdated = run.has_saved_step() && (!held || held->step < run.saved_step());
-  if (reading && outdated && (run.phase() != RUN_ACTIVE || Clock::now() >= next_reading_)) read_next();
+  if (!reading || !outdated) return held;
+  const bool paced = run.phase() == RUN_ACTIVE || last_reading_failed_;
+  if (!paced || Clock::now() >= next_reading_) read_next();
   return held_of(run.run());
 }
 
@@ -33,6 +35,7 @@ std::shared_ptr<const PointCloud> CloudCache::held_of(uint64_t run) {
 }
 
 void CloudCache::read_next() {
+  last_reading_failed_ = false;
   try {
     const std::shared_ptr<SavedRun> run = open_();
     if (!model_ || run_of_model_ != run->record().id()) model_ = run->model();
@@ -43,6 +46,7 @@ void CloudCache::read_next() {
     cloud_ = cloud;
   } catch (const std::exception& error) {
     spdlog::warn("cannot read a sample of the saved step: {}", error.what());
+    last_reading_failed_ = true;
     next_reading_ = after_reading(static_cast<double>(limits_.read_bytes) / 4);
   }
 }

@@ -33,8 +33,9 @@ class CloudCache {
   Open open_;
   CloudLimits limits_;
 
-  std::mutex reading_;  ///< guards the next three
+  std::mutex reading_;  ///< guards the next four
   std::chrono::steady_clock::time_point next_reading_;
+  bool last_reading_failed_ = false;
   ModelPtr model_;  ///< is kept, since a plug-in is never unloaded
   uint64_t run_of_model_ = 0;
 

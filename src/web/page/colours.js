@@ -6,7 +6,6 @@ const distinct = [
   [240, 228, 66], [240, 112, 58], [122, 130, 245], [225, 230, 238],
 ];
 const ramp = [[84, 62, 160], [52, 120, 184], [36, 168, 152], [122, 209, 81], [253, 231, 37]];
-const absent = [86, 98, 116];
 
 export const css = (colour) => `rgb(${colour.map(Math.round).join(" ")})`;
 
@@ -40,9 +39,10 @@ function byValue(values) {
   return { colourOf: (value) => alongRamp((value - low) / (high - low || 1)), legend: [brief(low), bar, brief(high)] };
 }
 
+/** An agent that lacks the field gets null, so that it does not cover those that have it. */
 export function paint({ colour, values, kinds, owners }) {
   const names = new Map([["kind", kinds], ["owner", owners]]).get(colour);
   const { colourOf, legend } = names ? byName(names) : byValue(values);
-  if (values.includes(null)) legend.push(swatch(css(absent)), "has none");
-  return { colours: values.map((value) => (value === null ? absent : colourOf(value))), legend };
+  if (values.includes(null)) legend.push(" (kinds without this field are hidden)");
+  return { colours: values.map((value) => (value === null ? null : colourOf(value))), legend };
 }

@@ -41,7 +41,7 @@ function ballRadius() {
   const [sizeX, sizeY, sizeZ] = cloud.world_size;
   const outline = (sizeX * sizeY + sizeY * sizeZ + sizeZ * sizeX) / (sizeX ** 2 + sizeY ** 2 + sizeZ ** 2);
   const area = canvas.height ** 2 * view.zoom * outline * cloud.share_read ** (2 / 3);
-  return Math.min(Math.max(0.8 * Math.sqrt(area / colours.length) || 1, 1), 6);
+  return Math.min(Math.max(0.8 * Math.sqrt(area / colours.filter(Boolean).length) || 1, 1), 6);
 }
 
 function drawAgents(pen, project) {
@@ -50,6 +50,7 @@ function drawAgents(pen, project) {
   const nearest = new Float32Array(width * height).fill(Infinity);
   const pixels = ball(ballRadius());
   colours.forEach((colour, point) => {
+    if (!colour) return;
     const [x, y, depth] = project(cloud.x[point], cloud.y[point], cloud.z[point]);
     for (const [dx, dy, brightness] of pixels) {
       const column = Math.round(x) + dx;

@@ -61,6 +61,14 @@ TEST(Bulletin, PlacesRebalancesBetweenTheSavedStepsThatItSaw) {
             json::parse(R"([{"after_step": 10, "by_step": 20, "count": 3}])"));
 }
 
+TEST(Bulletin, NamesTheStepThatItsChartsEndWith) {
+  Bulletin bulletin;
+  bulletin.post(cluster_with(1, 5));
+  bulletin.post(1, saved_steps(1, 5));
+  bulletin.post(1, saved_steps(6, 10));
+  EXPECT_EQ(json::parse(bulletin.read(&News::to_json))["run"]["saved_step"], 10);
+}
+
 TEST(Bulletin, DoesNotMixTwoRuns) {
   Bulletin bulletin;
   bulletin.post(cluster_with(1));
