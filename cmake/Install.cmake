@@ -1,7 +1,7 @@
 # The program finds its files from its own place, so the build folder has the shape of an installation.
 foreach(folder include share)
   file(CREATE_LINK ${PROJECT_SOURCE_DIR}/${folder} ${PROJECT_BINARY_DIR}/${folder} SYMBOLIC)
-  install(DIRECTORY ${folder} DESTINATION .)
+  install(DIRECTORY ${folder} DESTINATION . USE_SOURCE_PERMISSIONS)
 endforeach()
 
 # The old kind of search path also serves the libraries' own needs, and those of plug-ins.

@@ -1,0 +1,82 @@
+"""A real Slurm whose nodes are loopback addresses of this machine. Nothing is installed."""
+
+import contextlib
+import getpass
+import os
+import socket
+import subprocess
+
+from harness import HALO, UNPACKED, free_port, wait_until
+
+PROGRAMS = UNPACKED / "usr" / "sbin"
+PLUGINS = UNPACKED / "usr" / "lib" / "x86_64-linux-gnu" / "slurm-wlm"
+SETTINGS = """
+ClusterName=test
+SlurmctldHost={machine}(127.0.0.1)
+SlurmctldPort={port}
+SlurmUser={user}
+SlurmdUser={user}
+AuthInfo=socket={folder}/munge
+PluginDir={plugins}
+StateSaveLocation={folder}/state
+SlurmdSpoolDir={folder}/spool-%n
+SlurmctldPidFile={folder}/controller.pid
+SlurmdPidFile={folder}/%n.pid
+ProctrackType=proctrack/linuxproc
+MpiDefault=none
+MailProg=/bin/true
+ReturnToService=2
+MessageTimeout=60
+PartitionName=all Nodes=ALL Default=YES
+"""
+
+
+class Slurm(contextlib.ExitStack):
+    """Use it in `with`."""
+
+    def __init__(self, folder, hosts):
+        super().__init__()
+        self.folder, self.hosts = folder, hosts
+        self.env = os.environ | {"SLURM_CONF": str(folder / "slurm.conf"), "LD_LIBRARY_PATH": str(PLUGINS)}
+        self.env["PATH"] = f"{HALO.parent}:{UNPACKED}/usr/bin:{os.environ['PATH']}"
+
+    def start(self):
+        folder = self.folder
+        folder.mkdir(parents=True)
+        names = {"machine": socket.gethostname().split(".")[0], "user": getpass.getuser()}
+        settings = SETTINGS.format(folder=folder, plugins=PLUGINS, port=free_port(), **names)
+        nodes = [f"NodeName={host} NodeAddr={host} Port={free_port()} CPUs=1\n" for host in self.hosts]
+        (folder / "slurm.conf").write_text("".join(nodes) + settings)
+
+        self.command(PROGRAMS / "mungekey", f"--keyfile={folder}/key")
+        files = [f"--{kind}-file={folder}/{kind}" for kind in ("key", "pid", "seed")]
+        self._daemon("munged", "--foreground", "--force", f"--socket={folder}/munge", *files)
+        wait_until((folder / "munge").exists, "munged")
+        self._daemon("slurmctld-wlm", "-D")
+        # slurmd gives its helper an environment of its own.
+        helper = folder / "slurmstepd"
+        helper.write_text(f'#!/bin/sh\nLD_LIBRARY_PATH={PLUGINS} exec {PROGRAMS}/slurmstepd-wlm "$@"\n')
+        helper.chmod(0o755)
+        for host in self.hosts:
+            self._daemon("slurmd-wlm", "-D", "-N", host, "-d", helper)
+        self.callback(self._end_jobs)
+        wait_until(
+            lambda: self.command("sinfo", "-h", "-o%T %D") == f"idle {len(self.hosts)}", "Slurm's nodes"
+        )
+
+    def _daemon(self, name, *arguments):
+        with (self.folder / f"{name}.log").open("a") as log:
+            daemon = subprocess.Popen([PROGRAMS / name, *arguments], env=self.env, stdout=log, stderr=log)
+        self.callback(daemon.wait)
+        self.callback(daemon.terminate)
+
+    def _end_jobs(self):
+        self.command("scancel", "--partition=all")
+        self.wait_until_idle()
+
+    def command(self, *words):
+        words = [str(word) for word in words]
+        return subprocess.check_output(words, env=self.env, cwd=self.folder, text=True).strip()
+
+    def wait_until_idle(self):
+        wait_until(lambda: not self.command("squeue", "-h"), "the jobs to end")

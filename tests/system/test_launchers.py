@@ -1,0 +1,99 @@
+"""The files of share/halo/cluster, with the real Slurm, Open MPI and systemd-analyze."""
+
+import dataclasses
+import os
+import shutil
+import signal
+import subprocess
+
+import pytest
+
+from harness import HALO, ROOT, Process, Scenario, free_port, halo, processes_using, reference, wait_until
+from slurm import Slurm
+
+EXAMPLES = ROOT / "share" / "halo" / "cluster"
+HOSTS = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
+ENDLESS = Scenario("jumpers", 10**9, "side=12 jump=5")
+
+
+@pytest.fixture
+def scratch(run_dir):
+    """The nodes' local disk."""
+    (run_dir / "scratch").mkdir(parents=True)
+    return run_dir / "scratch"
+
+
+@pytest.mark.long
+def test_a_slurm_job_archives_before_its_time_limit_and_the_next_goes_on(run_dir, scratch):
+    results = run_dir / "results"
+
+    def run_job(scenario, nodes):
+        # Slurm may send the signal up to a minute early.
+        limits = [f"--nodes={nodes}", "--time=3", "--signal=B:USR1@100"]
+        job = slurm.command(
+            "sbatch", "--parsable", *limits, EXAMPLES / "job.sbatch", results, *scenario.arguments()
+        )
+        slurm.wait_until_idle()
+        output = (slurm.folder / f"slurm-{job}.out").read_text()
+        assert "JobState=COMPLETED" in slurm.command("scontrol", "show", "job", job), output
+        assert list(scratch.iterdir()) == []
+        return output
+
+    with Slurm(run_dir / "slurm", HOSTS) as slurm:
+        slurm.env |= {"HALO_PORT": str(free_port()), "HALO_SCRATCH": str(scratch)}
+        slurm.start()
+        assert "Out of time" in run_job(ENDLESS, nodes=3)
+        reached = int((results / "latest").readlink().name.removeprefix("step-"))
+        assert reached > 0
+        whole = dataclasses.replace(ENDLESS, steps=reached + 100)
+        assert reference(whole).done["digest"] in run_job(whole, nodes=2)
+    assert (results / "latest").readlink().name == f"step-{whole.steps}"
+    halo("verify", results / "latest")
+
+
+@pytest.mark.long
+def test_a_cluster_from_mpirun_outlives_a_killed_node(run_dir, scratch):
+    no_ssh = run_dir / "rsh"
+    no_ssh.write_text(f'#!/bin/sh\nexport OMPI_MCA_orte_tmpdir_base={run_dir}/$1\nshift\nexec sh -c "$*"\n')
+    no_ssh.chmod(0o755)
+    env = {
+        "PATH": f"{HALO.parent}:{os.environ['PATH']}",
+        "HALO_PORT": str(free_port()),
+        "HALO_SCRATCH": str(scratch),
+    }
+    env |= {
+        "OMPI_MCA_plm_rsh_agent": str(no_ssh),
+        "OMPI_MCA_oob_tcp_if_include": "lo",
+        "OMPI_MCA_rtc": "^hwloc",
+    }
+    env |= {"OMPI_ALLOW_RUN_AS_ROOT": "1", "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1"}
+    cluster = f"--cluster={run_dir}/job/cluster.toml"
+    with Process(run_dir / "job", *HOSTS, program=EXAMPLES / "mpirun-cluster", env=env) as launcher:
+        try:
+            wait_until(lambda: launcher.lines, "the cluster file")
+            with Process(
+                "submit", *ENDLESS.arguments(), cluster, "--save-every=20", "--watch", "--json"
+            ) as job:
+                job.wait_for("saved")
+                nodes = processes_using(scratch).items()
+                os.kill(
+                    next(pid for pid, command in nodes if f"--machine {HOSTS[2]}" in command), signal.SIGKILL
+                )
+                back_to = job.wait_for("recovery")["from_step"]
+                saved = job.wait_for("saved", lambda event: event["step"] > back_to)
+                wait_until(
+                    lambda: halo("status", cluster).output.count("stepping") == 3, "the node to return"
+                )
+        finally:
+            launcher.popen.terminate()
+            launcher.finish(code=None)
+    assert saved["digest"] == reference(dataclasses.replace(ENDLESS, steps=saved["step"])).done["digest"]
+    wait_until(lambda: not processes_using(scratch), "the nodes to end")
+
+
+@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="needs systemd")
+def test_systemd_accepts_the_unit(tmp_path):
+    unit = tmp_path / "halo-node.service"
+    unit.write_text((EXAMPLES / unit.name).read_text().replace("/opt/halo/bin/halo", str(HALO)))
+    verdict = subprocess.run(["systemd-analyze", "verify", unit], capture_output=True, text=True)
+    assert (verdict.returncode, unit.name in verdict.stderr) == (0, False), verdict.stderr
