@@ -15,3 +15,11 @@
 | A model threw in step 21, and step 20 was never saved | The run failed at once, while that save was under way | It fails once all nodes have reached the step before, and its save is in |
 | 250 nodes on an overloaded machine rolled back again and again before their first step | Nodes that were busy making connections were dropped as silent, and each epoch made them all anew | Longer silences are borne after a false suspicion, and sound connections are kept |
 | `halo verify` reported one copy while a node was being drained, although it had read two | The count left out holders that are leaving | Readers are not told who is leaving |
+| After a pause or a cut, a client was told "the cluster has no run" (simulation, seeds 366 and 736) | A coordinator that had been replaced, and did not know it yet, answered from its old record | A request is answered only after a read of the store shows that the coordinator still holds office |
+| The same, after that fix (seed 847) | The coordinator was on the side of a partition that had etcd's quorum but not the witnesses', so its store said yes although it had been replaced | The keepers must confirm the generation too |
+| A step was announced with 1 or 0 copies (seed 364 and five more) | The population had died out, so the save had no pieces, and the count was taken from the model's file, whose holder was away | An empty state is wholly in the record, and is reported with the run's redundancy |
+| A seed did not replay | Protocol Buffers write maps in an order that differs between processes, so the compressed record's size, and then the simulated time to send it, differed | The record is serialised deterministically |
+| A node crashed during a save on a very slow disk (seed 178) | One piece failed and ended the save; a second piece then reported into the emptied list | An ended save ignores its pieces |
+| Old pieces stayed on a disk for ever (seed 107 and four more) | A copy that was on its way arrived after the last order to delete | The order is repeated every minute |
+| None; found by reading, while adding garbled messages | One flipped bit in a frame's epoch number would have made a node drop the early frames of all later epochs | The checksum is tested before the number is believed |
+| None; found by reading, while adding failing disks | After one failed write, a damaged copy could never be synced again, and was never removed either | It is given up once all of its replacement has arrived |

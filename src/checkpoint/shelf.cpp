@@ -102,6 +102,9 @@ void Shelf::complete(const ArrivalKey& key, uint64_t offset, Bytes tail, Calls::
     arrivals_.erase(key);
     return answer(reply_of(Reply::REFUSED, error.what()), {});
   }
+  // All of it has come, so what was left of a damaged copy is no longer worth keeping if this fails.
+  // Once a write to a file has failed, only removing it lets a later copy be synced.
+  damaged_.erase(piece.name);
   const auto confirm = [this, key, piece, answer] {
     arrivals_.erase(key);
     whole_[piece.name] = piece;

@@ -35,6 +35,8 @@ void DiskAuditor::audit(const Anchor& anchor) {
   if (record.runs().empty()) return;
   const size_t chapters = files_.chapters.size();
   files_ = RunFiles::of(*find_run(record));
+  if (run_ != find_run(record)->id()) saved_steps_.clear();
+  run_ = find_run(record)->id();
   if (files_.chapters.size() > chapters) findings_.count("the history gains a chapter");
   for (const Manifest& save : files_.saves) saved_steps_.insert(save.id.step);
 
@@ -85,7 +87,8 @@ bool DiskAuditor::can_spare(sim::Machine& machine, const std::string& path) cons
     if (!id || (!path.empty() && name != path)) return true;
     if (scenario_.loses_saves && !is_irreplaceable(name, *id)) return true;
     return std::ranges::any_of(world_.machines(), [&](sim::Machine& other) {
-      return &other != &machine && has_sound_copy(other, name);
+      return &other != &machine && has_sound_copy(other, name) &&
+             !doubted_.contains(other.drive().durable(name));
     });
   });
 }
@@ -95,6 +98,11 @@ void DiskAuditor::note_loss(sim::Machine& machine, const sim::Drive::Image& imag
     const auto kept = image.find(path);
     if (kept == image.end() || kept->second != bytes) ++destroyed_copies_[path];
   }
+}
+
+void DiskAuditor::note_doubt(sim::Machine& machine, const std::string& path) {
+  const std::shared_ptr<const Bytes> bytes = machine.drive().durable(path);
+  if (bytes && doubted_.insert(bytes).second) ++destroyed_copies_[path];
 }
 
 void DiskAuditor::note_damage(sim::Machine& machine, const std::string& path) {

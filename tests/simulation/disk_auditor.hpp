@@ -32,6 +32,8 @@ class DiskAuditor {
   bool can_spare(sim::Machine& machine, const std::string& path = "") const;
   /// To be told before the machine's disk goes back to `image`.
   void note_loss(sim::Machine& machine, const sim::Drive::Image& image = {});
+  /// To be told when writing or syncing the file fails. Its node may then give the copy up.
+  void note_doubt(sim::Machine& machine, const std::string& path);
   /// To be told after the file was removed, or a bit of it flipped.
   void note_damage(sim::Machine& machine, const std::string& path);
 
@@ -45,10 +47,12 @@ class DiskAuditor {
   uint64_t newest_generation_ = 0;
   Store::Revision newest_revision_ = 0;
   uint64_t newest_version_ = 0;
+  uint64_t run_ = 0;
   RunFiles files_;
   std::set<uint64_t> saved_steps_;
   std::map<std::string, size_t> destroyed_copies_;
   std::set<std::shared_ptr<const Bytes>> damaged_;
+  std::set<std::shared_ptr<const Bytes>> doubted_;
 };
 
 }  // namespace halo::simulation

@@ -180,6 +180,14 @@ bool Nemesis::damage(Machine& machine, const std::string& path, bool removes) {
   return true;
 }
 
+void Nemesis::make_disk_fail(Machine& machine) {
+  machine.faults.disk_fails = [this, &machine, rate = random_.fraction()](const std::string& path) {
+    if (!random_.chance(rate) || !cluster_.auditor.can_spare(machine, path)) return false;
+    cluster_.auditor.note_doubt(machine, path);
+    return true;
+  };
+}
+
 /// The crash makes sure that the piece is needed.
 bool Nemesis::lose_a_piece(Machine& victim) {
   const std::vector<Piece> pieces = cluster_.auditor.last_saved_pieces();

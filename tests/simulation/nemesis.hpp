@@ -48,6 +48,7 @@ class Nemesis {
   bool swap_disk(Machine& machine, const sim::Drive::Image& image);
   bool damage_a_file(Machine& machine, bool removes);
   bool damage(Machine& machine, const std::string& path, bool removes);
+  void make_disk_fail(Machine& machine);
   bool lose_a_piece(Machine& victim);
 
   Cluster& cluster_;

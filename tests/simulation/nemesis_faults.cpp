@@ -92,6 +92,9 @@ void Nemesis::list_disk_faults() {
       "full disk", 3, [](Machine& victim) { victim.drive().capacity_bytes = victim.drive().used_bytes(); },
       [](Machine& victim) { victim.drive().capacity_bytes = sim::Drive().capacity_bytes; });
   add(
+      "failing disk", 3, [this](Machine& victim) { make_disk_fail(victim); },
+      [](Machine& victim) { victim.faults.disk_fails = nullptr; });
+  add(
       "slow disk", 2, [](Machine& victim) { victim.faults.disk_slowdown = 500; },
       [](Machine& victim) { victim.faults.disk_slowdown = 1; });
   faults_.push_back({"flipped bit", 5, [this](Machine& victim) { return damage_a_file(victim, false); }});

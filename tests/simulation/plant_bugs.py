@@ -37,6 +37,7 @@ BUGS = {
     ],
     "accept frames of an old epoch": [
         ("cluster/node/node.cpp", "epoch == participant_->epoch()", "epoch <= participant_->epoch()"),
+        ("cluster/node/participant.cpp", "services_.network.disconnect(peer, Lane::halo);", "(void)peer;"),
         ("exchange/links.cpp", " || header.epoch != own_.epoch", ""),
         ("exchange/links.cpp", "header.part != received_[header.sender]++", "false"),
     ],

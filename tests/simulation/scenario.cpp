@@ -71,6 +71,8 @@ Scenario::Scenario(uint64_t chosen_seed) : seed(chosen_seed) {
   conditions.disk.most = 1ms * one_of(random, {2, 10, 50});
   faults = is_large ? 1 + random.below(3) : random.chance(0.03) ? 0 : 1 + random.below(14);
   loses_saves = random.chance(0.25);
+  has_forerunner = !is_large && random.chance(0.15);
+  if (definition.steps() >= 100) faults *= 3;
 }
 
 std::string Scenario::describe() const {

@@ -22,6 +22,7 @@ struct Scenario {
   size_t late_nodes = 0;  ///< the last ones, which join when a fault or the end of the faults starts them
   size_t keepers = 3;
   RunDefinition definition;
+  bool has_forerunner = false;  ///< a short run that goes first, and is forgotten for this one
   bool imports = false;
   uint64_t extra_steps = 0;  ///< by which the finished run is extended
   NodeOptions node_options;

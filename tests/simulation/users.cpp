@@ -12,7 +12,8 @@ Users::Users(const Scenario& scenario, Cluster& cluster, const Truth& truth, Fin
       submitter_(cluster.world.add_client("submitter")),
       rescuer_(cluster.world.add_client("rescuer")),
       verifier_(cluster.world.add_client("verifier")),
-      steering_(make_client(cluster, cluster.world.add_client("operator").process())) {
+      steering_(make_client(cluster, cluster.world.add_client("operator").process())),
+      forerunner_is_due_(scenario.has_forerunner) {
   for (const char* name : {"watcher-1", "watcher-2"})
     watchers_.emplace_back(name, cluster, truth, history_, findings);
   submit();
@@ -23,26 +24,38 @@ bool Users::are_satisfied() const {
       watchers_, [this](const Watcher& one) { return one.done_at() == truth_.states.size() - 1; });
 }
 
-void Users::submit() {
+Submission Users::submission() const {
   Submission submission{scenario_.definition, truth_.plugin};
   if (scenario_.imports) {
     submission.model = truth_.model;
     submission.next_parcel = [parcel = truth_.first_parcel]() mutable { return std::exchange(parcel, {}); };
   }
-  make_client(cluster_, submitter_.restart())
-      .submit(std::move(submission), [this](const Answer<RunStatus>& answer) {
-        if (answer.refusal) {
-          findings_.expect(!answer.refusal->bad_input, "the submission was refused: {}",
-                           answer.refusal->text);
-          findings_.count("a submission is given up and repeated");
-          return cluster_.world.after(1s, [this] { submit(); });
-        }
-        const uint64_t earlier = std::exchange(run_, answer.value.run());
-        findings_.expect(earlier == 0 || earlier == run_, "a repeated submission made a second run");
-        if (earlier != 0) return;
-        for (Watcher& watcher : watchers_) watcher.restart();
-        steer();
-      });
+  if (forerunner_is_due_) {
+    submission.definition.set_seed(~scenario_.definition.seed());
+    submission.definition.set_steps(truth_.first_step + 3);
+  }
+  submission.forget_earlier_runs = !forerunner_is_due_;
+  return submission;
+}
+
+void Users::submit() {
+  make_client(cluster_, submitter_.restart()).submit(submission(), [this](const Answer<RunStatus>& answer) {
+    if (answer.refusal) {
+      findings_.expect(!answer.refusal->bad_input, "the submission was refused: {}", answer.refusal->text);
+      findings_.count("a submission is refused or given up, and repeated");
+    } else if (!std::exchange(forerunner_is_due_, false)) {
+      return accepted(answer.value.run());
+    }
+    submitter_.process().loop().after(1s, [this] { cluster_.world.after({}, [this] { submit(); }); });
+  });
+}
+
+void Users::accepted(uint64_t run) {
+  const uint64_t earlier = std::exchange(run_, run);
+  findings_.expect(earlier == 0 || earlier == run_, "a repeated submission made a second run");
+  if (earlier != 0) return;
+  for (Watcher& watcher : watchers_) watcher.restart();
+  steer();
 }
 
 /// Works from the status each time, because a request that was given up may still take effect.

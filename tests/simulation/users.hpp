@@ -31,6 +31,8 @@ class Users {
   };
 
   void submit();
+  Submission submission() const;
+  void accepted(uint64_t run);
   void steer();
   void verify_each(Client& client, const HoldersPtr& holders, std::vector<Check> checks,
                    std::function<void()> done);
@@ -45,6 +47,7 @@ class Users {
   sim::Machine& rescuer_;
   sim::Machine& verifier_;
   Client& steering_;
+  bool forerunner_is_due_;
   uint64_t run_ = 0;
   bool wants_stop_ = false;
   size_t drains_ = 0;

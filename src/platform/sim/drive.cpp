@@ -56,6 +56,11 @@ std::error_code Drive::replace(const std::string& path, Bytes bytes) {
   return {};
 }
 
+void Drive::spoil(const std::string& path) {
+  const auto found = files_.find(path);
+  if (found != files_.end()) found->second.write_failed = true;
+}
+
 void Drive::remove(const std::string& path) {
   const auto removed = files_.extract(path);
   if (!removed.empty()) used_bytes_ -= removed.mapped().contents().size();

@@ -8,17 +8,17 @@ SimDisk::SimDisk(Process& process) : process_(process), drive_(process.machine()
 
 void SimDisk::write(const std::string& path, uint64_t offset, std::shared_ptr<const Bytes> bytes, Done done) {
   enqueue_change(
-      bytes->size(), [=, this] { return drive_.write(path, offset, bytes); }, std::move(done));
+      path, bytes->size(), [=, this] { return drive_.write(path, offset, bytes); }, std::move(done));
 }
 
 void SimDisk::sync(const std::string& path, Done done) {
   enqueue_change(
-      0, [this, path] { return drive_.sync(path); }, std::move(done));
+      path, 0, [this, path] { return drive_.sync(path); }, std::move(done));
 }
 
 void SimDisk::replace(const std::string& path, Bytes bytes, Done done) {
   enqueue_change(
-      bytes.size(), [this, path, bytes] { return drive_.replace(path, bytes); }, std::move(done));
+      path, bytes.size(), [this, path, bytes] { return drive_.replace(path, bytes); }, std::move(done));
 }
 
 void SimDisk::read(const std::string& path, uint64_t offset, uint64_t count,
@@ -61,9 +61,17 @@ void SimDisk::enqueue(uint64_t bytes, Loop::Task task) {
   world.schedule(busy_until_, &process_, std::move(task));
 }
 
-void SimDisk::enqueue_change(uint64_t bytes, std::function<std::error_code()> change, Done done) {
+void SimDisk::enqueue_change(const std::string& path, uint64_t bytes, std::function<std::error_code()> change,
+                             Done done) {
   const auto error = std::make_shared<std::error_code>();
-  enqueue(bytes, [error, change = std::move(change)] { *error = change(); });
+  enqueue(bytes, [this, path, error, change = std::move(change)] {
+    const auto& fails = process_.machine().faults.disk_fails;
+    if (fails && fails(path)) {
+      *error = make_error_code(std::errc::io_error);
+      return drive_.spoil(path);
+    }
+    *error = change();
+  });
   enqueue(0, [error, done = std::move(done)] { done(*error); });
 }
 

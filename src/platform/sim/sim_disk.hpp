@@ -27,7 +27,8 @@ class SimDisk final : public Disk {
 
  private:
   void enqueue(uint64_t bytes, Loop::Task task);
-  void enqueue_change(uint64_t bytes, std::function<std::error_code()> change, Done done);
+  void enqueue_change(const std::string& path, uint64_t bytes, std::function<std::error_code()> change,
+                      Done done);
 
   Process& process_;
   Drive& drive_;
