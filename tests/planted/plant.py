@@ -26,6 +26,8 @@ def configure(scratch):
     archive = subprocess.run(["git", "-C", ROOT, "archive", "HEAD"], check=True, capture_output=True).stdout
     subprocess.run(["tar", "-x", "-C", scratch / "source"], input=archive, check=True)
     quietly("cmake", "-S", scratch / "source", "-B", scratch / "build", "-G", "Ninja")
+    (scratch / "build/bin").mkdir(exist_ok=True)
+    shutil.copy(ROOT / "build/bin/etcd", scratch / "build/bin")
 
 
 def quietly(*command):
@@ -46,7 +48,6 @@ def build(scratch, bug):
     quietly(*patch, "--reverse")
     shutil.rmtree(scratch / bug, ignore_errors=True)
     shutil.copytree(scratch / "build/bin", scratch / bug / "bin")
-    shutil.copy(ROOT / "build/bin/etcd", scratch / bug / "bin")
     for shared in ("lib", "include"):
         (scratch / bug / shared).symlink_to(scratch / "build" / shared)
 
@@ -76,7 +77,7 @@ def check(folder):
         "--out",
         folder / "campaign",
     ]
-    campaign += ["--faults", "24", "--clusters", "2", "--size", "0.2", "--patience", "45"]
+    campaign += ["--faults", "24", "--clusters", "2", "--size", "0.2", "--patience", "75"]
     cells = [
         ", ".join(filter(None, units)),
         complaint(folder / "simulation.log", simulate, r"^\d+ schedules, (.*)"),

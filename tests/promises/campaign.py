@@ -21,6 +21,7 @@ from recorder import Recorder
 from workloads import OWN_MODELS, workloads
 
 MACHINES = 5
+DYING_WITH_US = ["setpriv", "--pdeathsig", "KILL"]
 OWN_NAMESPACES = ["unshare", "--mount", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
 CLIENTS_ON_MACHINES = ("fickle watcher", "latecomer", "onlooker", "repeater")  # the others reach every node
 
@@ -66,7 +67,7 @@ def strike_clusters(options):
         subprocess.run(build, check=True, stdout=subprocess.DEVNULL)
     seeds = range(options.seed, options.seed + options.clusters)
     share = -(-options.faults // options.clusters)
-    again = [*OWN_NAMESPACES, sys.executable, *sys.argv, "--inside", "--faults", str(share)]
+    again = [*DYING_WITH_US, *OWN_NAMESPACES, sys.executable, *sys.argv, "--inside", "--faults", str(share)]
     clusters = [subprocess.Popen([*again, "--seed", str(seed)]) for seed in seeds]
     codes = [cluster.wait() for cluster in clusters]
     broken = checker.report([options.out / f"seed-{seed}" / "record.jsonl" for seed in seeds])
