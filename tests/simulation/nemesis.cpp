@@ -16,6 +16,12 @@ keeping::Saved witnessed_by(sim::Machine& machine) {
   }
 }
 
+/// With four or more, docs/faults.md promises to go on without any one of them.
+bool has_few_witnesses(sim::Machine& machine) {
+  const keeping::Record record = witnessed_by(machine).record();
+  return record.witnesses_size() <= 3 || (!record.outgoing().empty() && record.outgoing_size() <= 3);
+}
+
 }  // namespace
 
 Nemesis::Nemesis(const Scenario& scenario, Cluster& cluster, Users& users, Findings& findings)
@@ -117,7 +123,8 @@ void Nemesis::call_operator_if_asked() {
   world_.after(2min, [this] {
     const bool may_wait = destroyed_before_founding_ || caused_ > 1;
     const bool asks = std::ranges::any_of(cluster_.keepers_waiting, [this](const auto& entry) {
-      return entry.first != destroyed_ && entry.second.find(destroyed_->address()) != std::string::npos;
+      return entry.first != destroyed_ && entry.second.find(destroyed_->address()) != std::string::npos &&
+             has_few_witnesses(*cluster_.machines[entry.first->index()]);
     });
     if (may_wait && asks) users_.declare_gone(*destroyed_);
     call_operator_if_asked();
