@@ -24,7 +24,7 @@ LONGEST_CHECK_S = 1200
 def configure(scratch):
     (scratch / "source").mkdir(parents=True, exist_ok=True)
     archive = subprocess.run(["git", "-C", ROOT, "archive", "HEAD"], check=True, capture_output=True).stdout
-    subprocess.run(["tar", "-x", "-C", scratch / "source"], input=archive, check=True)
+    subprocess.run(["tar", "-x", "--touch", "-C", scratch / "source"], input=archive, check=True)
     quietly("cmake", "-S", scratch / "source", "-B", scratch / "build", "-G", "Ninja")
     (scratch / "build/bin").mkdir(exist_ok=True)
     shutil.copy(ROOT / "build/bin/etcd", scratch / "build/bin")
