@@ -23,3 +23,4 @@
 | Old pieces stayed on a disk for ever (seed 107 and four more) | A copy that was on its way arrived after the last order to delete | The order is repeated every minute |
 | None; found by reading, while adding garbled messages | One flipped bit in a frame's epoch number would have made a node drop the early frames of all later epochs | The checksum is tested before the number is believed |
 | None; found by reading, while adding failing disks | After one failed write, a damaged copy could never be synced again, and was never removed either | It is given up once all of its replacement has arrived |
+| With two disks of three full, the run waited because too few machines "have room", which could as well have meant memory | The words | They name the disks |

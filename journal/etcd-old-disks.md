@@ -107,7 +107,7 @@ need not be synced, and etcd then cannot be held up behind a checkpoint on the s
 securing anchors all the time. The check is that each generation carries every anchor that any earlier one
 ever secured, also afterwards, and that all nodes go on once the faults end.
 5,000 schedules (`HALO_KEEPER_SEEDS=1000:5000`; 26,012 foundings, 15,802 promotions, 32,000 old or empty
-disks) found no violation and no hang. To see what that is worth, bugs were planted one at a time:
+disks) found no violation and no hang, nor did 5,000 others (`10000:5000`) after the last change. To see what that is worth, bugs were planted one at a time:
 
 | Planted bug | Of 250 schedules | Other tests that fail |
 | --- | --- | --- |
@@ -120,3 +120,7 @@ disks) found no violation and no hang. To see what that is worth, bugs were plan
 
 The last two rows are the lesson. Stewards step down by timeout long before those rules matter, so random
 faults hardly ever reach them, and they need tests aimed at the very message.
+
+With real processes and etcd, `tests/system/test_{lost_nodes,lost_disks,partitions,many_faults}.py` cause each
+fault of docs/faults.md in network namespaces, and hold every client's record against the reference. They cannot
+lose unsynced writes; only the simulator does that. What they found is in [bugs.md](bugs.md).

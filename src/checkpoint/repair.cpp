@@ -95,9 +95,10 @@ void Repair::end(const Work& work, bool met) {
       return holder == nullptr || holder->leaving;
     });
   } else if (result_.failure.empty()) {
-    result_.failure = fmt::format("cannot keep {} on {} {}: {}", piece.name, redundancy_.copies,
-                                  redundancy_.share_machines ? "nodes" : "machines",
-                                  work.reason.empty() ? "too few are there that have room" : work.reason);
+    result_.failure =
+        fmt::format("cannot keep {} on {} {}: {}", piece.name, redundancy_.copies,
+                    redundancy_.share_machines ? "nodes" : "machines",
+                    work.reason.empty() ? "too few are there with room on their disks" : work.reason);
   }
 }
 
