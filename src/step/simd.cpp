@@ -48,8 +48,28 @@ HWY_INLINE hn::Mask<Words> near(const CellView& cells, hn::Vec<Words> own, hn::V
   return hn::RebindMask(Words(), hn::Lt(squares, hn::Set(Ints(), cells.limit)));
 }
 
+#if HWY_TARGET == HWY_AVX2
+/// For each mask of eight lanes, the numbers of the lanes that are set, a byte each. Highway 1.0 has such
+/// a table for its Compress, but g++ copies all of it to the stack in every call.
+constexpr auto lanes_set = [] {
+  std::array<uint64_t, 256> table{};
+  for (size_t mask = 0; mask < table.size(); ++mask) {
+    for (size_t lane = lanes; lane-- > 0;) {
+      if ((mask >> lane & 1) != 0) table[mask] = table[mask] << 8 | lane;
+    }
+  }
+  return table;
+}();
+#endif
+
 HWY_INLINE uint32_t* append(hn::Vec<Words> agents, hn::Mask<Words> hits, uint32_t* out) {
+#if HWY_TARGET == HWY_AVX2
+  const uint64_t& set = lanes_set[static_cast<uint32_t>(_mm256_movemask_ps(_mm256_castsi256_ps(hits.raw)))];
+  const __m256i from = _mm256_cvtepu8_epi32(_mm_loadl_epi64(reinterpret_cast<const __m128i*>(&set)));
+  hn::StoreU(hn::Vec<Words>{_mm256_permutevar8x32_epi32(agents.raw, from)}, Words(), out);
+#else
   hn::StoreU(hn::Compress(agents, hits), Words(), out);
+#endif
   return out + hn::CountTrue(Words(), hits);
 }
 
