@@ -63,13 +63,14 @@ class Agent : public Random {
       const uint32_t place = *guess;
       if (place < crowd.count && crowd.ids[place] == id) [[likely]] {
         const size_t at = place * crowd.stride;
-        Vec3 offset = nearest_image(Vec3{crowd.x[at], crowd.y[at], crowd.z[at]} - position_, batch_.period);
+        Vec3 offset = Vec3{crowd.x[at], crowd.y[at], crowd.z[at]} - position_;
         const double distance_squared = dot(offset, offset);
-        if (!(distance_squared < world_.radius * world_.radius)) return {};
-        return {crowd, {offset, distance_squared, place}};
+        if (distance_squared < batch_.plainly_near) [[likely]] {
+          return {crowd, {offset, distance_squared, place}};
+        }
       }
     }
-    detail::Sighting found;
+    detail::Sighting found{.index = guess != nullptr ? *guess : 0U};
     if (!batch_.host->find(index_, kind, id, found)) return {};
     if (guess != nullptr) *guess = static_cast<uint16_t>(found.index);
     return {batch_.host->crowd(kind), found};
@@ -111,6 +112,7 @@ class Agent : public Random {
 
   template <class Message>
   Inbox<Message> messages() const {
+    if (batch_.has_letters != nullptr && batch_.has_letters[index_] == 0) return {{}, 0};
     return {batch_.host->inbox(index_), world_.letter_bytes()};
   }
 

@@ -5,12 +5,22 @@
 #include <numeric>
 
 namespace halo {
+namespace {
+
+double plainly_near(const Domain& domain) {
+  const Vec3 half = 0.5 * domain.period();
+  const double distance = std::min({domain.radius(), half.x, half.y, half.z});
+  return distance * distance;
+}
+
+}  // namespace
 
 BlockStepper::BlockStepper(const Model& model, const Kernels& kernels, uint64_t seed)
     : model_(model),
       kernels_(kernels),
       seed_(seed),
       letter_bytes_(model.world.letter_bytes()),
+      plainly_near_(plainly_near(model.domain)),
       surroundings_(model, kernels),
       pair_sums_(model, kernels, surroundings_),
       zones_(model.world.kinds.size()),
@@ -43,9 +53,21 @@ void BlockStepper::step(Block& block, uint64_t state, const GridSet& grids, Outb
            (zone = static_cast<uint8_t*>(std::memchr(zone, gone, zones + count - zone))) != nullptr; ++zone) {
         *zone = move_with_care(zone - zones);
       }
+      detail::with_simd(kernels_.simd, [&] { publish(count, zones); });
     }
   }
-  for (uint32_t kind = 0; kind < block.kinds.size(); ++kind) remove_and_publish(kind);
+  for (uint32_t kind = 0; kind < block.kinds.size(); ++kind) remove_gone(kind);
+}
+
+const uint8_t* BlockStepper::mark_letters(size_t count) {
+  has_letters_.fill(0);
+  for (; next_mailbox_ < block_->mailboxes.size(); ++next_mailbox_) {
+    const Block::Mailbox& mailbox = block_->mailboxes[next_mailbox_];
+    if (mailbox.kind != kind_ || mailbox.agent >= first_ + count) break;
+    has_letters_[mailbox.agent - first_] = 1;
+    mailboxes_[mailbox.agent - first_] = &mailbox;
+  }
+  return has_letters_.data();
 }
 
 void BlockStepper::run_rules(size_t count) {
@@ -72,8 +94,9 @@ void BlockStepper::run_rules(size_t count) {
   if (Array<detail::Guesses>& guesses = block_->kinds[kind_].guesses; guesses.size() == table.size()) {
     batch.guesses = guesses.data() + first_;
     batch.crowds = surroundings_.crowds();
-    batch.period = model_.domain.period();
+    batch.plainly_near = plainly_near_;
   }
+  batch.has_letters = mark_letters(count);
   try {
     model_.rules->step(model_.world, batch, kernels_.simd);
   } catch (...) {
@@ -144,29 +167,43 @@ uint8_t BlockStepper::move_with_care(size_t agent) {
   return static_cast<uint8_t>(block_->zones.at(*placed));
 }
 
-void BlockStepper::remove_and_publish(uint32_t kind) {
+void BlockStepper::remove_gone(uint32_t kind) {
   AgentTable& table = block_->kinds[kind].agents;
-  uint8_t* const zones = zones_[kind].data();
+  Array<detail::Guesses>& guesses = block_->kinds[kind].guesses;
+  const uint8_t* const zones = zones_[kind].data();
   for (size_t end = table.size(); end > 0;) {
     const auto* last = static_cast<const uint8_t*>(memrchr(zones, gone, end));
     if (last == nullptr) break;
     end = last - zones;
-    zones[end] = zones[table.size() - 1];
+    if (guesses.size() == table.size()) {
+      guesses[end] = guesses.back();
+      guesses.resize(table.size() - 1);
+    }
     table.remove(end);
   }
   table.trim();
+}
 
-  const size_t agents = table.size();
-  in_rim_.resize(agents);
-  uint32_t* const in_rim = in_rim_.data();
+// It is done batch by batch, while what is copied is still in the nearest cache.
+void BlockStepper::publish(size_t count, const uint8_t* zones) {
+  std::array<uint8_t, batch_agents> in_rim;
   const uint64_t read_zones = block_->read_zones.to_ulong();
-  size_t count = 0;
-  for (uint32_t agent = 0; agent < agents; ++agent) {
-    in_rim[count] = agent;
-    count += read_zones >> zones[agent] & 1;
+  size_t published = 0;
+  for (size_t agent = 0; agent < count; ++agent) {
+    in_rim[published] = static_cast<uint8_t>(agent);
+    published += read_zones >> zones[agent] & 1;
   }
-  for (const uint32_t agent : std::span(in_rim, count))
-    block_->publish(kind, agent, zones[agent], state_ + 1);
+  Block::Kind& kind = block_->kinds[kind_];
+  const RowFormat format = kind.agents.format;  // copies that the stores below cannot alias
+  const AgentColumns agents = kind.agents.columns(first_, count);
+  const std::byte* const visible = kind.agents.shown(first_);
+  Bytes* const rim = kind.rim[(state_ + 1) % 2].data();
+  for (const size_t agent : std::span(in_rim).first(published)) {
+    std::byte* const row = rim[zones[agent]].extend(format.ghost_bytes);
+    detail::prefetch(row, 512, format.ghost_bytes);
+    format.write_ghost(row, agents.ids[agent], agents.position(agent),
+                       visible + agent * format.visible_bytes);
+  }
 }
 
 Culprit BlockStepper::culprit(size_t agent) const {
@@ -193,16 +230,9 @@ detail::SumTable BlockStepper::pair_sums(uint32_t sum) {
 }
 
 ByteView BlockStepper::inbox(size_t agent) {
-  // Agents ask in the order of the mailboxes.
-  const std::pair wanted{kind_, static_cast<uint32_t>(first_ + agent)};
-  for (; next_mailbox_ < block_->mailboxes.size(); ++next_mailbox_) {
-    const Block::Mailbox& mailbox = block_->mailboxes[next_mailbox_];
-    const std::pair found{mailbox.kind, mailbox.agent};
-    if (found > wanted) break;
-    if (found == wanted)
-      return ByteView(block_->letters).subspan(mailbox.first * letter_bytes_, mailbox.count * letter_bytes_);
-  }
-  return {};
+  if (has_letters_[agent] == 0) return {};
+  const Block::Mailbox& mailbox = *mailboxes_[agent];
+  return ByteView(block_->letters).subspan(mailbox.first * letter_bytes_, mailbox.count * letter_bytes_);
 }
 
 void BlockStepper::send(const Letter& letter, ByteView fields) { outbox_->add_letter(letter, fields); }

@@ -24,12 +24,14 @@ class BlockStepper final : detail::Host {
   /// Rules run on so many agents at a time, so that their inputs and outputs stay in the nearest cache.
   static constexpr size_t batch_agents = 256;
   /// In place of a zone, for an agent that has died or left.
-  static constexpr uint8_t gone = 255;
+  static constexpr uint8_t gone = 63;
 
+  const uint8_t* mark_letters(size_t count);
   void run_rules(size_t count);
   void move_inside_block(size_t count, uint8_t* zones);
   uint8_t move_with_care(size_t agent);
-  void remove_and_publish(uint32_t kind);
+  void publish(size_t count, const uint8_t* zones);
+  void remove_gone(uint32_t kind);
   Culprit culprit(size_t agent) const;
 
   std::span<const detail::Sighting> neighbours(size_t agent, uint32_t kind, double range) override;
@@ -48,6 +50,7 @@ class BlockStepper final : detail::Host {
   Kernels kernels_;
   uint64_t seed_;
   size_t letter_bytes_;
+  double plainly_near_;
   Surroundings surroundings_;
   PairSums pair_sums_;
 
@@ -66,7 +69,8 @@ class BlockStepper final : detail::Host {
 
   std::vector<Array<uint8_t>> zones_;  ///< for each kind and agent, where it is after its move
   std::vector<bool> follows_links_;    ///< for each kind, whether its rule has ever called find
-  Array<uint32_t> in_rim_;
+  std::array<uint8_t, batch_agents> has_letters_;
+  std::array<const Block::Mailbox*, batch_agents> mailboxes_;  ///< of those that have letters
   alignas(64) std::array<detail::RandomWords, batch_agents> random_;
   alignas(64) std::array<double, batch_agents> to_x_, to_y_, to_z_;
   alignas(64) std::array<uint8_t, batch_agents> dead_;

@@ -10,6 +10,19 @@ double cells_along(const Window& window, size_t axis, double side) {
   return window.collapsed[axis] ? 1 : std::floor(2 * window.half[axis] / side * (1 + 1e-6)) + 1;
 }
 
+/// Replaces each count by the sum of those before it, four at a time. Up to three at the end stay.
+void sum_before(uint32_t* counts, const uint32_t* end) {
+  using Four = uint32_t __attribute__((vector_size(16), aligned(4), may_alias));
+  const Four none{};
+  for (Four total{}; counts + 4 <= end; counts += 4) {
+    Four& four = *reinterpret_cast<Four*>(counts);
+    Four sums = four + __builtin_shufflevector(four, none, 4, 0, 1, 2);
+    sums += __builtin_shufflevector(sums, none, 4, 4, 0, 1);
+    four = total + sums - four;
+    total += __builtin_shufflevector(sums, none, 3, 3, 3, 3);
+  }
+}
+
 }  // namespace
 
 double CellIndex::cell_side(const Window& window, size_t count, double range) {
@@ -34,6 +47,7 @@ void CellIndex::build(const Window& window, std::span<const Point> points, size_
                    window.half[axis] * scale + ticks_per_cell + 1e-6};
     counts[axis] = static_cast<uint32_t>(cells_along(window, axis, side)) + 2;
   }
+  window_ = window;
   side_ = side;
   row_cells_ = counts[0];
   slab_cells_ = counts[0] * counts[1];
@@ -46,12 +60,12 @@ void CellIndex::build(const Window& window, std::span<const Point> points, size_
   uint32_t* const cells = unsorted_cells_.data();
   detail::with_simd(simd, [&] { locate(points, own, cells, unsorted_codes_.data()); });
 
-  // A counting sort. One spare row lets the outermost cell be searched from, should rounding fill it.
-  starts_.assign(size_t{slab_cells_} * (counts[2] + 1) + row_cells_ + CellView::overrun, 0);
-  uint32_t* const next = starts_.data() + 1;
+  // A counting sort. Spare cells let a wide search start from the outermost, should rounding fill it.
+  spare_cells_ = 2 * (slab_cells_ + row_cells_ + 1);
+  starts_.assign(size_t{slab_cells_} * counts[2] + 2 * size_t{spare_cells_} + CellView::overrun, 0);
+  uint32_t* const next = starts_.data() + spare_cells_ + 1;
   for (size_t i = 0; i < count; ++i) ++next[cells[i]];
-  uint32_t total = 0;
-  for (uint32_t& start : starts_) total += std::exchange(start, total);
+  sum_before(next, starts_.end());
   for (uint32_t i = 0; i < count; ++i) {
     const uint32_t place = next[cells[i]]++;
     cells_[place] = cells[i];
@@ -63,8 +77,9 @@ void CellIndex::build(const Window& window, std::span<const Point> points, size_
 CellView CellIndex::view(double range) const {
   // Rounding down to ticks changes each of the three differences by less than one.
   const double ticks = range / side_ * ticks_per_cell + 1.74;
-  return {starts_.data(), codes_.data(), agents_.data(),
-          row_cells_,     slab_cells_,   static_cast<int32_t>(ticks * ticks) + 1};
+  return {
+      starts_.data() + spare_cells_,           codes_.data(),         agents_.data(), row_cells_, slab_cells_,
+      static_cast<int32_t>(ticks * ticks) + 1, range > narrow_range()};
 }
 
 }  // namespace halo

@@ -28,9 +28,18 @@ struct Window {
   std::array<bool, 3> collapsed{};
 
   bool contains(Vec3 at) const {
-    return int{std::abs(nearest_image(at.x - centre.x, period.x)) <= half.x} &
-           int{std::abs(nearest_image(at.y - centre.y, period.y)) <= half.y} &
-           int{std::abs(nearest_image(at.z - centre.z, period.z)) <= half.z};
+    const auto within = [](double difference, double its_period, double its_half) {
+      return int{std::min(std::abs(difference), its_period - std::abs(difference)) <= its_half};
+    };
+    return within(at.x - centre.x, period.x, half.x) & within(at.y - centre.y, period.y, half.y) &
+           within(at.z - centre.z, period.z, half.z);
+  }
+  Window widened(double margin) const {
+    return {centre, half + Vec3{margin, margin, margin}, period, collapsed};
+  }
+  /// Both must have been widened from the same window.
+  bool holds(const Window& other) const {
+    return half.x >= other.half.x && half.y >= other.half.y && half.z >= other.half.z;
   }
 };
 
@@ -46,7 +55,11 @@ class CellIndex {
   void build(const Window& window, std::span<const Point> points, size_t own, double side, Simd simd);
 
   double side() const { return side_; }
-  /// For a search within `range`, which the cells must be large enough for.
+  const Window& window() const { return window_; }
+  /// The longest range that adjacent cells cover, and the longest that a wide search does.
+  double narrow_range() const { return side_ / 1.0005; }
+  double wide_range() const { return 1.9 * side_; }
+  /// For a search within `range`, which is at most wide_range().
   CellView view(double range) const;
   /// The indexed agents, for a search within them.
   Seekers members() const { return {cells_.data(), codes_.data(), agents_.data(), cells_.size()}; }
@@ -78,9 +91,11 @@ class CellIndex {
   };
   using Axes = std::array<Axis, 3>;
 
+  Window window_;
   Axes axes_;
   double side_ = 0;
   uint32_t row_cells_ = 0, slab_cells_ = 0;
+  uint32_t spare_cells_ = 0;  ///< empty ones at each end of starts_
   Array<uint32_t> starts_, cells_, codes_, agents_;
   Array<uint32_t> unsorted_cells_, unsorted_codes_;
 };

@@ -1,7 +1,6 @@
 #include "step/pair_sums.hpp"
 
 #include <algorithm>
-#include <numeric>
 
 namespace halo {
 namespace {
@@ -28,13 +27,32 @@ const detail::ExactSum* PairSums::of(uint32_t index, uint32_t kind) {
       if (sums[k].empty()) continue;
       std::memset(static_cast<void*>(sums[k].data()), 0, sums[k].size() * sizeof(detail::ExactSum));
     }
-    for (const detail::PairTerm& term : sum.terms) {
-      add_term({sum, term, term.range > 0 ? term.range : model_.domain.radius(),
-                surroundings_.gathered(term.self_kind), surroundings_.gathered(term.other_kind),
-                sums[term.self_kind].data(), sums[term.other_kind].data()});
+    // Terms within a kind go first, since those across kinds can make do with their indices.
+    for (const bool one_kind : {true, false}) {
+      for (const detail::PairTerm& term : sum.terms) {
+        if ((term.self_kind == term.other_kind) != one_kind) continue;
+        add_term({sum, term, term.range > 0 ? term.range : model_.domain.radius(),
+                  surroundings_.gathered(term.self_kind), surroundings_.gathered(term.other_kind),
+                  sums[term.self_kind].data(), sums[term.other_kind].data()});
+      }
     }
   }
   return sums[kind].data();
+}
+
+// The two kinds may have been gathered out to different distances. A ghost beyond the index is of no use.
+Seekers PairSums::locate(const CellIndex& index, const Surroundings::Gathered& seeking) {
+  inside_.clear();
+  seeking_.clear();
+  for (uint32_t agent = 0; agent < seeking.points.size(); ++agent) {
+    if (agent >= seeking.own && !index.window().contains(seeking.points[agent].vector())) continue;
+    inside_.push_back(seeking.points[agent]);
+    seeking_.push_back(agent);
+  }
+  cells_.resize(inside_.size());
+  codes_.resize(inside_.size());
+  detail::with_simd(kernels_.simd, [&] { index.locate(inside_, seeking.own, cells_.data(), codes_.data()); });
+  return {cells_.data(), codes_.data(), seeking_.data(), inside_.size()};
 }
 
 void PairSums::add_term(const Job& job) {
@@ -42,18 +60,9 @@ void PairSums::add_term(const Job& job) {
   const bool one_kind = job.term.self_kind == job.term.other_kind;
   const bool selves_seek = job.selves.points.size() <= job.others.points.size();
   const Surroundings::Gathered& seeking = selves_seek ? job.selves : job.others;
-  const CellIndex& index =
-      surroundings_.index(selves_seek ? job.term.other_kind : job.term.self_kind, job.range);
-
-  Seekers seekers = index.members();
-  if (!one_kind) {
-    const size_t count = seeking.points.size();
-    for (Array<uint32_t>* column : {&cells_, &codes_, &counting_}) column->resize(count);
-    std::iota(counting_.begin(), counting_.end(), 0);
-    detail::with_simd(kernels_.simd,
-                      [&] { index.locate(seeking.points, seeking.own, cells_.data(), codes_.data()); });
-    seekers = {cells_.data(), codes_.data(), counting_.data(), count};
-  }
+  const CellIndex& index = surroundings_.index(selves_seek ? job.term.other_kind : job.term.self_kind,
+                                               job.range, seeking.points.size());
+  const Seekers seekers = one_kind ? index.members() : locate(index, seeking);
 
   constexpr size_t enough = 4 * batch_pairs - 64;
   seeker_.resize(enough + 16 * index.members().count + CellView::overrun);

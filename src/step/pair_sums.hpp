@@ -35,6 +35,7 @@ class PairSums {
     detail::ExactSum *self_sums, *other_sums;
   };
 
+  Seekers locate(const CellIndex& index, const Surroundings::Gathered& seeking);
   void add_term(const Job& job);
   void add_batch(const Job& job, const uint32_t* self, const uint32_t* other, size_t count);
   void measure(const Job& job, const uint32_t* self, const uint32_t* other, size_t count);
@@ -46,7 +47,8 @@ class PairSums {
   Surroundings& surroundings_;
   std::array<bool, detail::max_pair_sums> computed_{};
   std::array<std::vector<Array<detail::ExactSum>>, detail::max_pair_sums> sums_;
-  Array<uint32_t> seeker_, found_, cells_, codes_, counting_;
+  Array<uint32_t> seeker_, found_, cells_, codes_, seeking_;
+  Array<Point> inside_;
 
   Column<Point> differences_;
   Column<double> dx_, dy_, dz_;

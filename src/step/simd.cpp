@@ -11,7 +11,7 @@ HWY_BEFORE_NAMESPACE();
 namespace halo::HWY_NAMESPACE {
 namespace {
 
-// Bytes of two codes are subtracted modulo 256, which is right for agents in adjacent cells. A ghost
+// Bytes of two codes are subtracted modulo 256, which is right for agents under two cells apart. A ghost
 // that seeks keeps the fourth byte of the difference, which puts every other ghost out of reach.
 constexpr uint32_t kept_bytes(uint32_t code) { return code >= CellView::ghost_mark ? ~0U : 0xffffffU; }
 
@@ -83,7 +83,11 @@ HWY_INLINE uint32_t* scan(const CellView& cells, uint32_t code, const std::array
   };
   HWY_UNROLL(9)
   for (const Run& run : runs) {
-    for (uint32_t from = run.from, end = from + run.length; from < end; from += lanes) {
+    // An empty run is scanned too: a branch that skipped it could not be predicted.
+    out = append(hn::LoadU(Words(), cells.agents + run.from), hits_at(run.from, HWY_MIN(run.length, lanes)),
+                 out);
+    for (uint32_t from = run.from + lanes, end = run.from + run.length; HWY_UNLIKELY(from < end);
+         from += lanes) {
       out = append(hn::LoadU(Words(), cells.agents + from), hits_at(from, HWY_MIN(end - from, lanes)), out);
     }
   }
@@ -164,14 +168,20 @@ size_t search(const CellView& view, const Seekers& all, size_t first, size_t eno
     const uint32_t code = seekers.codes[seeker];
     const uint32_t* const here = cells.starts + seekers.cells[seeker];
     const uint32_t* const own_first = found;
-    const auto row = [&](ptrdiff_t y, ptrdiff_t z) HWY_ATTR {
+    const auto row = [&](ptrdiff_t y, ptrdiff_t z, ptrdiff_t reach = 1) HWY_ATTR {
       const uint32_t* const middle = here + y * cells.row_cells + z * cells.slab_cells;
-      return Run{middle[-1], middle[2] - middle[-1]};
+      return Run{middle[-reach], middle[reach + 1] - middle[-reach]};
     };
     if constexpr (within) {
       const auto next = static_cast<uint32_t>(seeker + 1);
       found = scan(cells, code,
                    std::array{Run{next, here[2] - next}, row(1, 0), row(-1, 1), row(0, 1), row(1, 1)}, found);
+    } else if (cells.wide) {
+      for (ptrdiff_t z = -2; z <= 2; ++z) {
+        found =
+            scan(cells, code,
+                 std::array{row(-2, z, 2), row(-1, z, 2), row(0, z, 2), row(1, z, 2), row(2, z, 2)}, found);
+      }
     } else {
       found = scan(cells, code,
                    std::array{row(-1, -1), row(0, -1), row(1, -1), row(-1, 0), row(0, 0), row(1, 0),

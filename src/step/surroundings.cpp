@@ -20,10 +20,18 @@ double note(detail::Sighting& sighting, Vec3 offset, uint32_t index) {
 Surroundings::Surroundings(const Model& model, const Kernels& kernels)
     : domain_(model.domain), kernels_(kernels), kinds_(model.world.kinds.size()) {
   for (const Kind& kind : kinds_) crowds_.push_back(&kind.crowd);
-  window_.period = domain_.period();
+  occupied_.period = domain_.period();
   for (size_t axis = 0; axis < 3; ++axis) {
-    window_.collapsed[axis] =
-        window_.period[axis] < fewest_radii_to_search * domain_.radius() || domain_.size()[axis] == 0;
+    occupied_.collapsed[axis] =
+        occupied_.period[axis] < fewest_radii_to_search * domain_.radius() || domain_.size()[axis] == 0;
+  }
+  for (const detail::PairSumSpec& sum : model.world.pair_sums) {
+    for (const detail::PairTerm& term : sum.terms) {
+      for (const uint32_t k : {term.self_kind, term.other_kind}) {
+        kinds_[k].usual_reach =
+            std::max(kinds_[k].usual_reach, term.range > 0 ? term.range : domain_.radius());
+      }
+    }
   }
 }
 
@@ -31,9 +39,8 @@ void Surroundings::enter(const Block& block, uint64_t state) {
   block_ = &block;
   state_ = state;
   const Box occupied = block.occupied(kernels_.simd);
-  const double reach = domain_.radius() + domain_.slack();
-  window_.centre = occupied.centre();
-  window_.half = 0.5 * occupied.size() + Vec3{reach, reach, reach};
+  occupied_.centre = occupied.centre();
+  occupied_.half = 0.5 * occupied.size();
 
   for (size_t k = 0; k < kinds_.size(); ++k) {
     const AgentTable& table = block.kinds[k].agents;
@@ -41,7 +48,7 @@ void Surroundings::enter(const Block& block, uint64_t state) {
     kind.own = table.size();
     kind.has_ghosts = kind.has_table = false;
     kind.crowd.count = 0;
-    kind.built_indices = 0;
+    kind.built_indices = kind.wrong_guesses = kind.scans = 0;
     kind.index_for_range.clear();
     kind.visible.clear();
     kind.visible.append(table.visible);
@@ -54,89 +61,130 @@ void Surroundings::enter(const Block& block, uint64_t state) {
   }
 }
 
-void Surroundings::add_ghosts(Kind& kind, const RowFormat& row_format, ByteView rows) const {
+// Whether a row is taken cannot be predicted, so no branch depends on it.
+void Surroundings::add_ghosts(Kind& kind, const RowFormat& row_format, ByteView rows,
+                              const Window* gathered_before) {
   const RowFormat format = row_format;  // copies that the stores below cannot alias
-  const Window window = window_;
-  const size_t most = rows.size() / format.ghost_bytes;
-  Point* point = kind.points.extend(most);
-  Id* id = kind.ids.extend(most);
-  std::byte* visible = kind.visible.extend(most * format.visible_bytes);
+  const Window window = kind.window;
+  Point* const points = kind.points.end();
+  const std::byte** const taken = taken_rows_.data();
+  size_t count = 0;
   for (const std::byte* row = rows.data(); row != rows.data() + rows.size(); row += format.ghost_bytes) {
+    detail::prefetch(row, 1024, format.ghost_bytes);
     const Vec3 at = format.ghost_position(row);
-    if (!window.contains(at)) continue;
-    *point++ = {at.x, at.y, at.z, 0};
-    *id++ = load<Id>(row);
-    copy_small(visible, row + format.visible_at, format.visible_bytes);
-    visible += format.visible_bytes;
+    points[count] = {at.x, at.y, at.z, 0};
+    taken[count] = row;
+    count += window.contains(at) ? 1 : 0;
+    if (gathered_before != nullptr && gathered_before->contains(at)) --count;
   }
-  kind.points.resize(point - kind.points.data());
-  kind.ids.resize(kind.points.size());
-  kind.visible.resize(kind.points.size() * format.visible_bytes);
+  kind.points.extend(count);
+  Id* const ids = kind.ids.extend(count);
+  std::byte* const visible = kind.visible.extend(count * format.visible_bytes);
+  for (size_t i = 0; i < count; ++i) {
+    ids[i] = load<Id>(taken[i]);
+    copy_small(visible + i * format.visible_bytes, taken[i] + format.visible_at, format.visible_bytes);
+  }
 }
 
-const Surroundings::Gathered& Surroundings::gathered(uint32_t k) {
+// The first call for a block makes room for every ghost, so that later ones move nothing that a rule holds.
+void Surroundings::gather(uint32_t k, double reach) {
   Kind& kind = kinds_[k];
-  if (kind.has_ghosts) return kind;
-  kind.has_ghosts = true;
+  if (kind.has_ghosts && reach <= kind.reach) return;
   const Block::Kind& own = block_->kinds[k];
-  kind.ids.clear();
-  kind.ids.append(own.agents.ids);
-  const auto add = [&](ByteView rows) {
-    if (!rows.empty()) detail::with_simd(kernels_.simd, [&] { add_ghosts(kind, own.agents.format, rows); });
-  };
-  for (const Block::Rim& rim : block_->near_rims) add(rim.block->kinds[k].rim[state_ % 2][rim.zone]);
-  for (const ByteView rows : own.remote_ghosts) add(rows);
-  add(own.loose_ghosts);
+  const RowFormat& format = own.agents.format;
+  tables_ = own.remote_ghosts;
+  tables_.emplace_back(own.loose_ghosts);
+  for (const Block::Rim& rim : block_->near_rims) {
+    const Bytes& rows = rim.block->kinds[k].rim[state_ % 2][rim.zone];
+    if (!rows.empty()) tables_.emplace_back(rows);
+  }
+  size_t bytes = 0;
+  for (const ByteView rows : tables_) bytes += rows.size();
+  const size_t most = kind.own + bytes / format.ghost_bytes + 1;
+  taken_rows_.resize(most);
 
-  kind.points.reserve(1);
+  const bool first = !std::exchange(kind.has_ghosts, true);
+  if (first) {
+    kind.points.reserve(most);
+    kind.visible.reserve(most * format.visible_bytes);
+    kind.ids.clear();
+    kind.ids.reserve(most);
+    kind.ids.append(own.agents.ids);
+  }
+  const Window before = std::exchange(kind.window, occupied_.widened(reach + domain_.slack()));
+  kind.reach = reach;
+  kind.has_table = false;
+  detail::with_simd(kernels_.simd, [&] {
+    for (size_t i = 0; i < tables_.size(); ++i) {
+      if (i + 1 < tables_.size())
+        detail::prefetch(tables_[i + 1].data(), 0, std::min<size_t>(tables_[i + 1].size(), 1024));
+      add_ghosts(kind, format, tables_[i], first ? nullptr : &before);
+    }
+  });
   const Point* points = kind.points.data();
   kind.crowd = {kind.ids.data(),   &points->x,          &points->y,
                 &points->z,        kind.visible.data(), sizeof(Point) / sizeof(double),
                 kind.points.size()};
-  return kind;
 }
 
-const CellIndex& Surroundings::index(uint32_t k, double range) {
+const Surroundings::Gathered& Surroundings::gathered(uint32_t k) {
+  if (!kinds_[k].has_ghosts) gather(k, kinds_[k].usual_reach);
+  return kinds_[k];
+}
+
+const CellIndex& Surroundings::index(uint32_t k, double range, size_t seekers) {
   Kind& kind = kinds_[k];
   for (const auto& [known_range, known] : kind.index_for_range) {
     if (known_range == range) return *known;
   }
-  gathered(k);
-  // Somewhat larger cells cost less than another sort.
-  const double side = CellIndex::cell_side(window_, kind.points.size(), range + domain_.slack());
-  const auto built = kind.indices.begin() + static_cast<ptrdiff_t>(kind.built_indices);
-  const auto fitting = std::find_if(kind.indices.begin(), built, [&](const CellIndex& index) {
-    return index.side() >= 1.0005 * (range + domain_.slack()) && index.side() <= 1.5 * side;
-  });
-  CellIndex* chosen = fitting == built ? nullptr : &*fitting;
-  if (chosen == nullptr) {
-    if (kind.built_indices == kind.indices.size()) kind.indices.emplace_back();
-    chosen = &kind.indices[kind.built_indices++];
-    // A rule may ask for a new range with every agent; then each index must serve a band of them.
-    const double widened = kind.built_indices > 2 ? 1.25 * side : side;
-    chosen->build(window_, kind.points, kind.own, widened, kernels_.simd);
+  if (range > kind.usual_reach) {
+    kind.usual_reach = std::min(std::max(range, 1.25 * kind.usual_reach), domain_.radius());
   }
-  if (kind.index_for_range.size() < 4) kind.index_for_range.emplace_back(range, chosen);
-  return *chosen;
+  gather(k, kind.usual_reach);
+  const double safe_range = range + domain_.slack();
+  const double side = CellIndex::cell_side(kind.window, kind.points.size(), safe_range);
+  const bool few_seekers = seekers < kind.points.size() / 32;
+  for (size_t i = 0; i < kind.built_indices; ++i) {
+    const CellIndex& built = kind.indices[i];
+    if (!built.window().holds(occupied_.widened(safe_range))) continue;
+    if (safe_range > built.narrow_range()) {
+      if (few_seekers && safe_range <= built.wide_range()) return built;
+    } else if (built.side() <= 1.5 * side) {  // somewhat larger cells cost less than another sort
+      return remember(kind, range, built);
+    }
+  }
+  if (kind.built_indices == kind.indices.size()) kind.indices.emplace_back();
+  CellIndex& made = kind.indices[kind.built_indices++];
+  // A rule may ask for a new range with every agent; then each index must serve a band of them.
+  made.build(kind.window, kind.points, kind.own, kind.built_indices > 2 ? 1.25 * side : side, kernels_.simd);
+  return remember(kind, range, made);
+}
+
+const CellIndex& Surroundings::remember(Kind& kind, double range, const CellIndex& index) {
+  if (kind.index_for_range.size() < 4) kind.index_for_range.emplace_back(range, &index);
+  return index;
+}
+
+std::span<const uint32_t> Surroundings::candidates(const CellIndex& cells, const Point& here, double range) {
+  uint32_t cell = 0;
+  uint32_t code = 0;
+  cells.locate({&here, 1}, 1, &cell, &code);
+  seekers_.resize(cells.members().count + CellView::overrun);
+  found_.resize(seekers_.size());
+  Candidates room{seekers_.data(), found_.data()};
+  kernels_.search_across(cells.view(range), {&cell, &code, &code, 1}, 0, 1, room);
+  return {room.found, room.count};
 }
 
 void Surroundings::neighbours(uint32_t self_kind, size_t self, uint32_t k, double range,
                               Array<detail::Sighting>& out) {
-  const CellIndex& cells = index(k, range);
   const Kind& kind = kinds_[k];
   const Point here = kinds_[self_kind].points[self];
-  uint32_t cell = 0;
-  uint32_t code = 0;
-  cells.locate({&here, 1}, 1, &cell, &code);
-  seekers_.resize(kind.points.size() + CellView::overrun);
-  found_.resize(seekers_.size());
-  Candidates candidates{seekers_.data(), found_.data()};
-  kernels_.search_across(cells.view(range + domain_.slack()), {&cell, &code, &code, 1}, 0, 1, candidates);
-
+  const std::span<const uint32_t> others = candidates(index(k, range), here, range + domain_.slack());
   const size_t itself = self_kind == k ? self : IdTable::absent;
-  unsorted_.resize(candidates.count);
+  unsorted_.resize(others.size());
   size_t count = 0;
-  for (const uint32_t other : std::span(found_).first(candidates.count)) {
+  for (const uint32_t other : others) {
     const Vec3 offset = domain_.offset(here.vector(), kind.points[other].vector());
     const double distance_squared = note(unsorted_[count], offset, other);
     count += int{distance_squared < range * range} & int{other != itself};
@@ -166,16 +214,48 @@ void Surroundings::sort_by_id(const Id* ids, Array<detail::Sighting>& out) {
   std::ranges::sort(out, {}, [&](const detail::Sighting& sighting) { return ids[sighting.index]; });
 }
 
-bool Surroundings::find(uint32_t self_kind, size_t self, uint32_t k, Id id, detail::Sighting& found) {
+// A table of all ids is the last resort: for the few guesses that go wrong in a step, it costs too much.
+uint32_t Surroundings::place_of(uint32_t k, Id id, uint32_t guess, const Point& here) {
   Kind& kind = kinds_[k];
+  const size_t count = gathered(k).ids.size();
   const auto id_at = [&](uint32_t place) { return kind.ids[place]; };
-  if (!kind.has_table) {
-    kind.table.build(gathered(k).ids.size(), id_at);
-    kind.has_table = true;
+  if (!kind.has_table && ++kind.wrong_guesses < count / 8 + 16) {
+    // Ghosts keep their order, but all shift when one comes or goes before them.
+    for (const uint32_t shift :
+         {kind.drift, 0U, kind.drift + 1, kind.drift - 1, kind.drift + 2, kind.drift - 2}) {
+      if (guess + shift >= count || id_at(guess + shift) != id) continue;
+      if (shift != 0) kind.drift = shift;
+      return guess + shift;
+    }
+    for (size_t tries = 0; tries < 2 && kind.built_indices != 0; ++tries) {
+      const CellIndex& cells = kind.indices.front();
+      for (const uint32_t other :
+           candidates(cells, here, tries == 0 ? cells.narrow_range() : cells.wide_range())) {
+        if (id_at(other) != id) continue;
+        if (other >= kind.own && guess >= kind.own) kind.drift = other - guess;
+        return other;
+      }
+    }
   }
-  const uint32_t other = kind.table.find(id, id_at);
+  for (; !kind.has_table && kind.scans < 4; gather(k, domain_.radius())) {
+    ++kind.scans;
+    const Id* const found = std::find(kind.ids.begin(), kind.ids.end(), id);
+    if (found != kind.ids.end()) return static_cast<uint32_t>(found - kind.ids.begin());
+  }
+  while (true) {
+    if (!std::exchange(kind.has_table, true)) kind.table.build(kind.ids.size(), id_at);
+    const uint32_t place = kind.table.find(id, id_at);
+    if (place != IdTable::absent || kind.reach == domain_.radius()) return place;
+    gather(k, domain_.radius());
+  }
+}
+
+bool Surroundings::find(uint32_t self_kind, size_t self, uint32_t k, Id id, detail::Sighting& found) {
+  const Kind& kind = kinds_[k];
+  const Point here = kinds_[self_kind].points[self];
+  const uint32_t other = place_of(k, id, found.index, here);
   if (other == IdTable::absent || (self_kind == k && other == self)) return false;
-  const Vec3 offset = domain_.offset(kinds_[self_kind].points[self].vector(), kind.points[other].vector());
+  const Vec3 offset = domain_.offset(here.vector(), kind.points[other].vector());
   note(found, offset, other);
   return found.distance_squared < domain_.radius() * domain_.radius();
 }

@@ -1,7 +1,8 @@
 // One block's agents and all that they can see, gathered where they fit in a core's cache.
 //
 // It is a copy of the state that the step began with, so rules can change the block in place. A kind's
-// ghosts are gathered, and its indices built, only when some rule first asks for them.
+// ghosts are gathered, and its indices built, only when some rule first asks for them. Ghosts are
+// gathered only as far out as that kind has ever been searched for, until a rule looks farther.
 #pragma once
 
 #include <deque>
@@ -34,29 +35,42 @@ class Surroundings {
   const Gathered& gathered(uint32_t kind);
   /// For each kind, its crowd: empty until it has been gathered.
   const detail::Crowd* const* crowds() const { return crowds_.data(); }
-  const CellIndex& index(uint32_t kind, double range);
+  /// `seekers` says about how many will search it. For a few, one with smaller cells will do.
+  const CellIndex& index(uint32_t kind, double range, size_t seekers = SIZE_MAX);
 
   /// The agents of `kind` within `range` of the block's agent `self` of `self_kind`, in order of id.
   void neighbours(uint32_t self_kind, size_t self, uint32_t kind, double range, Array<detail::Sighting>& out);
+  /// `found.index` comes in as a guess, which may be anything.
   bool find(uint32_t self_kind, size_t self, uint32_t kind, Id id, detail::Sighting& found);
 
  private:
   struct Kind : Gathered {
+    double usual_reach = 0;  ///< the longest range of any search for this kind so far, in any block
+    double reach = 0;        ///< out to which this block's ghosts have been gathered
+    Window window;           ///< the space within `reach` of the block's agents
     bool has_ghosts = false, has_table = false;
+    size_t wrong_guesses = 0, scans = 0;
+    uint32_t drift = 0;  ///< how far the last agent that was found near its guess had moved in the crowd
     IdTable table;
     std::deque<CellIndex> indices;
     std::vector<std::pair<double, const CellIndex*>> index_for_range;
     size_t built_indices = 0;
   };
 
-  void add_ghosts(Kind& kind, const RowFormat& format, ByteView rows) const;
+  void gather(uint32_t kind, double reach);
+  void add_ghosts(Kind& kind, const RowFormat& format, ByteView rows, const Window* gathered_before);
+  static const CellIndex& remember(Kind& kind, double range, const CellIndex& index);
+  std::span<const uint32_t> candidates(const CellIndex& cells, const Point& here, double range);
+  uint32_t place_of(uint32_t kind, Id id, uint32_t guess, const Point& here);
   void sort_by_id(const Id* ids, Array<detail::Sighting>& out);
 
   const Domain& domain_;
   Kernels kernels_;
   const Block* block_ = nullptr;
   uint64_t state_ = 0;
-  Window window_;
+  Window occupied_;  ///< just holds the block's agents
+  std::vector<ByteView> tables_;
+  Array<const std::byte*> taken_rows_;
   std::vector<Kind> kinds_;
   std::vector<const detail::Crowd*> crowds_;
   Array<uint32_t> seekers_, found_;

@@ -27,7 +27,7 @@ struct World;
 namespace detail {
 
 /// Changes with any change to the headers that a plug-in and the engine share.
-inline constexpr uint32_t abi_version = 1;
+inline constexpr uint32_t abi_version = 2;
 
 /// The instructions that a kernel may use. Every level gives the same bits.
 enum class Simd : uint8_t { scalar, avx2, avx512 };
@@ -90,7 +90,7 @@ class Host {
  public:
   /// The agents of `kind` nearer than `range`, which is at most the radius, in order of id.
   virtual std::span<const Sighting> neighbours(size_t agent, uint32_t kind, double range) = 0;
-  /// False unless an agent of `kind` with this id is a neighbour.
+  /// False unless an agent of `kind` with this id is a neighbour. `found.index` comes in as a guess.
   virtual bool find(size_t agent, uint32_t kind, Id id, Sighting& found) = 0;
   virtual const Crowd& crowd(uint32_t kind) = 0;
   /// Valid for the whole batch.
@@ -130,7 +130,10 @@ struct Batch {
 
   Guesses* guesses = nullptr;            ///< one for each agent, or null
   const Crowd* const* crowds = nullptr;  ///< with `guesses`: for each kind, its crowd or an empty one
-  Vec3 period;                           ///< with `guesses`: of each axis, or infinity
+  /// With `guesses`: two agents whose positions differ by less, squared, are neighbours, with no wall
+  /// between.
+  double plainly_near = 0;
+  const uint8_t* has_letters = nullptr;  ///< 0 for each agent whose inbox is empty; or null
 
   SumTable sums[max_pair_sums];  ///< must start empty; filled from the host when first needed
 };
@@ -162,6 +165,14 @@ class Plugin {
   /// Writes a record with every field at its default.
   virtual void make_default(uint32_t kind, std::byte* record) const = 0;
 };
+
+/// Asks for the `bytes` that begin `ahead` bytes after `at`, which may be past the end of an array.
+inline void prefetch(const void* at, size_t ahead, size_t bytes = 1) {
+  for (size_t line = 0; line < bytes; line += 64) {
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): a pointer may not point there
+    __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(at) + ahead + line), 0, 3);
+  }
+}
 
 // Runs `work`, and all that it calls, compiled for the given instructions.
 #if defined(__x86_64__)

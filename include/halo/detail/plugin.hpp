@@ -48,17 +48,10 @@ void show_one(const Kind& record, std::byte* visible, size_t index) {
   }
 }
 
-/// Records are the one thing that a step reads from main memory, so ask for them well ahead.
+/// Asks well ahead for what the rules will read from main memory.
 template <class Kind>
-void prefetch(const Kind* record) {
-  constexpr size_t ahead_bytes = 3072;
-  if constexpr (sizeof(Kind) <= 512) {
-    for (size_t at = 0; at < sizeof(Kind); at += 64) {
-      // NOLINTNEXTLINE(performance-no-int-to-ptr): it may lie past the end, where a pointer may not
-      __builtin_prefetch(
-          reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(record) + ahead_bytes + at), 0, 3);
-    }
-  }
+void prefetch_for(const Batch& batch, size_t agent) {
+  if constexpr (sizeof(Kind) <= 512) prefetch(batch.records + agent * sizeof(Kind), 3072, sizeof(Kind));
 }
 
 template <class Model, class Kind>
@@ -66,7 +59,7 @@ void step_batch(const Model& model, const World& world, Batch& batch) {
   const size_t count = batch.count;
   for (size_t i = 0; i < count; ++i) {
     batch.current = i;
-    prefetch(reinterpret_cast<const Kind*>(batch.records) + i);
+    prefetch_for<Kind>(batch, i);
     Agent<Kind> self(world, batch, i);
     model.step(self);
     batch.to_x[i] = self.target().x;
