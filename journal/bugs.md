@@ -13,7 +13,7 @@
 | In `test_clocks_need_not_agree`, on a busy machine, a node never followed the next coordinator | The test, not halo: libfaketime also moves absolute monotonic timers, which Asio uses for those already due (shown by a four-line program) | The test moves the calendar clock with a small library of its own, and the monotonic one with a time namespace |
 | Under AddressSanitizer, the cluster's tests overran the heap while making a grid | The grids and the balancer each had a `halo::Patch`, and the linker kept one `std::vector` of them. `Outbox` and `Window` were also defined twice, and `Inbox` was both a class and a template | Each has its own name, and `tests/system/test_sources.py` looks for more |
 | A model threw in step 21, and step 20 was never saved | The run failed at once, while that save was under way | It fails once all nodes have reached the step before, and its save is in |
-| 250 nodes on an overloaded machine rolled back again and again before their first step | Nodes that were busy making connections were dropped as silent, and each epoch made them all anew | Longer silences are borne after a false suspicion, and sound connections are kept |
+| 250 nodes on an overloaded machine rolled back again and again before their first step | Nodes were dropped as silent, probably while busy making connections, which each epoch made anew | Longer silences are borne after a false suspicion, and sound connections are kept |
 | `halo verify` reported one copy while a node was being drained, although it had read two | The count left out holders that are leaving | Readers are not told who is leaving |
 | After a pause or a cut, a client was told "the cluster has no run" (simulation, seeds 366 and 736) | A coordinator that had been replaced, and did not know it yet, answered from its old record | A request is answered only after a read of the store shows that the coordinator still holds office |
 | The same, after that fix (seed 847) | The coordinator was on the side of a partition that had etcd's quorum but not the witnesses', so its store said yes although it had been replaced | The keepers must confirm the generation too |

@@ -52,9 +52,9 @@ From the fault to the first progress that a client sees, with 5 local nodes and 
 
 - **A heartbeat waited for the vault's inventory**, which queues behind the disk's other work. A slow disk
   would have looked like a death. It now sends what the vault last knew, and the disk is scanned beside it.
-- **A fixed time-out is enough.** 250 nodes, most of them peers of most others, shared a few cores of an
-  overloaded machine. Nodes were silent for over 4.5 s while they set up their connections, and were dropped;
-  the next epoch did the same, four times over. Now, when a dropped node turns out to have been only late,
+- **A fixed time-out is enough.** 250 nodes shared a few cores of an overloaded machine. Some were silent for
+  over 4.5 s at the start of each epoch, I believe while making their connections, and the run rolled back four
+  times before its first step. Now, when a dropped node turns out to have been only late,
   its lateness and a quarter is borne for two minutes, up to 15 s. The price is that a real loss just after
   a short pause is noticed later. I have not repeated that run on an equally overloaded machine.
 - **Every epoch should start with fresh connections.** That fed the same storm. Over the same 1,000

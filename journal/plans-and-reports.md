@@ -38,7 +38,7 @@ memory is filling up, the lead shrinks to a quarter of the steps that are left u
 ## At scale
 
 In the simulator, a schedule of 1,000 nodes (seed 1000000001) took 21 s of processor time and 0.8 GB, and one
-of 2,000 (seed 2000000003) about 83 s and 2.8 GB. That is fourfold for twice the nodes, as it must be when
-every node holds the list of nodes and the layout. Those two, and the manifest that an epoch starts from, are
-all that grows with the cluster in an ordinary node. In the profile of the larger one, no function of the
+of 2,000 (seed 2000000003) about 83 s and 2.8 GB. The two drew different faults, so they do not compare
+exactly, but much of the difference must be that every node holds the list of nodes and the layout. Those two,
+and the manifest that an epoch starts from, are all that grows with the cluster in an ordinary node. In the profile of the larger one, no function of the
 coordinator had more than 1.5%.

@@ -244,6 +244,7 @@ void Director::fault(const std::string& reporter, const wire::Trouble& trouble) 
   services_.log("epoch {} ends: {}", epoch_->number(), trouble.text());
   if (trouble.kind() == wire::Trouble::FATAL) fatal_ = trouble.text();
   launcher_.note_fault(nodes_, reporter, trouble);
+  if (trouble.kind() == wire::Trouble::NOT_SAVED) launcher_.note_failed_save(epoch_->save_bytes());
   custodian_.forget_credits();
   // A recovery goes back to a step that clients know of, unless that one is being recomputed.
   const uint64_t announced_step = last_saved_step(*registry_.active_run()).value_or(0);

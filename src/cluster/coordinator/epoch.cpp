@@ -82,6 +82,7 @@ void Epoch::enter(const StepTotal& step) {
   last_progress_ = services_.loop.now();
   if (!reached_step_) schedule_.started(last_progress_, static_cast<double>(sum.memory_bytes()) / nodes_);
   reached_step_ = sum.step();
+  memory_bytes_ = sum.memory_bytes();
   lead_.note(sum);
   if (save_ && save_->reached) steering_.disturb();
   if (steering_.note(sum)) ledger_.costs().set_rebalances(ledger_.costs().rebalances() + 1);

@@ -23,6 +23,8 @@ class Epoch {
   uint64_t number() const { return number_; }
   /// The last step that every node has reached; nothing until all have the first state.
   std::optional<uint64_t> reached_step() const { return reached_step_; }
+  /// About what all copies of a save of that step would take.
+  uint64_t save_bytes() const { return memory_bytes_ * redundancy_.copies; }
   Duration last_progress() const { return last_progress_; }
   const HoldersPtr& holders() const { return holders_; }
   const Redundancy& redundancy() const { return redundancy_; }
@@ -90,6 +92,7 @@ class Epoch {
   uint64_t final_step_;  ///< the last step, or the one to halt at once that is planned
   uint64_t hurry_step_ = 0;
   std::optional<uint64_t> reached_step_;
+  uint64_t memory_bytes_ = 0;
   const uint64_t first_step_;
   Duration last_progress_;
   std::optional<Save> save_;

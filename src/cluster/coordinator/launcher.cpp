@@ -2,10 +2,13 @@
 
 #include <fmt/ranges.h>
 
+#include "cluster/memory.hpp"
+
 namespace halo {
 namespace {
 
 constexpr Duration time_for_holders = 30s;
+constexpr Duration time_for_disks = 5min;
 constexpr Duration time_for_old_coordinator = 1s;
 constexpr Duration longest_back_off = 8s;
 constexpr size_t most_nodes_named = 4;
@@ -30,7 +33,25 @@ void Launcher::note_fault(Enrolments nodes, const std::string& reporter, const w
   fault_ = {std::move(nodes), reporter, trouble};
 }
 
+/// A full disk may be emptied, so this gives up only after a while.
+void Launcher::note_failed_save(uint64_t bytes) {
+  const Duration now = services_.loop.now();
+  if (!unsaved_since_) unsaved_since_ = now;
+  uint64_t free_bytes = 0;
+  for (const auto& [name, member] : roster_.members()) {
+    const uint64_t on_disk = member.status().free_disk_bytes();
+    free_bytes += on_disk - std::min(on_disk, VaultSettings().reserve_bytes);
+  }
+  if (free_bytes >= bytes || now - *unsaved_since_ < time_for_disks) return;
+  disks_too_small_ = fmt::format(
+      "the cluster's disks are too small: a save needs about {:.1f} MiB beside those that are "
+      "kept, and {:.1f} MiB can be used; add machines or make room, then resume",
+      mebibytes(bytes), mebibytes(free_bytes));
+}
+
 void Launcher::note_progress() {
+  unsaved_since_.reset();
+  disks_too_small_.clear();
   unexplained_faults_ = 0;
   missing_since_.reset();
 }
@@ -41,7 +62,8 @@ Crew Launcher::crew(const RunDefinition& definition) const {
 
 Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* waypoint, bool orderly) {
   Verdict verdict;
-  if (!roster_.roll_answered()) return verdict;
+  verdict.fatal = disks_too_small_;
+  if (!verdict.fatal.empty() || !roster_.roll_answered()) return verdict;
   if (fault_) judge(*std::exchange(fault_, std::nullopt));
   if (!gathered(run, verdict)) return verdict;
   Source source = choose_source(custodian_, run, waypoint);

@@ -22,6 +22,8 @@ class Launcher {
 
   /// An epoch on `nodes` has ended by a fault, which `reporter` may have seen.
   void note_fault(Enrolments nodes, const std::string& reporter, const wire::Trouble& trouble);
+  /// The fault was that a save of about this many bytes, all copies together, could not be stored.
+  void note_failed_save(uint64_t bytes);
   /// The run has saved a step, or is no longer active.
   void note_progress();
 
@@ -65,6 +67,9 @@ class Launcher {
   uint32_t unexplained_faults_ = 0;  ///< since the last save, with no node lost
   Duration not_before_{};
   std::optional<Duration> missing_since_;  ///< the last saved step
+
+  std::optional<Duration> unsaved_since_;
+  std::string disks_too_small_;
 
   Vault::JobPtr fetching_model_;
   std::optional<std::pair<uint64_t, Bytes>> fetched_model_;  ///< and its run

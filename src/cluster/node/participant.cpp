@@ -180,7 +180,7 @@ void Participant::save(uint64_t step, std::vector<Bytes> parcels) {
       {save_id_, self_, model_, std::move(parcels), holders_, redundancy_, save_seconds_},
       [this, step, memory_bytes = memory_bytes_](const SaveResult& result) {
         if (!result.failure.empty()) {
-          return give_up(wire::Trouble::PASSING,
+          return give_up(wire::Trouble::NOT_SAVED,
                          fmt::format("step {} was not saved: {}", step, result.failure));
         }
         reporter_->add_save(result.part, memory_bytes);

@@ -148,6 +148,20 @@ TEST(Recovery, FullDisksDelayASaveAndSaySo) {
   cluster.expect_right_ending(told);
 }
 
+TEST(Failures, DisksThatStayTooSmallEndTheRunWithItsSavedStepIntact) {
+  SmallCluster cluster(2);
+  const Transcript& told = cluster.run_until_saved(gossips(100), 20);
+  const uint64_t capacity = cluster.machine(0).drive().capacity_bytes;
+  for (const size_t node : {0, 1}) cluster.machine(node).drive().capacity_bytes = 1 << 20;
+  cluster.await([&] { return told.ending.has_value(); });
+  EXPECT_EQ(told.ending->phase(), RUN_FAILED);
+  EXPECT_THAT(told.ending->reason(), HasSubstr("a save needs about"));
+
+  for (const size_t node : {0, 1}) cluster.machine(node).drive().capacity_bytes = capacity;
+  cluster.ask<RunStatus>([](Client& client, auto done) { client.resume(0, 0, done); });
+  cluster.expect_right_ending(cluster.watch());
+}
+
 TEST(Failures, AModelThatThrowsFailsTheRunAndNamesTheStep) {
   SmallCluster cluster(3);
   RunDefinition definition = gossips(100);
