@@ -24,3 +24,4 @@
 | None; found by reading, while adding garbled messages | One flipped bit in a frame's epoch number would have made a node drop the early frames of all later epochs | The checksum is tested before the number is believed |
 | None; found by reading, while adding failing disks | After one failed write, a damaged copy could never be synced again, and was never removed either | It is given up once all of its replacement has arrived |
 | With two disks of three full, the run waited because too few machines "have room", which could as well have meant memory | The words | They name the disks |
+| With no fault, `halo verify` and `halo export` said that no copy of a step could be read, 0.3 s after it was announced ([the independent check](independent-check.md)) | `halo stop --now` made the coordinator forget who had just taken copies, and it answered a reader before the nodes had listed them again | A reader waits for the roll call if a piece has no holder |

@@ -261,7 +261,7 @@ Response::Outcome Reception::catalogue(const RunRecord& run, Response& response)
   RunFiles files = custodian_.files_of(run);
   const bool whole =
       std::ranges::none_of(files.pieces(), [](const Piece* piece) { return piece->holders.empty(); });
-  if (!whole && !roster_.settled()) return Response::NOT_YET;
+  if (!whole && !(roster_.settled() && roster_.roll_answered())) return Response::NOT_YET;
   for (const Manifest& save : files.saves) custodian_.pin(save.id);
   files.write_to(*response.mutable_run_record() = run);
   *response.mutable_holders() = wire::encode(*custodian_.holders());

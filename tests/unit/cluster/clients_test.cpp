@@ -132,6 +132,18 @@ TEST(Clients, AStopAtOnceDoesNotWaitForAStepThatNeverEnds) {
   EXPECT_EQ(answer.value.phase(), RUN_STOPPED);
 }
 
+TEST(Clients, AReaderFindsAStepThatWasAnnouncedJustBeforeAStopAtOnce) {
+  SmallCluster cluster(5);
+  cluster.run_until_saved(gossips(1000), 10);
+  const auto stop_and_look = [&](Client& client, Client::Done<RunCatalogue> done) {
+    client.stop(
+        0, [](const auto&) {}, true);
+    client.catalogue(0, std::move(done));
+  };
+  const RunCatalogue catalogue = cluster.ask<RunCatalogue>(stop_and_look).value;
+  EXPECT_GE(count_copies(RunFiles::of(catalogue.run).saves.back().pieces, *catalogue.holders).copies, 1);
+}
+
 TEST(Clients, ARunCanBeExtendedWhileItSteps) {
   SmallCluster cluster(3);
   const Transcript& told = cluster.run_until_saved(gossips(65), 10);
