@@ -18,7 +18,6 @@ constexpr double ghost_share = 0.4;     // of what the agent itself costs
 constexpr double box_seconds = 200e-6;  // for the frames and blocks of one more box
 
 constexpr double least_gain = 0.02;     // of a step
-constexpr double plain_gain = 0.3;      // so much is not noise, whatever the counts say
 constexpr double lasting_steps = 1000;  // how long a first move, or a better shape, is trusted to pay
 constexpr uint64_t review_steps = 200;  // a balanced layout's shape is questioned this often
 constexpr double longest_life = 120;    // no forecast looks more steps ahead
@@ -154,7 +153,9 @@ double Balancer::hand_over_seconds(const Outlook& next) const {
 double Balancer::profit(const Outlook& now, const Outlook& next, const Survey& survey) const {
   const auto left = static_cast<double>(survey.steps_left - survey.lead_steps);
   const double lasting = std::min(left, lasting_steps);
-  const double paying = std::clamp(steps_since_move(survey) / patience_, moves_ == 0 ? lasting : 0, left);
+  const double lately = steps_since_move(survey) / std::min(patience_, 4.0);
+  const double paying = std::min(
+      left, forecast_.changing() && moves_ > 0 ? lately : std::max(lately, lasting_steps / patience_));
   const double balance_gain = now.slowest_seconds - next.slowest_seconds;
   const double border_gain = now.border_seconds - next.border_seconds;
   const double cost = hand_over_seconds(next);
@@ -183,14 +184,12 @@ std::optional<Balancer::Proposal> Balancer::choose(const Layout& layout, const O
 }
 
 void Balancer::note_move(const Proposal& proposal, const Outlook& now, const Survey& survey) {
-  const bool explained =
-      forecast_.changing() || now.slowest_seconds > (1 + plain_gain) * proposal.outlook.slowest_seconds;
   spdlog::info(
       "step {}: a new layout of {} boxes should take a step from {:.2f} to {:.2f} ms, and cost {:.0f} ms",
       survey.step + survey.lead_steps, proposal.layout.tree.branches().size() / 2 + 1,
       1e3 * now.slowest_seconds, 1e3 * proposal.outlook.slowest_seconds,
       1e3 * hand_over_seconds(proposal.outlook));
-  patience_ = explained ? 1 : std::min(4 * patience_, most_patience);
+  patience_ = forecast_.changing() ? 1 : std::min(3 * patience_, most_patience);
   adopted_ = proposal.outlook;
   move_step_ = survey.step + survey.lead_steps;
   moved_ = true;

@@ -15,6 +15,9 @@ constexpr double drift_variance = 2e-6;  // of a node's time in one step, with n
 constexpr double moved_error = 0.15;     // of the expected cost of space that changed hands
 constexpr double passing_trust = 0.35;   // in the work's trend, if the population as a whole has none
 constexpr uint64_t settling_steps = 150;
+constexpr double quiet_noise = 0.03;
+constexpr double margin_steps = 1500;  // in which a margin fades
+constexpr double widest_margin = 0.7;
 constexpr double few_agents = 50;    // fewer say little about growth
 constexpr double most_growth = 1.4;  // no forecast multiplies agents by more than e to this
 
@@ -46,6 +49,7 @@ double agreement(const Loads& loads) {
 
 Forecast::Forecast(std::vector<Capacity> nodes)
     : nodes_(std::move(nodes)),
+      dependable_nodes_(nodes_),
       beliefs_(nodes_.size(), {.time_variance = square(first_spread)}),
       noise_variance_(square(first_noise)) {}
 
@@ -65,16 +69,15 @@ void Forecast::observe(const Layout& layout, bool moved, uint64_t step,
   // What slows all nodes alike is no reason to move, so surprises are taken from their median.
   std::vector<double> surprises;
   for (const Comparison& node : comparisons) {
-    if (node.telling()) surprises.push_back(std::log(node.measured / node.expected));
+    if (node.telling()) surprises.push_back(node.surprise());
   }
   const double common = median(surprises);
-  if (!moved && !loads_.empty()) learn_noise(surprises);
+  if (!moved && !loads_.empty()) learn_noise(comparisons, common);
   std::vector<double> factors(nodes_.size(), 1);
   for (NodeIndex node = 0; node < nodes_.size(); ++node) {
     const Comparison& comparison = comparisons[node];
     if (comparison.telling()) {
-      factors[node] =
-          weigh(node, comparison, std::log(comparison.measured / comparison.expected) - common, steps);
+      factors[node] = weigh(node, comparison, comparison.surprise() - common, steps);
     } else {
       beliefs_[node].time_variance = square(first_spread);
     }
@@ -127,13 +130,18 @@ void Forecast::watch_counts(bool moved, uint64_t step, std::span<const LoadSumma
   }
 }
 
-void Forecast::learn_noise(std::vector<double> surprises) {
-  if (surprises.size() < 2) return;
-  const double common = median(surprises);
-  for (double& surprise : surprises) surprise = std::abs(surprise - common);
+/// From the change since the last survey, not from the surprise: a lasting difference is not noise.
+void Forecast::learn_noise(const std::vector<Comparison>& comparisons, double common) {
+  std::vector<double> changes;
+  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+    if (!comparisons[node].telling()) continue;
+    changes.push_back(std::abs(comparisons[node].surprise() - common - beliefs_[node].residual) /
+                      std::sqrt(2.0));
+  }
+  if (changes.size() < 2) return;
   // A high quantile, since it is the slowest node that counts, but not so high that real change counts.
-  std::ranges::sort(surprises);
-  const double deviation = std::max(least_noise, surprises[surprises.size() * 3 / 4] / 1.15);
+  std::ranges::sort(changes);
+  const double deviation = std::max(least_noise, changes[changes.size() * 3 / 4] / 1.15);
   noise_variance_ = std::lerp(noise_variance_, square(deviation), std::max(0.2, 1.0 / ++noise_samples_));
 }
 
@@ -143,7 +151,7 @@ double Forecast::weigh(NodeIndex node, const Comparison& comparison, double surp
   const double unrelated_variance = belief.time_variance + drift_variance * steps +
                                     square(1.5 * comparison.change / comparison.expected) +
                                     square((changing() ? 3 : 1) * moved_error * new_share);
-  const double repetition = 1 + (changing() ? 0.25 : 1) * noise_steps / steps;
+  const double repetition = 1 + noise_steps / steps;
   const double noise = repetition * noise_variance_;
   double variance = unrelated_variance + square(new_share) * belief.speed_variance;
 
@@ -164,7 +172,13 @@ double Forecast::weigh(NodeIndex node, const Comparison& comparison, double surp
 
   const double gain = variance / (variance + noise);
   belief.time_variance = (1 - gain) * variance;
-  return std::exp((gain - 1) * surprise) * nodes_[node].speed / old_speed;
+  belief.residual = (1 - gain) * surprise;
+  // A node with too much holds up all, and one with too little wastes only itself: trust recovery slowly.
+  const double recovery =
+      noise_samples_ < 4 || changing() ? 0 : -gain * surprise * (1 - std::min(1.0, 10 * new_share));
+  belief.margin = std::clamp(belief.margin * std::exp(-steps / margin_steps) + recovery, 0.0, widest_margin);
+  dependable_nodes_[node].speed = nodes_[node].speed * std::exp(-belief.margin);
+  return std::exp(-belief.residual) * nodes_[node].speed / old_speed;
 }
 
 Loads Forecast::loads_after(double steps) const {
@@ -180,6 +194,10 @@ Loads Forecast::loads_after(double steps) const {
   return loads;
 }
 
-double Forecast::doubt(NodeIndex node) const { return std::sqrt(beliefs_[node].time_variance); }
+double Forecast::doubt(NodeIndex node) const {
+  // Where even the usual node is restless, a difference can last a long time and still be chance.
+  const double restlessness = std::max(1.0, std::sqrt(noise_variance_) / quiet_noise);
+  return restlessness * std::sqrt(beliefs_[node].time_variance);
+}
 
 }  // namespace halo

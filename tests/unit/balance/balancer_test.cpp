@@ -62,6 +62,15 @@ TEST(Balancer, EvensOutSlowMachinesEarly) {
   }
 }
 
+TEST(Balancer, LeavesRoomOnMachinesWhoseSpeedWanders) {
+  ToyCluster cluster = unequal(64, 480, 2000);
+  const ToyCluster::Result run = cluster.run();
+  EXPECT_LT(run.imbalance(0.5), 1.15);
+  EXPECT_LT(run.move_steps.size(), 8U);
+  cluster.planners = {};
+  EXPECT_LT(run.seconds, 0.8 * cluster.run().seconds);
+}
+
 TEST(Balancer, GivesMoreToMachinesWithMoreCores) {
   ToyCluster cluster = even(5);
   cluster.nodes[1].threads = 4;

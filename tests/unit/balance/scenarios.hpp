@@ -20,6 +20,19 @@ inline ToyCluster even(size_t nodes = 27, double side = 120) {
           }};
 }
 
+/// As measured on real machines: speeds differ for good by up to 1.5 times, and one in sixteen wanders.
+inline ToyCluster unequal(size_t nodes, double side, uint64_t steps) {
+  ToyCluster cluster = even(nodes, side);
+  std::mt19937 random(9);
+  for (size_t node = 0; node < nodes; ++node)
+    cluster.true_speeds.push_back(1 / (1 + 0.5 * random() * 0x1p-32));
+  cluster.wanderers = nodes / 16;
+  cluster.steps = steps;
+  cluster.lead_steps = 10;
+  cluster.seconds_per_byte = 20e-9;
+  return cluster;
+}
+
 /// A cube in one corner grows tenfold, and its agents come to cost four times as much.
 inline ToyCluster tumour(size_t nodes = 27, double side = 120, double tumour_side = 40,
                          double grow_steps = 2000) {

@@ -52,6 +52,12 @@ class ToyRun {
   }
 
  private:
+  double true_speed(NodeIndex node) const {
+    const double speed = cluster_.true_speeds.empty() ? 1 : cluster_.true_speeds[node];
+    const double phase = result_.imbalances.size() / (30.0 + 7 * node) + 2 * node;
+    return node < cluster_.wanderers ? speed / (1.4 + 0.4 * std::sin(phase)) : speed;
+  }
+
   void take_step(const Loads& crowds) {
     const std::vector<Burden> nodes = burdens(result_.layout, crowds, 1);
     const double memory = std::exp(-1 / cluster_.noise_steps);
@@ -59,7 +65,7 @@ class ToyRun {
     for (NodeIndex node = 0; node < nodes.size(); ++node) {
       noise_[node] =
           memory * noise_[node] + std::sqrt(1 - memory * memory) * cluster_.noise * normal_(random_);
-      const double speed = cluster_.true_speeds.empty() ? 1 : cluster_.true_speeds[node];
+      const double speed = true_speed(node);
       const double work = (nodes[node].work + ghost_share * nodes[node].ghost_work) / speed;
       const double compute = work / cluster_.nodes[node].threads;
       slowness_sums_[node] += std::exp(noise_[node]) * work / std::max(nodes[node].work, 1e-30);
