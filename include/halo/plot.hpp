@@ -25,8 +25,7 @@ uint32_t listed_index() {
 class Plot : public Random {
  public:
   Plot(const World& world, uint64_t seed, uint64_t index, detail::Nursery& nursery)
-      : Random({seed, index}, detail::step_key(seed, 0),
-               detail::philox({seed, index}, detail::step_key(seed, 0))),
+      : Random({seed, index}, detail::step_key(seed, 0)),
         box_(world.plot_box(index)),
         index_(index),
         count_(world.plot_count()),

@@ -40,7 +40,9 @@ inline constexpr uint64_t first_child_key = uint64_t{1} << 31;
 /// The draws of one agent in one step, or of one plot.
 class Random {
  public:
-  Random(Id owner, uint64_t key, detail::RandomWords first) : owner_(owner), key_(key), words_(first) {}
+  /// `first` is philox(owner, key), if that has been worked out already.
+  Random(Id owner, uint64_t key, const detail::RandomWords* first = nullptr)
+      : owner_(owner), key_(key), first_(first) {}
   Random(const Random&) = delete;  // a copy would repeat the draws
 
   /// 64 random bits.
@@ -81,6 +83,9 @@ class Random {
     return {scale * disc.u, scale * disc.v, 1 - 2 * disc.square};
   }
 
+  /// For the engine.
+  bool has_drawn() const { return drawn_ != 0; }
+
  protected:
   Id next_child_id() {
     return detail::id_from(detail::philox(owner_, key_ + detail::first_child_key + children_++));
@@ -101,20 +106,22 @@ class Random {
 
   // The words move down a place with each draw, which lets the compiler keep them in registers.
   uint32_t word() {
-    if (drawn_ != 0 && drawn_ % 4 == 0) words_ = later_words(owner_, key_ + drawn_ / 4);
+    if (drawn_ % 4 == 0)
+      words_ = drawn_ == 0 && first_ != nullptr ? *first_ : more_words(owner_, key_ + drawn_ / 4);
     ++drawn_;
     const uint32_t next = words_[0];
     words_ = {words_[1], words_[2], words_[3], 0};
     return next;
   }
 
-  [[gnu::noinline]] static detail::RandomWords later_words(Id owner, uint64_t key) {
+  [[gnu::noinline]] static detail::RandomWords more_words(Id owner, uint64_t key) {
     return detail::philox(owner, key);
   }
 
   Id owner_;
   uint64_t key_;
-  detail::RandomWords words_;
+  const detail::RandomWords* first_;
+  detail::RandomWords words_{};
   uint32_t drawn_ = 0;
   uint32_t children_ = 0;
 };

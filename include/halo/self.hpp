@@ -19,7 +19,7 @@ template <class Kind>
 class Agent : public Random {
  public:
   Agent(const World& world, detail::Batch& batch, size_t index)
-      : Random(batch.ids[index], batch.key, batch.random[index]),
+      : Random(batch.ids[index], batch.key, batch.random != nullptr ? batch.random + index : nullptr),
         world_(world),
         batch_(batch),
         index_(index),
@@ -53,7 +53,6 @@ class Agent : public Random {
   /// The neighbour with this id, if it is alive, of that kind and within the radius.
   template <class Other = Kind>
   Found<Other> find(Id id) const {
-    if (!id || id == this->id()) return {};
     const uint32_t kind = detail::listed_index<Other>();
     uint16_t* guess = nullptr;
     if (batch_.guesses != nullptr) {
@@ -65,11 +64,12 @@ class Agent : public Random {
         const size_t at = place * crowd.stride;
         Vec3 offset = Vec3{crowd.x[at], crowd.y[at], crowd.z[at]} - position_;
         const double distance_squared = dot(offset, offset);
-        if (distance_squared < batch_.plainly_near) [[likely]] {
-          return {crowd, {offset, distance_squared, place}};
+        if (distance_squared < batch_.plainly_near && distance_squared != 0) [[likely]] {
+          return {crowd, {offset, place}};
         }
       }
     }
+    if (!id || id == this->id()) return {};
     detail::Sighting found{.index = guess != nullptr ? *guess : 0U};
     if (!batch_.host->find(index_, kind, id, found)) return {};
     if (guess != nullptr) *guess = static_cast<uint16_t>(found.index);

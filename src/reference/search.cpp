@@ -56,7 +56,7 @@ void CellList::neighbours(Id self, Vec3 position, std::vector<detail::Sighting>&
       const Vec3 offset = domain_.offset(position, other.position);
       if (dot(offset, offset) < domain_.radius() * domain_.radius() && first_cell <= other.cell &&
           other.cell <= last_cell && agents_.ids[other.agent] != self) {
-        found.push_back({offset, dot(offset, offset), other.agent});
+        found.push_back({offset, other.agent});
       }
     }
   };

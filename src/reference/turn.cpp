@@ -75,7 +75,6 @@ void Reference::Turn::run_rule(uint32_t kind, uint32_t agent) {
   position_ = agents.position(agent);
   answers_.clear();
 
-  const detail::RandomWords random = detail::philox(self_.id, key_);
   Vec3 target;
   uint8_t dead = 0;
   detail::Batch batch{.host = this,
@@ -87,7 +86,6 @@ void Reference::Turn::run_rule(uint32_t kind, uint32_t agent) {
                       .x = &position_.x,
                       .y = &position_.y,
                       .z = &position_.z,
-                      .random = &random,
                       .records = agents.record(agent),
                       .visible = shown_.data(),
                       .to_x = &target.x,
@@ -130,7 +128,8 @@ const std::vector<Sighting>& Reference::Turn::within_radius(uint32_t kind) {
 
 std::span<const Sighting> Reference::Turn::neighbours(size_t /*agent*/, uint32_t kind, double range) {
   std::vector<Sighting>& answer = answers_.emplace_back(within_radius(kind));
-  std::erase_if(answer, [&](const Sighting& seen) { return !(seen.distance_squared < range * range); });
+  std::erase_if(answer,
+                [&](const Sighting& seen) { return !(dot(seen.offset, seen.offset) < range * range); });
   return answer;
 }
 
@@ -162,7 +161,7 @@ void Reference::Turn::add_terms(const detail::PairSumSpec& spec, const detail::P
   const double range = term.range == 0 ? model_.world.radius : term.range;
   const Member self{crowd(self_.kind), index_};
   for (const Sighting& seen : within_radius(other_kind)) {
-    if (!(seen.distance_squared < range * range)) continue;
+    if (!(dot(seen.offset, seen.offset) < range * range)) continue;
     const Member other{crowd(other_kind), seen.index};
     const bool forward = spec.antisymmetric && other_kind == self_.kind
                              ? evaluated_for(self_.id, other.crowd.ids[other.index], seen.offset)

@@ -24,7 +24,7 @@ BlockStepper::BlockStepper(const Model& model, const Kernels& kernels, uint64_t 
       surroundings_(model, kernels),
       pair_sums_(model, kernels, surroundings_),
       zones_(model.world.kinds.size()),
-      follows_links_(model.world.kinds.size()) {
+      habits_(model.world.kinds.size()) {
   std::iota(counting_.begin(), counting_.end(), 0);
 }
 
@@ -43,7 +43,7 @@ void BlockStepper::step(Block& block, uint64_t state, const GridSet& grids, Outb
   for (kind_ = 0; kind_ < block.kinds.size(); ++kind_) {
     const size_t agents = block.kinds[kind_].agents.size();
     zones_[kind_].resize(agents);
-    if (follows_links_[kind_]) block.kinds[kind_].guesses.resize(agents, {});
+    if (habits_[kind_].follows_links) block.kinds[kind_].guesses.resize(agents, {});
     for (first_ = 0; first_ < agents; first_ += batch_agents) {
       const size_t count = std::min(batch_agents, agents - first_);
       uint8_t* const zones = zones_[kind_].data() + first_;
@@ -73,7 +73,8 @@ const uint8_t* BlockStepper::mark_letters(size_t count) {
 void BlockStepper::run_rules(size_t count) {
   AgentTable& table = block_->kinds[kind_].agents;
   const AgentColumns agents = table.columns(first_, count);
-  kernels_.draw(agents.ids, count, key_, random_.data());
+  Habits& habits = habits_[kind_];
+  if (habits.mostly_draws) kernels_.draw(agents.ids, count, key_, random_.data());
   lists_used_ = 0;
   detail::Batch batch{.host = this,
                       .kind = kind_,
@@ -84,7 +85,7 @@ void BlockStepper::run_rules(size_t count) {
                       .x = agents.x,
                       .y = agents.y,
                       .z = agents.z,
-                      .random = random_.data(),
+                      .random = habits.mostly_draws ? random_.data() : nullptr,
                       .records = table.record(first_),
                       .visible = table.shown(first_),
                       .to_x = to_x_.data(),
@@ -102,6 +103,7 @@ void BlockStepper::run_rules(size_t count) {
   } catch (...) {
     throw rule_threw(model_, culprit(batch.current));
   }
+  habits.mostly_draws = 5 * batch.drawers > count;
 }
 
 // What end_of_move would do for an agent that meets no wall, breaks no rule and stays in the block.
@@ -213,13 +215,11 @@ Culprit BlockStepper::culprit(size_t agent) const {
 std::span<const detail::Sighting> BlockStepper::neighbours(size_t agent, uint32_t kind, double range) {
   if (std::exchange(lists_agent_, agent) != agent) lists_used_ = 0;
   if (lists_used_ == lists_.size()) lists_.emplace_back();
-  Array<detail::Sighting>& list = lists_[lists_used_++];
-  surroundings_.neighbours(kind_, first_ + agent, kind, range, list);
-  return list;
+  return surroundings_.neighbours(kind_, first_ + agent, kind, range, lists_[lists_used_++]);
 }
 
 bool BlockStepper::find(size_t agent, uint32_t kind, Id id, detail::Sighting& found) {
-  follows_links_[kind_] = true;
+  habits_[kind_].follows_links = true;
   return surroundings_.find(kind_, first_ + agent, kind, id, found);
 }
 

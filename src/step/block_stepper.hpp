@@ -26,6 +26,12 @@ class BlockStepper final : detail::Host {
   /// In place of a zone, for an agent that has died or left.
   static constexpr uint8_t gone = 63;
 
+  /// What a kind's rule has been seen to do. No result depends on it.
+  struct Habits {
+    bool follows_links = false;  ///< it has called find
+    bool mostly_draws = false;   ///< in the last batch, enough to make drawing for all at once the cheaper
+  };
+
   const uint8_t* mark_letters(size_t count);
   void run_rules(size_t count);
   void move_inside_block(size_t count, uint8_t* zones);
@@ -68,7 +74,7 @@ class BlockStepper final : detail::Host {
   size_t lists_used_ = 0, lists_agent_ = 0;
 
   std::vector<Array<uint8_t>> zones_;  ///< for each kind and agent, where it is after its move
-  std::vector<bool> follows_links_;    ///< for each kind, whether its rule has ever called find
+  std::vector<Habits> habits_;         ///< for each kind
   std::array<uint8_t, batch_agents> has_letters_;
   std::array<const Block::Mailbox*, batch_agents> mailboxes_;  ///< of those that have letters
   alignas(64) std::array<detail::RandomWords, batch_agents> random_;

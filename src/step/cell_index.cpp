@@ -10,20 +10,20 @@ double cells_along(const Window& window, size_t axis, double side) {
   return window.collapsed[axis] ? 1 : std::floor(2 * window.half[axis] / side * (1 + 1e-6)) + 1;
 }
 
-/// Replaces each count by the sum of those before it, four at a time. Up to three at the end stay.
-void sum_before(uint32_t* counts, const uint32_t* end) {
+}  // namespace
+
+void sum_before(std::span<uint32_t> counts) {
   using Four = uint32_t __attribute__((vector_size(16), aligned(4), may_alias));
   const Four none{};
-  for (Four total{}; counts + 4 <= end; counts += 4) {
-    Four& four = *reinterpret_cast<Four*>(counts);
+  Four total{};
+  for (size_t at = 0; at + 4 <= counts.size(); at += 4) {
+    Four& four = *reinterpret_cast<Four*>(counts.data() + at);
     Four sums = four + __builtin_shufflevector(four, none, 4, 0, 1, 2);
     sums += __builtin_shufflevector(sums, none, 4, 4, 0, 1);
     four = total + sums - four;
     total += __builtin_shufflevector(sums, none, 3, 3, 3, 3);
   }
 }
-
-}  // namespace
 
 double CellIndex::cell_side(const Window& window, size_t count, double range) {
   // Empty cells cost time to clear and to sum, while a row's first sixteen candidates come free.
@@ -65,7 +65,7 @@ void CellIndex::build(const Window& window, std::span<const Point> points, size_
   starts_.assign(size_t{slab_cells_} * counts[2] + 2 * size_t{spare_cells_} + CellView::overrun, 0);
   uint32_t* const next = starts_.data() + spare_cells_ + 1;
   for (size_t i = 0; i < count; ++i) ++next[cells[i]];
-  sum_before(next, starts_.end());
+  sum_before({next, starts_.end()});
   for (uint32_t i = 0; i < count; ++i) {
     const uint32_t place = next[cells[i]]++;
     cells_[place] = cells[i];
@@ -77,9 +77,14 @@ void CellIndex::build(const Window& window, std::span<const Point> points, size_
 CellView CellIndex::view(double range) const {
   // Rounding down to ticks changes each of the three differences by less than one.
   const double ticks = range / side_ * ticks_per_cell + 1.74;
-  return {
-      starts_.data() + spare_cells_,           codes_.data(),         agents_.data(), row_cells_, slab_cells_,
-      static_cast<int32_t>(ticks * ticks) + 1, range > narrow_range()};
+  return {.starts = starts_.data() + spare_cells_,
+          .codes = codes_.data(),
+          .agents = agents_.data(),
+          .row_cells = row_cells_,
+          .slab_cells = slab_cells_,
+          .limit = static_cast<int32_t>(ticks * ticks) + 1,
+          .reach = static_cast<uint32_t>(ticks),
+          .wide = range > narrow_range()};
 }
 
 }  // namespace halo

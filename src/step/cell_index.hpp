@@ -20,6 +20,17 @@ struct Point {
   Vec3 vector() const { return {x, y, z}; }
 };
 
+/// Measures between the agents round one block.
+struct Ruler {
+  Vec3 period;
+  bool wraps = true;  ///< false if no periodic wall lies between any two
+
+  Vec3 offset(const Point& from, const Point& to) const {
+    const Vec3 difference = to.vector() - from.vector();
+    return wraps ? nearest_image(difference, period) : difference;
+  }
+};
+
 /// The space in which a block's agents can have neighbours.
 struct Window {
   Vec3 centre, half;
@@ -45,6 +56,9 @@ struct Window {
 
 /// A periodic axis shorter than this many radii is collapsed. On a longer one, blocks span half at most.
 constexpr double fewest_radii_to_search = 4.5;
+
+/// Replaces each count by the sum of those before it, four at a time. Up to three at the end are left.
+void sum_before(std::span<uint32_t> counts);
 
 class CellIndex {
  public:
@@ -80,7 +94,7 @@ class CellIndex {
   }
 
  private:
-  static constexpr uint32_t ticks_per_cell = 64;
+  static constexpr uint32_t ticks_per_cell = CellView::ticks_per_cell;
 
   struct Axis {
     double centre = 0, period = 0, scale = 0, shift = 0;

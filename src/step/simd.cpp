@@ -229,29 +229,46 @@ size_t search_within(const CellView& view, const Seekers& all, size_t first, siz
     const auto codes = hn::LoadU(words, seekers.codes + seeker);
     const auto agents = hn::LoadU(words, seekers.agents + seeker);
 
-    const auto walk = [&](hn::Vec<Words> from, hn::Vec<Words> to, uint32_t begin, uint32_t end) HWY_ATTR {
+    // Where cells are wider than the range, most seekers are too far from some faces to look beyond them.
+    const auto within_cell = [&](int axis) HWY_ATTR {
+      return hn::And(hn::ShiftRightSame(codes, 8 * axis), every(CellView::ticks_per_cell - 1));
+    };
+    const auto sees_back = [&](int axis) HWY_ATTR { return hn::Lt(within_cell(axis), every(cells.reach)); };
+    const auto sees_on = [&](int axis) HWY_ATTR {
+      return hn::Gt(hn::Add(within_cell(axis), every(cells.reach)), every(CellView::ticks_per_cell - 1));
+    };
+    const auto run_begin = hn::IfThenElse(sees_back(0), cell, hn::Add(cell, every(1)));
+    const auto run_end = hn::Add(cell, hn::IfThenElse(sees_on(0), every(3), every(2)));
+
+    const auto walk = [&](hn::Mask<Words> walkers, hn::Vec<Words> from, hn::Vec<Words> to, uint32_t begin,
+                          uint32_t end) HWY_ATTR {
       for (; begin < end; begin += Stretch::size) {
         const Stretch other_codes(cells.codes + begin);
         const Stretch other_agents(cells.agents + begin);
         auto at = hn::Sub(hn::Max(from, every(begin)), every(begin));
         const auto stop = hn::IfThenElseZero(
-            seeking, hn::Min(hn::Sub(hn::Max(to, every(begin)), every(begin)), every(Stretch::size)));
+            walkers, hn::Min(hn::Sub(hn::Max(to, every(begin)), every(begin)), every(Stretch::size)));
         for (auto walking = hn::Lt(at, stop); !hn::AllFalse(words, walking); walking = hn::Lt(at, stop)) {
           const auto hits = hn::And(walking, near(cells, codes, other_codes[at]));
           append(agents, hits, room.seeker + count);
-          count = append(other_agents[at], hits, room.found + count) - room.found;
+          append(other_agents[at], hits, room.found + count);
+          count += hn::CountTrue(words, hits);
           at = hn::Add(at, every(1));
         }
       }
     };
     const uint32_t* const before = cells.starts + first_cell - 1;
-    const auto after = hn::Add(cell, every(3));
-    walk(hn::Add(iota, every(seeker + 1)), Stretch(before)[after], seeker + 1, before[last_cell + 3]);
-    for (const uint32_t row : {cells.row_cells, cells.slab_cells - cells.row_cells, cells.slab_cells,
-                               cells.slab_cells + cells.row_cells}) {
+    const auto walk_row = [&](hn::Mask<Words> walkers, uint32_t row) HWY_ATTR {
       const Stretch starts(before + row);
-      walk(starts[cell], starts[after], before[row], before[row + last_cell + 3]);
-    }
+      walk(walkers, starts[run_begin], starts[run_end], before[row], before[row + last_cell + 3]);
+    };
+    const auto above = hn::And(seeking, sees_on(2));
+    walk(seeking, hn::Add(iota, every(seeker + 1)), Stretch(before)[run_end], seeker + 1,
+         before[last_cell + 3]);
+    walk_row(hn::And(seeking, sees_on(1)), cells.row_cells);
+    walk_row(hn::And(above, sees_back(1)), cells.slab_cells - cells.row_cells);
+    walk_row(above, cells.slab_cells);
+    walk_row(hn::And(above, sees_on(1)), cells.slab_cells + cells.row_cells);
     seeker += group;
   }
   out.count = count;

@@ -13,9 +13,11 @@ struct CellView {
   const uint32_t* codes = nullptr;   ///< coarse x, y, z in three bytes, and ghost_mark in the fourth
   const uint32_t* agents = nullptr;  ///< indices in the crowd
   uint32_t row_cells = 0, slab_cells = 0;
-  int32_t limit = 0;  ///< two codes nearer than this, squared, may be neighbours
-  bool wide = false;  ///< the range spans two cells, which only search_across can do
+  int32_t limit = 0;   ///< two codes nearer than this, squared, may be neighbours
+  uint32_t reach = 0;  ///< nor do neighbours differ by more than this on any axis
+  bool wide = false;   ///< the range spans two cells, which only search_across can do
 
+  static constexpr uint32_t ticks_per_cell = 64;
   static constexpr uint32_t ghost_mark = 127U << 24;
   static constexpr size_t overrun = 32;  ///< items that a search may read or write past any end
 };

@@ -4,19 +4,6 @@
 
 namespace halo {
 
-namespace {
-
-// Field by field: a whole Sighting would be put together on the stack, and reading it back stalls.
-double note(detail::Sighting& sighting, Vec3 offset, uint32_t index) {
-  sighting.offset.x = offset.x;
-  sighting.offset.y = offset.y;
-  sighting.offset.z = offset.z;
-  sighting.index = index;
-  return sighting.distance_squared = dot(offset, offset);
-}
-
-}  // namespace
-
 Surroundings::Surroundings(const Model& model, const Kernels& kernels)
     : domain_(model.domain), kernels_(kernels), kinds_(model.world.kinds.size()) {
   for (const Kind& kind : kinds_) crowds_.push_back(&kind.crowd);
@@ -41,6 +28,13 @@ void Surroundings::enter(const Block& block, uint64_t state) {
   const Box occupied = block.occupied(kernels_.simd);
   occupied_.centre = occupied.centre();
   occupied_.half = 0.5 * occupied.size();
+  ruler_ = {domain_.period(), false};
+  for (size_t axis = 0; axis < 3; ++axis) {
+    const double reach = domain_.radius() + 4 * domain_.slack();
+    ruler_.wraps |= domain_.periodic(axis) &&
+                    (occupied.low[axis] < reach || occupied.high[axis] + reach > domain_.size()[axis] ||
+                     occupied_.collapsed[axis]);
+  }
 
   for (size_t k = 0; k < kinds_.size(); ++k) {
     const AgentTable& table = block.kinds[k].agents;
@@ -48,7 +42,8 @@ void Surroundings::enter(const Block& block, uint64_t state) {
     kind.own = table.size();
     kind.has_ghosts = kind.has_table = false;
     kind.crowd.count = 0;
-    kind.built_indices = kind.wrong_guesses = kind.scans = 0;
+    kind.built_indices = kind.wrong_guesses = kind.scans = kind.lists_asked = 0;
+    kind.lists_state = Kind::Lists::not_tried;
     kind.index_for_range.clear();
     kind.visible.clear();
     kind.visible.append(table.visible);
@@ -176,21 +171,37 @@ std::span<const uint32_t> Surroundings::candidates(const CellIndex& cells, const
   return {room.found, room.count};
 }
 
-void Surroundings::neighbours(uint32_t self_kind, size_t self, uint32_t k, double range,
-                              Array<detail::Sighting>& out) {
-  const Kind& kind = kinds_[k];
+// Making every list at once pays if most agents want theirs, which the first few of a block show.
+bool Surroundings::has_lists(uint32_t k, size_t self, double range) {
+  Kind& kind = kinds_[k];
+  if (kind.lists_asked == 0) kind.lists_range = range;
+  if (range != kind.lists_range) return false;
+  if (kind.lists_state == Kind::Lists::not_tried && ++kind.lists_asked >= 16 && 2 * kind.lists_asked > self) {
+    const CellIndex& cells = index(k, range);
+    const bool built = kind.lists.build(kernels_, cells.view(range + domain_.slack()), cells.members(),
+                                        {kind.ids.data(), kind.points.data(), kind.own, ruler_}, range);
+    kind.lists_state = built ? Kind::Lists::built : Kind::Lists::too_long;
+  }
+  return kind.lists_state == Kind::Lists::built;
+}
+
+std::span<const detail::Sighting> Surroundings::neighbours(uint32_t self_kind, size_t self, uint32_t k,
+                                                           double range, Array<detail::Sighting>& room) {
+  Kind& kind = kinds_[k];
+  if (self_kind == k && has_lists(k, self, range)) return kind.lists.of(self);
   const Point here = kinds_[self_kind].points[self];
   const std::span<const uint32_t> others = candidates(index(k, range), here, range + domain_.slack());
   const size_t itself = self_kind == k ? self : IdTable::absent;
   unsorted_.resize(others.size());
   size_t count = 0;
   for (const uint32_t other : others) {
-    const Vec3 offset = domain_.offset(here.vector(), kind.points[other].vector());
-    const double distance_squared = note(unsorted_[count], offset, other);
-    count += int{distance_squared < range * range} & int{other != itself};
+    const Vec3 offset = ruler_.offset(here, kind.points[other]);
+    note(unsorted_[count], offset, other);
+    count += int{dot(offset, offset) < range * range} & int{other != itself};
   }
   unsorted_.resize(count);
-  sort_by_id(kind.ids.data(), out);
+  sort_by_id(kind.ids.data(), room);
+  return room;
 }
 
 // A short list is sorted without a branch, by counting for each id those before it.
@@ -255,9 +266,9 @@ bool Surroundings::find(uint32_t self_kind, size_t self, uint32_t k, Id id, deta
   const Point here = kinds_[self_kind].points[self];
   const uint32_t other = place_of(k, id, found.index, here);
   if (other == IdTable::absent || (self_kind == k && other == self)) return false;
-  const Vec3 offset = domain_.offset(here.vector(), kind.points[other].vector());
+  const Vec3 offset = ruler_.offset(here, kind.points[other]);
   note(found, offset, other);
-  return found.distance_squared < domain_.radius() * domain_.radius();
+  return dot(offset, offset) < domain_.radius() * domain_.radius();
 }
 
 }  // namespace halo

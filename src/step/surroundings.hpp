@@ -12,6 +12,7 @@
 #include "step/block.hpp"
 #include "step/cell_index.hpp"
 #include "step/id_table.hpp"
+#include "step/neighbour_lists.hpp"
 
 namespace halo {
 
@@ -39,7 +40,9 @@ class Surroundings {
   const CellIndex& index(uint32_t kind, double range, size_t seekers = SIZE_MAX);
 
   /// The agents of `kind` within `range` of the block's agent `self` of `self_kind`, in order of id.
-  void neighbours(uint32_t self_kind, size_t self, uint32_t kind, double range, Array<detail::Sighting>& out);
+  /// They are put in `room`, or somewhere that lasts until another agent asks.
+  std::span<const detail::Sighting> neighbours(uint32_t self_kind, size_t self, uint32_t kind, double range,
+                                               Array<detail::Sighting>& room);
   /// `found.index` comes in as a guess, which may be anything.
   bool find(uint32_t self_kind, size_t self, uint32_t kind, Id id, detail::Sighting& found);
 
@@ -52,6 +55,10 @@ class Surroundings {
     size_t wrong_guesses = 0, scans = 0;
     uint32_t drift = 0;  ///< how far the last agent that was found near its guess had moved in the crowd
     IdTable table;
+    NeighbourLists lists;
+    double lists_range = 0;  ///< the first that an agent of this block asked for within its own kind
+    size_t lists_asked = 0;  ///< how often that was
+    enum class Lists : uint8_t { not_tried, built, too_long } lists_state = Lists::not_tried;
     std::deque<CellIndex> indices;
     std::vector<std::pair<double, const CellIndex*>> index_for_range;
     size_t built_indices = 0;
@@ -62,6 +69,7 @@ class Surroundings {
   static const CellIndex& remember(Kind& kind, double range, const CellIndex& index);
   std::span<const uint32_t> candidates(const CellIndex& cells, const Point& here, double range);
   uint32_t place_of(uint32_t kind, Id id, uint32_t guess, const Point& here);
+  bool has_lists(uint32_t kind, size_t self, double range);
   void sort_by_id(const Id* ids, Array<detail::Sighting>& out);
 
   const Domain& domain_;
@@ -69,6 +77,7 @@ class Surroundings {
   const Block* block_ = nullptr;
   uint64_t state_ = 0;
   Window occupied_;  ///< just holds the block's agents
+  Ruler ruler_;
   std::vector<ByteView> tables_;
   Array<const std::byte*> taken_rows_;
   std::vector<Kind> kinds_;

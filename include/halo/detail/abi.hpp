@@ -27,7 +27,7 @@ struct World;
 namespace detail {
 
 /// Changes with any change to the headers that a plug-in and the engine share.
-inline constexpr uint32_t abi_version = 2;
+inline constexpr uint32_t abi_version = 3;
 
 /// The instructions that a kernel may use. Every level gives the same bits.
 enum class Simd : uint8_t { scalar, avx2, avx512 };
@@ -43,8 +43,7 @@ struct Crowd {
 
 /// One neighbour of the agent that is being stepped.
 struct Sighting {
-  Vec3 offset;  ///< from the agent to the neighbour's nearest image
-  double distance_squared = 0;
+  Vec3 offset;         ///< from the agent to the neighbour's nearest image
   uint32_t index = 0;  ///< in the crowd of the neighbour's kind
 };
 
@@ -120,13 +119,14 @@ struct Batch {
   uint64_t key = 0;   ///< step_key(seed, step + 1)
   const Id* ids = nullptr;
   const double *x = nullptr, *y = nullptr, *z = nullptr;
-  const RandomWords* random = nullptr;  ///< philox(id, key) of each
+  const RandomWords* random = nullptr;  ///< philox(id, key) of each, or null
 
   std::byte* records = nullptr;                              ///< changed in place
   std::byte* visible = nullptr;                              ///< receives the new visible fields
   double *to_x = nullptr, *to_y = nullptr, *to_z = nullptr;  ///< receive targets, before the walls act
   uint8_t* dead = nullptr;                                   ///< receives 0 or 1
   size_t current = 0;                                        ///< the agent whose rule threw, if one did
+  size_t drawers = 0;  ///< receives how many agents drew a random number
 
   Guesses* guesses = nullptr;            ///< one for each agent, or null
   const Crowd* const* crowds = nullptr;  ///< with `guesses`: for each kind, its crowd or an empty one

@@ -48,24 +48,20 @@ void show_one(const Kind& record, std::byte* visible, size_t index) {
   }
 }
 
-/// Asks well ahead for what the rules will read from main memory.
-template <class Kind>
-void prefetch_for(const Batch& batch, size_t agent) {
-  if constexpr (sizeof(Kind) <= 512) prefetch(batch.records + agent * sizeof(Kind), 3072, sizeof(Kind));
-}
-
 template <class Model, class Kind>
 void step_batch(const Model& model, const World& world, Batch& batch) {
   const size_t count = batch.count;
   for (size_t i = 0; i < count; ++i) {
     batch.current = i;
-    prefetch_for<Kind>(batch, i);
+    // Records are the one thing that a rule reads from main memory.
+    if constexpr (sizeof(Kind) <= 512) prefetch(batch.records + i * sizeof(Kind), 3072, sizeof(Kind));
     Agent<Kind> self(world, batch, i);
     model.step(self);
     batch.to_x[i] = self.target().x;
     batch.to_y[i] = self.target().y;
     batch.to_z[i] = self.target().z;
     batch.dead[i] = self.dead() ? 1 : 0;
+    batch.drawers += self.has_drawn() ? 1 : 0;
     show_one(*self, batch.visible, i);
   }
 }

@@ -15,8 +15,7 @@ using detail::RandomWords;
 using detail::step_key;
 
 struct Draws : Random {
-  explicit Draws(Id id, uint64_t step = 1, uint64_t seed = 1)
-      : Random(id, step_key(seed, step), philox(id, step_key(seed, step))) {}
+  explicit Draws(Id id, uint64_t step = 1, uint64_t seed = 1) : Random(id, step_key(seed, step)) {}
   using Random::next_child_id;
 };
 
@@ -94,7 +93,8 @@ TEST(Random, FollowsEachDistribution) {
 }
 
 TEST(Random, ChancesOfZeroAndOneAreCertain) {
-  Random lowest({}, 0, {0, 0, 0, 0}), highest({}, 0, {~0U, ~0U, ~0U, ~0U});
+  const detail::RandomWords zeros{}, ones{~0U, ~0U, ~0U, ~0U};
+  Random lowest({}, 0, &zeros), highest({}, 0, &ones);
   EXPECT_FALSE(lowest.chance(0));
   EXPECT_TRUE(highest.chance(1));
 }

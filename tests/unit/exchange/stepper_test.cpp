@@ -189,6 +189,14 @@ TEST_P(AwkwardStates, GoOnFromACaptureOnOtherNodes) {
 INSTANTIATE_TEST_SUITE_P(Medley, AwkwardStates, testing::ValuesIn(medley::cases()),
                          testing::PrintToStringParamName());
 
+TEST(Stepper, RulesThatLookFartherThanUsualEqualTheReference) {
+  const ModelPtr model = load_model(HALO_BUILD_DIR "/lib/halo/test_models/myopic.so", {});
+  const std::vector<State> expected = reference_states(model, 14);
+  expect_same(model, expected, {});
+  expect_same(model, expected, {.threads = 3, .settings = {.block_agents = 100, .simd = Simd::scalar}});
+  expect_same(model, expected, {.nodes = 5, .settings = {.simd = Simd::avx2}, .layout_seed = 500});
+}
+
 ModelPtr small_spheres() {
   return load_model(HALO_BUILD_DIR "/lib/halo/models/spheres.so", {{"side", "48"}});
 }
