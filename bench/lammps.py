@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times spheres on one core against LAMMPS (Debian's package `lammps`), in turn, over steps 100 to 200."""
+"""Times spheres against LAMMPS (Debian's package `lammps`), in turn, over steps 100 to 200."""
 
 import argparse
 import os
@@ -25,8 +25,10 @@ def write_table(path: Path) -> None:
     path.write_text("\n".join(["PUSH", f"N {len(rows)}", "", *rows, ""]))
 
 
-def lammps_seconds(scratch: Path, **variables) -> float:
+def lammps_seconds(scratch: Path, ranks: int, **variables) -> float:
     command = ["lmp", "-in", Path(__file__).resolve().with_name("spheres.lammps"), "-log", "none"]
+    if ranks > 1:
+        command = ["mpirun", "--allow-run-as-root", "--bind-to", "none", "-n", str(ranks), *command]
     for name, value in variables.items():
         command += ["-var", name, str(value)]
     environment = os.environ | {"OMP_NUM_THREADS": "1"}
@@ -42,23 +44,12 @@ def lammps_seconds(scratch: Path, **variables) -> float:
     return float(re.findall(r"Loop time of (\S+)", log)[-1])
 
 
-def halo_seconds(scratch: Path, side: int, seed: int) -> float:
+def halo_seconds(scratch: Path, nodes: int, settings: dict, seed: int) -> float:
     """The difference between the stepping times of two runs, which leaves out starting and saving."""
 
     def run(steps):
-        arguments = [
-            "--seed",
-            seed,
-            "--steps",
-            steps,
-            "--threads",
-            1,
-            "--save-every",
-            0,
-            "--dir",
-            scratch / "run",
-        ]
-        result = simulate("run", "spheres", {"side": side}, *arguments)
+        engine = ["--nodes", nodes, "--threads", 1, "--save-every", 0, "--dir", scratch / "run"]
+        result = simulate("run", "spheres", settings, "--seed", seed, "--steps", steps, *engine)
         shutil.rmtree(scratch / "run")
         return result
 
@@ -74,37 +65,42 @@ def main() -> None:
     parser.add_argument(
         "--skins", type=float, nargs="+", default=[0.2, 0.3, 0.4, 0.5], help="LAMMPS's, to try"
     )
+    parser.add_argument("--nodes", type=int, default=1, help="of one thread, against as many MPI ranks")
     parser.add_argument("--rounds", type=int, default=3)
     options = parser.parse_args()
     if not shutil.which("lmp"):
         sys.exit("LAMMPS is missing: apt-get install lammps")
 
     agents = 250 * (options.side // 6) ** 3
-    to_ns = 1e9 / (agents * TIMED_STEPS)
+    to_ns = 1e9 * options.nodes / (agents * TIMED_STEPS)
     (ROOT / "runs").mkdir(exist_ok=True)
     with tempfile.TemporaryDirectory(prefix="bench-lammps-", dir=ROOT / "runs") as folder:
         scratch = Path(folder)
         write_table(scratch / "push.table")
 
-        def lammps_ns(skin):
-            return to_ns * lammps_seconds(
-                scratch, side=options.side, agents=agents, seed=options.seed, skin=skin
-            )
+        def lammps_ns(skin, seed):
+            variables = {"side": options.side, "agents": agents, "seed": seed, "skin": skin}
+            return to_ns * lammps_seconds(scratch, options.nodes, **variables)
 
-        by_skin = {skin: lammps_ns(skin) for skin in options.skins}
-        best = min(by_skin, key=by_skin.get)
+        def halo_ns(precision, seed):
+            settings = {"side": options.side, "precision": precision}
+            return to_ns * halo_seconds(scratch, options.nodes, settings, seed)
+
+        best = options.skins[0]
+        if len(options.skins) > 1:
+            by_skin = {skin: lammps_ns(skin, options.seed) for skin in options.skins}
+            print("LAMMPS by skin:", ", ".join(f"{skin}: {ns:.1f}" for skin, ns in by_skin.items()))
+            best = min(by_skin, key=by_skin.get)
         rounds = [
-            (to_ns * halo_seconds(scratch, options.side, options.seed), lammps_ns(best))
-            for _ in range(options.rounds)
+            (lammps_ns(best, seed), halo_ns("compact", seed), halo_ns("double", seed))
+            for seed in range(options.seed, options.seed + options.rounds)
         ]
 
-    print("LAMMPS, ns per update by skin:", ", ".join(f"{skin}: {ns:.1f}" for skin, ns in by_skin.items()))
-    ours, theirs = zip(*rounds, strict=True)
-    for name, times in (("halo", ours), (f"LAMMPS with skin {best}", theirs)):
-        print(
-            f"{name}: {statistics.median(times):.1f} ns per update, from {min(times):.1f} to {max(times):.1f}"
-        )
-    print(f"halo is {statistics.median(theirs) / statistics.median(ours):.2f} times as fast")
+    theirs, *ours = zip(*rounds, strict=True)
+    print(f"LAMMPS with skin {best}, ns of a core per update:", *(f"{ns:.1f}" for ns in theirs))
+    for precision, times in zip(("compact", "double"), ours, strict=True):
+        ratio = statistics.median(theirs) / statistics.median(times)
+        print(f"halo, {precision}:", *(f"{ns:.1f}" for ns in times), f"({ratio:.2f} times as fast)")
 
 
 if __name__ == "__main__":
