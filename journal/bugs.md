@@ -25,3 +25,4 @@
 | None; found by reading, while adding failing disks | After one failed write, a damaged copy could never be synced again, and was never removed either | It is given up once all of its replacement has arrived |
 | With two disks of three full, the run waited because too few machines "have room", which could as well have meant memory | The words | They name the disks |
 | With no fault, `halo verify` and `halo export` said that no copy of a step could be read, 0.3 s after it was announced ([the independent check](independent-check.md)) | `halo stop --now` made the coordinator forget who had just taken copies, and it answered a reader before the nodes had listed them again | A reader waits for the roll call if a piece has no holder |
+| In the toy cluster, a run stopped for lack of memory with most of it free | Cheap, bulky agents were handed out by their work, so no bytes moved | Shed by bytes; go part of the way if a hand-over would not fit ([more](balancing.md)) |

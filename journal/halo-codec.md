@@ -31,6 +31,18 @@ using; the same program varied by a factor of two from run to run, so trust byte
 - Fifteen bits on three axes is 5.6 bytes, which is the floor for a fixed width. The rest is headers (0.16),
   ghosts that came or changed rows, and groups in which one agent was pushed hard enough to need 16 bits.
 
+Between two real one-core machines, with 60,000-byte packets, each sending its border and taking in the other's.
+Milliseconds a step, on one side and on the other. The network's CPU is the process's own: the machines' tunnel runs on
+the same core and is not in it, which is why the wall time is the figure to read.
+
+| Way | Encode + decode | Network CPU | Network wall |
+| --- | --- | --- | --- |
+| Whole agents, one by one | 13.73, 12.62 | 13.40, 11.48 | 573, 576 |
+| Visible fields, raw, in place | 0.26, 0.17 | 1.31, 1.08 | 63.2, 63.5 |
+| XOR with last step, LZ4 | 5.91, 5.74 | 0.66, 0.60 | 29.3, 29.6 |
+| **Bit-packed differences** | 1.42, 1.31 | 0.38, 0.34 | **13.6, 13.8** |
+| The same, with prediction | 3.31, 2.90 | 0.40, 0.35 | 13.7, 14.5 |
+
 ## Inside the codec
 
 - **Eight columns at a time.** Subtracting and finding widths treats a row as vectors of eight words, so
