@@ -36,12 +36,12 @@ agents**. "(real)" has the real machines' 20 ns a byte; the others have 2. The i
 | 64 (real), unequal and wandering | 495.0 | 376.0 / 9.92 / 4 | 366.4 / 6.3 / 4 | 365.3 / 2.34 / 5 | 366.9 / 6.02 / 4 | 1.08, 4.0% |
 | 216 (real), unequal and wandering | 551.8 | 472.0 / 117 / 4 | 399.1 / 29.8 / 4 | 388.5 / 8.06 / 5 | 390.2 / 22.8 / 4 | 1.11, 5.4% |
 | 1,000 (real), a quarter 1.3 times slower | 394.0 | 394.0 / 0 / 5 | 368.2 / 64.8 / 5 | 354.7 / 22.3 / 5 | 354.7 / 22.3 / 5 | 1.17, 0.9% |
-| 1,000 (real), tenfold in 400 steps | out of memory | 183.8 / 1.13e+03 / 5 | 182.3 / 331 / 5 | 108.3 / 32.6 / 6 | 108.3 / 32.6 / 6 | 1.16, 23.5% |
+| 1,000 (real), tenfold in 400 steps | out of memory | 183.8 / 1,130 / 5 | 182.3 / 331 / 5 | 108.3 / 32.6 / 6 | 108.3 / 32.6 / 6 | 1.16, 23.5% |
 | 1,000 (real), moving hot spot | 379.0 | 379.0 / 0 / 7 | 253.9 / 437 / 9 | 146.1 / 132 / 13 | 146.1 / 132 / 13 | 1.24, 38.9% |
 | 1,000 (real), sheet | out of memory | 35.9 / 69.5 / 5 | 73.4 / 266 / 112 | 35.9 / 21.4 / 8 | 35.9 / 21.4 / 8 | 1.17, 12.7% |
-| 2,000 (real), tenfold in 2,000 steps | out of memory | 492.8 / 3.11e+03 / 5 | 477.8 / 363 / 5 | 370.6 / 90.3 / 6 | 375.2 / 126 / 6 | 1.20, 11.3% |
+| 2,000 (real), tenfold in 2,000 steps | out of memory | 492.8 / 3,110 / 5 | 477.8 / 363 / 5 | 370.6 / 90.3 / 6 | 375.2 / 126 / 6 | 1.20, 11.3% |
 
-A survey of 1,000 nodes took about 0.1 s of one core, and of 2,000 about 0.2 s, the toy's own work included.
+A survey of 1,000 nodes took about 0.13 s of one core, and of 2,000 about 0.26 s, the toy's own work included.
 
 ## On the real models
 
@@ -79,7 +79,7 @@ second version, on a busy machine. Small runs, so ghosts weigh more. Wall second
 | `cortex`, scale 0.3 | 4.92 / 0 / 60 | 3.06 / 0.04 / 69 | 4.04 / 0.02 / 112 | 3.03 / 0.04 / 69 |
 | `jumpers`, side 66 | 5.82 / 0 / 30 | 2.46 / 0.35 / 38 | 2.55 / 0.08 / 62 | 2.42 / 0.35 / 38 |
 
-## What went wrong, in order
+## What went wrong
 
 1. **Surveys are not independent.** With noise that lasts 50 steps, the first filter soon felt sure and moved: 13.8 s
    in the toy, against 13.0 with no balancing. Surveys close together now count as one.
