@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 #include <google/protobuf/util/json_util.h>
+#include <poll.h>
+#include <unistd.h>
 
 #include <nlohmann/json.hpp>
+#include <system_error>
 
 #include "base/error.hpp"
 
@@ -72,6 +75,21 @@ Json figures_of(const Figures& figures) {
           {"first_step_s", figures.first_step_seconds()},
           {"stepping_s", figures.stepping_seconds()},
           {"recovery_s", std::vector<double>(recoveries.begin(), recoveries.end())}};
+}
+
+/// Not through stdio, which drops its buffer when a signal interrupts a write that waits for the reader.
+void write_out(std::string_view text) {
+  while (!text.empty()) {
+    const ssize_t written = write(STDOUT_FILENO, text.data(), text.size());
+    if (written >= 0) {
+      text.remove_prefix(written);
+    } else if (errno == EAGAIN) {
+      pollfd output{.fd = STDOUT_FILENO, .events = POLLOUT};
+      poll(&output, 1, -1);
+    } else if (errno != EINTR) {
+      throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
+    }
+  }
 }
 
 std::string counted(uint64_t count, const char* one, const char* many) {
@@ -157,8 +175,7 @@ void Reporter::emit(const Json& event, const std::string& sentence) {
   const std::string line = json_ ? event.dump(-1, ' ', false, Json::error_handler_t::replace) : sentence;
   if (line.empty()) return;
   bar_.erase();
-  std::puts(line.c_str());
-  std::fflush(stdout);
+  write_out(line + '\n');
 }
 
 void Reporter::count_result(const SavedStep& result) {

@@ -11,3 +11,6 @@ foreach(source ${sources})
   add_dependencies(${name} test_models)
   add_dependencies(fuzzers ${name})
 endforeach()
+
+# The engine checks a frame's structure, but not the values of a model's own fields (journal/fuzzing.md).
+target_compile_options(model_medley PRIVATE -fno-sanitize=bool,enum)

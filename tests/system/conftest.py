@@ -9,18 +9,14 @@ from harness import BUILD
 pytest.register_assert_rewrite("checks", "cluster")
 
 
-def pytest_addoption(parser):
-    parser.addoption("--long", action="store_true", help="also run the long campaigns")
-
-
 def pytest_configure():
     os.environ["HALO_CACHE"] = str(BUILD / "model-cache")
     os.environ.pop("HALO_CLUSTER", None)
 
 
 def pytest_runtest_setup(item):
-    if item.get_closest_marker("long") and not item.config.getoption("long"):
-        pytest.skip("needs --long")
+    if item.get_closest_marker("long") and not os.environ.get("HALO_LONG"):
+        pytest.skip("runs only with scripts/test --long, or HALO_LONG=1")
 
 
 @pytest.hookimpl(hookwrapper=True)

@@ -7,6 +7,7 @@ import pty
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -63,6 +64,23 @@ def test_an_interrupt_saves_first(interrupt, nodes, run_dir):
     assert first.events()[-1]["event"] == "stopped"
     assert first.events("saved")[-1]["step"] >= reached
     check_can_be_finished(first, run_dir)
+
+
+def test_an_interrupt_loses_no_event_while_the_reader_lags(run_dir):
+    arguments = [*ENDLESS.arguments(), "--threads", 1, "--save-every", 5, "--dir", run_dir, "--json"]
+    with subprocess.Popen(map(str, [HALO, "run", *arguments]), stdout=subprocess.PIPE, text=True) as process:
+        try:
+            state = Path(f"/proc/{process.pid}")
+            wait_until(lambda: "pipe_write" in (state / "wchan").read_text(), "a full pipe")
+            process.terminate()
+            wait_until(
+                lambda: "ShdPnd:\t" + "0" * 16 in (state / "status").read_text(), "the signal's delivery"
+            )
+            events = [json.loads(line) for line in process.stdout]
+        finally:
+            process.kill()
+    saved = [event for event in events if event["event"] == "saved"]
+    assert [row["step"] for row in joined(saved, "ledger")] == list(range(1, events[-1]["step"] + 1))
 
 
 def test_status_watch_and_stop_reach_a_local_run(run_dir):
