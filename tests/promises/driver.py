@@ -34,7 +34,8 @@ class Driver:
             for machine in self.machines:
                 if not machine.disk.backup.exists() or self.random.random() < 0.3:
                     self.back_up(machine)
-            self.draw(*[self.one] * 4, *[self.several, self.blackout] * 2, self.split, self.outvote)()
+            twice = [self.one, self.one, self.several, self.blackout, self.stutter]
+            self.draw(*twice, *twice, self.split, self.outvote)()
             self.mend()
             self.await_health()
 
@@ -53,6 +54,11 @@ class Driver:
             time.sleep(self.random.uniform(0, 6))
         else:
             self.await_progress(f"during {fault.__name__} of {victim.name}")
+
+    def stutter(self):
+        """Too short for the node to be dropped, so that what was late still arrives, in the same epoch."""
+        self.hit(self.draw(faults.pause, faults.cut_off), "an announcement", 1)
+        time.sleep(self.random.uniform(0.7, 2))
 
     def several(self):
         chosen = [self.draw(*faults.KEEPING_DATA) for _ in range(self.random.choice([2, 2, 3]))]
