@@ -108,7 +108,7 @@ class Driver:
         self.back_up(old)
         for machine in absent:
             self.hit(faults.kill, "the same moment", 5, machine)
-        self.lookout.wait_for("saved", 2 * AIM_S, 2 * STEPS_THAT_SHOW_PROGRESS)
+        self.insist(self.goes_on_or_is_idle, "three machines to go on without the other two")
         self.cut_power_everywhere("any time")
         self.hit(faults.old_disk, "a power cut", 5, old)
         for machine in (old, *absent):

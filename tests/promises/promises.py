@@ -170,7 +170,7 @@ def rollbacks_stop_at_the_last_saved_step(history):
 
 def deep_rollbacks(history):
     for call in history.watches:
-        saved = 0
+        saved = int(call.option("--from", 1)) - 1  # this watcher starts just after the last step that it saw
         for time, event in call.lines if call.client == "steady watcher" else ():
             if event.get("event") == "saved":
                 saved = event["step"]

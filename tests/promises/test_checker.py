@@ -102,6 +102,7 @@ DOCTORINGS = [
     ("progress_carries_no_results", ("watch", EVENTS, 1, "agents"), AGENTS),
     ("no_answer_is_stale", ("status", EVENTS, 0, "runs", 0), STALE),
     ("rollbacks_stop_at_the_last_saved_step", ("watch", EVENTS, 2, "from_step"), 0),
+    ("rollbacks_stop_at_the_last_saved_step", ("rewatch", EVENTS, 0), {"event": "recovery", "from_step": 2}),
     ("a_submitted_run_exists_once", ("repeat", EVENTS, 0, "run"), 8),
     ("a_submitted_run_exists_once", ("status", EVENTS, 0, "runs"), []),
     ("kept_steps_stay", ("verify", EVENTS, 0), REMOVE),
