@@ -83,6 +83,14 @@ void Nemesis::list_network_faults() {
       [](Machine& victim) { victim.faults.delay = {}; });
   add("garbled message", 4,
       [this](Machine& victim) { victim.faults.messages_to_garble = 1 + random_.below(3); }, {});
+  add(
+      "one lane lags, and another node's connections reset", 5,
+      [this](Machine& victim) {
+        random_.pick(victim.faults.lag) = random_.within({0s, 2s});
+        world_.after(random_.within({0s, 1s}),
+                     [this] { anyone().process().network().reset_connections(0.3); });
+      },
+      [](Machine& victim) { victim.faults.lag = {}; });
   add("connections reset", 5,
       [this](Machine& victim) { victim.process().network().reset_connections(random_.fraction()); }, {});
 }

@@ -67,7 +67,8 @@ class Machine {
     bool mute = false;  ///< nothing that it sends gets out, to the store neither
     bool deaf = false;  ///< nothing reaches it, from the store neither
     bool cut_from_store = false;
-    Duration delay{};               ///< up to this much is added to each message that it sends
+    Duration delay{};                        ///< up to this much is added to each message that it sends
+    std::array<Duration, lane_count> lag{};  ///< the same for one lane, so that the others overtake it
     size_t messages_to_garble = 0;  ///< a bit flips in its next ones on the lanes that may be in the clear
     double compute_slowdown = 1;
     double disk_slowdown = 1;

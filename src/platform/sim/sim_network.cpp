@@ -53,6 +53,8 @@ void SimNetwork::send(const Address& to, Lane lane, Bytes message) {
   const SocketPtr target = (found != sockets_.end() ? found->second : connect(to, lane))->other_end.lock();
   if (!target || !target->open) return;
   Duration due = world.now() + latency();
+  const Duration lag = process_.machine().faults.lag[static_cast<size_t>(lane)];
+  if (lag > Duration{}) due += world.random().within({{}, lag});
   if (!target->incoming.empty()) due = std::max(due, target->incoming.back().due);
   due += world.conditions().per_byte * static_cast<int64_t>(message.size());
   target->expect(target, due, std::move(message));
