@@ -33,7 +33,7 @@ halo_add_layer(web halo_output PkgConfig::httplib PkgConfig::prometheus)
 halo_embed_folder(halo_web web/page)
 
 # The commands. They are never hot, and CLI11 is slow to optimise.
-file(GLOB sources CONFIGURE_DEPENDS cli/*.cpp)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS cli/*.cpp)
 add_executable(halo ${sources})
 target_compile_definitions(halo PRIVATE HALO_VERSION="${PROJECT_VERSION}")
 target_compile_options(halo PRIVATE -Og)

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "cli/commands.hpp"
-#include "cli/run_folder.hpp"
+#include "cli/commands/commands.hpp"
+#include "cli/local/run_folder.hpp"
 
 namespace halo::cli {
 namespace {

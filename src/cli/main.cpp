@@ -6,7 +6,7 @@
 #include <cstdlib>
 
 #include "base/error.hpp"
-#include "cli/commands.hpp"
+#include "cli/commands/commands.hpp"
 #include "model/parameters.hpp"
 
 namespace halo::cli {

@@ -3,8 +3,8 @@
 #include <set>
 #include <thread>
 
+#include "cli/local/run_folder.hpp"
 #include "cli/opened_run.hpp"
-#include "cli/run_folder.hpp"
 #include "output/archive.hpp"
 
 namespace halo::cli {

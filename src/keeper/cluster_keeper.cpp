@@ -1,8 +1,8 @@
 // The keepers' protocol on a real disk and real etcd.
 #include <random>
 
-#include "keeper/agreed_keeper.hpp"
 #include "keeper/keepers.hpp"
+#include "keeper/protocol/agreed_keeper.hpp"
 #include "keeper/real_etcd.hpp"
 #include "platform/real/real_disk.hpp"
 

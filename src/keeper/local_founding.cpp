@@ -6,7 +6,7 @@
 #include <sstream>
 
 #include "keeper/keepers.hpp"
-#include "keeper/record.hpp"
+#include "keeper/protocol/record.hpp"
 #include "platform/real/real_disk.hpp"
 
 namespace halo {

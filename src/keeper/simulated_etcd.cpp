@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <sstream>
 
-#include "keeper/agreed_keeper.hpp"
+#include "keeper/protocol/agreed_keeper.hpp"
 
 namespace halo::keeping {
 

@@ -1,7 +1,7 @@
 #include <utility>
 
 #include "keeper/keepers.hpp"
-#include "keeper/record.hpp"
+#include "keeper/protocol/record.hpp"
 #include "platform/memory_store.hpp"
 
 namespace halo::keeping {

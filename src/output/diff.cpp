@@ -6,8 +6,8 @@
 #include <cmath>
 
 #include "agents/moves.hpp"
-#include "output/scalars.hpp"
 #include "output/spill.hpp"
+#include "output/tables/scalars.hpp"
 
 namespace halo {
 namespace {

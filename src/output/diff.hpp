@@ -1,7 +1,7 @@
 // Finds where two saved steps differ, however each is cut into parcels.
 #pragma once
 
-#include "output/selection.hpp"
+#include "output/tables/selection.hpp"
 
 namespace halo {
 

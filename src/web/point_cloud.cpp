@@ -2,8 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "output/scalars.hpp"
-#include "output/selection.hpp"
+#include "output/tables/scalars.hpp"
+#include "output/tables/selection.hpp"
 #include "space/layout.hpp"
 
 namespace halo::web {

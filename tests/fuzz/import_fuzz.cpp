@@ -1,7 +1,7 @@
 // Any CSV text is either refused as bad input, or gives sound parcels. '|' parts agents, messages and grids.
 #include <sstream>
 
-#include "output/parcel_maker.hpp"
+#include "output/import/parcel_maker.hpp"
 #include "support/medley_cases.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {

@@ -1,7 +1,7 @@
 // A keeper's state on disk, and the messages between keepers, which are fed to three running nodes.
 #include <spdlog/spdlog.h>
 
-#include "keeper/record.hpp"
+#include "keeper/protocol/record.hpp"
 #include "keeper/simulated_etcd.hpp"
 
 using namespace halo;

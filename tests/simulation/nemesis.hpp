@@ -5,7 +5,7 @@
 #pragma once
 
 #include "cluster.hpp"
-#include "keeper/record.hpp"
+#include "keeper/protocol/record.hpp"
 #include "users.hpp"
 
 namespace halo::simulation {

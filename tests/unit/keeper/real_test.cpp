@@ -6,7 +6,7 @@
 #include <fstream>
 
 #include "keeper/keepers.hpp"
-#include "keeper/record.hpp"
+#include "keeper/protocol/record.hpp"
 #include "platform/real/etcd_store.hpp"
 #include "platform/real/real_disk.hpp"
 #include "platform/real/tcp_network.hpp"

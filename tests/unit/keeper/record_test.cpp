@@ -1,4 +1,4 @@
-#include "keeper/record.hpp"
+#include "keeper/protocol/record.hpp"
 
 #include <gtest/gtest.h>
 

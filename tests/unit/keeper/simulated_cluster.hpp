@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "keeper/record.hpp"
+#include "keeper/protocol/record.hpp"
 #include "keeper/simulated_etcd.hpp"
 
 namespace halo::keeping {

@@ -5,7 +5,7 @@
 
 #include "model/files.hpp"
 #include "output/archive.hpp"
-#include "output/import.hpp"
+#include "output/import/import.hpp"
 #include "reference/reference.hpp"
 #include "support/medley_cases.hpp"
 #include "support/sample_state.hpp"

@@ -1,5 +1,5 @@
 // Every awkward state comes back from every exact format with the same digest, and goes on the same way.
-#include "output/export.hpp"
+#include "output/export/export.hpp"
 #include "unit/output/archived.hpp"
 
 namespace halo {

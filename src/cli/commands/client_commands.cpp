@@ -1,0 +1,155 @@
+// halo submit, watch, stop, drain and forget: what a user asks of a running cluster.
+#include <fmt/format.h>
+
+#include "cli/commands/commands.hpp"
+#include "cli/connection.hpp"
+#include "cli/local/run_folder.hpp"
+#include "cli/opened_run.hpp"
+#include "cli/options/run_options.hpp"
+
+namespace halo::cli {
+namespace {
+
+struct SubmitOptions {
+  ScenarioOptions scenario;
+  EngineOptions engine;
+  ClusterOptions cluster;
+  std::string name;
+  uint32_t wait_for_nodes = 0;
+  bool forget_earlier = false, watch = false, json = false;
+};
+
+void submit(const SubmitOptions& options) {
+  Submission submission = options.scenario.prepare();
+  options.engine.write_to(submission.definition);
+  submission.definition.set_name(options.name);
+  submission.definition.set_wait_for_nodes(options.wait_for_nodes);
+  submission.forget_earlier_runs = options.forget_earlier;
+
+  Reporter reporter(options.json);
+  Connection connection(options.cluster, reporter);
+  const auto run = connection.ask<RunStatus>(
+      [&](Client& client, auto done) { client.submit(std::move(submission), done); });
+  reporter.submitted(run);
+  reporter.expect_steps(run.definition().steps());
+  if (options.watch) connection.follow({.run = run.run()});
+}
+
+struct RunOptions {
+  ClusterOptions cluster;
+  uint64_t run = 0;
+  uint64_t from_step = 0;
+  bool at_once = false;
+  bool json = false;
+};
+
+/// Keeps `next_step` past the saved steps that it has reported.
+void watch_cluster(const RunOptions& options, Reporter& reporter, uint64_t& next_step) {
+  Connection connection(options.cluster, reporter);
+  const auto cluster = connection.ask<ClusterStatus>(&Client::status);
+  uint64_t id = options.run;
+  if (id == 0 && !cluster.runs().empty()) id = cluster.runs().rbegin()->run();
+  for (const RunStatus& run : cluster.runs()) {
+    if (run.run() == id) reporter.expect_steps(run.definition().steps());
+  }
+  connection.follow({.run = id, .from_step = next_step, .saved = [&](const SavedStep& saved) {
+                       next_step = saved.step() + 1;
+                     }});
+}
+
+void watch(const RunOptions& options) {
+  Reporter reporter(options.json, /*timed=*/false);
+  uint64_t next_step = options.from_step;
+  try {
+    watch_cluster(options, reporter, next_step);
+  } catch (const RunAtRest&) {
+    const std::shared_ptr<SavedRun> run = OpenedRun({.place = options.cluster}).saved();
+    run->for_each_announced([&](const SavedStep& saved) {
+      if (saved.step() >= next_step) reporter.saved(saved);
+    });
+    reporter.ended(status_of(run->record()));
+  }
+}
+
+void stop(const RunOptions& options) {
+  Reporter reporter(options.json);
+  try {
+    Connection connection(options.cluster, reporter);
+    reporter.stopped(connection.ask<RunStatus>(
+        [&](Client& client, auto done) { client.stop(options.run, done, options.at_once); }));
+  } catch (const RunAtRest&) {
+    reporter.stopped(RunFolder::existing(options.cluster.cluster).status_at_rest());
+  }
+}
+
+void forget(const RunOptions& options) {
+  Reporter reporter(false);
+  Connection(options.cluster, reporter).ask<ClusterStatus>([&](Client& client, auto done) {
+    client.forget(options.run, done);
+  });
+  fmt::print("Run {} and its saved steps are deleted.\n", options.run);
+}
+
+struct DrainOptions {
+  ClusterOptions cluster;
+  std::string node;
+};
+
+void drain(const DrainOptions& options) {
+  Reporter reporter(false);
+  Connection(options.cluster, reporter).ask<ClusterStatus>([&](Client& client, auto done) {
+    client.drain(options.node, done);
+  });
+  fmt::print("{} has no region and no copy that is needed. It may be shut down.\n", options.node);
+}
+
+void add_submit(CLI::App& app) {
+  auto [command, options] = add_command(
+      app, "submit", "Start a run on a cluster; repeating the command is safe",
+      "halo submit cortex --cluster cluster.toml --seed 1 --steps 1000 --set scale=50 --watch", submit);
+  options.scenario.add_to(command);
+  options.cluster.add_to(command);
+  command.add_option("--name", options.name, "Tells apart runs that are otherwise the same");
+  add_number(command, "--nodes", options.wait_for_nodes, "Wait for this many nodes before the first step", 1,
+             1000000);
+  command.add_flag("--forget-earlier", options.forget_earlier, "Delete earlier runs and their saved steps");
+  command.add_flag("--watch", options.watch, "Then follow the run, as `halo watch` does");
+  options.engine.add_to(command);
+  add_json_flag(command, options.json);
+}
+
+void add_run_choice(CLI::App& command, RunOptions& options) {
+  options.cluster.add_to(command, /*positional=*/true);
+  add_number(command, "--run", options.run, "Which run (default: the latest)", 1);
+  add_json_flag(command, options.json);
+}
+
+}  // namespace
+
+void add_client_commands(CLI::App& app) {
+  add_submit(app);
+
+  auto [watcher, watched] = add_command(app, "watch", "Print a run's saved steps, in order, until it ends",
+                                        "halo watch --cluster cluster.toml --from 500 --json", watch);
+  add_run_choice(watcher, watched);
+  add_number(watcher, "--from", watched.from_step, "Leave out steps before this one");
+
+  auto [stopper, stopped] = add_command(app, "stop", "Save the step that a run has reached, and stop it",
+                                        "halo stop --cluster cluster.toml", stop);
+  add_run_choice(stopper, stopped);
+  stopper.add_flag("--now", stopped.at_once, "Do not save first: give up the steps since the last saved one");
+
+  auto [drainer, drained] =
+      add_command(app, "drain", "Move a node's work and copies away, so that it can leave",
+                  "halo drain host7:7400 --cluster cluster.toml", drain);
+  drainer.add_option("node", drained.node, "Its name or address")->required();
+  drained.cluster.add_to(drainer);
+
+  auto [forgetter, forgotten] =
+      add_command(app, "forget", "Delete a run that has ended, with its saved steps",
+                  "halo forget --cluster cluster.toml --run 1", forget);
+  forgotten.cluster.add_to(forgetter);
+  add_number(forgetter, "--run", forgotten.run, "Which run; `halo status` lists them", 1)->required();
+}
+
+}  // namespace halo::cli

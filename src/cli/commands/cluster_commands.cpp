@@ -1,0 +1,95 @@
+// `halo cluster init` and `halo cluster recover`.
+#include <fmt/format.h>
+
+#include "base/error.hpp"
+#include "cli/commands/commands.hpp"
+#include "cli/connection.hpp"
+#include "keeper/recovery.hpp"
+
+namespace halo::cli {
+namespace {
+
+constexpr uint16_t usual_node_port = 7400;
+
+struct InitOptions {
+  ClusterPlan plan{.etcd = {usual_node_port + 10, usual_node_port + 11}};
+  std::string out = "cluster.toml";
+  bool plain_bulk = false;
+};
+
+struct RecoverOptions {
+  ClusterOptions cluster;
+  std::vector<std::string> gone;
+};
+
+void init(const InitOptions& options) {
+  ClusterPlan plan = options.plan;
+  plan.encrypt_bulk = !options.plain_bulk;
+  for (Address& node : plan.nodes) {
+    if (node.find(':') == Address::npos || node.ends_with(']')) node += fmt::format(":{}", usual_node_port);
+  }
+  const ClusterFile file = init_cluster(plan, options.out);
+  fmt::print("Wrote {} and the keys in {}. Copy both to every machine, then start these keepers:\n",
+             options.out, file.keys.string());
+  for (const ClusterFile::Keeper& keeper : file.keepers) {
+    fmt::print("  halo node --cluster {} --address {} --data FOLDER\n", options.out, keeper.address);
+  }
+  fmt::print("Any other node starts the same way, with its own address, at any time.\n");
+}
+
+void recover(const RecoverOptions& options) {
+  const ClusterFile file = read_cluster_file(options.cluster.cluster);
+  std::vector<Address> contacts = options.cluster.via;
+  for (const Address& contact : contacts) host_of(contact);
+  for (const ClusterFile::Keeper& keeper : file.keepers) contacts.push_back(keeper.address);
+
+  RealLoop loop;
+  TcpNetwork network(loop, {.keys = keys_in(file.keys)});
+  std::string obstacle = "no node answers; name one that is running with --via";
+  const Recovery recovery(loop, network, contacts, options.gone, [&](const std::string& latest) {
+    obstacle = latest;
+    if (obstacle.empty()) loop.stop();
+  });
+  loop.after(std::chrono::seconds(options.cluster.timeout_s), [&] { loop.stop(); });
+  loop.run();
+  if (!obstacle.empty()) throw std::runtime_error("the cluster is still waiting: " + obstacle);
+  fmt::print("The cluster is working. Empty the data folder of a machine named here before it returns.\n");
+}
+
+void add_init_command(CLI::App& cluster) {
+  auto [command, options] = add_command(cluster, "init", "Write a new cluster's file and keys",
+                                        "halo cluster init host1 host2 host3", init);
+  command.add_option("nodes", options.plan.nodes, "The first few nodes; the port is 7400 unless given")
+      ->type_name("HOST[:PORT]")
+      ->required();
+  command.add_option("--out", options.out, "The cluster file; the keys go beside it")->type_name("PATH");
+  add_number(command, "--keepers", options.plan.keepers, "How many of them run etcd: 3 (the default) or 5", 1,
+             5);
+  add_number(command, "--etcd-client-port", options.plan.etcd.client,
+             "7410 unless given; 0 for any free port", 0, UINT16_MAX);
+  add_number(command, "--etcd-peer-port", options.plan.etcd.peer, "7411 unless given; 0 for any free port", 0,
+             UINT16_MAX);
+  command.add_flag("--plain-bulk", options.plain_bulk,
+                   "Authenticate halos and checkpoints, but do not encrypt them");
+}
+
+void add_recover_command(CLI::App& cluster) {
+  auto [command, options] =
+      add_command(cluster, "recover", "Go on without machines that are gone for good, disks and all",
+                  "halo cluster recover --cluster cluster.toml --gone host1 host2", recover);
+  options.cluster.add_to(command);
+  command.add_option("--gone", options.gone, "Be sure: if only they knew of a saved step, it is lost")
+      ->type_name("HOST[:PORT]")
+      ->required();
+}
+
+}  // namespace
+
+void add_cluster_commands(CLI::App& app) {
+  CLI::App& cluster = *app.add_subcommand("cluster", "Set up a cluster of many machines, or rescue one");
+  cluster.require_subcommand(1)->footer("Example:\n  halo cluster init host1 host2 host3");
+  add_init_command(cluster);
+  add_recover_command(cluster);
+}
+
+}  // namespace halo::cli

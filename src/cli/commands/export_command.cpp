@@ -1,0 +1,133 @@
+// halo export: saved steps as files that other tools open.
+#include <fmt/format.h>
+
+#include <map>
+
+#include "cli/commands/commands.hpp"
+#include "cli/local/machine.hpp"
+#include "cli/opened_run.hpp"
+#include "output/export/export.hpp"
+
+namespace halo::cli {
+namespace {
+
+const std::map<std::string, Written (*)(SavedRun&, const ExportOrder&, Workers&)> formats = {
+    {"csv", export_csv},
+    {"hdf5", export_hdf5},
+    {"vtkhdf", export_vtkhdf},
+    {"swc", export_swc},
+    {"observables", export_observables}};
+
+struct ExportOptions {
+  SourceOptions source;
+  std::string format, out;
+  std::vector<uint64_t> steps;
+  bool all_steps = false;
+  Selection selection;
+  std::vector<double> box;
+  std::vector<uint32_t> part;
+  LinkFields links;
+  size_t threads = usable_cores();
+};
+
+Selection selection_of(const ExportOptions& options) {
+  Selection selection = options.selection;
+  if (!(selection.sample > 0 && selection.sample <= 1))
+    throw BadInput("--sample must be above 0 and at most 1");
+  if (const std::vector<double>& at = options.box; !at.empty()) {
+    if (at.size() == 6) selection.box = {{at[0], at[1], at[2]}, {at[3], at[4], at[5]}};
+    if (at.size() != 6 || selection.box.empty())
+      throw BadInput("--box takes the low x,y,z and then a higher x,y,z");
+  }
+  if (!options.part.empty()) {
+    if (options.part.size() != 2 || options.part[0] == 0 || options.part[0] > options.part[1]) {
+      throw BadInput("--part takes I/N, with I from 1 to N");
+    }
+    selection.part = options.part[0] - 1;
+    selection.parts = options.part[1];
+  }
+  return selection;
+}
+
+std::vector<const Manifest*> states_of(const ExportOptions& options, const SavedRun& run) {
+  if ((options.all_steps || options.steps.size() > 1) && options.format != "vtkhdf") {
+    throw BadInput("only --format vtkhdf holds several steps; give one --step");
+  }
+  std::vector<const Manifest*> states{&run.state()};
+  if (options.all_steps) return run.states();
+  if (!options.steps.empty()) states.clear();
+  for (const uint64_t step : std::set(options.steps.begin(), options.steps.end()))
+    states.push_back(&run.state(step));
+  return states;
+}
+
+void export_run(const ExportOptions& options) {
+  const Selection selection = selection_of(options);
+  OpenedRun run(options.source);
+  const ExportOrder order{options.out, states_of(options, *run.saved()), selection, options.links};
+  Workers workers(options.threads);
+  const Written written = formats.at(options.format)(*run.saved(), order, workers);
+  const uint64_t step = order.states.back()->id.step;
+  if (options.format == "swc") {
+    fmt::print(stderr, "Wrote {} trees of step {} in {}\n", written.size(), step, options.out);
+  } else {
+    for (const auto& path : written) fmt::print(stderr, "Wrote {} (step {})\n", path.string(), step);
+  }
+  run.report_faults();
+}
+
+CLI::Option* as_list(CLI::Option* option, const std::string& shape, char delimiter = ',') {
+  return option->type_name(shape)->delimiter(delimiter)->allow_extra_args(false);
+}
+
+void add_selection(CLI::App& command, ExportOptions& options) {
+  Selection& selection = options.selection;
+  for (CLI::Option* option : {
+           as_list(command.add_option("--kinds", selection.kinds, "Only agents of these kinds"), "NAME,..."),
+           as_list(
+               command.add_option("--fields", selection.fields, "Only these fields, with id and position"),
+               "NAME,..."),
+           as_list(command.add_option("--box", options.box, "Only what is in this box"), "X,Y,Z,X,Y,Z"),
+           command.add_option("--sample", selection.sample,
+                              "Only this share of the agents, the same at every step"),
+           as_list(add_number(command, "--part", options.part,
+                              "Only one of N shares, so that N processes can export at once", 0, 1 << 20),
+                   "I/N", '/'),
+       }) {
+    option->group("Choosing a part");
+  }
+}
+
+void add_links(CLI::App& command, LinkFields& links) {
+  for (CLI::Option* option :
+       {command.add_option("--parent-field", links.parent, "The id of an agent's parent"),
+        command.add_option("--diameter-field", links.diameter, "How thick its line is"),
+        command.add_option("--type-field", links.type, "Its SWC type")}) {
+    option->type_name("NAME")->capture_default_str()->group(
+        "Fields that make agents a tree, for swc and vtkhdf");
+  }
+}
+
+}  // namespace
+
+void add_export_command(CLI::App& app) {
+  auto [command, options] =
+      add_command(app, "export", "Write a saved step, or the observables, for other tools",
+                  "halo export runs/a --format vtkhdf --all-steps --out tissue.vtkhdf", export_run);
+  options.source.add_to(command);
+  command.add_option("--format", options.format, "See docs/files.md")
+      ->check(CLI::IsMember(formats))
+      ->required();
+  command.add_option("--out", options.out, "The file to write; for swc, a folder")
+      ->type_name("PATH")
+      ->required();
+  CLI::Option* step =
+      add_number(command, "--step", options.steps, "A saved step that is kept (default: the last)");
+  command.add_flag("--all-steps", options.all_steps, "Every step that is kept, as one time series")
+      ->excludes(as_list(step, "N,..."));
+  add_number(command, "--threads", options.threads, "To convert with (default: all cores)", 1, most_threads);
+  add_selection(command, options);
+  add_links(command, options.links);
+}
+
+}  // namespace halo::cli

@@ -1,0 +1,81 @@
+// halo new, halo describe and halo compile: for a model's author.
+#include <fmt/format.h>
+
+#include "cli/commands/commands.hpp"
+#include "cli/options/model_options.hpp"
+#include "model/files.hpp"
+#include "model/installation.hpp"
+#include "model/load.hpp"
+#include "model/parameters.hpp"
+#include "model/resolve.hpp"
+
+namespace halo::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct NewOptions {
+  std::string file;
+};
+
+void write_starter(const NewOptions& options) {
+  fs::path file = options.file;
+  if (!file.has_extension()) file += ".cpp";
+  if (file.extension() != ".cpp") throw BadInput(fmt::format("{} must end in .cpp", file.string()));
+  if (fs::exists(file)) throw BadInput(fmt::format("{} exists already; choose another name", file.string()));
+  if (file.has_parent_path()) fs::create_directories(file.parent_path());
+  write_file(file, read_file(installation().shared_files / "starter.cpp"));
+  fmt::print("Wrote {0}. Run it with:\n  halo run {0} --seed 1 --steps 500 --dir runs/{1}\n", file.string(),
+             file.stem().string());
+}
+
+void describe(const ModelOptions& options) {
+  const ModelPtr model = load_model(resolve_model(options.model), options.settings());
+  const World& world = model->world;
+  fmt::print("{}: a world of {} x {} x {}, radius {}\n", model->rules->name(), world.size.x, world.size.y,
+             world.size.z, world.radius);
+  for (const detail::Parameter& parameter : model->parameters) {
+    fmt::print("parameter {} = {}: {} ({})\n", parameter.name, value_text(parameter), parameter.help,
+               allowed_text(parameter));
+  }
+  for (const Schema& kind : world.kinds) {
+    fmt::print("kind {}, {} bytes:", kind.name, kind.bytes);
+    for (const detail::Field& field : kind.fields) {
+      fmt::print(" {}{}", field.name, field.visible ? " (visible)" : "");
+    }
+    fmt::print("\n");
+  }
+  for (const GridSettings& grid : world.grids) {
+    fmt::print("grid {}, {} x {} x {} voxels\n", grid.name, grid.voxels[0], grid.voxels[1], grid.voxels[2]);
+  }
+  for (const auto& observable : world.observables) fmt::print("observable {}\n", observable.name);
+}
+
+struct CompileOptions {
+  std::string source, out;
+};
+
+void compile(const CompileOptions& options) {
+  if (fs::path(options.out).extension() != ".so") throw BadInput("--out must end in .so");
+  fs::copy_file(resolve_model(options.source), options.out, fs::copy_options::overwrite_existing);
+}
+
+}  // namespace
+
+void add_model_commands(CLI::App& app) {
+  auto [starter, starter_options] =
+      add_command(app, "new", "Write a small model to start from", "halo new colony.cpp", write_starter);
+  starter.add_option("file", starter_options.file, "The .cpp file to make")->required();
+
+  auto [description, model] = add_command(app, "describe", "List a model's parameters, kinds and observables",
+                                          "halo describe spheres --set side=60", describe);
+  model.add_to(description);
+
+  auto [compiler, files] =
+      add_command(app, "compile", "Build a model's plug-in, for machines with no compiler",
+                  "halo compile colony.cpp --out colony.so", compile);
+  compiler.add_option("model", files.source, "The model's .cpp file")->required();
+  compiler.add_option("--out", files.out, "Where to write the plug-in")->type_name("FILE.so")->required();
+}
+
+}  // namespace halo::cli

@@ -1,0 +1,165 @@
+// halo plan: the memory, disk and machines that a run needs, without running it.
+#include <fmt/format.h>
+
+#include <cmath>
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "cli/commands/commands.hpp"
+#include "cli/local/machine.hpp"
+#include "cli/options/model_options.hpp"
+#include "cluster/memory.hpp"
+#include "model/load.hpp"
+#include "model/resolve.hpp"
+
+namespace halo::cli {
+namespace {
+
+constexpr uint64_t most_plots_counted = 4096;
+constexpr uint64_t enough_agents_counted = 4'000'000;
+constexpr double head_bytes = sizeof(Id) + sizeof(Vec3);
+/// For spare room in columns, ghosts and search hints. journal/live-page.md compares it with real runs.
+constexpr double memory_allowance = 1.25;
+/// Regions are cut for equal time, so some are fuller than the mean.
+constexpr double fullest_region = 1.2;
+/// A voxel has a present and a next value, and may have a source and a value between sub-steps.
+constexpr double values_per_voxel = 4;
+/// The last saved step stays until the next is whole.
+constexpr double saves_in_passing = 2;
+
+struct Options {
+  ModelOptions model;
+  uint64_t seed = 1, agents = 0, memory_limit_bytes = 0, machines = 0, copies = 2, kept = 0;
+  bool json = false;
+};
+
+class Census final : public detail::Nursery {
+ public:
+  explicit Census(const World& world) : world_(world) {}
+  void add(uint32_t kind, Id, Vec3, const void*) override {
+    ++agents;
+    record_bytes += world_.kinds[kind].bytes;
+    visible_bytes += world_.kinds[kind].visible_bytes;
+  }
+
+  double agents = 0, record_bytes = 0, visible_bytes = 0;
+
+ private:
+  const World& world_;
+};
+
+struct State {
+  double agents = 0, memory_bytes = 0, save_bytes = 0;
+
+  void add_agents(double count, double record_bytes, double visible_bytes) {
+    agents += count;
+    memory_bytes += memory_allowance * (count * head_bytes + record_bytes + visible_bytes);
+    save_bytes += count * head_bytes + record_bytes;
+  }
+};
+
+/// Populates every plot if there are few, and otherwise some that are drawn at random.
+State first_state(const Model& model, uint64_t seed) {
+  const World& world = model.world;
+  const uint64_t plots = world.plot_count();
+  const bool all = plots <= most_plots_counted;
+  std::mt19937_64 random(seed);
+  Census census(world);
+  uint64_t counted = 0;
+  for (; counted < std::min(plots, most_plots_counted) && (all || census.agents < enough_agents_counted);
+       ++counted)
+    model.rules->populate(world, seed, all ? counted : random() % plots, census);
+
+  State state;
+  const double scale = static_cast<double>(plots) / static_cast<double>(counted);
+  state.add_agents(scale * census.agents, scale * census.record_bytes, scale * census.visible_bytes);
+  for (const GridSettings& grid : world.grids) {
+    const double bytes = 1.0 * sizeof(double) * grid.voxels[0] * grid.voxels[1] * grid.voxels[2];
+    state.memory_bytes += values_per_voxel * bytes;
+    state.save_bytes += bytes;
+  }
+  return state;
+}
+
+/// Those who are yet to be born are taken to be of the largest kind.
+State grown_to(State state, double agents, const World& world) {
+  const Schema& largest = *std::ranges::max_element(world.kinds, {}, &Schema::bytes);
+  const double born = std::max(0.0, agents - state.agents);
+  state.add_agents(born, born * largest.bytes, born * largest.visible_bytes);
+  return state;
+}
+
+struct Plan {
+  double first_agents = 0;
+  State state;  ///< at its largest
+  double fewest_machines = 0, machines = 0, disk_bytes_per_machine = 0;
+};
+
+Plan make_plan(const Model& model, const Options& options, uint64_t node_memory_bytes) {
+  const State first = first_state(model, options.seed);
+  Plan plan{first.agents, grown_to(first, static_cast<double>(options.agents), model.world)};
+  const auto copies = static_cast<double>(options.copies);
+  const auto budget_bytes = static_cast<double>(std::max<uint64_t>(memory_budget(node_memory_bytes), 1));
+  plan.fewest_machines = std::max(1.0, std::ceil(fullest_region * plan.state.memory_bytes / budget_bytes));
+  plan.machines = options.machines != 0 ? static_cast<double>(options.machines)
+                                        : std::max(plan.fewest_machines + 1, copies + 1);
+  const double saves = saves_in_passing + static_cast<double>(options.kept);
+  plan.disk_bytes_per_machine =
+      fullest_region * saves * std::min(copies, plan.machines) * plan.state.save_bytes / plan.machines;
+  return plan;
+}
+
+void print_json(const Plan& plan) {
+  const auto whole = [](double value) { return std::llround(value); };
+  const nlohmann::ordered_json figures = {{"first_agents", whole(plan.first_agents)},
+                                          {"agents", whole(plan.state.agents)},
+                                          {"state_bytes", whole(plan.state.memory_bytes)},
+                                          {"save_bytes", whole(plan.state.save_bytes)},
+                                          {"fewest_machines", whole(plan.fewest_machines)},
+                                          {"machines", whole(plan.machines)},
+                                          {"disk_bytes_per_machine", whole(plan.disk_bytes_per_machine)}};
+  fmt::print("{}\n", figures.dump());
+}
+
+void print_sentences(const Plan& plan, const Options& options, uint64_t node_memory_bytes) {
+  fmt::print("Agents at the start   {:.0f}\n", plan.first_agents);
+  fmt::print("Agents planned for    {:.0f}{}\n", plan.state.agents,
+             options.agents == 0 ? "; if the model grows, give its peak with --agents" : "");
+  fmt::print("State in memory       {}\n", bytes_text(plan.state.memory_bytes));
+  fmt::print("One copy of a save    {} before compression\n", bytes_text(plan.state.save_bytes));
+  fmt::print("Fewest machines       {:.0f}, if a node may use {}\n", plan.fewest_machines,
+             bytes_text(static_cast<double>(node_memory_bytes)));
+  fmt::print("Machines planned for  {:.0f}{}\n", plan.machines,
+             options.machines == 0 ? ", so that the run goes on if one is lost" : "");
+  fmt::print("Disk on each          {}\n", bytes_text(plan.disk_bytes_per_machine));
+}
+
+void plan(const Options& options) {
+  const ModelPtr model = load_model(resolve_model(options.model.model), options.model.settings());
+  const uint64_t node_memory_bytes =
+      options.memory_limit_bytes != 0 ? options.memory_limit_bytes : usable_memory_bytes();
+  const Plan plan = make_plan(*model, options, node_memory_bytes);
+  options.json ? print_json(plan) : print_sentences(plan, options, node_memory_bytes);
+  if (plan.machines < plan.fewest_machines)
+    throw BadInput(
+        fmt::format("the state does not fit: give --machines {:.0f} or more", plan.fewest_machines));
+}
+
+}  // namespace
+
+void add_plan_command(CLI::App& app) {
+  auto [command, options] =
+      add_command(app, "plan", "Estimate the memory, disk and machines that a run needs",
+                  "halo plan cortex --set scale=500 --agents 500000000 --memory-limit 56GiB", plan);
+  options.model.add_to(command);
+  add_number(command, "--seed", options.seed, "Of the first state (default 1)");
+  add_number(command, "--agents", options.agents, "The most that there will be (default: as at the start)");
+  add_bytes(command, "--memory-limit", options.memory_limit_bytes,
+            "Of each node (default: 90% of this machine's)");
+  add_number(command, "--machines", options.machines, "Plan for this many", 1, 1'000'000);
+  add_number(command, "--copies", options.copies, "Of each saved step (default 2)", 2, 16);
+  add_number(command, "--kept", options.kept, "How many saved steps are kept besides the last", 0, 1'000'000);
+  command.add_flag("--json", options.json, "Print one JSON object");
+}
+
+}  // namespace halo::cli

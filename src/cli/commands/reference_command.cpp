@@ -1,0 +1,125 @@
+// halo reference: the oracle, with the same events as a run.
+#include <algorithm>
+#include <chrono>
+
+#include "cli/commands/commands.hpp"
+#include "cli/options/run_options.hpp"
+#include "cli/reporter.hpp"
+#include "model/load.hpp"
+#include "reference/reference.hpp"
+
+namespace halo::cli {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+constexpr auto progress_interval = std::chrono::milliseconds(250);
+
+struct ReferenceOptions {
+  ScenarioOptions scenario;
+  bool json = false;
+};
+
+void append_row(const Reference& reference, SavedStep& state) {
+  const Reference::Ledger& ledger = reference.ledger();
+  LedgerRow& row = *state.add_ledger();
+  row.set_step(ledger.step);
+  row.set_agents(ledger.agents);
+  row.set_births(ledger.births);
+  row.set_deaths(ledger.deaths);
+  for (const Observations::Value& value : reference.observations().values()) {
+    row.mutable_observed()->Add(value.numbers.begin(), value.numbers.end());
+    if (state.ledger_size() > 1) continue;
+    SavedStep::Observable& observable = *state.add_observables();
+    observable.set_name(value.name);
+    observable.set_numbers(value.numbers.size());
+  }
+}
+
+void set_step_times(std::vector<double> step_ms, Figures& figures) {
+  if (step_ms.empty()) return;
+  std::ranges::sort(step_ms);
+  figures.set_step_ms_p50(step_ms[step_ms.size() / 2]);
+  figures.set_step_ms_p99(step_ms[step_ms.size() * 99 / 100]);
+  figures.set_step_ms_max(step_ms.back());
+}
+
+class ReferenceRun {
+ public:
+  ReferenceRun(Reference& reference, Reporter& reporter) : reference_(reference), reporter_(reporter) {}
+
+  void step() {
+    const auto start = Clock::now();
+    reference_.step();
+    const auto end = Clock::now();
+    step_ms_.push_back(std::chrono::duration<double, std::milli>(end - start).count());
+    updates_ += reference_.ledger().agents;
+    append_row(reference_, unreported_);
+    if (end < next_progress_) return;
+    reporter_.progress(reference_.ledger().step);
+    next_progress_ = end + progress_interval;
+  }
+
+  void report_state() {
+    status_.set_saved_step(reference_.ledger().step);
+    status_.set_agents(reference_.ledger().agents);
+    status_.set_digest(reference_.digest().hex());
+    unreported_.set_step(status_.saved_step());
+    unreported_.set_agents(status_.agents());
+    unreported_.set_digest(status_.digest());
+    reporter_.state(unreported_);
+    unreported_.Clear();
+  }
+
+  void finish() {
+    report_state();
+    Figures& figures = *status_.mutable_figures();
+    figures.set_updates(updates_);
+    figures.set_imbalance_median(1);
+    figures.set_imbalance_worst(1);
+    set_step_times(step_ms_, figures);
+    reporter_.done(status_);
+  }
+
+ private:
+  Reference& reference_;
+  Reporter& reporter_;
+  SavedStep unreported_;
+  RunStatus status_;
+  std::vector<double> step_ms_;
+  uint64_t updates_ = 0;
+  Clock::time_point next_progress_ = Clock::now() + progress_interval;
+};
+
+void run_reference(const ReferenceOptions& options) {
+  const Submission scenario = options.scenario.prepare();
+  const RunDefinition& definition = scenario.definition;
+  Reference reference(scenario.model, definition.seed());
+  reference.generate(!scenario.next_parcel);
+  if (scenario.next_parcel) {
+    for (Bytes parcel; !(parcel = scenario.next_parcel()).empty();) {
+      reference.load(unpack(scenario.model->world, parcel), definition.first_step());
+    }
+  }
+
+  Reporter reporter(options.json);
+  reporter.expect_steps(definition.steps());
+  ReferenceRun run(reference, reporter);
+  for (uint64_t step = definition.first_step() + 1; step <= definition.steps(); ++step) {
+    run.step();
+    const bool would_save = definition.save_every() != 0 && step % definition.save_every() == 0;
+    if (would_save && step != definition.steps()) run.report_state();
+  }
+  run.finish();
+}
+
+}  // namespace
+
+void add_reference_command(CLI::App& app) {
+  auto [command, options] =
+      add_command(app, "reference", "Run the plain single-threaded program that every run must equal",
+                  "halo reference epidemic --seed 1 --steps 1000", run_reference);
+  options.scenario.add_to(command);
+  add_json_flag(command, options.json);
+}
+
+}  // namespace halo::cli

@@ -1,0 +1,183 @@
+// halo run and halo resume: start a cluster on this machine, give it one run, and follow that to its end.
+#include <fmt/format.h>
+
+#include <csignal>
+
+#include "cli/commands/commands.hpp"
+#include "cli/connection.hpp"
+#include "cli/local/folder_lock.hpp"
+#include "cli/local/local_cluster.hpp"
+#include "cli/options/run_options.hpp"
+#include "keeper/real_etcd.hpp"
+
+namespace halo::cli {
+namespace {
+
+constexpr uint64_t most_local_nodes = 4096;
+/// Long, because LocalCluster notices sooner if the nodes cannot run at all.
+constexpr auto local_patience = std::chrono::minutes(10);
+
+class LocalRun {
+ public:
+  LocalRun(const RunFolder& folder, LocalResources resources, bool json)
+      : reporter_(json),
+        cluster_(folder, resources, reporter_),
+        connection_(cluster_.file(), {.patience = local_patience}, reporter_) {
+    reporter_.note("All nodes share this machine, so a saved step would not outlive the loss of its disk.");
+    cluster_.supervise(connection_.loop());
+    for (const int signal : {SIGINT, SIGTERM}) connection_.loop().on_signal(signal, [this] { interrupt(); });
+  }
+
+  RunStatus submit(Submission submission) {
+    return connection_.ask<RunStatus>(
+        [&](Client& client, auto done) { client.submit(std::move(submission), done); });
+  }
+
+  RunStatus resume(uint64_t steps) {
+    return connection_.ask<RunStatus>([&](Client& client, auto done) { client.resume(0, steps, done); });
+  }
+
+  void follow(const RunStatus& run, uint64_t from_announcement) {
+    reporter_.expect_steps(run.definition().steps());
+    following_ = true;
+    if (interrupted_at_) request_stop();
+    connection_.follow({.run = run.run(),
+                        .from_announcement = from_announcement,
+                        .saved = [this](const SavedStep&) { cluster_.note_saved(); },
+                        .progress = [this](uint64_t step) { cluster_.note_progress(step); }});
+  }
+
+ private:
+  /// Programs such as timeout send one signal to a process and another to its group. Those count as one.
+  void interrupt() {
+    const Duration now = connection_.loop().now();
+    if (interrupted_at_) {
+      if (now - *interrupted_at_ < std::chrono::milliseconds(500)) return;
+      throw std::runtime_error("interrupted twice; `halo resume` goes on from the last saved step");
+    }
+    interrupted_at_ = now;
+    reporter_.note("Saving, then stopping. Interrupt again to stop at once.");
+    if (following_) request_stop();
+  }
+
+  void request_stop() {
+    connection_.client().stop(0, [](const Answer<RunStatus>& answer) {
+      if (answer.refusal) throw std::runtime_error("cannot save and stop: " + answer.refusal->text);
+    });
+  }
+
+  Reporter reporter_;
+  LocalCluster cluster_;
+  Connection connection_;
+  bool following_ = false;
+  std::optional<Duration> interrupted_at_;
+};
+
+struct RunOptions {
+  ScenarioOptions scenario;
+  EngineOptions engine;
+  LocalResources resources{.nodes = 1};
+  std::string folder;
+  bool json = false;
+};
+
+void run(const RunOptions& options) {
+  RunFolder::unused(options.folder);  // before the model is built, which takes seconds
+  if (options.resources.nodes > 1) keeping::find_etcd();
+  Submission submission = options.scenario.prepare();
+  options.engine.write_to(submission.definition);
+  submission.definition.set_share_machines(true);
+
+  const FolderLock lock(options.folder);
+  const RunFolder folder = RunFolder::unused(options.folder);
+  folder.write_definition(submission);
+  try {
+    LocalRun local(folder, options.resources, options.json);
+    local.follow(local.submit(std::move(submission)), 0);
+  } catch (const BadInput&) {
+    if (!folder.record()) folder.clear();  // so that the corrected command can use it
+    throw;
+  }
+}
+
+struct ResumeOptions {
+  std::string folder;
+  ClusterOptions cluster;
+  LocalResources resources;
+  uint64_t run = 0;
+  uint64_t steps = 0;
+  bool json = false;
+};
+
+/// For a run that was killed before its nodes had accepted it, or whose nodes' folders are all gone.
+Submission from_the_start(const RunFolder& folder, uint64_t steps) {
+  Submission submission = folder.read_definition();
+  if (!submission.definition.import_hash().empty()) {
+    throw BadInput(
+        fmt::format("{} does not hold its imported first state; use `halo run` again, in a new folder",
+                    folder.path().string()));
+  }
+  if (steps != 0) submission.definition.set_steps(steps);
+  return submission;
+}
+
+void resume_here(const ResumeOptions& options) {
+  const RunFolder folder = RunFolder::existing(options.folder);
+  const FolderLock lock(options.folder);
+  LocalResources resources = options.resources;
+  if (resources.nodes == 0) resources.nodes = folder.data_folders(1).size();
+  if (resources.nodes > 1) keeping::find_etcd();
+
+  if (const std::optional<RunRecord> record = folder.record()) {
+    LocalRun local(folder, resources, options.json);
+    return local.follow(local.resume(options.steps), status_of(*record).announcements());
+  }
+  Submission submission = from_the_start(folder, options.steps);
+  LocalRun local(folder, resources, options.json);
+  local.follow(local.submit(std::move(submission)), 0);
+}
+
+void resume(const ResumeOptions& options) {
+  if (!options.folder.empty()) return resume_here(options);
+  if (options.cluster.cluster.empty()) throw BadInput("give the run's folder, or --cluster FILE");
+  Reporter reporter(options.json);
+  Connection connection(options.cluster, reporter);
+  reporter.submitted(connection.ask<RunStatus>(
+      [&](Client& client, auto done) { client.resume(options.run, options.steps, done); }));
+}
+
+void add_resources(CLI::App& command, LocalResources& resources, const std::string& default_nodes) {
+  add_number(command, "--nodes", resources.nodes,
+             "How many node processes to start (default: " + default_nodes + ")", 1, most_local_nodes);
+  add_number(command, "--threads", resources.threads_per_node,
+             "For each node (default: its share of the cores)", 1, most_threads);
+  add_bytes(command, "--memory-limit", resources.memory_bytes_per_node,
+            "For each node, such as 3GiB (default: its share of the memory)");
+}
+
+}  // namespace
+
+void add_run_commands(CLI::App& app) {
+  auto [runner, started] =
+      add_command(app, "run", "Run a model on this machine, on one node or several",
+                  "halo run cortex --seed 1 --steps 1000 --set scale=0.1 --nodes 4 --dir runs/a", run);
+  started.scenario.add_to(runner);
+  runner.add_option("--dir", started.folder, "The folder for the saved steps")->type_name("DIR")->required();
+  add_resources(runner, started.resources, "1");
+  started.engine.add_to(runner);
+  add_json_flag(runner, started.json);
+
+  auto [resumer, resumed] =
+      add_command(app, "resume", "Go on from a run's last saved step, on any number of nodes",
+                  "halo resume runs/a --nodes 8 --steps 2000", resume);
+  resumer.add_option("dir", resumed.folder, "The --dir of `halo run`; on a cluster, give --cluster instead");
+  add_number(resumer, "--steps", resumed.steps, "A new last step, counted from the run's start", 1,
+             most_steps);
+  add_resources(resumer, resumed.resources, "as before");
+  resumed.cluster.add_to(resumer);
+  resumer.get_option("--cluster")->required(false);
+  add_number(resumer, "--run", resumed.run, "Which of a cluster's runs (default: the latest)", 1);
+  add_json_flag(resumer, resumed.json);
+}
+
+}  // namespace halo::cli

@@ -1,0 +1,91 @@
+// halo diff and halo archive.
+#include <fmt/format.h>
+
+#include "cli/commands/commands.hpp"
+#include "cli/local/machine.hpp"
+#include "cli/opened_run.hpp"
+#include "output/archive.hpp"
+#include "output/diff.hpp"
+
+namespace halo::cli {
+namespace {
+
+struct DiffOptions {
+  SourceOptions first, second;
+  std::optional<uint64_t> step, other_step;
+};
+
+/// The latest step that both hold, or else the last of each.
+std::optional<uint64_t> common_step(const SavedRun& a, const SavedRun& b) {
+  std::optional<uint64_t> step;
+  for (const Manifest* here : a.states()) {
+    for (const Manifest* there : b.states()) {
+      if (here->id.step == there->id.step) step = here->id.step;
+    }
+  }
+  return step;
+}
+
+void diff(const DiffOptions& options) {
+  const OpenedRun first(options.first), second(options.second);
+  SavedRun &a = *first.saved(), &b = *second.saved();
+  const std::optional<uint64_t> step = options.step ? options.step : common_step(a, b);
+  const Manifest& here = a.state(step);
+  const Manifest& there = b.state(options.other_step ? options.other_step : step);
+  const std::string subject =
+      fmt::format("step {} of {} and step {} of {}", here.id.step, options.first.place.cluster, there.id.step,
+                  options.second.place.cluster);
+  if (here.digest == there.digest)
+    return fmt::print("The same: {}, with digest {}\n", subject, here.digest.hex());
+
+  Workers workers(usable_cores());
+  const Difference difference = compare(a, here, b, there, workers);
+  fmt::print("{}\nIn all, {} agents differ, the messages waiting for {}, and {} voxels.\n", difference.first,
+             difference.counts[0], difference.counts[1], difference.counts[2]);
+  std::fflush(stdout);
+  throw std::runtime_error(subject + " differ");
+}
+
+struct ArchiveOptions {
+  SourceOptions source;
+  std::optional<uint64_t> step;
+  std::string out;
+};
+
+void archive(const ArchiveOptions& options) {
+  OpenedRun run(options.source);
+  const Manifest& state = run.saved()->state(options.step);
+  write_archive(*run.saved(), state, options.out);
+  fmt::print(
+      "Archived step {0}: {1} agents, digest {2}\nGo on from it with `halo run --from {3}` or `halo submit "
+      "--from {3}`.\n",
+      state.id.step, state.agents, state.digest.hex(), options.out);
+  run.report_faults();
+}
+
+}  // namespace
+
+void add_saved_step_commands(CLI::App& app) {
+  auto [differ, compared] =
+      add_command(app, "diff", "Name the first agent and field in which two saved steps differ",
+                  "halo diff runs/a runs/b --step 100", diff);
+  differ
+      .add_option("first", compared.first.place.cluster,
+                  "The folder of a run, an archive, or a cluster's file")
+      ->required();
+  differ.add_option("second", compared.second.place.cluster, "Another, or the same")->required();
+  add_number(differ, "--step", compared.step, "The step to compare (default: the latest that both hold)");
+  add_number(differ, "--other-step", compared.other_step, "The second's step, if it is another");
+  add_number(differ, "--run", compared.first.run, "Which of the first cluster's runs (default: the latest)",
+             1);
+  add_number(differ, "--other-run", compared.second.run, "Likewise for the second", 1);
+
+  auto [archiver, archived] =
+      add_command(app, "archive", "Copy a saved step to a folder from which any cluster can go on",
+                  "halo archive cluster.toml --out /projects/tissue/step5000", archive);
+  archived.source.add_to(archiver);
+  add_number(archiver, "--step", archived.step, "A saved step that is kept (default: the last)");
+  archiver.add_option("--out", archived.out, "A new folder")->type_name("DIR")->required();
+}
+
+}  // namespace halo::cli

@@ -1,0 +1,95 @@
+// halo serve: the live page and Prometheus's metrics, from a client of the cluster.
+#include <fmt/format.h>
+
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include "cli/commands/commands.hpp"
+#include "cli/local/machine.hpp"
+#include "cli/local/run_folder.hpp"
+#include "cli/news_desk.hpp"
+#include "cli/opened_run.hpp"
+#include "output/archive.hpp"
+#include "web/server.hpp"
+
+namespace halo::cli {
+namespace {
+
+constexpr size_t shortest_token = 16;
+
+struct Options {
+  ClusterOptions source{.timeout_s = 10};
+  std::string host = "127.0.0.1";
+  uint16_t port = 7480;
+  std::string token_file;
+  web::CloudLimits limits;
+};
+
+/// Later failures are shown on the page and may pass, but a wrong path never will.
+void check_source(const std::string& path) {
+  if (is_archive(path)) return;
+  if (std::filesystem::is_directory(path)) {
+    RunFolder::existing(path);
+  } else {
+    read_cluster_file(path);
+  }
+}
+
+std::string choose_token(const Options& options) {
+  if (options.token_file.empty()) return web::is_loopback(options.host) ? "" : web::random_token();
+  std::string token;
+  std::ifstream(options.token_file) >> token;
+  if (token.size() < shortest_token) {
+    throw BadInput(
+        fmt::format("{} must hold a token of {} characters or more; `openssl rand -hex 16` makes one",
+                    options.token_file, shortest_token));
+  }
+  return token;
+}
+
+/// A browser never sends the part after the '#' to a server, so no log has the token.
+std::string page_address(std::string host, int port, const std::string& token) {
+  if (host == "0.0.0.0" || host == "::") host = machine_name();
+  if (host.find(':') != std::string::npos) host = "[" + host + "]";
+  return fmt::format("http://{}:{}/{}", host, port, token.empty() ? "" : "#token=" + token);
+}
+
+void serve(const Options& options) {
+  check_source(options.source.cluster);
+  const std::string token = choose_token(options);
+  std::signal(SIGPIPE, SIG_IGN);
+
+  web::Bulletin bulletin;
+  web::CloudCache clouds(
+      bulletin, [&] { return OpenedRun({.place = options.source}).saved(); }, options.limits);
+  web::Server server(bulletin, clouds, token);
+  const int port = server.bind(options.host, options.port);
+  fmt::print("The live page is at {}\n", page_address(options.host, port, token));
+  std::fflush(stdout);
+
+  const std::jthread desk([&](const std::stop_token& stop) { gather_news(options.source, bulletin, stop); });
+  server.run();
+  throw std::runtime_error("the server's socket has failed");
+}
+
+}  // namespace
+
+void add_serve_command(CLI::App& app) {
+  auto [command, options] =
+      add_command(app, "serve", "Show a run in a browser, and give Prometheus its metrics",
+                  "halo serve runs/measles", serve);
+  options.source.add_to(command, /*positional=*/true);
+  command.get_option("--cluster")->description("A cluster's file, the folder of a run, or an archive");
+  command.add_option("--listen", options.host, "Default: 127.0.0.1. Beyond loopback, viewers need a token")
+      ->type_name("IP");
+  add_number(command, "--port", options.port, "7480 unless given; 0 for any free port", 0, UINT16_MAX);
+  command.add_option("--token-file", options.token_file, "Ask for this token, instead of a new one or none")
+      ->type_name("FILE");
+  add_number(command, "--points", options.limits.points, "About how many agents to draw (default 60000)", 1,
+             1'000'000);
+  add_bytes(command, "--sample-bytes", options.limits.read_bytes,
+            "How much of a saved step to read for that (default 64MiB)");
+}
+
+}  // namespace halo::cli

@@ -1,0 +1,78 @@
+// halo status: the runs and nodes of a cluster, or what a run's folder holds.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cli/commands/commands.hpp"
+#include "cli/connection.hpp"
+#include "cli/local/run_folder.hpp"
+
+namespace halo::cli {
+namespace {
+
+constexpr double mebibyte = 1 << 20;
+
+struct StatusOptions {
+  ClusterOptions cluster;
+  bool json = false;
+};
+
+std::string in_words(std::string name) {
+  std::ranges::transform(name, name.begin(),
+                         [](char letter) { return letter == '_' ? ' ' : std::tolower(letter); });
+  return name;
+}
+
+void print_run(const RunStatus& run) {
+  const RunDefinition& definition = run.definition();
+  const std::string phase = in_words(RunPhase_Name(run.phase()).substr(std::size("RUN")));
+  fmt::print("Run {}: {}, seed {}, {} at step {} of {}\n", run.run(), definition.model_name(),
+             definition.seed(), phase, std::max(run.step(), run.saved_step()), definition.steps());
+  if (!run.reason().empty()) fmt::print("  because {}\n", run.reason());
+  if (!run.has_saved_step()) return fmt::print("  no step is saved yet\n");
+  fmt::print("  last saved step {}: {} agents, digest {}\n", run.saved_step(), run.agents(), run.digest());
+  fmt::print("  kept steps: {}\n", fmt::join(run.kept_steps(), ", "));
+  if (run.copies() != 0) fmt::print("  copies: {}, machines: {}\n", run.copies(), run.machines());
+}
+
+void print_nodes(const ClusterStatus& cluster) {
+  constexpr auto row = "{:<22} {:<14} {:<10} {:>8} {:>11} {:>11} {:>11} {:>11}\n";
+  fmt::print("Nodes: {}, coordinated by {}\n", cluster.nodes_size(), cluster.coordinator());
+  fmt::print(row, "node", "machine", "state", "step", "agents", "memory MiB", "compute ms", "waiting ms");
+  const auto rounded = [](double value) { return fmt::format("{:.1f}", value); };
+  for (const NodeStatus& node : cluster.nodes()) {
+    fmt::print(row, node.name(), node.machine(), in_words(NodeStatus::State_Name(node.state())), node.step(),
+               node.agents(), rounded(static_cast<double>(node.memory_bytes()) / mebibyte),
+               rounded(1e3 * node.recent_step().compute()), rounded(1e3 * node.recent_step().waiting()));
+  }
+}
+
+ClusterStatus find_status(const ClusterOptions& options) {
+  try {
+    Reporter reporter(false);
+    return Connection(options, reporter).ask<ClusterStatus>(&Client::status);
+  } catch (const RunAtRest&) {
+    ClusterStatus at_rest;
+    *at_rest.add_runs() = RunFolder::existing(options.cluster).status_at_rest();
+    return at_rest;
+  }
+}
+
+void print_status(const StatusOptions& options) {
+  const ClusterStatus cluster = find_status(options.cluster);
+  if (options.json) return fmt::print("{}\n", json_of(cluster));
+  if (cluster.runs().empty()) fmt::print("There is no run yet.\n");
+  std::ranges::for_each(cluster.runs(), print_run);
+  if (!cluster.nodes().empty()) print_nodes(cluster);
+}
+
+}  // namespace
+
+void add_status_command(CLI::App& app) {
+  auto [command, options] = add_command(app, "status", "Show the runs and the nodes",
+                                        "halo status --cluster cluster.toml", print_status);
+  options.cluster.add_to(command, /*positional=*/true);
+  add_json_flag(command, options.json);
+}
+
+}  // namespace halo::cli

@@ -1,0 +1,116 @@
+#include "cli/local/local_cluster.hpp"
+
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <fstream>
+
+#include "cli/local/folder_lock.hpp"
+#include "cli/local/machine.hpp"
+#include "keeper/keepers.hpp"
+#include "model/installation.hpp"
+
+namespace halo::cli {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration check_interval = 100ms;
+constexpr Duration restart_delay = 1s;
+/// Usually the others go on without a paused node. They cannot if too few of them are left.
+constexpr Duration patience_with_paused_nodes = 45s;
+constexpr int most_failures = 5;
+
+std::string last_line(const std::filesystem::path& file) {
+  std::ifstream in(file);
+  std::string last;
+  for (std::string line; std::getline(in, line);) last = line;
+  return last;
+}
+
+}  // namespace
+
+LocalCluster::LocalCluster(RunFolder folder, LocalResources resources, Reporter& reporter)
+    : folder_(std::move(folder)), resources_(resources), reporter_(reporter), seats_(resources.nodes) {
+  if (resources.threads_per_node == 0) {
+    resources_.threads_per_node = std::max<size_t>(1, usable_cores() / seats_.size());
+  }
+  if (resources.memory_bytes_per_node == 0)
+    resources_.memory_bytes_per_node = usable_memory_bytes() / seats_.size();
+  prctl(PR_SET_CHILD_SUBREAPER, 1);  // etcd dies with its node, and this process can then wait for it
+  found();
+  for (size_t node = 0; node < seats_.size(); ++node) start(node);
+}
+
+LocalCluster::~LocalCluster() {
+  for (const Seat& seat : seats_) {
+    if (seat.process) seat.process->kill();
+  }
+  seats_.clear();
+  while (wait(nullptr) > 0 || errno == EINTR) {
+  }
+}
+
+void LocalCluster::found() {
+  const std::vector<std::filesystem::path> data_folders = folder_.data_folders(seats_.size());
+  for (const std::filesystem::path& data_folder : data_folders) {
+    const FolderLock no_node_is_left(data_folder);
+  }
+  std::vector<Address> addresses;
+  for (const Seat& seat : seats_) addresses.push_back(seat.port.address());
+  file_ = found_local_cluster(folder_.cluster_file(), addresses, data_folders);
+  folder_.shrink_to(seats_.size());
+}
+
+void LocalCluster::start(size_t node) {
+  std::vector<std::string> command = {installation().program,
+                                      "node",
+                                      "--cluster=" + folder_.cluster_file().string(),
+                                      "--data=" + folder_.data_folder(node).string(),
+                                      "--address=" + seats_[node].port.address(),
+                                      fmt::format("--name=node{}", node),
+                                      fmt::format("--threads={}", resources_.threads_per_node),
+                                      fmt::format("--memory-limit={}", resources_.memory_bytes_per_node),
+                                      fmt::format("--expect-nodes={}", seats_.size())};
+  if (seats_.size() == 1) command.emplace_back("--solo");
+  std::filesystem::create_directories(folder_.log_file(node).parent_path());
+  const ChildProcess& process =
+      seats_[node].process.emplace(command, folder_.log_file(node), ChildProcess::Environment::inherited);
+  reporter_.node(node, process.pid(), folder_.data_folder(node));
+}
+
+void LocalCluster::supervise(Loop& loop) {
+  stalled_for_ += check_interval;
+  for (size_t node = 0; node < seats_.size(); ++node) check(loop, node);
+  if (stalled_for_ > patience_with_paused_nodes) stalled_for_ = {};
+  loop.after(check_interval, [this, &loop] { supervise(loop); });
+}
+
+void LocalCluster::check(Loop& loop, size_t node) {
+  Seat& seat = seats_[node];
+  if (!seat.process) return;
+  if (stalled_for_ > patience_with_paused_nodes && seat.process->paused()) seat.process->kill();
+  const std::optional<std::string> ending = seat.process->ending();
+  if (!ending) return;
+  if (seat.process->failed() && ++seat.failures == most_failures) {
+    const std::filesystem::path log = folder_.log_file(node);
+    throw std::runtime_error(
+        fmt::format("node {} keeps failing, soon after step {}: it {}. {} ends with:\n{}", node, step_,
+                    *ending, log.string(), last_line(log)));
+  }
+  reporter_.note(fmt::format("Node {} {}, and will be started again.", node, *ending));
+  seat.process.reset();
+  loop.after(restart_delay, [this, node] { start(node); });
+}
+
+void LocalCluster::note_progress(uint64_t step) {
+  if (step != step_) stalled_for_ = {};
+  step_ = step;
+}
+
+void LocalCluster::note_saved() {
+  for (Seat& seat : seats_) seat.failures = 0;
+}
+
+}  // namespace halo::cli

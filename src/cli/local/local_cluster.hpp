@@ -1,0 +1,60 @@
+// A cluster of `halo node` processes on this machine, on loopback, in a run's folder.
+//
+// It does for them what systemd or Slurm would: a node that dies is started again on its own folder and
+// address. Recovering the run is the nodes' business, exactly as on many machines. No process outlives
+// this object, nor this process if that is killed.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "cli/local/run_folder.hpp"
+#include "cli/reporter.hpp"
+#include "keeper/cluster_file.hpp"
+#include "platform/loop.hpp"
+#include "platform/real/child_process.hpp"
+#include "platform/real/reserved_port.hpp"
+
+namespace halo::cli {
+
+/// Zeros stand for an equal share of the machine.
+struct LocalResources {
+  size_t nodes = 0;
+  size_t threads_per_node = 0;
+  uint64_t memory_bytes_per_node = 0;
+};
+
+class LocalCluster {
+ public:
+  /// Starts the nodes. They carry on from whatever the folder holds, on any number of nodes.
+  LocalCluster(RunFolder folder, LocalResources resources, Reporter& reporter);
+  ~LocalCluster();
+
+  const ClusterFile& file() const { return file_; }
+
+  /// Looks after the nodes for as long as the loop runs. Throws through it if one keeps failing.
+  void supervise(Loop& loop);
+  void note_progress(uint64_t step);
+  void note_saved();
+
+ private:
+  struct Seat {
+    ReservedPort port;
+    std::optional<ChildProcess> process;
+    int failures = 0;  ///< since the last saved step
+  };
+
+  void found();
+  void start(size_t node);
+  void check(Loop& loop, size_t node);
+
+  RunFolder folder_;
+  LocalResources resources_;
+  Reporter& reporter_;
+  std::deque<Seat> seats_;
+  ClusterFile file_;
+  uint64_t step_ = 0;
+  Duration stalled_for_{};
+};
+
+}  // namespace halo::cli

@@ -1,0 +1,64 @@
+#include "cli/options/model_options.hpp"
+
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include "cli/commands/commands.hpp"
+#include "model/files.hpp"
+
+namespace halo::cli {
+namespace {
+
+/// The keys of a table within a table are joined with dots.
+void flatten(const toml::table& table, const std::string& prefix, const std::string& file, Settings& into) {
+  for (const auto& [name, node] : table) {
+    const std::string key = prefix + std::string(name.str());
+    if (const auto* inner = node.as_table()) {
+      flatten(*inner, key + ".", file, into);
+    } else if (const auto* text = node.as_string()) {
+      into[key] = text->get();
+    } else if (const auto* whole = node.as_integer()) {
+      into[key] = fmt::to_string(whole->get());
+    } else if (const auto* real = node.as_floating_point()) {
+      into[key] = fmt::to_string(real->get());
+    } else if (const auto* flag = node.as_boolean()) {
+      into[key] = fmt::to_string(flag->get());
+    } else {
+      throw BadInput(fmt::format("{}, line {}: '{}' must be a number, a string, true or false", file,
+                                 node.source().begin.line, key));
+    }
+  }
+}
+
+Settings read_config(const std::string& file) {
+  try {
+    Settings settings;
+    flatten(toml::parse(text_of(read_file(file))), "", file, settings);
+    return settings;
+  } catch (const toml::parse_error& error) {
+    throw BadInput(fmt::format("{}, line {}: {}", file, error.source().begin.line, error.description()));
+  }
+}
+
+}  // namespace
+
+void ModelOptions::add_to(CLI::App& command) {
+  command.add_option("model", model, "A shipped model's name, a .cpp file, or a built plug-in")->required();
+  command.add_option("--set", assignments, "Set a parameter; `halo describe MODEL` lists them")
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(false);
+  command.add_option("--config", config, "Set parameters from lines of KEY = VALUE")->type_name("FILE.toml");
+}
+
+Settings ModelOptions::settings() const {
+  Settings all = config.empty() ? Settings{} : read_config(config);
+  for (const std::string& assignment : assignments) {
+    const size_t equals = assignment.find('=');
+    if (equals == std::string::npos)
+      throw BadInput(fmt::format("--set takes KEY=VALUE, not '{}'", assignment));
+    all[assignment.substr(0, equals)] = assignment.substr(equals + 1);
+  }
+  return all;
+}
+
+}  // namespace halo::cli

@@ -1,0 +1,136 @@
+#include "cli/options/run_options.hpp"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "cli/commands/commands.hpp"
+#include "cli/opened_run.hpp"
+#include "model/files.hpp"
+#include "model/load.hpp"
+#include "model/resolve.hpp"
+#include "output/import/import.hpp"
+
+namespace halo::cli {
+namespace {
+
+const std::map<std::string, RunDefinition::Codec> codecs = {
+    {"auto", RunDefinition::AUTOMATIC}, {"raw", RunDefinition::RAW}, {"delta", RunDefinition::DELTA}};
+
+const std::map<std::string, RunDefinition::Instructions> instruction_sets = {
+    {"scalar", RunDefinition::SCALAR}, {"avx2", RunDefinition::AVX2}, {"avx512", RunDefinition::BEST}};
+
+/// What `options` do not give is taken from `origin`, which may be null.
+Submission with_model(const ModelOptions& options, SavedRun* origin) {
+  Settings settings = options.settings();
+  if (origin != nullptr) settings.merge(settings_of(origin->definition()));
+  Submission submission;
+  if (options.model.empty()) {
+    submission.plugin = origin->blob(origin->files().model);
+    submission.model = load_model(submission.plugin, settings);
+    submission.definition.set_model_name(origin->definition().model_name());
+  } else {
+    const std::filesystem::path plugin = resolve_model(options.model);
+    submission.plugin = read_file(plugin);
+    submission.model = load_model(plugin, settings);
+    submission.definition.set_model_name(std::filesystem::path(options.model).stem());
+  }
+  submission.definition.mutable_settings()->insert(settings.begin(), settings.end());
+  return submission;
+}
+
+void start_from(Import import, uint64_t step, Submission& submission) {
+  if (submission.definition.steps() < step) {
+    throw BadInput(fmt::format("--steps is the last step, counted from 0, so it must be at least {}", step));
+  }
+  submission.definition.set_import_hash(import.hash);
+  submission.definition.set_first_step(step);
+  submission.next_parcel = std::move(import.next_parcel);
+}
+
+}  // namespace
+
+void ScenarioOptions::add_to(CLI::App& command) {
+  model.add_to(command);
+  add_number(command, "--seed", seed, "Decides every random number; required, unless --from gives it");
+  command.get_option("model")->required(false);
+  add_number(command, "--steps", steps, "The last step", 0, most_steps)->required();
+  add_number(command, "--save-every", save_every,
+             "Save at multiples of this; 0: only the last step; default: chosen from the cost of a save", 0,
+             most_steps);
+
+  const std::string start = "Another first state than the model's own";
+  CLI::Option* file =
+      command.add_option("--import", import_path, "Agents from CSV or HDF5; see docs/files.md");
+  file->type_name("FILE")->group(start);
+  command
+      .add_option("--from", from,
+                  "A saved step of an archive, a run's folder or a cluster file. Its model, seed and "
+                  "parameters are used unless others are given")
+      ->type_name("PATH")
+      ->excludes(file)
+      ->group(start);
+  add_number(command, "--from-step", from_step, "Which step that is (default: the last saved; 0 for a file)",
+             0, most_steps)
+      ->group(start);
+}
+
+Submission ScenarioOptions::prepare() const {
+  const std::shared_ptr<SavedRun> origin =
+      from.empty() ? nullptr : OpenedRun({.place = {.cluster = from}}).saved();
+  if (!origin && model.model.empty()) throw BadInput("name a model, or a saved step with --from");
+  if (!origin && !seed) throw BadInput("--seed is required");
+  if (from_step && !origin && import_path.empty()) throw BadInput("--from-step needs --from or --import");
+
+  Submission submission = with_model(model, origin.get());
+  RunDefinition& definition = submission.definition;
+  definition.set_seed(seed ? *seed : origin->definition().seed());
+  definition.set_steps(steps);
+  if (save_every) definition.set_save_every(*save_every);
+  definition.set_engine_version(HALO_VERSION);
+  if (origin) {
+    const Manifest& state = origin->state(from_step);
+    start_from(import_state(submission.model, origin, state), state.id.step, submission);
+  } else if (!import_path.empty()) {
+    start_from(import_file(submission.model, import_path), from_step.value_or(0), submission);
+  }
+  return submission;
+}
+
+void EngineOptions::add_to(CLI::App& command) {
+  add_number(command, "--copies", copies, "How many copies make a step saved (default 2)", 2, 16);
+  add_number(command, "--keep", keep_steps, "Save these steps, and keep them when later ones are saved")
+      ->type_name("N,N,...")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  add_number(command, "--keep-every", keep_every, "Likewise for every multiple of this");
+
+  const std::string tuning = "Options that change the speed, and never the result";
+  command.add_option("--halo-codec", codec, "How ghosts travel (default auto)")
+      ->check(CLI::IsMember(codecs))
+      ->group(tuning);
+  command.add_option("--balance", balance, "Whether regions follow the load (default on)")
+      ->check(CLI::IsMember({"on", "off"}))
+      ->group(tuning);
+  command.add_option("--simd", simd, "The widest instructions to use, if the processor has them")
+      ->check(CLI::IsMember(instruction_sets))
+      ->group(tuning);
+  add_number(command, "--block-agents", block_agents, "About how many agents a block holds", 1, 1U << 30)
+      ->group(tuning);
+  add_number(command, "--random-layout-every", random_layout_every,
+             "For testing: adopt a random layout at multiples of this step")
+      ->group(tuning);
+}
+
+void EngineOptions::write_to(RunDefinition& definition) const {
+  definition.set_codec(codecs.at(codec));
+  definition.set_balance_off(balance == "off");
+  definition.set_instructions(instruction_sets.at(simd));
+  definition.set_block_agents(block_agents);
+  definition.set_random_layout_every(random_layout_every);
+  definition.set_copies(copies);
+  definition.mutable_keep_steps()->Add(keep_steps.begin(), keep_steps.end());
+  definition.set_keep_every(keep_every);
+}
+
+}  // namespace halo::cli

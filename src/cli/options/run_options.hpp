@@ -1,0 +1,44 @@
+// The options that define a run.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/options/model_options.hpp"
+#include "cluster/client/client.hpp"
+
+namespace halo::cli {
+
+/// What is computed and reported. The reference takes these too.
+struct ScenarioOptions {
+  ModelOptions model;
+  std::optional<uint64_t> seed;
+  uint64_t steps = 0;
+  std::optional<uint64_t> save_every;
+  std::string import_path;  ///< a file with the first state
+  std::string from;         ///< or a run whose saved step is that
+  std::optional<uint64_t> from_step;
+
+  void add_to(CLI::App& command);
+
+  /// Finds, builds and loads the model, and opens any first state. Throws BadInput.
+  Submission prepare() const;
+};
+
+/// How the engine does it. None of these changes the result.
+struct EngineOptions {
+  std::string codec = "auto";
+  std::string balance = "on";
+  std::string simd = "avx512";
+  uint64_t block_agents = 0;
+  uint64_t random_layout_every = 0;
+  uint32_t copies = 2;
+  std::vector<uint64_t> keep_steps;
+  uint64_t keep_every = 0;
+
+  void add_to(CLI::App& command);
+  void write_to(RunDefinition& definition) const;
+};
+
+}  // namespace halo::cli

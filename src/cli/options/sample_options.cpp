@@ -1,0 +1,100 @@
+#include "cli/options/sample_options.hpp"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/commands/commands.hpp"
+#include "cli/local/machine.hpp"
+
+namespace halo::cli {
+namespace {
+
+std::string event_of(const SampledWindow& sampled) {
+  const SampleWindow& window = sampled.window;
+  const WindowResult& result = sampled.result;
+  return nlohmann::ordered_json{{"event", "window"},
+                                {"from_step", sampled.from_step},
+                                {"step", sampled.to_step},
+                                {"centre", {window.centre.x, window.centre.y, window.centre.z}},
+                                {"side", 2 * window.half_side},
+                                {"margin", window.margin},
+                                {"full_margin", sampled.full_margin},
+                                {"regions", sampled.regions},
+                                {"agents", result.agents},
+                                {"messages", result.letters},
+                                {"voxels", result.voxels},
+                                {"updates", result.updates},
+                                {"equal", result.difference.empty()},
+                                {"difference", result.difference}}
+      .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+std::string sentence_of(const SampledWindow& sampled) {
+  const Vec3 centre = sampled.window.centre;
+  const WindowResult& result = sampled.result;
+  const std::string verdict = result.difference.empty()
+                                  ? fmt::format("{} agents, {} messages and {} voxels equal the reference",
+                                                result.agents, result.letters, result.voxels)
+                                  : result.difference;
+  return fmt::format("Steps {} to {} at {:g},{:g},{:g} (regions: {}, {} margin: {:.4g}): {}",
+                     sampled.from_step, sampled.to_step, centre.x, centre.y, centre.z, sampled.regions,
+                     sampled.full_margin ? "full" : "narrowed", sampled.window.margin, verdict);
+}
+
+}  // namespace
+
+void SampleOptions::add_to(CLI::App& command) {
+  const std::string group = "Checking a run that is too large for the reference";
+  CLI::Option* sample =
+      command.add_flag("--sample", wanted, "Instead, recompute windows of --step from an earlier state")
+          ->group(group);
+  for (CLI::Option* option : {
+           add_number(command, "--from", order.from_step,
+                      "0 or a kept step (default: the latest before --step)"),
+           add_number(command, "--windows", order.windows, "How many, where regions met (default 4)", 1,
+                      100000),
+           add_number(command, "--seed", order.seed, "Draws other windows"),
+           command.add_option("--at", centres, "A window's centre, instead")
+               ->delimiter(',')
+               ->type_name("X,Y,Z")
+               ->allow_extra_args(false),
+           command.add_option("--side", order.side, "Of a window (default: 12 radii)")
+               ->check(CLI::PositiveNumber),
+           command
+               .add_option("--margin", order.margin, "Quicker, but weaker, than all that influence can cross")
+               ->check(CLI::NonNegativeNumber),
+           add_number(command, "--threads", order.threads, "Windows at a time (default: the cores)", 1,
+                      most_threads),
+           add_bytes(command, "--memory-limit", order.memory_bytes,
+                     "For all of them (default: the machine's)"),
+       }) {
+    option->needs(sample)->group(group);
+  }
+}
+
+void SampleOptions::check(SavedRun& run, std::optional<uint64_t> step, bool json) const {
+  SampleOrder complete = order;
+  complete.to_step = step;
+  if (complete.threads == 0) complete.threads = usable_cores();
+  if (complete.memory_bytes == 0) complete.memory_bytes = usable_memory_bytes();
+  for (const auto [x, y, z] : centres) {
+    const Vec3 size = run.model()->world.size;
+    if (!(x >= 0 && x <= size.x && y >= 0 && y <= size.y && z >= 0 && z <= size.z)) {
+      throw BadInput(fmt::format("--at must be between 0,0,0 and {:g},{:g},{:g}", size.x, size.y, size.z));
+    }
+    complete.centres.push_back({x, y, z});
+  }
+
+  std::string failure;
+  check_sample(run, complete, [&](const SampledWindow& sampled) {
+    fmt::print("{}\n", json ? event_of(sampled) : sentence_of(sampled));
+    std::fflush(stdout);
+    if (sampled.result.difference.empty()) return;
+    failure = sampled.full_margin ? "the saved step differs from the reference; try `halo check` on the model"
+                                  : "a window differs, which may be only because --margin is too narrow";
+  });
+  if (!failure.empty()) throw std::runtime_error(failure);
+}
+
+}  // namespace halo::cli

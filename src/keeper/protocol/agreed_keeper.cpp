@@ -1,0 +1,247 @@
+#include "keeper/protocol/agreed_keeper.hpp"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <optional>
+
+#include "keeper/protocol/audience.hpp"
+#include "keeper/protocol/campaign.hpp"
+#include "keeper/protocol/follower.hpp"
+#include "keeper/protocol/member_runner.hpp"
+#include "keeper/protocol/steward.hpp"
+#include "keeper/protocol/witness.hpp"
+
+namespace halo::keeping {
+namespace {
+
+/// An operator's declaration lapses unless repeated, so it cannot take effect in some later outage.
+constexpr Duration declaration_lasts = 5s;
+
+class AgreedKeeper final : public Keeper {
+ public:
+  AgreedKeeper(Loop& loop, Network& network, Disk& disk, Etcd& etcd, ClusterFile file, uint64_t seed)
+      : context_(loop, network, disk, etcd, std::move(file), seed),
+        witness_(context_),
+        runner_(context_, [this] { report_to_steward(); }),
+        audience_(context_) {}
+
+  void start(Listener listener) override {
+    follower_.emplace(context_, listener);
+    witness_.load([this, waiting = std::move(listener.waiting)](const std::string& refusal) {
+      if (!refusal.empty()) return waiting(refusal);
+      context_.network.listen(
+          Lane::keeper, {lifetime_.guard([this](const Address& from, Bytes bytes) { received(from, bytes); }),
+                         lifetime_.guard([this](const Address& peer) { broken(peer); })});
+      tick();
+    });
+  }
+
+  void secure(Anchor anchor, std::function<void(bool)> done) override {
+    follower_->secure(std::move(anchor), std::move(done));
+  }
+
+ private:
+  /// The steward, or the node about to be, as last heard by this one.
+  struct Leader {
+    Address address;
+    Duration heard_at{};
+    bool writes = false;  ///< this node holds a record of its ballot
+  };
+
+  void tick() {
+    context_.loop.after(tick_interval, lifetime_.guard([this] { tick(); }));
+    if (leader_ && context_.since(leader_->heard_at) > steward_silence) leader_.reset();
+    if (!gone_.empty() && context_.since(declared_at_) > declaration_lasts) {
+      gone_.clear();
+      campaign_.reset();
+    }
+    if (steward_ && steward_->deposed()) resign();
+    if (steward_) {
+      steward_->tick();
+    } else if (!leader_ && witnesses_of(witness_.record()).contains(context_.address())) {
+      if (!campaign_) campaign_.emplace(context_, witness_, gone_, highest_round_);
+      campaign_->canvass();
+    } else if (leader_ && leader_->address == context_.address() && campaign_) {
+      campaign_->canvass();
+    } else {
+      campaign_.reset();
+    }
+    publish();
+    follower_->tick(informed());
+  }
+
+  void resign() {
+    highest_round_ = std::max(highest_round_, steward_->outvoted_by());
+    steward_.reset();
+    if (leader_ && leader_->address == context_.address()) leader_.reset();
+  }
+
+  bool informed() const { return leader_ && leader_->writes; }
+
+  std::string obstacle() const {
+    if (campaign_) return campaign_->obstacle();
+    if (!informed()) return leader_ ? "the keepers are choosing a steward" : "";
+    return runner_.status().failure().empty() ? "etcd is starting" : runner_.status().failure();
+  }
+
+  View present_view() const {
+    return view_of_record(witness_.record(), informed() ? leader_->address : "", obstacle());
+  }
+
+  void publish() {
+    View view = present_view();
+    audience_.publish(view, witness_.record().carried());
+    if (view.generation() > follower_->generation()) *view.mutable_carried() = witness_.record().carried();
+    if (informed() || campaign_) follower_->heard("", view);
+  }
+
+  void received(const Address& from, ByteView bytes) {
+    Envelope envelope;
+    if (!envelope.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+      return spdlog::warn("refused a malformed keeper's message from {}", from);
+    }
+    switch (envelope.body_case()) {
+      case Envelope::kCanvass:
+        return canvassed(from, envelope.canvass());
+      case Envelope::kVote:
+        return voted(from, envelope.vote());
+      case Envelope::kWrite:
+        return written(from, envelope.write());
+      case Envelope::kStatus:
+        return steward_ ? steward_->heard(from, envelope.status()) : void();
+      case Envelope::kSecure:
+        return pass_on(from, envelope.secure());
+      case Envelope::kSecured:
+        return pass_back(envelope.secured());
+      case Envelope::kAsk:
+        publish();
+        return audience_.asked(from, envelope.ask(), witness_.record().carried());
+      case Envelope::kView:
+        return informed() ? void() : follower_->heard(from, envelope.view());
+      case Envelope::kDeclare:
+        return declared(from, envelope.declare());
+      case Envelope::BODY_NOT_SET:
+        return;
+    }
+  }
+
+  void broken(const Address& peer) {
+    if (leader_ && leader_->address == peer) leader_.reset();
+    if (steward_) steward_->broken(peer);
+    audience_.forget(peer);
+    follower_->broken(peer);
+  }
+
+  void canvassed(const Address& from, const Canvass& canvass) {
+    const bool led = !canvass.has_ballot() && leader_ && leader_->address != from;
+    if (canvass.has_ballot() && canvass.ballot() > witness_.promised()) {
+      witness_.promise(canvass.ballot());
+      leader_ = {from, context_.loop.now()};
+    }
+    if (campaign_ && witness_.blank() && !campaign_->knows(canvass.known())) campaign_->ask(from);
+    // Also when only asked: a witness whose disk fails can be part of no quorum, and must not seem so.
+    witness_.sync([this, from, canvass, led] {
+      Vote vote;
+      vote.set_id(canvass.id());
+      vote.set_incarnation(context_.seat.incarnation());
+      *vote.mutable_promised() = witness_.promised();
+      if (witness_.record().version() > canvass.known()) *vote.mutable_record() = witness_.record();
+      vote.set_blank(witness_.blank());
+      vote.set_led(led);
+      vote.set_current(informed());
+      context_.send(from, &Envelope::mutable_vote, std::move(vote));
+    });
+  }
+
+  void voted(const Address& from, const Vote& vote) {
+    if (!campaign_) return;
+    std::optional<Record> won = campaign_->count(from, vote);
+    if (!won) return;
+    spdlog::info("this node is now the keepers' steward");
+    highest_round_ = won->version().ballot().round();
+    campaign_.reset();
+    gone_.clear();
+    steward_.emplace(context_, std::move(*won));
+  }
+
+  void written(const Address& from, const Write& write) {
+    if (!witness_.promise(write.ballot())) return send_status(from);
+    call_ = write.call();
+    const bool accepted = witness_.accept(write.record());
+    leader_ = {from, context_.loop.now(), witness_.record().version().ballot() == write.ballot()};
+    if (from != context_.address()) campaign_.reset();
+    gone_.clear();
+    if (informed()) runner_.follow(witness_.record());
+    if (accepted) publish();
+    // The answer to a heartbeat does not wait for the disk, so that a slow disk is not taken for death.
+    const bool behind = witness_.synced() != witness_.record().version();
+    if (!accepted) send_status(from);
+    if (behind) witness_.sync([this] { report_to_steward(); });
+  }
+
+  void report_to_steward() {
+    if (leader_) send_status(leader_->address);
+  }
+
+  void send_status(const Address& to) {
+    Status status;
+    status.set_call(call_);
+    status.set_incarnation(context_.seat.incarnation());
+    *status.mutable_promised() = witness_.promised();
+    *status.mutable_accepted() = witness_.record().version();
+    *status.mutable_synced() = witness_.synced();
+    status.set_disk_failed(witness_.disk_failed());
+    *status.mutable_member() = runner_.status();
+    status.mutable_followers()->Assign(audience_.latest().begin(), audience_.latest().end());
+    context_.send(to, &Envelope::mutable_status, std::move(status));
+  }
+
+  void pass_on(const Address& from, const Secure& request) {
+    if (steward_) {
+      steward_->secure(from, request);
+    } else if (informed() && request.origin() == from && leader_->address != context_.address()) {
+      if (from != context_.address()) context_.send(leader_->address, &Envelope::mutable_secure, request);
+    }
+  }
+
+  void pass_back(const Secured& reply) {
+    if (reply.origin() == context_.address()) return follower_->heard(reply);
+    context_.send(reply.origin(), &Envelope::mutable_secured, reply);
+  }
+
+  void declared(const Address& from, const Declare& declare) {
+    std::set<std::string> gone(declare.gone().begin(), declare.gone().end());
+    declared_at_ = context_.loop.now();
+    if (!informed() && gone != gone_) {
+      spdlog::warn("an operator has declared {} gone", fmt::join(gone, ", "));
+      gone_ = std::move(gone);
+      campaign_.reset();
+    }
+    View view = present_view();
+    for (const Address& contact : follower_->contacts()) view.add_witnesses(contact);
+    context_.send(from, &Envelope::mutable_view, std::move(view));
+  }
+
+  Context context_;
+  Witness witness_;
+  MemberRunner runner_;
+  Audience audience_;
+  std::optional<Follower> follower_;
+  std::optional<Campaign> campaign_;
+  std::optional<Steward> steward_;
+  std::optional<Leader> leader_;
+  uint64_t call_ = 0;
+  uint64_t highest_round_ = 0;
+  std::set<std::string> gone_;
+  Duration declared_at_{};
+  Lifetime lifetime_;
+};
+
+}  // namespace
+}  // namespace halo::keeping
+
+std::unique_ptr<halo::Keeper> halo::make_agreed_keeper(Loop& loop, Network& network, Disk& disk,
+                                                       keeping::Etcd& etcd, ClusterFile file, uint64_t seed) {
+  return std::make_unique<keeping::AgreedKeeper>(loop, network, disk, etcd, std::move(file), seed);
+}

@@ -1,0 +1,148 @@
+#include "keeper/protocol/campaign.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+namespace halo::keeping {
+namespace {
+
+constexpr Duration ballot_patience = 10s;
+
+/// Keepers that are all empty may be a new cluster, or replacements that a surviving witness will call.
+constexpr Duration first_founding_delay = 1500ms;
+
+/// The declared witnesses may have known later rounds and generations than any survivor does.
+constexpr uint64_t overruling_leap = 1000;
+
+bool strike(Seats& seats, const std::set<std::string>& gone) {
+  const auto kept_end = std::remove_if(seats.begin(), seats.end(), [&](const Seat& seat) {
+    return gone.contains(seat.address()) ||
+           gone.contains(seat.address().substr(0, seat.address().rfind(':')));
+  });
+  const bool struck = kept_end != seats.end();
+  seats.erase(kept_end, seats.end());
+  return struck;
+}
+
+}  // namespace
+
+Campaign::Campaign(Context& context, Witness& witness, std::set<std::string> gone, uint64_t highest_round)
+    : context_(context),
+      witness_(witness),
+      gone_(std::move(gone)),
+      stood_at_(context.loop.now()),
+      highest_round_(highest_round) {
+  adopt(witness.record());
+  begin_round(std::nullopt);
+}
+
+void Campaign::begin_round(std::optional<Ballot> ballot) {
+  id_ = context_.draw();
+  ballot_ = std::move(ballot);
+  began_at_ = context_.loop.now();
+  voters_.clear();
+}
+
+void Campaign::adopt(Record record) {
+  newest_ = std::move(record);
+  overruled_ = strike(*newest_.mutable_witnesses(), gone_);
+  overruled_ |= strike(*newest_.mutable_outgoing(), gone_);
+  if (newest_.witnesses().empty()) newest_.mutable_witnesses()->Swap(newest_.mutable_outgoing());
+}
+
+void Campaign::canvass() {
+  if (ballot_ && context_.since(began_at_) > ballot_patience) begin_round(std::nullopt);
+  if (!ballot_) {
+    std::erase_if(voters_, [&](const auto& voter) { return context_.since(voter.second.heard_at) > 2s; });
+  }
+  for (const Address& address : witnesses_of(newest_)) ask(address);
+}
+
+void Campaign::ask(const Address& address) {
+  if (context_.congested(address)) return;
+  Canvass canvass;
+  canvass.set_id(id_);
+  *canvass.mutable_known() = newest_.version();
+  if (ballot_) *canvass.mutable_ballot() = *ballot_;
+  context_.send(address, &Envelope::mutable_canvass, std::move(canvass));
+}
+
+Answers Campaign::answers() const {
+  Answers answers;
+  for (const auto& [address, voter] : voters_) {
+    answers[address] = voter.answer;
+    // Before the first generation there is nothing that an empty disk could have lost.
+    if (newest_.generation() == 0) answers[address].blank = false;
+  }
+  return answers;
+}
+
+std::optional<Record> Campaign::count(const Address& from, const Vote& vote) {
+  if (vote.id() != id_) return std::nullopt;
+  highest_round_ = std::max(highest_round_, vote.promised().round());
+  if (ballot_ && (vote.promised() != *ballot_ || context_.since(began_at_) > ballot_patience)) {
+    begin_round(std::nullopt);
+    return std::nullopt;
+  }
+  if (vote.record().version() > newest_.version()) {
+    if (vote.current() && witness_.accept(vote.record())) witness_.sync([] {});
+    adopt(vote.record());
+    canvass();
+  }
+  if (vote.led()) {
+    voters_.erase(from);
+    return std::nullopt;
+  }
+  voters_[from] = {{vote.incarnation(), vote.blank()}, context_.loop.now()};
+  if (!is_quorum(newest_, answers())) return std::nullopt;
+  if (!newest_.has_version() && context_.since(stood_at_) < first_founding_delay) return std::nullopt;
+
+  if (!ballot_) {
+    Ballot ballot;
+    ballot.set_round(highest_round_ + (overruled_ ? overruling_leap : 1));
+    ballot.set_owner(context_.seat.incarnation());
+    highest_round_ = ballot.round();
+    begin_round(ballot);
+    canvass();
+    return std::nullopt;
+  }
+  Record won = newest_;
+  *won.mutable_version()->mutable_ballot() = *ballot_;
+  won.mutable_version()->set_serial(1);
+  if (overruled_) {
+    won.set_generation(won.generation() + overruling_leap);
+    won.clear_store_id();
+    won.clear_members();
+  }
+  return won;
+}
+
+std::string Campaign::obstacle() const {
+  const Answers heard = answers();
+  std::vector<Address> silent;
+  std::vector<Address> blank;
+  for (const Address& address : witnesses_of(newest_)) {
+    const auto found = heard.find(address);
+    if (found == heard.end()) {
+      silent.push_back(address);
+    } else if (found->second.blank) {
+      blank.push_back(address);
+    }
+  }
+  if (newest_.witnesses().empty())
+    return "every node that held the newest saved step's record is declared gone";
+  if (silent.empty() && blank.size() < 2) return "the keepers are choosing a steward";
+  if (newest_.generation() == 0) return fmt::format("waiting for {} to start", fmt::join(silent, ", "));
+
+  std::vector<std::string> causes;
+  if (!silent.empty()) causes.push_back(fmt::format("no answer from {}", fmt::join(silent, ", ")));
+  if (!blank.empty()) causes.push_back(fmt::format("an empty disk on {}", fmt::join(blank, ", ")));
+  return fmt::format(
+      "too few keepers to be sure of the newest saved step: {}. Bring them back, or, if their disks are "
+      "lost for good, name them to `halo cluster recover`",
+      fmt::join(causes, "; "));
+}
+
+}  // namespace halo::keeping

@@ -1,0 +1,66 @@
+// What all the parts of one node's keeper share, and the times by which they go.
+#pragma once
+
+#include <chrono>
+#include <random>
+
+#include "keeper/cluster_file.hpp"
+#include "keeper/etcd.hpp"
+#include "keeper/protocol/record.hpp"
+#include "platform/disk.hpp"
+#include "platform/loop.hpp"
+#include "platform/network.hpp"
+
+namespace halo::keeping {
+
+using namespace std::chrono_literals;
+
+// Times decide only who acts and when. No anchor is lost if they prove too short.
+constexpr Duration tick_interval = 250ms;
+constexpr Duration steward_silence = 3s;  ///< after this another node stands
+constexpr Duration node_silence = 5s;     ///< after this a witness is replaced
+constexpr Duration broken_silence = 1s;   ///< the same, if its connection has failed too
+
+constexpr size_t max_witnesses = 5;
+
+class Context {
+ public:
+  Context(Loop& loop, Network& network, Disk& disk, Etcd& etcd, ClusterFile file, uint64_t seed)
+      : loop(loop),
+        network(network),
+        disk(disk),
+        etcd(etcd),
+        file(std::move(file)),
+        random_(seed),
+        seat(make_seat(network.address(), draw())) {}
+
+  /// A random number that is not zero.
+  uint64_t draw() { return random_() | 1; }
+  Duration since(Duration moment) const { return loop.now() - moment; }
+  const Address& address() const { return seat.address(); }
+
+  /// `slot` names the body's place in an envelope, such as &Envelope::mutable_vote.
+  template <class Body>
+  void send(const Address& to, Body* (Envelope::*slot)(), Body body) {
+    Envelope envelope;
+    *(envelope.*slot)() = std::move(body);
+    network.send(to, Lane::keeper, bytes_of(envelope.SerializeAsString()));
+  }
+
+  /// True while earlier messages have not left. What is repeated anyway is then held back.
+  bool congested(const Address& to) const { return network.queued_bytes(to, Lane::keeper) > (1U << 16); }
+
+  Loop& loop;
+  Network& network;
+  Disk& disk;
+  Etcd& etcd;
+  const ClusterFile file;
+
+ private:
+  std::mt19937_64 random_;
+
+ public:
+  const Seat seat;
+};
+
+}  // namespace halo::keeping

@@ -1,0 +1,65 @@
+// What every node does, witness or not: learn the present generation, and have anchors secured.
+//
+// A node asks one witness at a time, which also tells it of each change, so a cluster of thousands
+// costs a witness one small message from each of its followers every few seconds.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "keeper/protocol/context.hpp"
+
+namespace halo::keeping {
+
+class Follower {
+ public:
+  Follower(Context& context, Keeper::Listener listener);
+
+  /// `informed`: this node hears from the steward itself, and need ask nobody.
+  void tick(bool informed);
+  void heard(const Address& from, const View& view);
+  void broken(const Address& address);
+
+  void secure(Anchor anchor, std::function<void(bool)> done);
+  void heard(const Secured& reply);
+
+  uint64_t generation() const { return generation_; }
+  /// The witnesses last heard of, then the cluster file's keepers.
+  std::vector<Address> contacts() const;
+
+ private:
+  struct Pending {
+    Secure request;
+    std::function<void(bool)> done;
+    int attempts = 0;
+  };
+
+  void ask();
+  void try_another();
+  void note_witnesses(const View& view);
+  void use_store(const View& view);
+  void report();
+  void send_anchor(uint64_t id);
+
+  Context& context_;
+  Keeper::Listener listener_;
+  View hints_;  ///< the witnesses only; kept on disk, in case the cluster file's keepers are gone
+  Address steward_;
+  uint64_t generation_ = 0;
+  std::unique_ptr<Etcd::Client> client_;
+
+  Address contact_;
+  size_t turn_;
+  Duration ask_at_{};
+  bool unanswered_ = false;
+  Duration explained_at_{};
+  Duration usable_at_;
+  std::string obstacle_;
+  std::string reported_;
+
+  std::map<uint64_t, Pending> pending_;
+  Lifetime lifetime_;
+};
+
+}  // namespace halo::keeping

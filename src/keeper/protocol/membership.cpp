@@ -1,0 +1,187 @@
+#include "keeper/protocol/membership.hpp"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace halo::keeping {
+namespace {
+
+/// etcd 3.4 applies nothing while it closes its streams to a removed member, and one to a silent machine
+/// can block for half a minute before it fails. So such a member stays until its streams have failed.
+constexpr Duration silent_member_patience = 90s;
+
+std::string initial_cluster(const auto& members) {
+  std::string text;
+  for (const Member& member : members) {
+    text += fmt::format("{}{:016x}={}", text.empty() ? "" : ",", member.ticket(), member.urls().peer());
+  }
+  return text;
+}
+
+bool has_peer_url(const Record& record, const std::string& url) {
+  return std::ranges::any_of(record.members(), [&](const Member& m) { return m.urls().peer() == url; });
+}
+
+}  // namespace
+
+Membership::Membership(Context& context, const Peers& peers, Loop::Task changed)
+    : context_(context), peers_(peers), changed_(std::move(changed)) {}
+
+bool Membership::plan(Record& record) {
+  std::map<uint64_t, Duration> healthy_at;
+  for (const Member& member : record.members()) {
+    const bool fresh = health_of(member) != nullptr || !healthy_at_.contains(member.ticket());
+    healthy_at[member.ticket()] = fresh ? context_.loop.now() : healthy_at_[member.ticket()];
+  }
+  healthy_at_ = std::move(healthy_at);
+
+  if (lost(record)) return found(record);
+  if (tidy(record)) return true;
+  if (!requesting_ && context_.loop.now() >= next_request_at_) reconfigure(record);
+  return false;
+}
+
+const Health* Membership::health_of(const Member& member) const {
+  const MemberStatus& status = peers_.status(member.seat().address()).member();
+  const bool healthy = status.ticket() == member.ticket() && status.has_health() && may_run(member);
+  return healthy ? &status.health() : nullptr;
+}
+
+bool Membership::ended(const Member& member) const {
+  const Status& status = peers_.status(member.seat().address());
+  const bool restarted = status.incarnation() != 0 && status.incarnation() != member.seat().incarnation();
+  return restarted || peers_.crashed(member.seat().address()) ||
+         (status.member().ticket() == member.ticket() && status.member().ended());
+}
+
+bool Membership::may_run(const Member& member) const {
+  return !ended(member) && !peers_.down(member.seat().address());
+}
+
+Duration Membership::patience() const { return 10s * std::clamp(failed_foundings_, 1, 4); }
+
+bool Membership::lost(const Record& record) const {
+  int voters = 0;
+  int running = 0;
+  bool working = false;
+  for (const Member& member : record.members()) {
+    if (member.joins() && !member.serving()) continue;
+    ++voters;
+    if (may_run(member)) ++running;
+    working |= context_.since(healthy_at_.at(member.ticket())) <= patience();
+  }
+  return 2 * running <= voters || !working;
+}
+
+std::vector<Member> Membership::volunteers(const Record& record) {
+  std::vector<Member> members;
+  for (const Seat& seat : peers_.fit(record.version().ballot())) {
+    const MemberStatus& status = peers_.status(seat.address()).member();
+    if (!status.has_offer()) continue;
+    Member& member = members.emplace_back();
+    *member.mutable_seat() = seat;
+    *member.mutable_urls() = status.offer();
+    member.set_ticket(context_.draw());
+  }
+  return members;
+}
+
+bool Membership::found(Record& record) {
+  std::vector<Member> members = volunteers(record);
+  if (members.empty()) {
+    const bool was_offered = record.store_id() != 0;
+    record.clear_store_id();
+    record.clear_members();
+    return was_offered;
+  }
+  members.resize(std::min(members.size(), context_.file.etcd_members));
+
+  lifetime_.cancel();
+  requesting_ = false;
+  added_.reset();
+  ++failed_foundings_;
+  record.set_generation(record.generation() + 1);
+  *record.mutable_carried() = record.anchor();
+  record.set_token(context_.draw());
+  record.clear_store_id();
+  record.mutable_members()->Assign(members.begin(), members.end());
+  for (Member& member : *record.mutable_members()) member.set_initial_cluster(initial_cluster(members));
+  spdlog::info("founding generation {} of the store with {} etcd members", record.generation(),
+               members.size());
+  return true;
+}
+
+bool Membership::tidy(Record& record) {
+  bool changed = added_.has_value();
+  google::protobuf::RepeatedPtrField<Member> kept;
+  for (Member member : record.members()) {
+    const Duration allowed = may_run(member) ? 2 * patience() : silent_member_patience;
+    if (ended(member) || context_.since(healthy_at_.at(member.ticket())) > allowed) {
+      spdlog::info("the etcd member on {} is lost", member.seat().address());
+      changed = true;
+      continue;
+    }
+    if (const Health* health = health_of(member); health != nullptr && !member.serving()) {
+      spdlog::info("the etcd member on {} is serving", member.seat().address());
+      member.set_serving(true);
+      record.set_store_id(health->store_id());
+      failed_foundings_ = 0;
+      changed = true;
+    }
+    kept.Add(std::move(member));
+  }
+  if (added_) kept.Add(*std::exchange(added_, std::nullopt));
+  *record.mutable_members() = std::move(kept);
+  return changed;
+}
+
+void Membership::reconfigure(const Record& record) {
+  // Every member must list exactly the recorded ones before one is added. Otherwise a newcomer might
+  // ask one that lags, find its own URL there, and take over the identity of the member that ended.
+  bool settled = true;
+  for (const Member& member : record.members()) {
+    const Health* health = health_of(member);
+    settled &= health != nullptr && health->listed_size() == record.members_size();
+    if (health == nullptr) continue;
+    for (const Listed& listed : health->listed()) {
+      const std::string& endpoint = member.urls().client();
+      if (!has_peer_url(record, listed.peer_url()))
+        return request(endpoint, {Etcd::Change::Kind::remove, record.store_id(), listed});
+      if (listed.learner())
+        return request(endpoint, {Etcd::Change::Kind::promote, record.store_id(), listed});
+    }
+  }
+  if (settled && std::cmp_less(record.members_size(), context_.file.etcd_members)) {
+    add_learner(record, record.members(0).urls().client());
+  }
+}
+
+void Membership::add_learner(const Record& record, const std::string& endpoint) {
+  for (Member& learner : volunteers(record)) {
+    const auto same_node = [&](const Member& m) { return m.seat().address() == learner.seat().address(); };
+    if (std::ranges::any_of(record.members(), same_node)) continue;
+    auto members = record.members();
+    *members.Add() = learner;
+    learner.set_initial_cluster(initial_cluster(members));
+    learner.set_joins(true);
+    Listed listed;
+    listed.set_peer_url(learner.urls().peer());
+    spdlog::info("adding an etcd member on {} as a learner", learner.seat().address());
+    return request(endpoint, {Etcd::Change::Kind::add_learner, record.store_id(), listed}, learner);
+  }
+}
+
+void Membership::request(const std::string& endpoint, const Etcd::Change& change,
+                         std::optional<Member> learner) {
+  requesting_ = true;
+  context_.etcd.change(endpoint, change, lifetime_.guard([this, learner = std::move(learner)](bool made) {
+    requesting_ = false;
+    next_request_at_ = context_.loop.now() + 2 * tick_interval;
+    if (made) added_ = learner;
+    changed_();
+  }));
+}
+
+}  // namespace halo::keeping

@@ -1,0 +1,49 @@
+// The steward's care of etcd: who runs a member, and when the store must be founded anew.
+//
+// A member that has ended, for whatever reason, is removed. Another joins as a learner and is promoted
+// once it has caught up. When etcd has no quorum to do that with, the next generation is founded.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "keeper/protocol/peers.hpp"
+
+namespace halo::keeping {
+
+class Membership {
+ public:
+  /// `changed` is called when there may be more to plan.
+  Membership(Context& context, const Peers& peers, Loop::Task changed);
+
+  /// Brings `record` up to date, and perhaps begins a change in etcd. Call it only on a record that
+  /// has been agreed. True if the record was changed, and must be written.
+  bool plan(Record& record);
+
+ private:
+  const Health* health_of(const Member& member) const;
+  bool ended(const Member& member) const;
+  bool may_run(const Member& member) const;
+  /// How long the store may commit nothing.
+  Duration patience() const;
+  bool lost(const Record& record) const;
+  std::vector<Member> volunteers(const Record& record);
+
+  bool found(Record& record);
+  bool tidy(Record& record);
+  void reconfigure(const Record& record);
+  void add_learner(const Record& record, const std::string& endpoint);
+  void request(const std::string& endpoint, const Etcd::Change& change, std::optional<Member> learner = {});
+
+  Context& context_;
+  const Peers& peers_;
+  Loop::Task changed_;
+  std::map<uint64_t, Duration> healthy_at_;  ///< by ticket; at first, when the member was first seen
+  int failed_foundings_ = 0;
+  bool requesting_ = false;
+  Duration next_request_at_{};
+  std::optional<Member> added_;  ///< known to etcd, and not yet in the record
+  Lifetime lifetime_;
+};
+
+}  // namespace halo::keeping

@@ -1,0 +1,128 @@
+#include "keeper/protocol/peers.hpp"
+
+#include <algorithm>
+
+namespace halo::keeping {
+namespace {
+
+/// Two are spares, ready to take a seat. Every peer syncs every anchor, so more would only cost.
+constexpr ptrdiff_t max_live_peers = max_witnesses + 2;
+
+/// Nodes on loopback addresses are a trial on one machine, where each stands for a machine.
+bool share_machine(const Address& a, const Address& b) {
+  const size_t host_end = a.rfind(':');
+  return a == b || (!a.starts_with("127.") && a.substr(0, host_end) == b.substr(0, b.rfind(':')));
+}
+
+}  // namespace
+
+void Peers::add(const Address& address) {
+  peers_.try_emplace(address, Peer{.heard_at = context_.loop.now()});
+}
+
+void Peers::update(const Record& record) {
+  std::set<Address> needed = witnesses_of(record);
+  needed.insert(context_.address());
+  for (const auto& keeper : context_.file.keepers) needed.insert(keeper.address);
+  for (const Member& member : record.members()) needed.insert(member.seat().address());
+  for (const Address& address : needed) add(address);
+  for (const Address& address : addresses()) {
+    if (!needed.contains(address) && down(address)) peers_.erase(address);
+  }
+}
+
+void Peers::heard(const Address& from, const Status& status) {
+  if (!peers_.contains(from)) return;
+  peers_[from] = {status, context_.loop.now()};
+  for (const Address& follower : status.followers()) {
+    const auto beside = [&](const auto& peer) { return share_machine(peer.first, follower); };
+    const auto live = std::ranges::count_if(peers_, [&](const auto& peer) { return !down(peer.first); });
+    if (live < max_live_peers && std::ranges::none_of(peers_, beside)) add(follower);
+  }
+}
+
+void Peers::broken(const Address& address) {
+  if (peers_.contains(address)) ++peers_[address].breaks;
+}
+
+std::vector<Address> Peers::addresses() const {
+  std::vector<Address> addresses;
+  addresses.reserve(peers_.size());
+  for (const auto& [address, peer] : peers_) addresses.push_back(address);
+  return addresses;
+}
+
+const Status& Peers::status(const Address& address) const {
+  const auto found = peers_.find(address);
+  return found == peers_.end() ? Status::default_instance() : found->second.status;
+}
+
+bool Peers::down(const Address& address) const {
+  const auto found = peers_.find(address);
+  if (found == peers_.end()) return true;
+  return context_.since(found->second.heard_at) > (found->second.breaks > 0 ? broken_silence : node_silence);
+}
+
+bool Peers::crashed(const Address& address) const {
+  const auto found = peers_.find(address);
+  if (found == peers_.end() || !down(address)) return false;
+  return context_.since(found->second.heard_at) < 2 * tick_interval * found->second.breaks;
+}
+
+std::vector<Seat> Peers::fit(const Ballot& ballot) const {
+  std::vector<Seat> seats;
+  for (const auto& [address, peer] : peers_) {
+    const bool answers = peer.breaks == 0 && context_.since(peer.heard_at) <= steward_silence;
+    if (answers && !peer.status.disk_failed() && peer.status.synced().ballot() == ballot) {
+      seats.push_back(make_seat(address, peer.status.incarnation()));
+    }
+  }
+  std::ranges::stable_sort(seats, {}, [&](const Seat& seat) {
+    return std::ranges::find(context_.file.keepers, seat.address(), &ClusterFile::Keeper::address);
+  });
+  return seats;
+}
+
+Answers Peers::holding(const Version& version, uint64_t call) const {
+  Answers answers;
+  for (const auto& [address, peer] : peers_) {
+    const Status& status = peer.status;
+    if (status.synced() == version && status.promised() == version.ballot() && status.call() == call) {
+      answers[address] = {status.incarnation()};
+    }
+  }
+  return answers;
+}
+
+Answers Peers::in_touch(const Record& record) const {
+  Answers answers;
+  for (const Seats* seats : {&record.outgoing(), &record.witnesses()}) {
+    for (const Seat& seat : *seats) {
+      const Peer& peer = peers_.at(seat.address());
+      if (context_.since(peer.heard_at) > steward_silence || peer.status.disk_failed()) continue;
+      const uint64_t incarnation = peer.status.incarnation();
+      answers[seat.address()] = {incarnation != 0 ? incarnation : seat.incarnation()};
+    }
+  }
+  return answers;
+}
+
+Seats next_witnesses(const Record& record, const Peers& peers) {
+  const std::vector<Seat> fit = peers.fit(record.version().ballot());
+  Seats next;
+  for (const Seat& seat : record.witnesses()) {
+    const auto live = std::ranges::find(fit, seat.address(), &Seat::address);
+    if (live != fit.end()) {
+      *next.Add() = *live;
+    } else if (!peers.down(seat.address()) && !peers.status(seat.address()).disk_failed()) {
+      *next.Add() = seat;
+    }
+  }
+  for (const Seat& seat : fit) {
+    const auto beside = [&](const Seat& other) { return share_machine(seat.address(), other.address()); };
+    if (std::cmp_less(next.size(), max_witnesses) && std::ranges::none_of(next, beside)) *next.Add() = seat;
+  }
+  return next.size() < std::min(2, record.witnesses_size()) ? record.witnesses() : next;
+}
+
+}  // namespace halo::keeping

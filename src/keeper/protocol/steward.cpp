@@ -1,0 +1,106 @@
+#include "keeper/protocol/steward.hpp"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace halo::keeping {
+
+Steward::Steward(Context& context, Record won)
+    : context_(context),
+      record_(std::move(won)),
+      peers_(context),
+      membership_(context, peers_, [this] { advance(); }) {
+  tick();
+}
+
+void Steward::tick() {
+  peers_.update(record_);
+  for (const Address& address : peers_.addresses()) write(address);
+  advance();
+}
+
+bool Steward::deposed() const { return outvoted_by_ != 0 || !is_quorum(record_, peers_.in_touch(record_)); }
+
+void Steward::heard(const Address& from, const Status& status) {
+  if (status.promised() > record_.version().ballot()) {
+    outvoted_by_ = std::max(outvoted_by_, status.promised().round());
+  }
+  peers_.heard(from, status);
+  advance();
+}
+
+void Steward::secure(const Address& from, Secure request) {
+  constexpr size_t max_queued = 64;  // The others are sent again.
+  if (queued_.size() < max_queued) queued_.push_back({from, std::move(request)});
+  advance();
+}
+
+void Steward::advance() {
+  if (!agreed_ && !is_quorum(record_, peers_.holding(record_.version(), call_))) return;
+  agreed_ = true;
+  for (const Request& request : std::exchange(writing_, {})) answer(request, true);
+  if (deposed()) return;
+
+  // Anchors go in first, so that a generation founded by the same write carries them.
+  bool changed = take_requests();
+  changed |= plan_witnesses();
+  changed |= membership_.plan(record_);
+  changed |= record_.version().serial() == 1;  // Followers are told nothing of a first record.
+  if (changed) record_.mutable_version()->set_serial(record_.version().serial() + 1);
+  // An older anchor needs no disk, but a fresh quorum all the same, to show that it is not fenced.
+  if (!changed && writing_.empty()) return;
+  ++call_;
+  agreed_ = false;
+  for (const Address& address : peers_.addresses()) write(address);
+}
+
+bool Steward::take_requests() {
+  bool changed = false;
+  for (Request& request : std::exchange(queued_, {})) {
+    const StoredAnchor& anchor = request.body.anchor();
+    if (anchor.generation() != record_.generation()) {
+      answer(request, false);
+      continue;
+    }
+    if (anchor > record_.anchor()) {
+      *record_.mutable_anchor() = anchor;
+      changed = true;
+    }
+    writing_.push_back(std::move(request));
+  }
+  return changed;
+}
+
+bool Steward::plan_witnesses() {
+  if (!record_.outgoing().empty()) {
+    record_.clear_outgoing();
+    spdlog::info("the anchor is kept on {}", fmt::join(witnesses_of(record_), ", "));
+    return true;
+  }
+  Seats next = next_witnesses(record_, peers_);
+  if (std::ranges::equal(next, record_.witnesses())) return false;
+  *record_.mutable_outgoing() = record_.witnesses();
+  *record_.mutable_witnesses() = std::move(next);
+  return true;
+}
+
+void Steward::write(const Address& to) {
+  if (context_.congested(to)) return;
+  Write write;
+  write.set_call(call_);
+  *write.mutable_ballot() = record_.version().ballot();
+  if (peers_.status(to).accepted() != record_.version()) *write.mutable_record() = record_;
+  context_.send(to, &Envelope::mutable_write, std::move(write));
+}
+
+void Steward::answer(const Request& request, bool secured) {
+  Secured reply;
+  reply.set_id(request.body.id());
+  reply.set_origin(request.body.origin());
+  reply.set_secured(secured);
+  context_.send(request.from, &Envelope::mutable_secured, std::move(reply));
+}
+
+}  // namespace halo::keeping

@@ -1,0 +1,54 @@
+// The one node that writes the record: the second phase of Paxos, one version at a time.
+//
+// Anchors, generations and the list of witnesses all change through this one sequence of records. So
+// an anchor that was secured is in every later record, and none is secured after its generation ended.
+// The witnesses change in two writes, of which the first needs a quorum of both the old and the new.
+#pragma once
+
+#include <utility>
+#include <vector>
+
+#include "keeper/protocol/membership.hpp"
+#include "keeper/protocol/peers.hpp"
+
+namespace halo::keeping {
+
+class Steward {
+ public:
+  /// `won` is what a Campaign gave. It is written unchanged before anything is built on it.
+  Steward(Context& context, Record won);
+
+  void tick();
+  void heard(const Address& from, const Status& status);
+  void broken(const Address& address) { peers_.broken(address); }
+  void secure(const Address& from, Secure request);
+
+  /// True once a higher ballot has been promised, or no quorum answers. It should then be destroyed.
+  bool deposed() const;
+  /// The round of that higher ballot, or zero.
+  uint64_t outvoted_by() const { return outvoted_by_; }
+
+ private:
+  struct Request {
+    Address from;
+    Secure body;
+  };
+
+  void advance();
+  bool take_requests();
+  bool plan_witnesses();
+  void write(const Address& to);
+  void answer(const Request& request, bool secured);
+
+  Context& context_;
+  Record record_;
+  uint64_t call_ = 1;
+  bool agreed_ = false;
+  uint64_t outvoted_by_ = 0;
+  Peers peers_;
+  Membership membership_;
+  std::vector<Request> queued_;
+  std::vector<Request> writing_;
+};
+
+}  // namespace halo::keeping

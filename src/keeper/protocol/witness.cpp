@@ -1,0 +1,75 @@
+#include "keeper/protocol/witness.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+namespace halo::keeping {
+
+Witness::Witness(Context& context) : context_(context) {
+  saved_.set_cluster(context.file.identity);
+  for (const auto& keeper : context.file.keepers) {
+    *saved_.mutable_record()->add_witnesses() = make_seat(keeper.address, 0);
+  }
+}
+
+void Witness::load(std::function<void(const std::string&)> done) {
+  auto loaded = [this, done = std::move(done)](std::error_code error, const Bytes& bytes) {
+    if (error) return done("");
+    try {
+      Saved found = decode_saved(bytes);
+      if (found.cluster() != saved_.cluster()) {
+        return done("this node's data folder belongs to another cluster: use that file or an empty folder");
+      }
+      if (!found.record().has_version()) *found.mutable_record() = record();
+      saved_ = std::move(found);
+      dirty_ = true;  // What a killed process left behind may be readable without being durable.
+    } catch (const Corrupt& damage) {
+      spdlog::warn("{}; this node will catch up as if its disk were empty", damage.what());
+    }
+    done("");
+  };
+  context_.disk.read(saved_path, 0, max_message_bytes, lifetime_.guard(std::move(loaded)));
+}
+
+bool Witness::promise(const Ballot& ballot) {
+  if (ballot > promised()) {
+    *saved_.mutable_promised() = ballot;
+    dirty_ = true;
+  }
+  return ballot == promised();
+}
+
+bool Witness::accept(const Record& offered) {
+  if (offered.version() <= record().version() || !promise(offered.version().ballot())) return false;
+  *saved_.mutable_record() = offered;
+  dirty_ = true;
+  return true;
+}
+
+void Witness::sync(Loop::Task done) {
+  if (!dirty_ && !writing_) return done();
+  constexpr size_t max_waiting = 64;  // Whoever waits for a hung disk asks again.
+  if (waiting_.size() < max_waiting) waiting_.push_back(std::move(done));
+  if (!writing_) write();
+}
+
+void Witness::write() {
+  writing_ = true;
+  dirty_ = false;
+  auto written = [this, version = record().version()](std::error_code error) {
+    writing_ = false;
+    if (error && !disk_failed_) spdlog::warn("cannot write {}: {}", saved_path, error.message());
+    disk_failed_ = static_cast<bool>(error);
+    if (error) {
+      dirty_ = true;
+      return waiting_.clear();
+    }
+    synced_ = version;
+    if (dirty_) return write();
+    for (const Loop::Task& task : std::exchange(waiting_, {})) task();
+  };
+  context_.disk.replace(saved_path, encode_saved(saved_), lifetime_.guard(std::move(written)));
+}
+
+}  // namespace halo::keeping

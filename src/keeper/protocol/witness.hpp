@@ -1,0 +1,46 @@
+// A node's promise and its copy of the record, in memory and on its disk: an acceptor, as in Paxos.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "keeper/protocol/context.hpp"
+
+namespace halo::keeping {
+
+class Witness {
+ public:
+  explicit Witness(Context& context);
+
+  /// Reads the disk, where damage counts as emptiness. `done` is told why, if the node cannot take part.
+  void load(std::function<void(const std::string& refusal)> done);
+
+  /// Until one is accepted, this is the record of a new cluster: the file's keepers, and nothing else.
+  const Record& record() const { return saved_.record(); }
+  const Ballot& promised() const { return saved_.promised(); }
+  const Version& synced() const { return synced_; }
+  bool blank() const { return !record().has_version(); }
+  bool disk_failed() const { return disk_failed_; }
+
+  /// False if a higher ballot has been promised.
+  bool promise(const Ballot& ballot);
+  /// True if `record` is newer than the one held, and no higher ballot has been promised.
+  bool accept(const Record& record);
+
+  /// Calls `done` once all that has been promised and accepted is durable; never if the disk fails.
+  void sync(Loop::Task done);
+
+ private:
+  void write();
+
+  Context& context_;
+  Saved saved_;
+  Version synced_;
+  bool dirty_ = false;
+  bool writing_ = false;
+  bool disk_failed_ = false;
+  std::vector<Loop::Task> waiting_;
+  Lifetime lifetime_;
+};
+
+}  // namespace halo::keeping

@@ -1,0 +1,39 @@
+// Writes saved steps as files that other tools open. docs/files.md describes each format.
+//
+// Each function returns the files that it wrote. It streams the state, converts it on all `workers`, and
+// leaves no partial file behind. They throw BadInput for an order that cannot be met.
+#pragma once
+
+#include <filesystem>
+
+#include "output/tables/selection.hpp"
+
+namespace halo {
+
+/// The fields that make agents a tree. The engine gives them no meaning of its own.
+struct LinkFields {
+  std::string parent = "parent";      ///< an Id; each kind that has it is drawn as lines
+  std::string diameter = "diameter";  ///< 1 if a kind lacks it
+  std::string type = "type";          ///< SWC's code; 0 if a kind lacks it
+};
+
+struct ExportOrder {
+  std::filesystem::path out;
+  std::vector<const Manifest*> states;  ///< exactly one, but for VTKHDF
+  Selection selection;
+  LinkFields links;
+};
+
+using Written = std::vector<std::filesystem::path>;
+
+/// Agents in `out`, with messages and grids beside it.
+Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers);
+Written export_hdf5(SavedRun& run, const ExportOrder& order, Workers& workers);
+/// A time series of agents in `out`, with one of lines and one for each grid beside it.
+Written export_vtkhdf(SavedRun& run, const ExportOrder& order, Workers& workers);
+/// One file for each tree, in the folder `out`. It holds 64 bytes for each chosen agent.
+Written export_swc(SavedRun& run, const ExportOrder& order, Workers& workers);
+/// The ledger and the observables of every step up to the state's, as CSV.
+Written export_observables(SavedRun& run, const ExportOrder& order, Workers& workers);
+
+}  // namespace halo

@@ -1,0 +1,123 @@
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <list>
+
+#include "output/export/export.hpp"
+#include "output/output_file.hpp"
+#include "output/tables/scalars.hpp"
+
+namespace halo {
+namespace {
+
+std::string quoted(const std::string& text) {
+  if (text.find_first_of(",\"\r\n") == std::string::npos) return text;
+  std::string out(1, '"');
+  for (const char letter : text) out.append(letter == '"' ? 2 : 1, letter);
+  return out + '"';
+}
+
+/// One file, for all the tables of one group. Their columns are shared by name.
+class Sheet {
+ public:
+  explicit Sheet(const std::filesystem::path& path) : file(path) {}
+
+  void add(const Table& table, size_t number) {
+    Part& part = parts_.emplace_back(Part{number, table.row_bytes, quoted(table.name)});
+    for (const Column& column : columns_of(table)) {
+      const size_t place = std::ranges::find(names_, column.name) - names_.begin();
+      if (place == names_.size()) names_.push_back(column.name);
+      part.columns.resize(names_.size());
+      part.columns[place] = column;
+    }
+    for (Part& any : parts_) any.columns.resize(names_.size());
+  }
+
+  std::string header() const { return fmt::format("kind,{}\n", fmt::join(names_, ",")); }
+
+  std::string lines(const Rows& rows) const {
+    std::string text;
+    for (const Part& part : parts_) {
+      const Bytes& bytes = rows.of_table[part.table];
+      for (const std::byte* row = bytes.begin(); row != bytes.end(); row += part.row_bytes) {
+        text += part.kind;
+        for (const std::optional<Column>& column : part.columns) {
+          text += ',';
+          if (column) append_scalar(text, column->scalar, row + column->offset);
+        }
+        text += '\n';
+      }
+    }
+    return text;
+  }
+
+  OutputFile file;
+
+ private:
+  struct Part {
+    size_t table = 0, row_bytes = 0;
+    std::string kind;
+    std::vector<std::optional<Column>> columns;
+  };
+  std::vector<std::string> names_;
+  std::vector<Part> parts_;
+};
+
+std::string header_of(const SavedStep& saved) {
+  std::string text = "step,agents,births,deaths";
+  for (const SavedStep::Observable& observable : saved.observables()) {
+    for (uint32_t bin = 0; bin < observable.numbers(); ++bin) {
+      text += ',';
+      text += quoted(observable.numbers() == 1 ? observable.name()
+                                               : fmt::format("{}.{}", observable.name(), bin));
+    }
+  }
+  return text + '\n';
+}
+
+}  // namespace
+
+Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers) {
+  const std::vector<Table> tables = chosen_tables(run.model()->world, order.selection);
+  std::list<Sheet> sheets;
+  for (size_t number = 0; number < tables.size(); ++number) {
+    const Table::Group group = tables[number].group;
+    if (number == 0 || group != tables[number - 1].group) {
+      sheets.emplace_back(group == Table::Group::agents ? order.out : beside(order.out, name_of(group)));
+    }
+    sheets.back().add(tables[number], number);
+  }
+  for (Sheet& sheet : sheets) sheet.file.write(sheet.header());
+
+  scan(run, *order.states.at(0), order.selection, workers, [&](const Rows& rows) {
+    std::vector<std::string> texts;
+    for (const Sheet& sheet : sheets) texts.push_back(sheet.lines(rows));
+    return [&sheets, texts = std::move(texts)] {
+      auto text = texts.begin();
+      for (Sheet& sheet : sheets) sheet.file.write(*text++);
+    };
+  });
+  Written written;
+  for (Sheet& sheet : sheets) written.push_back(sheet.file.commit());
+  return written;
+}
+
+Written export_observables(SavedRun& run, const ExportOrder& order, Workers&) {
+  OutputFile file(order.out);
+  bool begun = false;
+  run.for_each_announced([&](const SavedStep& saved) {
+    for (const LedgerRow& row : saved.ledger()) {
+      if (row.step() > order.states.at(0)->id.step) return;
+      if (!std::exchange(begun, true)) file.write(header_of(saved));
+      std::string line = fmt::format("{},{},{},{}", row.step(), row.agents(), row.births(), row.deaths());
+      for (const double& number : row.observed()) {
+        append_scalar(line += ',', Scalar::f64, reinterpret_cast<const std::byte*>(&number));
+      }
+      file.write(line += '\n');
+    }
+  });
+  if (!begun) file.write(header_of({}));
+  return {file.commit()};
+}
+
+}  // namespace halo

@@ -1,0 +1,87 @@
+#include <map>
+
+#include "output/export/export.hpp"
+#include "output/output_file.hpp"
+#include "output/tables/hdf5.hpp"
+
+namespace halo {
+namespace {
+
+class StateFile {
+ public:
+  StateFile(const std::filesystem::path& path, const World& world, std::vector<Table> tables)
+      : root_(hdf5::Group::create_file(path)), tables_(std::move(tables)), datasets_(tables_.size()) {
+    std::map<Table::Group, hdf5::Group> groups;
+    for (const Table::Group group : all_groups) groups.emplace(group, root_.create_group(name_of(group)));
+    for (size_t number = 0; number < tables_.size(); ++number) {
+      const Table& table = tables_[number];
+      if (table.group == Table::Group::grids) {
+        const auto& voxels = world.grids[table.index].voxels;
+        grids_.push_back(groups.at(table.group).create_array(table.name, {voxels.rbegin(), voxels.rend()}));
+        continue;
+      }
+      hdf5::Group group = groups.at(table.group).create_group(table.name);
+      for (const Field& field : table.fields)
+        datasets_[number].push_back(group.create_dataset(field.name, field));
+    }
+  }
+
+  hdf5::Group& root() { return root_; }
+
+  std::function<void()> convert(const Rows& rows) {
+    std::vector<Appendage> appendages;
+    for (size_t number = 0; number < tables_.size(); ++number) {
+      const Table& table = tables_[number];
+      const Bytes& bytes = rows.of_table[number];
+      for (size_t field = 0; field < datasets_[number].size(); ++field) {
+        appendages.push_back({&datasets_[number][field], bytes.size() / table.row_bytes,
+                              hdf5::gather(bytes, table.row_bytes, table.fields[field])});
+      }
+    }
+    return [this, &rows, appendages = std::move(appendages)] {
+      for (const Appendage& one : appendages) one.dataset->append(one.values.data(), one.rows);
+      for (const GridPart& part : rows.parcel.grids) hdf5::write_voxels(grids_[part.grid], part);
+    };
+  }
+
+ private:
+  struct Appendage {
+    hdf5::Dataset* dataset;
+    size_t rows;
+    Bytes values;
+  };
+
+  hdf5::Group root_;
+  std::vector<Table> tables_;
+  std::vector<std::vector<hdf5::Dataset>> datasets_;  ///< by table, then field
+  std::vector<hdf5::Dataset> grids_;
+};
+
+void describe(const RunDefinition& definition, const World& world, const Manifest& state, hdf5::Group& root) {
+  root.set("step", std::vector{static_cast<int64_t>(state.id.step)});
+  root.set("digest", state.digest.hex());
+  root.set("size", std::vector{world.size.x, world.size.y, world.size.z});
+  root.set("model", definition.model_name());
+  root.set("model_hash", definition.model_hash());
+  root.set("seed", std::to_string(definition.seed()));
+  root.set("engine_version", definition.engine_version());
+  hdf5::Group settings = root.create_group("settings");
+  for (const auto& [key, value] : settings_of(definition)) settings.set(key, value);
+}
+
+}  // namespace
+
+Written export_hdf5(SavedRun& run, const ExportOrder& order, Workers& workers) {
+  const World& world = run.model()->world;
+  PendingPath path(order.out);
+  {
+    StateFile file(path.temporary(), world, chosen_tables(world, order.selection));
+    describe(run.definition(), world, *order.states.at(0), file.root());
+    scan(run, *order.states.at(0), order.selection, workers,
+         [&](const Rows& rows) { return file.convert(rows); });
+    file.root().flush();
+  }
+  return {path.commit()};
+}
+
+}  // namespace halo

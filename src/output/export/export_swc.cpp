@@ -1,0 +1,76 @@
+#include <fmt/format.h>
+
+#include "agents/moves.hpp"
+#include "output/export/skeleton.hpp"
+#include "output/output_file.hpp"
+
+namespace halo {
+namespace {
+
+constexpr int32_t soma_type = 1;
+
+/// `joints` are sorted by parent.
+std::span<const Joint> children_of(const Array<Joint>& joints, Id parent) {
+  return {std::ranges::lower_bound(joints, parent, {}, &Joint::parent),
+          std::ranges::upper_bound(joints, parent, {}, &Joint::parent)};
+}
+
+/// Lists a tree depth first. It is unwrapped at periodic walls, so it may reach outside the world.
+std::string swc_of(const Array<Joint>& joints, const Joint& root, const Domain& domain) {
+  struct Visit {
+    const Joint* joint;
+    Vec3 place;
+    int64_t parent_line;
+  };
+  std::string text;
+  int64_t line = 0;
+  for (std::vector<Visit> open{{&root, root.position, -1}}; !open.empty();) {
+    const auto [joint, place, parent_line] = open.back();
+    open.pop_back();
+    fmt::format_to(std::back_inserter(text), "{} {} {} {} {} {} {}\n", ++line,
+                   joint == &root ? soma_type : joint->type, place.x, place.y, place.z, joint->diameter / 2,
+                   parent_line);
+    for (const Joint& child : children_of(joints, joint->id)) {
+      open.push_back({&child, place + domain.offset(joint->position, child.position), line});
+    }
+  }
+  return text;
+}
+
+}  // namespace
+
+Written export_swc(SavedRun& run, const ExportOrder& order, Workers& workers) {
+  const Model& model = *run.model();
+  if (!has_links(model.world, order.links)) {
+    throw BadInput(fmt::format(
+        "no kind has an Id field '{}'; name the link to the parent with --parent-field", order.links.parent));
+  }
+  if (order.selection.parts != 1 || order.selection.sample < 1) {
+    throw BadInput("--part and --sample would cut trees apart; choose trees with --box");
+  }
+  std::error_code error;
+  std::filesystem::create_directories(order.out, error);
+  if (error)
+    throw BadInput(fmt::format("cannot make the folder {}: {}", order.out.string(), error.message()));
+
+  const Manifest& state = *order.states.at(0);
+  Array<Joint> joints;
+  for_each_joint(run, state, order, workers, [&](const Joint& joint) { joints.push_back(joint); });
+  std::ranges::sort(joints, {}, [](const Joint& joint) { return std::pair(joint.parent, joint.id); });
+  std::vector<const Joint*> roots;
+  for (const Joint& root : children_of(joints, Id{})) {
+    if (!children_of(joints, root.id).empty()) roots.push_back(&root);
+  }
+
+  Written written(roots.size());
+  workers.for_each(roots.size(), [&](size_t index, size_t) {
+    OutputFile file(order.out / (to_string(roots[index]->id) + ".swc"));
+    file.write(fmt::format("# halo: {}, seed {}, step {}\n", run.definition().model_name(),
+                           run.definition().seed(), state.id.step));
+    file.write(swc_of(joints, *roots[index], model.domain));
+    written[index] = file.commit();
+  });
+  return written;
+}
+
+}  // namespace halo

@@ -1,0 +1,140 @@
+#include <fmt/format.h>
+
+#include <deque>
+
+#include "output/export/skeleton.hpp"
+#include "output/export/vtk_series.hpp"
+#include "output/spill.hpp"
+
+namespace halo {
+namespace {
+
+/// The arrays of the agents' file. Kinds share one if they have a field of the same name and type.
+class AgentArrays {
+ public:
+  explicit AgentArrays(std::vector<Table> tables) : tables_(std::move(tables)) {
+    std::erase_if(tables_, [](const Table& table) { return table.group != Table::Group::agents; });
+    for (const Table& table : tables_) {
+      auto& sources = sources_.emplace_back();
+      for (const Field& field : table.fields) {
+        if (field.offset != offsetof(AgentHead, position))
+          sources.emplace_back(place_of(table, field), field);
+      }
+    }
+  }
+
+  const std::vector<Field>& fields() const { return fields_; }
+
+  std::function<void()> convert(const Rows& rows, VtkCells& file) const {
+    std::vector<std::pair<Bytes, std::vector<Bytes>>> kinds;
+    for (size_t number = 0; number < tables_.size(); ++number) {
+      const Table& table = tables_[number];
+      const Bytes& bytes = rows.of_table[number];
+      if (bytes.empty()) continue;
+      std::vector<Bytes> values(fields_.size());
+      values[0].assign(bytes.size() / table.row_bytes, static_cast<std::byte>(table.index));
+      for (const auto& [place, field] : sources_[number])
+        values[place] = hdf5::gather(bytes, table.row_bytes, field);
+      kinds.emplace_back(hdf5::gather(bytes, table.row_bytes, *table.find("position")), std::move(values));
+    }
+    return [&file, kinds = std::move(kinds)] {
+      for (const auto& [points, values] : kinds) {
+        file.add({reinterpret_cast<const Vec3*>(points.data()), points.size() / sizeof(Vec3)}, values);
+      }
+    };
+  }
+
+ private:
+  size_t place_of(const Table& table, Field field) {
+    std::ranges::replace(field.name, '.', '_');  // VTKHDF allows no dots in names
+    const auto found = std::ranges::find(fields_, field.name, &Field::name);
+    if (found != fields_.end()) {
+      if (found->scalar == field.scalar && found->count == field.count) return found - fields_.begin();
+      field.name = fmt::format("{}_of_{}", field.name, table.name);
+    }
+    fields_.push_back(field);
+    return fields_.size() - 1;
+  }
+
+  std::vector<Table> tables_;
+  std::vector<Field> fields_{{.name = "kind", .scalar = Scalar::u8}};
+  std::vector<std::vector<std::pair<size_t, Field>>> sources_;  ///< for each table: where its fields go
+};
+
+const std::vector<Field> line_fields = {{.name = "id", .scalar = Scalar::id},
+                                        {.name = "diameter", .scalar = Scalar::f32},
+                                        {.name = "type", .scalar = Scalar::i32}};
+
+/// Gives each agent whose parent is there a line from that parent's nearest image to itself.
+void add_lines(SavedRun& run, const Manifest& state, const ExportOrder& order, Workers& workers,
+               VtkCells& file) {
+  struct End {
+    Id key;  ///< the joint's own id, or its parent's
+    Joint joint;
+  };
+  Spill<End> ends(2 * state.agents / order.selection.parts);
+  for_each_joint(run, state, order, workers, [&](const Joint& joint) {
+    ends.add({joint.id, joint});
+    if (joint.parent && joint.parent != joint.id) ends.add({joint.parent, joint});
+  });
+
+  std::vector<Vec3> points;
+  std::vector<Bytes> values(line_fields.size());
+  const auto flush = [&] {
+    file.add(std::exchange(points, {}), std::exchange(values, std::vector<Bytes>(line_fields.size())));
+  };
+  const Domain& domain = run.model()->domain;
+  ends.for_each_key([&](std::span<const End> family) {
+    const auto parent = std::ranges::find_if(family, [](const End& end) { return end.key == end.joint.id; });
+    if (parent == family.end()) return;
+    for (const auto& [key, child] : family) {
+      if (child.id == key) continue;
+      for (const Vec3& point :
+           {child.position + domain.offset(child.position, parent->joint.position), child.position}) {
+        points.push_back(point);
+        put(values[0], child.id);
+        put(values[1], child.diameter);
+        put(values[2], child.type);
+      }
+    }
+    if (points.size() >= 100'000) flush();
+  });
+  flush();
+  file.end_step(state.id.step);
+}
+
+}  // namespace
+
+Written export_vtkhdf(SavedRun& run, const ExportOrder& order, Workers& workers) {
+  const World& world = run.model()->world;
+  const size_t steps = order.states.size();
+  const AgentArrays arrays(chosen_tables(world, order.selection));
+  VtkCells agents(order.out, steps, VtkCells::Cell::vertex, arrays.fields());
+  std::optional<VtkCells> lines;
+  if (has_links(world, order.links) && order.selection.sample >= 1) {
+    lines.emplace(beside(order.out, "lines"), steps, VtkCells::Cell::line, line_fields);
+  }
+  std::deque<VtkImage> grids;
+  for (uint32_t grid = 0; grid < world.grids.size(); ++grid) {
+    grids.emplace_back(beside(order.out, "grid." + world.grids[grid].name), steps, world, grid);
+  }
+
+  for (const Manifest* state : order.states) {
+    for (VtkImage& grid : grids) grid.begin_step(state->id.step);
+    scan(run, *state, order.selection, workers, [&](const Rows& rows) {
+      return [&, add_agents = arrays.convert(rows, agents)] {
+        add_agents();
+        for (const GridPart& part : rows.parcel.grids) grids[part.grid].add(part);
+      };
+    });
+    agents.end_step(state->id.step);
+    if (lines) add_lines(run, *state, order, workers, *lines);
+  }
+
+  Written written{agents.commit()};
+  if (lines) written.push_back(lines->commit());
+  for (VtkImage& grid : grids) written.push_back(grid.commit());
+  return written;
+}
+
+}  // namespace halo

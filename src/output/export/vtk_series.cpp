@@ -1,0 +1,112 @@
+#include "output/export/vtk_series.hpp"
+
+#include <numeric>
+
+namespace halo {
+
+VtkSeries::VtkSeries(const std::filesystem::path& path, const std::string& type, size_t steps)
+    : path_(path),
+      file_(hdf5::Group::create_file(path_.temporary())),
+      root_(file_.create_group("VTKHDF")),
+      steps_(root_.create_group("Steps")),
+      point_data_(root_.create_group("PointData")),
+      point_data_offsets_(steps_.create_group("PointDataOffsets")),
+      times_(steps_.create_dataset("Values", Scalar::f64)) {
+  root_.set("Version", std::vector<int64_t>{2, 0});
+  root_.set("Type", type);
+  steps_.set("NSteps", std::vector{static_cast<int64_t>(steps)});
+}
+
+void VtkSeries::add_time(uint64_t step) {
+  const auto time = static_cast<double>(step);
+  times_.append(&time, 1);
+}
+
+std::filesystem::path VtkSeries::commit() {
+  file_.flush();
+  return path_.commit();
+}
+
+VtkCells::VtkCells(const std::filesystem::path& path, size_t steps, Cell cell,
+                   const std::vector<Field>& fields)
+    : VtkSeries(path, "UnstructuredGrid", steps),
+      cell_(cell),
+      points_per_cell_(cell == Cell::line ? 2 : 1),
+      points_(root_.create_dataset("Points", Scalar::f64, {3})),
+      types_(root_.create_dataset("Types", Scalar::u8)),
+      connectivity_(root_.create_dataset("Connectivity", Scalar::i64)),
+      offsets_(root_.create_dataset("Offsets", Scalar::i64)) {
+  for (const Field& field : fields) {
+    arrays_.push_back({point_data_.create_dataset(field.name, field),
+                       point_data_offsets_.create_dataset(field.name, Scalar::i64)});
+  }
+}
+
+void VtkCells::add(std::span<const Vec3> points, const std::vector<Bytes>& values) {
+  points_.append(points.data(), points.size());
+  for (size_t index = 0; index < arrays_.size(); ++index) {
+    if (values[index].empty()) {
+      arrays_[index].values.grow(points.size());
+    } else {
+      arrays_[index].values.append(values[index].data(), points.size());
+    }
+  }
+  std::vector<int64_t> numbers(points.size()), starts(points.size() / points_per_cell_);
+  std::iota(numbers.begin(), numbers.end(), points_in_step_);
+  for (size_t cell = 0; cell < starts.size(); ++cell) starts[cell] = numbers[cell * points_per_cell_];
+  connectivity_.append(numbers.data(), numbers.size());
+  offsets_.append(starts.data(), starts.size());
+  types_.append(std::vector(starts.size(), cell_).data(), starts.size());
+  points_in_step_ += std::ssize(points);
+}
+
+void VtkCells::end_step(uint64_t step) {
+  add_time(step);
+  offsets_.append(points_in_step_);
+  for (Values& array : arrays_) array.step_offsets.append(earlier_points_);
+  const std::map<std::string, int64_t> entries = {
+      {"NumberOfPoints", points_in_step_},
+      {"NumberOfCells", points_in_step_ / points_per_cell_},
+      {"NumberOfConnectivityIds", points_in_step_},
+      {"Steps/NumberOfParts", 1},
+      {"Steps/PartOffsets", steps_done_},
+      {"Steps/PointOffsets", earlier_points_},
+      {"Steps/CellOffsets", earlier_points_ / points_per_cell_},
+      {"Steps/ConnectivityIdOffsets", earlier_points_},
+  };
+  for (const auto& [name, value] : entries) {
+    if (steps_done_ == 0) per_step_.emplace(name, root_.create_dataset(name, Scalar::i64));
+    per_step_.at(name).append(value);
+  }
+  ++steps_done_;
+  earlier_points_ += std::exchange(points_in_step_, 0);
+}
+
+VtkImage::VtkImage(const std::filesystem::path& path, size_t steps, const World& world, uint32_t grid)
+    : VtkSeries(path, "ImageData", steps),
+      values_(
+          point_data_.create_dataset(world.grids[grid].name, Scalar::f64,
+                                     {world.grids[grid].voxels.rbegin(), world.grids[grid].voxels.rend()})),
+      step_offsets_(point_data_offsets_.create_dataset(world.grids[grid].name, Scalar::i64)) {
+  std::vector<int64_t> extent;
+  std::vector<double> origin, spacing;
+  for (size_t axis = 0; axis < 3; ++axis) {
+    const int voxels = world.grids[grid].voxels[axis];
+    const double side = world.size[axis] / voxels;
+    extent.insert(extent.end(), {0, voxels - 1});
+    origin.push_back(side / 2);
+    spacing.push_back(side > 0 ? side : 1);
+  }
+  root_.set("WholeExtent", extent);
+  root_.set("Origin", origin);
+  root_.set("Spacing", spacing);
+  root_.set("Direction", std::vector<double>{1, 0, 0, 0, 1, 0, 0, 0, 1});
+}
+
+void VtkImage::begin_step(uint64_t step) {
+  add_time(step);
+  time_ = values_.grow(1);
+  step_offsets_.append(static_cast<int64_t>(time_));
+}
+
+}  // namespace halo

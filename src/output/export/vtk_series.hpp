@@ -1,0 +1,64 @@
+// Time series in the VTKHDF 2.0 layout, which ParaView 5.12 and VTK 9.3 or later read.
+#pragma once
+
+#include <map>
+
+#include "output/output_file.hpp"
+#include "output/tables/hdf5.hpp"
+
+namespace halo {
+
+class VtkSeries {
+ public:
+  /// Returns the path.
+  std::filesystem::path commit();
+
+ protected:
+  VtkSeries(const std::filesystem::path& path, const std::string& type, size_t steps);
+  void add_time(uint64_t step);
+
+  PendingPath path_;
+  hdf5::Group file_, root_, steps_, point_data_, point_data_offsets_;
+  hdf5::Dataset times_;
+};
+
+/// An unstructured grid whose cells are all single points, or all lines between two points of their own.
+class VtkCells : public VtkSeries {
+ public:
+  enum class Cell : uint8_t { vertex = 1, line = 3 };
+
+  /// Each of `fields` becomes an array with a value for every point.
+  VtkCells(const std::filesystem::path& path, size_t steps, Cell cell, const std::vector<Field>& fields);
+
+  /// `values` has those of each field. Where it has none, they are 0, or NaN.
+  void add(std::span<const Vec3> points, const std::vector<Bytes>& values);
+  /// Makes all that was added since the last call one step.
+  void end_step(uint64_t step);
+
+ private:
+  struct Values {
+    hdf5::Dataset values, step_offsets;
+  };
+
+  Cell cell_;
+  int64_t points_per_cell_;
+  int64_t steps_done_ = 0, earlier_points_ = 0, points_in_step_ = 0;
+  hdf5::Dataset points_, types_, connectivity_, offsets_;
+  std::map<std::string, hdf5::Dataset> per_step_;  ///< by path
+  std::vector<Values> arrays_;
+};
+
+/// One grid, with a point at the centre of each voxel.
+class VtkImage : public VtkSeries {
+ public:
+  VtkImage(const std::filesystem::path& path, size_t steps, const World& world, uint32_t grid);
+
+  void begin_step(uint64_t step);
+  void add(const GridPart& part) { hdf5::write_voxels(values_, part, {time_}); }
+
+ private:
+  hdf5::Dataset values_, step_offsets_;
+  uint64_t time_ = 0;
+};
+
+}  // namespace halo

@@ -1,0 +1,190 @@
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <cmath>
+#include <deque>
+#include <numeric>
+
+#include "output/import/row_source.hpp"
+#include "output/tables/hdf5.hpp"
+#include "output/tables/scalars.hpp"
+
+namespace halo {
+namespace {
+
+constexpr uint64_t batch_bytes = uint64_t{4} << 20;
+
+class Hdf5Rows final : public RowSource {
+ public:
+  Hdf5Rows(const ImportTables& tables, const std::filesystem::path& path)
+      : tables_(tables), file_name_(path) {
+    explaining([&] {
+      const hdf5::Group root = hdf5::Group::open_file(path);
+      const std::vector<std::string> present = root.names();
+      if (std::ranges::count(present, "agents") == 0) fail("it has no group 'agents'");
+      for (const Table::Group group : {Table::Group::messages, Table::Group::agents, Table::Group::grids}) {
+        if (std::ranges::count(present, name_of(group)) != 0) open(group, root.open_group(name_of(group)));
+      }
+    });
+  }
+
+  bool read(const Take& take) override {
+    while (!inputs_.empty() && inputs_.front().next == inputs_.front().rows) inputs_.pop_front();
+    if (inputs_.empty()) return false;
+    Input& input = inputs_.front();
+    explaining([&] {
+      input.table->group == Table::Group::grids ? read_plane(input, take) : read_rows(input, take);
+    });
+    return true;
+  }
+
+  std::string where(const Table& table, uint64_t number) const override {
+    return fmt::format("{}, {}, row {}", file_name_, path_of(table), number);
+  }
+
+ private:
+  struct Source {
+    const Field* field;
+    hdf5::Dataset dataset;
+    bool plain_ids = false;  ///< one number for each id
+  };
+  struct Input {
+    const Table* table;
+    std::vector<Source> sources;
+    uint64_t rows = 0, next = 0;  ///< of a grid: planes
+    bool numbered = false;        ///< there are no ids, so agents get 1, 2, 3 and so on
+  };
+
+  static std::string path_of(const Table& table) {
+    return fmt::format("/{}/{}", name_of(table.group), table.name);
+  }
+
+  [[noreturn]] void fail(const std::string& what) const {
+    throw BadInput(fmt::format("{}, {}: {}", file_name_, place_, what));
+  }
+
+  void explaining(const std::function<void()>& work) const {
+    try {
+      work();
+    } catch (const hdf5::Error& error) {
+      fail(fmt::format("it cannot be read, or has a value that does not fit ({})", error.what()));
+    }
+  }
+
+  void open(Table::Group group, const hdf5::Group& parent) {
+    for (const std::string& name : parent.names()) {
+      place_ = fmt::format("/{}/{}", name_of(group), name);
+      std::vector<std::string> known;
+      const size_t before = inputs_.size();
+      for (const Table& table : tables_.tables) {
+        if (table.group == group) known.push_back(table.name);
+        if (table.group != group || table.name != name) continue;
+        inputs_.push_back(group == Table::Group::grids ? open_grid(table, parent)
+                                                       : open_table(table, parent.open_group(name)));
+      }
+      if (inputs_.size() == before) fail(fmt::format("the model has only: {}", fmt::join(known, ", ")));
+    }
+  }
+
+  Input open_grid(const Table& table, const hdf5::Group& parent) const {
+    const auto& voxels = tables_.model->world.grids[table.index].voxels;
+    const hdf5::Shape shape(voxels.rbegin(), voxels.rend());
+    Input input{.table = &table, .rows = shape[0]};
+    input.sources.push_back({table.find("value"), parent.open_dataset(table.name, Scalar::f64)});
+    if (input.sources[0].dataset.shape() != shape)
+      fail(fmt::format("its shape must be ({}): z, y, x", fmt::join(shape, ", ")));
+    return input;
+  }
+
+  Input open_table(const Table& table, const hdf5::Group& group) {
+    Input input{&table};
+    const std::vector<std::string> names = group.names();
+    input.numbered = table.group == Table::Group::agents && std::ranges::count(names, "id") == 0;
+    for (size_t index = input.numbered ? 1 : 0; index < table.head_fields; ++index) {
+      if (std::ranges::count(names, table.fields[index].name) == 0)
+        fail(fmt::format("dataset '{}' is missing", table.fields[index].name));
+    }
+    for (const std::string& name : names) {
+      place_ = fmt::format("{}/{}", path_of(table), name);
+      const Field* field = table.find(name);
+      if (field == nullptr) fail("the model has no such field");
+      Source& source = input.sources.emplace_back(Source{field, group.open_dataset(name, field->scalar)});
+      const hdf5::Shape shape = source.dataset.shape();
+      if (shape.empty()) fail("it must have a row for each agent");
+      if (input.sources.size() == 1) input.rows = shape[0];
+      if (shape[0] != input.rows)
+        fail(fmt::format("it has {} rows, and '{}' has {}", shape[0], names[0], input.rows));
+      const uint64_t width =
+          std::accumulate(shape.begin() + 1, shape.end(), uint64_t{1}, [](uint64_t a, uint64_t b) {
+            return std::min<uint64_t>(a, 1 << 30) * std::min<uint64_t>(b, 1 << 30);
+          });
+      source.plain_ids = field->scalar == Scalar::id && width == field->count;
+      if (width != hdf5::width_of(*field) && !source.plain_ids) {
+        fail(fmt::format("it has {} numbers in a row, and needs {}", width, hdf5::width_of(*field)));
+      }
+    }
+    return input;
+  }
+
+  Bytes read_values(const Input& input, const Source& source, uint64_t count) {
+    place_ = fmt::format("{}/{}", path_of(*input.table), source.field->name);
+    Bytes values(count * source.field->bytes);
+    if (source.plain_ids) {
+      std::vector<uint64_t> numbers(count * source.field->count);
+      source.dataset.read(input.next, count, numbers.data());
+      values.clear();
+      for (const uint64_t number : numbers) put(values, Id{0, number});
+    } else {
+      source.dataset.read(input.next, count, values.data());
+    }
+    if (source.field->scalar == Scalar::boolean && *std::ranges::max_element(values) > std::byte{1})
+      fail("it may hold only 0 and 1");
+    return values;
+  }
+
+  void read_rows(Input& input, const Take& take) {
+    const Table& table = *input.table;
+    const uint64_t count = std::min(input.rows - input.next, batch_bytes / table.row_bytes + 1);
+    std::vector<Bytes> values;
+    for (const Source& source : input.sources) values.push_back(read_values(input, source, count));
+    Bytes row = tables_.default_row(table);
+    for (uint64_t index = 0; index < count; ++index) {
+      if (input.numbered) store(row.data(), Id{0, ++numbered_agents_});
+      for (size_t source = 0; source < values.size(); ++source) {
+        const Field& field = *input.sources[source].field;
+        std::copy_n(&values[source][index * field.bytes], field.bytes, &row[field.offset]);
+      }
+      take({&table, row, input.next++});
+    }
+  }
+
+  void read_plane(Input& input, const Take& take) {
+    place_ = path_of(*input.table);
+    const auto& voxels = tables_.model->world.grids[input.table->index].voxels;
+    std::vector<double> plane(static_cast<size_t>(voxels[0]) * voxels[1]);
+    input.sources[0].dataset.read(input.next, 1, plane.data());
+    const auto z = static_cast<int32_t>(input.next++);
+    auto value = plane.begin();
+    for (int32_t y = 0; y < voxels[1]; ++y) {
+      for (int32_t x = 0; x < voxels[0]; ++x) {
+        const VoxelRow row{.voxel = {x, y, z}, .value = *value++};
+        if (std::isnan(row.value)) continue;  // as an export leaves the voxels outside its box
+        take({input.table, std::as_bytes(std::span(&row, 1)), static_cast<uint64_t>(z)});
+      }
+    }
+  }
+
+  const ImportTables& tables_;
+  std::string file_name_;
+  std::string place_ = "/";  ///< what is being read, for a message
+  std::deque<Input> inputs_;
+  uint64_t numbered_agents_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<RowSource> hdf5_rows(const ImportTables& tables, const std::filesystem::path& path) {
+  return std::make_unique<Hdf5Rows>(tables, path);
+}
+
+}  // namespace halo

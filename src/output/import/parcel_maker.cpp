@@ -1,0 +1,186 @@
+#include "output/import/parcel_maker.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "agents/moves.hpp"
+#include "checkpoint/piece_format.hpp"
+
+namespace halo {
+namespace {
+
+/// This much is sorted by place at a time.
+constexpr size_t batch_bytes = size_t{128} << 20;
+constexpr size_t parcel_bytes = size_t{1} << 20;
+
+Box box_around(Vec3 point) {
+  Box box{point, point};
+  for (size_t axis = 0; axis < 3; ++axis)
+    box.high[axis] = std::nextafter(point[axis], std::numeric_limits<double>::infinity());
+  return box;
+}
+
+}  // namespace
+
+ParcelMaker::ParcelMaker(const Model& model, RowSource& source)
+    : model_(model), source_(source), voxels_seen_(model.world.grids.size()) {}
+
+Bytes ParcelMaker::next() {
+  const RowSource::Take take = [this](const RowSource::Row& row) {
+    if (row.table->group == Table::Group::messages) return take_letter(row);
+    if (row.table->group == Table::Group::agents) return take_agent(row);
+    take_voxel(row);
+  };
+  while (ready_.empty() && !ended_) {
+    if (source_.read(take)) continue;
+    ended_ = true;
+    flush_agents();
+    flush_voxels();
+    check_the_whole();
+  }
+  if (ready_.empty()) return {};
+  Bytes parcel = std::move(ready_.front());
+  ready_.pop_front();
+  return parcel;
+}
+
+void ParcelMaker::take_letter(const RowSource::Row& row) {
+  const Origin origin{row.table, row.number};
+  auto letter = load<Letter>(row.bytes.data());
+  letter.type = row.table->index;
+  Bytes bytes(row.bytes);
+  bytes.resize(model_.world.letter_bytes(), std::byte{});
+  store(bytes.data(), letter);
+  if (!letters_.try_emplace({letter.to, letter.from, letter.sequence}, Waiting{std::move(bytes), origin})
+           .second) {
+    fail(origin, "another message has the same recipient, sender and sequence");
+  }
+}
+
+void ParcelMaker::take_agent(const RowSource::Row& row) {
+  const Origin origin{row.table, row.number};
+  const auto [id, position] = load<AgentHead>(row.bytes.data());
+  if (!id) fail(origin, "the id is 0 or missing; every agent needs one of its own");
+  for (size_t axis = 0; axis < 3; ++axis) {
+    if (position[axis] >= 0 && position[axis] <= model_.world.size[axis]) continue;
+    fail(origin, fmt::format("{} is {}, which is not from 0 to {}", "xyz"[axis], position[axis],
+                             model_.world.size[axis]));
+  }
+  seen_.push_back({id, origin});
+  held_.push_back({model_.domain.place(position).value(), row.table, rows_.size()});
+  rows_.append(row.bytes);
+  if (rows_.size() >= batch_bytes) flush_agents();
+}
+
+void ParcelMaker::take_voxel(const RowSource::Row& row) {
+  const Origin origin{row.table, row.number};
+  const uint32_t grid = row.table->index;
+  const auto& voxels = model_.world.grids[grid].voxels;
+  const auto given = load<VoxelRow>(row.bytes.data());
+  size_t index = 0;
+  for (const size_t axis : {2, 1, 0}) {
+    if (given.voxel[axis] < 0 || given.voxel[axis] >= voxels[axis]) {
+      fail(origin, fmt::format("voxel.{} must be from 0 to {}", axis, voxels[axis] - 1));
+    }
+    index = index * voxels[axis] + given.voxel[axis];
+  }
+  std::vector<bool>& seen = voxels_seen_[grid];
+  seen.resize(static_cast<size_t>(voxels[0]) * voxels[1] * voxels[2]);
+  if (seen[index]) fail(origin, "this voxel has been given before");
+  if (!std::isfinite(given.value)) fail(origin, "a voxel's value must be finite");
+  seen[index] = true;
+
+  const auto [x, y, z] = given.voxel;
+  const std::array<int32_t, 3> end_of_run_before{x, y + 1, z + 1};
+  if (!voxel_runs_.empty() && voxel_runs_.back().grid == grid &&
+      voxel_runs_.back().range.high == end_of_run_before) {
+    ++voxel_runs_.back().range.high[0];
+  } else {
+    voxel_runs_.push_back({grid, {given.voxel, {x + 1, y + 1, z + 1}}});
+  }
+  voxel_values_.push_back(given.value);
+  if (voxel_values_.size() * sizeof(double) >= parcel_bytes) flush_voxels();
+}
+
+void ParcelMaker::check_the_whole() {
+  std::ranges::sort(seen_, {}, [](const Seen& seen) { return std::pair(seen.id, seen.origin.number); });
+  const Seen* twice = std::ranges::adjacent_find(seen_, {}, &Seen::id);
+  if (twice != seen_.end()) {
+    fail(twice[1].origin, fmt::format("id {} is also that of {}", to_string(twice->id),
+                                      source_.where(*twice->origin.table, twice->origin.number)));
+  }
+  if (!letters_.empty())
+    fail(letters_.begin()->second.origin, "the message is to an agent that is not there");
+}
+
+void ParcelMaker::fail(const Origin& origin, const std::string& what) const {
+  throw BadInput(fmt::format("{}: {}", source_.where(*origin.table, origin.number), what));
+}
+
+void ParcelMaker::flush_agents() {
+  pack_agents(held_);
+  held_.clear();
+  rows_.clear();
+}
+
+/// Halves the agents along their longest side until they make a parcel.
+void ParcelMaker::pack_agents(std::span<Held> agents) {
+  const World& world = model_.world;
+  ParcelView parcel;
+  size_t bytes = 0;
+  for (const Held& agent : agents) {
+    parcel.box = hull(parcel.box, box_around(agent.position));
+    bytes += agent.table->row_bytes;
+  }
+  if (bytes > parcel_bytes && agents.size() > 1) {
+    const Vec3 size = parcel.box.size();
+    const size_t axis = size.x >= std::max(size.y, size.z) ? 0 : size.y >= size.z ? 1 : 2;
+    const size_t half = agents.size() / 2;
+    std::ranges::nth_element(agents, agents.begin() + static_cast<ptrdiff_t>(half), {},
+                             [&](const Held& agent) { return agent.position[axis]; });
+    pack_agents(agents.first(half));
+    return pack_agents(agents.subspan(half));
+  }
+
+  std::vector<AgentRows> kinds(world.kinds.size());
+  Bytes letters;
+  for (const Held& agent : agents) {
+    const ByteView row(&rows_[agent.offset], agent.table->row_bytes);
+    const Id id = load<AgentHead>(row.data()).id;
+    kinds[agent.table->index].add(id, agent.position, row.subspan(sizeof(AgentHead)));
+    for (auto waiting = letters_.lower_bound({id, {}, 0});
+         waiting != letters_.end() && std::get<0>(waiting->first) == id; waiting = letters_.erase(waiting)) {
+      store(&waiting->second.letter[offsetof(Letter, place)], agent.position);
+      letters.append(waiting->second.letter);
+    }
+  }
+  for (const AgentRows& kind : kinds) parcel.kinds.push_back(kind.columns());
+  parcel.letters = letters;
+  ready_.push_back(pack(world, parcel));
+}
+
+void ParcelMaker::flush_voxels() {
+  if (voxel_runs_.empty()) return;
+  const World& world = model_.world;
+  ParcelView parcel{.kinds = std::vector<AgentColumns>(world.kinds.size()),
+                    .grids = std::exchange(voxel_runs_, {})};
+  const double* values = voxel_values_.data();
+  for (GridPart& run : parcel.grids) {
+    run.values = std::exchange(values, values + run.range.count());
+    Box box = model_.domain.box();
+    for (size_t axis = 0; axis < 3; ++axis) {
+      const double side = world.size[axis] / world.grids[run.grid].voxels[axis];
+      if (side > 0)
+        std::tie(box.low[axis], box.high[axis]) =
+            std::pair(run.range.low[axis] * side, run.range.high[axis] * side);
+    }
+    parcel.box = hull(parcel.box, box);
+  }
+  ready_.push_back(pack(world, parcel));
+  voxel_values_.clear();
+}
+
+}  // namespace halo

@@ -1,0 +1,64 @@
+// Checks an import's rows, and packs them as parcels that are compact in space, so that each node will
+// need to read only a few.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "output/import/row_source.hpp"
+
+namespace halo {
+
+class ParcelMaker {
+ public:
+  /// Both must outlive this.
+  ParcelMaker(const Model& model, RowSource& source);
+
+  /// At least one parcel, then no bytes. Throws BadInput.
+  Bytes next();
+
+ private:
+  struct Origin {
+    const Table* table = nullptr;
+    uint64_t number = 0;
+  };
+  struct Seen {
+    Id id;
+    Origin origin;
+  };
+  struct Waiting {
+    Bytes letter;
+    Origin origin;
+  };
+  struct Held {
+    Vec3 position;
+    const Table* table = nullptr;
+    size_t offset = 0;  ///< of its row in `rows_`
+  };
+
+  void take_letter(const RowSource::Row& row);
+  void take_agent(const RowSource::Row& row);
+  void take_voxel(const RowSource::Row& row);
+  void check_the_whole();
+  [[noreturn]] void fail(const Origin& origin, const std::string& what) const;
+
+  void flush_agents();
+  void pack_agents(std::span<Held> agents);
+  void flush_voxels();
+
+  const Model& model_;
+  RowSource& source_;
+  std::deque<Bytes> ready_;
+  bool ended_ = false;
+
+  std::map<std::tuple<Id, Id, uint32_t>, Waiting> letters_;  ///< by recipient, sender and sequence
+  Array<Seen> seen_;
+  Array<Held> held_;
+  Bytes rows_;
+
+  std::vector<std::vector<bool>> voxels_seen_;
+  std::vector<GridPart> voxel_runs_;  ///< each along x; their values are in `voxel_values_`
+  Array<double> voxel_values_;
+};
+
+}  // namespace halo

@@ -1,0 +1,29 @@
+#include "output/import/row_source.hpp"
+
+namespace halo {
+
+ImportTables::ImportTables(ModelPtr imported) : model(std::move(imported)) {
+  for (const Table::Group group : {Table::Group::messages, Table::Group::agents, Table::Group::grids}) {
+    for (Table& table : tables_of(model->world, group)) tables.push_back(std::move(table));
+  }
+}
+
+Bytes ImportTables::default_row(const Table& table) const {
+  Bytes row(table.row_bytes, std::byte{});
+  if (table.group != Table::Group::agents) return row;
+  // Field by field, so that the padding stays zero and an import always gives the same bytes.
+  Bytes made = row;
+  model->rules->make_default(table.index, made.data() + sizeof(AgentHead));
+  for (const Field& field : table.fields) std::copy_n(&made[field.offset], field.bytes, &row[field.offset]);
+  return row;
+}
+
+bool ImportTables::needs(const Table& table, const Column& column) const {
+  const Field& last_of_head = table.fields[table.head_fields - 1];
+  if (column.offset >= last_of_head.offset + last_of_head.bytes) return false;
+  if (table.group != Table::Group::agents) return true;
+  return column.scalar != Scalar::id &&
+         model->world.size[(column.offset - last_of_head.offset) / sizeof(double)] > 0;
+}
+
+}  // namespace halo

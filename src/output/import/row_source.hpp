@@ -1,0 +1,51 @@
+// Where an import's rows come from: messages first, then agents, then voxels.
+#pragma once
+
+#include <filesystem>
+#include <istream>
+#include <memory>
+
+#include "output/tables/table.hpp"
+
+namespace halo {
+
+class RowSource {
+ public:
+  struct Row {
+    const Table* table = nullptr;
+    ByteView bytes;       ///< valid during the call
+    uint64_t number = 0;  ///< for `where`
+  };
+  using Take = std::function<void(const Row&)>;
+
+  virtual ~RowSource() = default;
+  /// Reads a few more rows. False once there are none. Throws BadInput.
+  virtual bool read(const Take& take) = 0;
+  /// Such as "cells.csv, line 7".
+  virtual std::string where(const Table& table, uint64_t number) const = 0;
+};
+
+/// All of a model's tables, in the order in which they are read.
+struct ImportTables {
+  explicit ImportTables(ModelPtr model);
+
+  /// A row with every field at its default.
+  Bytes default_row(const Table& table) const;
+  /// Whether a file must give this column. A position is not needed on a flat axis, nor is an id.
+  bool needs(const Table& table, const Column& column) const;
+
+  ModelPtr model;
+  std::vector<Table> tables;
+};
+
+struct CsvInput {
+  Table::Group group = Table::Group::agents;
+  std::string name;
+  std::shared_ptr<std::istream> text;
+};
+
+/// `tables` must outlive these. The inputs are read in the order given.
+std::unique_ptr<RowSource> csv_rows(const ImportTables& tables, std::vector<CsvInput> inputs);
+std::unique_ptr<RowSource> hdf5_rows(const ImportTables& tables, const std::filesystem::path& path);
+
+}  // namespace halo

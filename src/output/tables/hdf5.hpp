@@ -1,0 +1,91 @@
+// The little of HDF5 that export and import need. A failure throws hdf5::Error, with the library's reason.
+#pragma once
+
+#include <filesystem>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "output/tables/table.hpp"
+
+namespace halo::hdf5 {
+
+struct Error : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+using Shape = std::vector<uint64_t>;
+
+/// Owns one of the library's identifiers.
+class Handle {
+ public:
+  explicit Handle(int64_t id);
+  Handle(Handle&& other) noexcept : id_(std::exchange(other.id_, -1)) {}
+  ~Handle();
+  operator int64_t() const { return id_; }  // NOLINT(google-explicit-constructor): stands for it
+
+ private:
+  int64_t id_;
+};
+
+/// In a file, a bool is a byte and an id is two 64-bit numbers, high then low.
+class Dataset {
+ public:
+  Dataset(Handle handle, Scalar scalar) : handle_(std::move(handle)), scalar_(scalar) {}
+
+  Shape shape() const;
+  /// Makes the first dimension `count` longer, and returns how long it was.
+  uint64_t grow(uint64_t count);
+  /// Adds `count` rows at the end.
+  void append(const void* values, uint64_t count);
+  void append(int64_t value) { append(&value, 1); }
+  void write(const Shape& start, const Shape& count, const void* values);
+  /// Converts to this dataset's scalar, and fails for a number that does not fit.
+  void read(uint64_t first_row, uint64_t rows, void* values) const;
+
+ private:
+  Handle handle_;
+  Scalar scalar_;
+};
+
+class Group {
+ public:
+  /// These give a file's root group. The file is closed when all that was opened in it is.
+  static Group create_file(const std::filesystem::path& path);
+  static Group open_file(const std::filesystem::path& path);
+
+  Group create_group(const std::string& name);
+  /// Has no rows yet. What is never written in a floating-point dataset reads as NaN.
+  Dataset create_dataset(const std::string& name, Scalar scalar, const Shape& row_shape = {});
+  /// Makes a dataset for the field, with one row for each agent.
+  Dataset create_dataset(const std::string& name, const Field& field);
+  /// Its size is fixed.
+  Dataset create_array(const std::string& name, const Shape& shape);
+
+  void set(const std::string& attribute, const std::string& text);
+  void set(const std::string& attribute, const std::vector<int64_t>& numbers);
+  void set(const std::string& attribute, const std::vector<double>& numbers);
+  /// Fails unless all that was written has reached the operating system.
+  void flush();
+
+  std::vector<std::string> names() const;
+  Group open_group(const std::string& name) const;
+  Dataset open_dataset(const std::string& name, Scalar scalar) const;
+
+ private:
+  explicit Group(Handle handle) : handle_(std::move(handle)) {}
+  void set(const std::string& attribute, int64_t type, const Shape& shape, const void* values);
+
+  Handle handle_;
+};
+
+/// How many numbers a file has for one row of the field.
+inline uint64_t width_of(const Field& field) { return field.count * (field.scalar == Scalar::id ? 2 : 1); }
+
+/// One field of each of the rows, side by side.
+Bytes gather(ByteView rows, size_t row_bytes, const Field& field);
+
+/// Writes a part of a grid into an array of [z][y][x], or of [time][z][y][x] if `before` is {time}.
+void write_voxels(Dataset& dataset, const GridPart& part, const Shape& before = {});
+
+}  // namespace halo::hdf5

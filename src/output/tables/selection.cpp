@@ -1,0 +1,102 @@
+#include "output/tables/selection.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <set>
+
+#include "base/checksum.hpp"
+
+namespace halo {
+namespace {
+
+constexpr size_t batch_bytes = size_t{32} << 20;
+
+bool named(const std::vector<std::string>& names, const std::string& name) {
+  return names.empty() || std::ranges::count(names, name) != 0;
+}
+
+void check_names(const std::vector<std::string>& names, const std::set<std::string>& known,
+                 const char* what) {
+  for (const std::string& name : names) {
+    if (!known.contains(name))
+      throw BadInput(fmt::format("there is no {} '{}'; choose from {}", what, name, fmt::join(known, ", ")));
+  }
+}
+
+/// Clips `bytes` to the selection's box, and leaves `rows` pointing into them.
+bool read_rows(const World& world, const std::vector<Table>& tables, const Selection& selection, Bytes& bytes,
+               Rows& rows) {
+  const Box box = box_of(bytes);
+  if (intersection(box, selection.box) != box) bytes = clip(world, unpack(world, bytes), selection.box);
+  if (bytes.empty()) return false;
+  rows.parcel = unpack(world, bytes);
+  for (const Table& table : tables) {
+    Bytes& chosen = rows.of_table.emplace_back();
+    for_each_row(world, rows.parcel, table, [&](const std::byte* row) {
+      if (table.group != Table::Group::agents || in_sample(row, selection.sample))
+        chosen.append({row, table.row_bytes});
+    });
+  }
+  return true;
+}
+
+}  // namespace
+
+bool in_sample(const std::byte* row, double share) {
+  return share >= 1 ||
+         static_cast<double>(checksum({row + offsetof(AgentHead, id), sizeof(Id)})) * 0x1p-64 < share;
+}
+
+std::vector<Table> chosen_tables(const World& world, const Selection& selection) {
+  std::vector<Table> tables;
+  std::set<std::string> kinds, fields;
+  for (Table& table : tables_of(world, Table::Group::agents)) {
+    kinds.insert(table.name);
+    if (!named(selection.kinds, table.name)) continue;
+    for (const Field& field : table.fields) fields.insert(field.name);
+    std::erase_if(table.fields, [&](const Field& field) {
+      return field.offset >= sizeof(AgentHead) && !named(selection.fields, field.name);
+    });
+    tables.push_back(std::move(table));
+  }
+  check_names(selection.kinds, kinds, "kind");
+  check_names(selection.fields, fields, "field");
+  for (const Table::Group group : {Table::Group::messages, Table::Group::grids}) {
+    if (group == Table::Group::messages && (!selection.kinds.empty() || selection.sample < 1)) continue;
+    for (Table& table : tables_of(world, group)) tables.push_back(std::move(table));
+  }
+  return tables;
+}
+
+void scan(SavedRun& run, const Manifest& state, const Selection& selection, Workers& workers,
+          const std::function<std::function<void()>(const Rows&)>& convert) {
+  const World& world = run.model()->world;
+  const std::vector<Table> tables = chosen_tables(world, selection);
+  const auto share_start = [&](uint32_t part) {
+    return state.pieces.begin() + static_cast<ptrdiff_t>(state.pieces.size() * part / selection.parts);
+  };
+  ParcelStream stream(run, {share_start(selection.part), share_start(selection.part + 1)}, {selection.box});
+
+  struct Work {
+    Bytes parcel;
+    Rows rows;
+    std::function<void()> then;
+  };
+  for (Bytes next = stream.next(); !next.empty();) {
+    std::vector<Work> batch;
+    for (size_t bytes = 0; !next.empty() && bytes < batch_bytes; next = stream.next()) {
+      bytes += next.size();
+      batch.push_back({std::move(next)});
+    }
+    workers.for_each(batch.size(), [&](size_t index, size_t) {
+      Work& work = batch[index];
+      if (read_rows(world, tables, selection, work.parcel, work.rows)) work.then = convert(work.rows);
+    });
+    for (const Work& work : batch) {
+      if (work.then) work.then();
+    }
+  }
+}
+
+}  // namespace halo

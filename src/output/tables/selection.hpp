@@ -1,0 +1,37 @@
+// Which part of a saved step is wanted, and reading that part as rows.
+#pragma once
+
+#include "base/workers.hpp"
+#include "output/saved_run.hpp"
+#include "output/tables/table.hpp"
+
+namespace halo {
+
+struct Selection {
+  Box box = everywhere;
+  std::vector<std::string> kinds;   ///< all if none is named
+  std::vector<std::string> fields;  ///< of agents, beside id and position; all if none is named
+  double sample = 1;                ///< the share of agents to take: the same ones in every step
+  /// Several processes can each take one of `parts` shares of the pieces.
+  uint32_t part = 0, parts = 1;
+};
+
+/// Whether the agent with this row is among a `share` of all, which depends on its id alone.
+bool in_sample(const std::byte* row, double share);
+
+/// The chosen agents' tables with the chosen fields, then the messages unless kinds or a sample are
+/// chosen, then the grids. Throws BadInput for a kind or field that the model does not have.
+std::vector<Table> chosen_tables(const World& world, const Selection& selection);
+
+/// What one parcel has of the selection.
+struct Rows {
+  std::vector<Bytes> of_table;  ///< side by side, for each of chosen_tables
+  ParcelView parcel;
+};
+
+/// Streams a state. `convert` runs on many threads at once, and what it returns is then run on this
+/// thread, while the rows are still there.
+void scan(SavedRun& run, const Manifest& state, const Selection& selection, Workers& workers,
+          const std::function<std::function<void()>(const Rows&)>& convert);
+
+}  // namespace halo
