@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration time_for_holders = 30s;
 constexpr Duration time_for_disks = 5min;
+/// Only a new epoch deletes what a failed save left behind, so full disks are tried again now and then.
+constexpr Duration time_between_tries_of_full_disks = 100s;
 constexpr Duration time_for_old_coordinator = 1s;
 constexpr Duration longest_back_off = 8s;
 constexpr size_t most_nodes_named = 4;
@@ -17,6 +19,11 @@ std::string words_for_loss(std::vector<std::string> lost) {
   if (lost.size() == 1) return fmt::format("node {} was lost", lost.front());
   if (lost.size() > most_nodes_named) return fmt::format("{} nodes were lost", lost.size());
   return fmt::format("nodes {} were lost", fmt::join(lost, ", "));
+}
+
+uint64_t usable_disk_bytes(const Member& member) {
+  const uint64_t free_bytes = member.status().free_disk_bytes();
+  return free_bytes - std::min(free_bytes, VaultSettings().reserve_bytes);
 }
 
 }  // namespace
@@ -37,11 +44,9 @@ void Launcher::note_fault(Enrolments nodes, const std::string& reporter, const w
 void Launcher::note_failed_save(uint64_t bytes) {
   const Duration now = services_.loop.now();
   if (!unsaved_since_) unsaved_since_ = now;
+  try_full_disks_at_ = now + time_between_tries_of_full_disks;
   uint64_t free_bytes = 0;
-  for (const auto& [name, member] : roster_.members()) {
-    const uint64_t on_disk = member.status().free_disk_bytes();
-    free_bytes += on_disk - std::min(on_disk, VaultSettings().reserve_bytes);
-  }
+  for (const auto& [name, member] : roster_.members()) free_bytes += usable_disk_bytes(member);
   if (free_bytes >= bytes || now - *unsaved_since_ < time_for_disks) return;
   disks_too_small_ = fmt::format(
       "the cluster's disks are too small: a save needs about {:.1f} MiB beside those that are "
@@ -51,6 +56,7 @@ void Launcher::note_failed_save(uint64_t bytes) {
 
 void Launcher::note_progress() {
   unsaved_since_.reset();
+  try_full_disks_at_ = {};
   disks_too_small_.clear();
   unexplained_faults_ = 0;
   missing_since_.reset();
@@ -72,7 +78,8 @@ Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* wa
   const Crew chosen = crew(run.definition());
   verdict.waiting = chosen.lack.empty() ? source.lack : chosen.lack;
   if (verdict.done || !verdict.waiting.empty()) return verdict;
-  if (!has_model(run, verdict) || !may_fall_back(run, source, verdict)) return verdict;
+  if (!has_room(chosen, verdict) || !has_model(run, verdict) || !may_fall_back(run, source, verdict))
+    return verdict;
 
   const bool hands_on = orderly && (source.is_waypoint || !waypoint);
   if (verdict.rollback.empty() && run.stepping() && !hands_on) {
@@ -129,6 +136,14 @@ bool Launcher::gathered(const RunRecord& run, Verdict& verdict) {
   const auto absent = std::ranges::count_if(registry_.record().members(),
                                             [&](const auto& name) { return !roster_.find(name); });
   return absent == 0 || (absent == 1 && roster_.since_last_arrival() > time_for_old_coordinator);
+}
+
+bool Launcher::has_room(const Crew& chosen, Verdict& verdict) const {
+  if (services_.loop.now() >= try_full_disks_at_) return true;
+  const auto roomy = [](const Member* member) { return usable_disk_bytes(*member) != 0; };
+  if (std::ranges::count_if(chosen.nodes, roomy) >= chosen.redundancy.copies) return true;
+  verdict.waiting = fmt::format("waiting for room on {} disks: {}", chosen.redundancy.copies, cause_);
+  return false;
 }
 
 bool Launcher::has_model(const RunRecord& run, Verdict& verdict) {

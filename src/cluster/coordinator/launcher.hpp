@@ -51,6 +51,7 @@ class Launcher {
 
   void judge(const Fault& fault);
   bool gathered(const RunRecord& run, Verdict& verdict);
+  bool has_room(const Crew& chosen, Verdict& verdict) const;
   bool has_model(const RunRecord& run, Verdict& verdict);
   bool may_fall_back(const RunRecord& run, const Source& source, Verdict& verdict);
 
@@ -69,6 +70,7 @@ class Launcher {
   std::optional<Duration> missing_since_;  ///< the last saved step
 
   std::optional<Duration> unsaved_since_;
+  Duration try_full_disks_at_{};
   std::string disks_too_small_;
 
   Vault::JobPtr fetching_model_;

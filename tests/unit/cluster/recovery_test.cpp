@@ -144,7 +144,9 @@ TEST(Recovery, FullDisksDelayASaveAndSaySo) {
   for (sim::Machine* machine : cluster.followers()) machine->drive().capacity_bytes = 1 << 20;
   EXPECT_THAT(reason_after(cluster, 60s), HasSubstr("not saved"));
   EXPECT_LE(told.saved.back().step(), 30);
+  EXPECT_THAT(told.rollbacks, IsEmpty()) << "the run went back again and again instead of waiting";
   for (sim::Machine* machine : cluster.followers()) machine->drive().capacity_bytes = capacity;
+  EXPECT_LT(time_to_recover(cluster, told), 5s);
   cluster.expect_right_ending(told);
 }
 
