@@ -238,7 +238,8 @@ Response::Outcome Reception::drain(const std::string& node, Response& response) 
   if (!roster_.settled()) return Response::NOT_YET;
   const Member* member = roster_.find(node) ? roster_.find(node) : roster_.at(node);
   if (!member) return say(response, Response::BAD_INPUT, fmt::format("no node {} is in the cluster", node));
-  if (is_drained(*member)) return tell_of_cluster(response);
+  // Until a roll call is answered, the inventories may lack the copies of the last save.
+  if (roster_.roll_answered() && is_drained(*member)) return tell_of_cluster(response);
   if (!member->leaving) {
     for (const RunRecord& run : registry_.record().runs()) {
       const auto is_it = [&](const std::string& name) { return name == member->name(); };
