@@ -1,9 +1,7 @@
 #include "cli/local/run_folder.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <google/protobuf/util/json_util.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
@@ -13,6 +11,7 @@
 #include "keeper/keepers.hpp"
 #include "model/files.hpp"
 #include "output/archive.hpp"
+#include "platform/real/files.hpp"
 
 namespace halo::cli {
 namespace {
@@ -24,13 +23,6 @@ constexpr std::array own_names = {"run.json", "nodes", "model.so", "cluster.toml
 bool is_there(const fs::path& path) {
   std::error_code unreadable;
   return fs::exists(path, unreadable);
-}
-
-void sync_path(const fs::path& path) {
-  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  const int error = descriptor >= 0 && fsync(descriptor) == 0 ? 0 : errno;
-  close(descriptor);
-  if (error != 0) throw std::system_error(error, std::generic_category(), "cannot sync " + path.string());
 }
 
 /// Links `file` into the first of `folders`, from `start` round, that has none of that name.
