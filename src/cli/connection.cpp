@@ -71,6 +71,16 @@ Connection::Connection(const ClusterFile& cluster, ClientOptions options, Report
                 tell_if_it_lasts(why);
               })) {}
 
+RunStatus Connection::status_of_run(uint64_t number) {
+  const auto cluster = ask<ClusterStatus>(&Client::status);
+  for (auto run = cluster.runs().rbegin(); run != cluster.runs().rend(); ++run) {
+    if (number == 0 || run->run() == number) return *run;
+  }
+  RunStatus unknown;
+  unknown.set_run(number);
+  return unknown;
+}
+
 void Connection::follow(WatchOrder order) {
   order.saved = [this, also = order.saved](const SavedStep& saved) {
     reporter_.saved(saved);

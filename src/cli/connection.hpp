@@ -57,6 +57,9 @@ class Connection {
     return std::move(answer->value);
   }
 
+  /// The run with this number, or the latest for 0. If there is none, a status that has only the number.
+  RunStatus status_of_run(uint64_t number);
+
   /// Reports the run's announcements and its end, and returns once it is done. Throws if it ends otherwise.
   /// Any `saved` and `progress` in the order are called as well.
   void follow(WatchOrder order);

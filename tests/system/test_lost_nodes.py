@@ -1,6 +1,7 @@
 """Nodes that crash or freeze, and nodes that only seem to."""
 
 import contextlib
+import dataclasses
 import os
 import signal
 import subprocess
@@ -9,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from cluster import CORTEX, ENDLESS, JUMPERS, long
-from harness import Process, Scenario, plugin_for_tests, wait_until
+from harness import Process, Scenario, plugin_for_tests, reference, wait_until
 from networks import may_make_namespaces, needs_root
 
 ROLES = ["coordinator", *long("keeper", "worker")]
@@ -207,3 +208,13 @@ def test_run_goes_on_without_clients_and_submitting_again_is_safe(make_cluster):
     assert returned.events("saved") == [
         event for event in everything.events("saved") if event["step"] > left_at
     ]
+
+
+def test_resume_follows_the_run_from_where_it_had_stopped(make_cluster):
+    cluster = make_cluster(2).begin()
+    (stopped,) = cluster.ask("stop", "--json").events("stopped")
+    first, last = stopped["step"] + 1, stopped["step"] + 12
+    resumed = cluster.ask("resume", "--steps", last, "--watch", "--json")
+    due = [step for step in range(first, last) if step % cluster.save_every == 0]
+    assert [event["step"] for event in resumed.events("saved")] == [*due, last]
+    assert resumed.done["digest"] == reference(dataclasses.replace(JUMPERS, steps=last)).done["digest"]

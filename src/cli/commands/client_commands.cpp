@@ -46,13 +46,9 @@ struct RunOptions {
 /// Keeps `next_step` past the saved steps that it has reported.
 void watch_cluster(const RunOptions& options, Reporter& reporter, uint64_t& next_step) {
   Connection connection(options.cluster, reporter);
-  const auto cluster = connection.ask<ClusterStatus>(&Client::status);
-  uint64_t id = options.run;
-  if (id == 0 && !cluster.runs().empty()) id = cluster.runs().rbegin()->run();
-  for (const RunStatus& run : cluster.runs()) {
-    if (run.run() == id) reporter.expect_steps(run.definition().steps());
-  }
-  connection.follow({.run = id, .from_step = next_step, .saved = [&](const SavedStep& saved) {
+  const RunStatus run = connection.status_of_run(options.run);
+  reporter.expect_steps(run.definition().steps());
+  connection.follow({.run = run.run(), .from_step = next_step, .saved = [&](const SavedStep& saved) {
                        next_step = saved.step() + 1;
                      }});
 }

@@ -106,6 +106,7 @@ struct ResumeOptions {
   LocalResources resources;
   uint64_t run = 0;
   uint64_t steps = 0;
+  bool watch = false;
   bool json = false;
 };
 
@@ -137,13 +138,21 @@ void resume_here(const ResumeOptions& options) {
   local.follow(local.submit(std::move(submission)), 0);
 }
 
+void resume_on_cluster(const ResumeOptions& options) {
+  Reporter reporter(options.json);
+  Connection connection(options.cluster, reporter);
+  const RunStatus before = connection.status_of_run(options.run);
+  const auto run = connection.ask<RunStatus>(
+      [&](Client& client, auto done) { client.resume(before.run(), options.steps, done); });
+  reporter.submitted(run);
+  reporter.expect_steps(run.definition().steps());
+  if (options.watch) connection.follow({.run = run.run(), .from_announcement = before.announcements()});
+}
+
 void resume(const ResumeOptions& options) {
   if (!options.folder.empty()) return resume_here(options);
   if (options.cluster.cluster.empty()) throw BadInput("give the run's folder, or --cluster FILE");
-  Reporter reporter(options.json);
-  Connection connection(options.cluster, reporter);
-  reporter.submitted(connection.ask<RunStatus>(
-      [&](Client& client, auto done) { client.resume(options.run, options.steps, done); }));
+  resume_on_cluster(options);
 }
 
 void add_resources(CLI::App& command, LocalResources& resources, const std::string& default_nodes) {
@@ -177,6 +186,7 @@ void add_run_commands(CLI::App& app) {
   resumed.cluster.add_to(resumer);
   resumer.get_option("--cluster")->required(false);
   add_number(resumer, "--run", resumed.run, "Which of a cluster's runs (default: the latest)", 1);
+  resumer.add_flag("--watch", resumed.watch, "On a cluster: then follow the run from where it had stopped");
   add_json_flag(resumer, resumed.json);
 }
 
