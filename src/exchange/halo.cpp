@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 namespace halo {
 namespace {
@@ -27,6 +28,17 @@ std::vector<NodeIndex> peers_of(const Model& model, const Layout& layout, NodeIn
   std::vector<NodeIndex> peers = layout.owners_near(model.domain, layout.region(self), reach);
   std::erase(peers, self);
   return peers;
+}
+
+std::vector<NodeIndex> overlapping(const Domain& domain, const Layout& mine, const Layout& theirs,
+                                   NodeIndex self) {
+  std::set<NodeIndex> nodes;
+  for (const Box& box : mine.region(self)) {
+    theirs.tree.for_each_near(domain, box, 0, [&](const BoxTree::Branch& leaf) {
+      if (leaf.value != self && !intersection(box, leaf.box).empty()) nodes.insert(leaf.value);
+    });
+  }
+  return {nodes.begin(), nodes.end()};
 }
 
 Halo::Halo(Region& region, Workers& workers, const RegionSettings& settings, HaloCodec codec)

@@ -15,6 +15,10 @@ namespace halo {
 /// The nodes that `self` exchanges a frame with in every step. Each is a peer of the other.
 std::vector<NodeIndex> peers_of(const Model& model, const Layout& layout, NodeIndex self);
 
+/// The other nodes that own, in `theirs`, some of what `self` owns in `mine`.
+std::vector<NodeIndex> overlapping(const Domain& domain, const Layout& mine, const Layout& theirs,
+                                   NodeIndex self);
+
 class Halo {
  public:
   Halo(Region& region, Workers& workers, const RegionSettings& settings, HaloCodec codec);

@@ -11,18 +11,6 @@
 namespace halo {
 namespace {
 
-/// The other nodes that own, in `theirs`, some of what `self` owns in `mine`.
-std::vector<NodeIndex> overlapping(const Domain& domain, const Layout& mine, const Layout& theirs,
-                                   NodeIndex self) {
-  std::set<NodeIndex> nodes;
-  for (const Box& box : mine.region(self)) {
-    theirs.tree.for_each_near(domain, box, 0, [&](const BoxTree::Branch& leaf) {
-      if (leaf.value != self && !intersection(box, leaf.box).empty()) nodes.insert(leaf.value);
-    });
-  }
-  return {nodes.begin(), nodes.end()};
-}
-
 /// Call it in a catch block.
 Stepper::Failure current_failure() {
   using Cause = Stepper::Failure::Cause;
@@ -42,11 +30,11 @@ Stepper::Failure current_failure() {
 }  // namespace
 
 // The region and its halo are touched only by jobs on the compute thread, which run in the order given.
-// All else belongs to the loop. Jobs keep the machine alive, so the Stepper can go at any time.
-class Stepper::Machine : public std::enable_shared_from_this<Machine> {
+// All else belongs to the loop. Jobs keep this alive, so the Stepper can go at any time.
+class Stepper::Rounds : public std::enable_shared_from_this<Rounds> {
  public:
-  Machine(Loop& loop, std::shared_ptr<Workers> workers, ModelPtr model, std::shared_ptr<const Layout> layout,
-          const StepperSettings& settings, Hooks hooks)
+  Rounds(Loop& loop, std::shared_ptr<Workers> workers, ModelPtr model, std::shared_ptr<const Layout> layout,
+         const StepperSettings& settings, Hooks hooks)
       : loop_(loop),
         workers_(std::move(workers)),
         model_(std::move(model)),
@@ -360,19 +348,19 @@ class Stepper::Machine : public std::enable_shared_from_this<Machine> {
 
 Stepper::Stepper(Loop& loop, std::shared_ptr<Workers> workers, ModelPtr model,
                  std::shared_ptr<const Layout> layout, const StepperSettings& settings, Hooks hooks)
-    : machine_(std::make_shared<Machine>(loop, std::move(workers), std::move(model), std::move(layout),
-                                         settings, std::move(hooks))) {}
+    : rounds_(std::make_shared<Rounds>(loop, std::move(workers), std::move(model), std::move(layout),
+                                       settings, std::move(hooks))) {}
 
-Stepper::~Stepper() { machine_->stop(); }
+Stepper::~Stepper() { rounds_->stop(); }
 
-void Stepper::generate(bool agents, uint64_t most_bytes) { machine_->generate(agents, most_bytes); }
+void Stepper::generate(bool agents, uint64_t most_bytes) { rounds_->generate(agents, most_bytes); }
 void Stepper::load(Bytes parcel, std::function<void()> done) {
-  machine_->load(std::move(parcel), 0, std::move(done));
+  rounds_->load(std::move(parcel), 0, std::move(done));
 }
-void Stepper::start(uint64_t step) { machine_->start(step); }
-void Stepper::follow(const Plan& plan) { machine_->follow(plan); }
-void Stepper::receive(Bytes frame) { machine_->receive(std::move(frame)); }
-uint64_t Stepper::working_on() const { return machine_->working_on(); }
-std::vector<NodeIndex> Stepper::waiting_for() const { return machine_->waiting_for(); }
+void Stepper::start(uint64_t step) { rounds_->start(step); }
+void Stepper::follow(const Plan& plan) { rounds_->follow(plan); }
+void Stepper::receive(Bytes frame) { rounds_->receive(std::move(frame)); }
+uint64_t Stepper::working_on() const { return rounds_->working_on(); }
+std::vector<NodeIndex> Stepper::waiting_for() const { return rounds_->waiting_for(); }
 
 }  // namespace halo

@@ -18,39 +18,13 @@
 #include <string>
 #include <vector>
 
-#include "agents/observations.hpp"
 #include "base/workers.hpp"
 #include "exchange/codec_choice.hpp"
+#include "exchange/step_report.hpp"
 #include "platform/loop.hpp"
 #include "space/layout.hpp"
 
 namespace halo {
-
-/// Where the wall time of one node's step went, in seconds.
-struct StepTimes {
-  double compute = 0;    ///< rules, search, grids and moving agents between blocks
-  double codec = 0;      ///< finding the border, encoding and decoding
-  double waiting = 0;    ///< for frames, or to be allowed on
-  double hand_over = 0;  ///< adopting a new layout
-  double capture = 0;    ///< copying the state for a save
-  double total = 0;      ///< since the last report
-  /// The part of the first two in which the compute thread was off its core: with one core, the network's.
-  double interrupted = 0;
-};
-
-/// One node's account of reaching one state. The first state of an epoch has one too, with only `agents`.
-struct StepReport {
-  uint64_t step = 0;
-  uint64_t agents = 0;              ///< counted in the blocks, once all migrants are in
-  uint64_t births = 0, deaths = 0;  ///< counted as the rules ran
-  uint64_t letters_sent = 0, letters_dropped = 0;
-  uint64_t ghosts_sent = 0;
-  uint64_t halo_bytes_sent = 0;  ///< in frames of all rounds but hand_over
-  uint64_t hand_over_bytes_sent = 0;
-  uint64_t memory_bytes = 0;  ///< of the state, without any copy for a save
-  StepTimes times;
-  Observations observations;
-};
 
 /// How far a node may go, and what it must do on the way. Every node gets the same plans in the same
 /// order. What is to happen at a step is in the first plan that reaches that step.
@@ -126,8 +100,8 @@ class Stepper {
   std::vector<NodeIndex> waiting_for() const;
 
  private:
-  class Machine;
-  std::shared_ptr<Machine> machine_;
+  class Rounds;
+  std::shared_ptr<Rounds> rounds_;
 };
 
 }  // namespace halo
