@@ -36,11 +36,8 @@ std::optional<Anchor> newest_anchor(std::span<const std::filesystem::path> data_
 /// Founds a cluster on this machine only, with one etcd member, which starts in a fraction of a
 /// second. Replaces the file at `path` and its keys. The cluster carries on from the newest anchor in
 /// `data_folders`, which must name the folder of every node, old or new; none may be running.
-/// Node `i` of `nodes` must then be started on `data_folders[i]`.
+/// Node `i` of `nodes` must then be started on `data_folders[i]`. A lone node may have a solo keeper.
 ClusterFile found_local_cluster(const std::filesystem::path& path, const std::vector<Address>& nodes,
                                 std::span<const std::filesystem::path> data_folders);
-
-/// The same for a solo keeper, which must then be started on `data_folders[0]`.
-void found_solo(std::span<const std::filesystem::path> data_folders);
 
 }  // namespace halo

@@ -48,8 +48,9 @@ void write_durably(const fs::path& folder, const Saved& saved) {
   loop.run();
 }
 
-/// Gives the first `holders` folders a record that outranks all earlier ones, then clears the others.
-void reseed(const ClusterFile& file, size_t holders, std::span<const fs::path> data_folders) {
+/// Gives the keepers' folders, which come first, a record that outranks all earlier ones. Clears the others.
+void reseed(const ClusterFile& file, std::span<const fs::path> data_folders) {
+  const size_t holders = file.keepers.size();
   HALO_CHECK(holders <= data_folders.size());
   const Saved newest = newest_saved(data_folders);
   Saved saved;
@@ -80,10 +81,8 @@ ClusterFile found_local_cluster(const fs::path& path, const std::vector<Address>
   fs::remove(path);
   fs::remove_all(path.parent_path() / keys_folder);
   ClusterFile file = init_cluster({.nodes = nodes, .etcd_members = 1, .encrypt_bulk = false}, path);
-  reseed(file, file.keepers.size(), data_folders);
+  reseed(file, data_folders);
   return file;
 }
-
-void found_solo(std::span<const fs::path> data_folders) { reseed({}, 1, data_folders); }
 
 }  // namespace halo

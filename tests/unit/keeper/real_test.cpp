@@ -164,13 +164,8 @@ TEST_F(RealKeepers, LocalRunCarriesOnWithAnyNodeCount) {
   std::string value;
   for (const size_t count : {2, 6, 1, 1, 3}) {
     choose_addresses(count);
-    if (count == 1) {
-      found_solo(folders_);
-      start_solo();
-    } else {
-      found_local_cluster(file_path(), addresses_, folders_);
-      start_all();
-    }
+    found_local_cluster(file_path(), addresses_, folders_);
+    count == 1 ? start_solo() : start_all();
     EXPECT_GT(nodes_[count - 1].generation, generation);
     EXPECT_EQ(nodes_[count - 1].carried.value, value);
     ASSERT_TRUE(announce(count - 1, value += "x"));
@@ -187,7 +182,7 @@ TEST_F(RealKeepers, DamagedOnlyCopyIsAnErrorAndNotAFreshStart) {
   nodes_.clear();
   std::ofstream(folders_[0] / keeping::saved_path, std::ios::app) << "x";
   EXPECT_THROW(newest_anchor(folders_), Corrupt);
-  EXPECT_THROW(found_solo(folders_), Corrupt);
+  EXPECT_THROW(found_local_cluster(file_path(), addresses_, folders_), Corrupt);
 }
 
 TEST_F(RealKeepers, FolderOfAnotherClusterIsRefused) {
