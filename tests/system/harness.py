@@ -13,9 +13,8 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = ROOT / os.environ.get("HALO_BUILD", "build")
 HALO = BUILD / "bin" / "halo"
-UNPACKED = (
-    ROOT / "build" / "unpacked"
-)  # Debian packages that scripts/test does not install, for their services
+# Debian packages that scripts/test does not install, for their services.
+UNPACKED = ROOT / "build" / "unpacked"
 PATIENCE_S = 300  # only ends a test that hangs; no test depends on speed
 
 

@@ -53,12 +53,12 @@ class Slurm(contextlib.ExitStack):
         self._daemon("munged", "--foreground", "--force", f"--socket={folder}/munge", *files)
         wait_until((folder / "munge").exists, "munged")
         self._daemon("slurmctld-wlm", "-D")
-        # slurmd gives its helper an environment of its own.
-        helper = folder / "slurmstepd"
-        helper.write_text(f'#!/bin/sh\nLD_LIBRARY_PATH={PLUGINS} exec {PROGRAMS}/slurmstepd-wlm "$@"\n')
-        helper.chmod(0o755)
+        # slurmd gives slurmstepd an environment of its own.
+        step_daemon = folder / "slurmstepd"
+        step_daemon.write_text(f'#!/bin/sh\nLD_LIBRARY_PATH={PLUGINS} exec {PROGRAMS}/slurmstepd-wlm "$@"\n')
+        step_daemon.chmod(0o755)
         for host in self.hosts:
-            self._daemon("slurmd-wlm", "-D", "-N", host, "-d", helper)
+            self._daemon("slurmd-wlm", "-D", "-N", host, "-d", step_daemon)
         self.callback(self._end_jobs)
         wait_until(
             lambda: self.command("sinfo", "-h", "-o%T %D") == f"idle {len(self.hosts)}", "Slurm's nodes"
