@@ -1,0 +1,62 @@
+# The journal
+
+Why halo is as it is: one entry for each decision, with the options that lost, their figures, and the wrong
+guesses. An entry tells of the code as it was when the decision was made. The programs behind the figures are in
+[experiments/](experiments), and are not part of the build.
+
+## The same bits
+
+| | |
+| --- | --- |
+| [neighbour-order.md](neighbour-order.md) | Neighbours come in order of id, so a rule's plain sum is the same on every layout |
+| [exact-sums.md](exact-sums.md) | Observables and deposits are summed so that their order does not matter |
+| [ids.md](ids.md) | Ids of 128 bits, from the generator that makes the random numbers |
+| [positions.md](positions.md) | Doubles in memory, and fixed point as a rule about their values |
+| [portable-maths.md](portable-maths.md) | The C library's `exp` and `sin` differ between processors |
+| [digest.md](digest.md) | A state's digest is a sum of hashes |
+| [model-plugins.md](model-plugins.md) | Compiling a user's model, and refusing one that is impure |
+
+## One node's step
+
+| | |
+| --- | --- |
+| [data-layout.md](data-layout.md) | Records that stay put, and blocks that only their node knows of |
+| [search.md](search.md) | A search cheap enough to do anew in every step |
+| [grids.md](grids.md) | Diffusion with margins, in place of an exchange for each sub-step |
+
+## Between nodes
+
+| | |
+| --- | --- |
+| [arrivals.md](arrivals.md) | Knowing, with no barrier, that every migrant, ghost and letter is in |
+| [halo-codec.md](halo-codec.md) | Ghosts as bit-packed differences from the last step |
+| [transport.md](transport.md) | Asio over TCP against UCX |
+| [plans-and-reports.md](plans-and-reports.md) | Plans go down a tree and reports up, and how far nodes may run ahead |
+| [balancing.md](balancing.md) | Moving the regions' boundaries only when the gain repays the move |
+
+## Saves and faults
+
+| | |
+| --- | --- |
+| [commit-protocol.md](commit-protocol.md) | When a step counts as saved |
+| [save-path.md](save-path.md) | From memory to two disks, without holding up the steps |
+| [save-interval.md](save-interval.md) | How often to save, and how fast |
+| [placement-of-copies.md](placement-of-copies.md) | The size of a piece, and where its copies go |
+| [failure-detection.md](failure-detection.md) | Telling a lost node from a busy one |
+| [etcd-old-disks.md](etcd-old-disks.md) | What etcd does with an old disk, and the witnesses that make up for it |
+
+## Using it
+
+| | |
+| --- | --- |
+| [local-runs.md](local-runs.md) | `halo run` is a real cluster on one machine |
+| [live-page.md](live-page.md) | Looking at a run without slowing it, and planning one |
+| [cortex-model.md](cortex-model.md) | The design of the main model |
+| [clustering.md](clustering.md) | Whether the published figures of `clustering` make clusters |
+
+## Checking it
+
+| | |
+| --- | --- |
+| [sampled-verification.md](sampled-verification.md) | Checking a run that no one machine can hold |
+| [bugs.md](bugs.md) | Every bug that a fault test or a simulation found: symptom, cause and fix |
