@@ -81,7 +81,8 @@ void Shelf::write(const Address& from, const std::string& name, const vault_wire
     if (room < write.expected_bytes() && !whole_.contains(name) && !damaged_.contains(name)) {
       return answer(reply_of(Reply::REFUSED, "has no room on its disk"), {});
     }
-    arrivals_[key] = {.serial = ++arrival_serials_};
+    arrivals_[key] = {.serial = ++arrival_serials_,
+                      .is_repeat = whole_.contains(name) && unwritable_.contains(name)};
   }
   const auto arrival = arrivals_.find(key);
   if (arrival == arrivals_.end() || arrival->second.next_offset != write.offset()) {
@@ -89,6 +90,7 @@ void Shelf::write(const Address& from, const std::string& name, const vault_wire
   }
   arrival->second.next_offset += payload.size();
   if (write.last()) return complete(key, write.offset(), std::move(payload), std::move(answer));
+  if (arrival->second.is_repeat) return answer(reply_of(Reply::DONE), {});
   disk_.write(name, write.offset(), std::make_shared<const Bytes>(std::move(payload)),
               unless_failed(key, answer, [answer] { answer(reply_of(Reply::DONE), {}); }));
 }
@@ -101,6 +103,12 @@ void Shelf::complete(const ArrivalKey& key, uint64_t offset, Bytes tail, Calls::
   } catch (const Corrupt& error) {
     arrivals_.erase(key);
     return answer(reply_of(Reply::REFUSED, error.what()), {});
+  }
+  if (arrivals_.at(key).is_repeat) {
+    arrivals_.erase(key);
+    const auto held = whole_.find(piece.name);
+    const bool is_same = held != whole_.end() && held->second == piece;
+    return answer(is_same ? reply_of(Reply::DONE) : report(piece.name, Reply::DAMAGED), {});
   }
   // All of it has come, so what was left of a damaged copy is no longer worth keeping if this fails.
   // Once a write to a file has failed, only removing it lets a later copy be synced.
@@ -137,6 +145,7 @@ Disk::Done Shelf::unless_failed(const ArrivalKey& key, Calls::Answer answer, std
 /// was to mend or repeat a copy must not cost what is left of it.
 void Shelf::abandon(const std::string& name) {
   std::erase_if(arrivals_, [&](const auto& arrival) { return arrival.first.first == name; });
+  if (whole_.contains(name)) unwritable_.insert(name);
   if (scanned_ && !whole_.contains(name) && !damaged_.contains(name))
     disk_.remove(name, [](std::error_code) {});
 }
@@ -244,6 +253,7 @@ void Shelf::remove_if(uint64_t run, std::function<bool(const std::string&)> unwa
                  disk_.remove(file.path, from_disk([this, name = file.path, removed](std::error_code) {
                                 whole_.erase(name);
                                 damaged_.erase(name);
+                                unwritable_.erase(name);
                                 removed();
                               }));
                }

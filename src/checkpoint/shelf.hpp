@@ -33,6 +33,7 @@ class Shelf {
   struct Arrival {
     uint64_t next_offset = 0;
     uint64_t serial = 0;
+    bool is_repeat = false;  ///< of a whole piece that cannot be written again, so it is only compared
   };
   using ArrivalKey = std::pair<std::string, Address>;
   using IndexDone = std::function<void(vault_wire::Reply::Status, PieceIndex)>;
@@ -63,6 +64,7 @@ class Shelf {
   std::map<std::string, Piece> whole_;
   bool scanned_ = false;  ///< until then the disk may have more than `whole_`
   std::set<std::string> damaged_;
+  std::set<std::string> unwritable_;  ///< whole, but a later write failed, so no sync will succeed
 
   Lifetime lifetime_;
 };

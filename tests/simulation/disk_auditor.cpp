@@ -3,10 +3,9 @@
 namespace halo::simulation {
 namespace {
 
-/// Models, imports and chapters of history cannot be recomputed. A blob is named by its SHA-256.
+/// Models, imports and chapters of history cannot be recomputed.
 bool is_irreplaceable(const std::string& path, const SaveId& id) {
-  constexpr size_t hash_digits = 64;
-  return id.epoch == 0 || path.size() - path.find_last_not_of("0123456789abcdef") > hash_digits;
+  return id.epoch == 0 || path.ends_with(".blob");
 }
 
 }  // namespace

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration longest_time_under_faults = 15min;
 constexpr Duration time_to_finish = 20min;
+constexpr Duration longest_gap_in_overtime = 1min;
 
 /// The nodes log whatever unusual they do, so their logs tell which rare paths were reached.
 class LogTap final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
@@ -39,7 +40,14 @@ void play(const Scenario& scenario, Cluster& cluster, Users& users, Nemesis& nem
   run_until([&] { return nemesis.is_spent() || users.are_satisfied(); }, longest_time_under_faults);
   run_until([&] { return users.are_satisfied(); }, world.random().within({0s, 40s}));
   nemesis.relent();
-  findings.expect(run_until([&] { return users.are_satisfied(); }, time_to_finish), "the run never finished");
+  const auto finished = [&] { return users.are_satisfied(); };
+  run_until(finished, time_to_finish - longest_gap_in_overtime);
+  // A few scenarios save so much on such slow disks that they need longer even with no fault.
+  for (size_t saved_before = SIZE_MAX;
+       std::exchange(saved_before, users.saved_steps()) != users.saved_steps();) {
+    run_until(finished, longest_gap_in_overtime);
+  }
+  findings.expect(finished(), "the run never finished");
   if (scenario.loses_saves || !findings.violation.empty()) return;
 
   if (world.random().chance(0.2)) nemesis.cut_power_everywhere();

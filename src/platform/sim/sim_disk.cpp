@@ -53,12 +53,22 @@ void SimDisk::remove(const std::string& path, Done done) {
 uint64_t SimDisk::free_bytes() const { return drive_.free_bytes(); }
 
 void SimDisk::enqueue(uint64_t bytes, Loop::Task task) {
+  queue_.push_back({bytes, std::move(task)});
+  if (queue_.size() == 1) begin_next();
+}
+
+/// The time is drawn only now, so that a disk that is no longer slow works off its queue.
+void SimDisk::begin_next() {
   World& world = process_.world();
   const Duration usual = world.random().within(world.conditions().disk) +
-                         world.conditions().per_byte * static_cast<int64_t>(bytes);
-  busy_until_ = std::max(busy_until_, world.now()) +
-                std::chrono::floor<Duration>(usual * process_.machine().faults.disk_slowdown);
-  world.schedule(busy_until_, &process_, std::move(task));
+                         world.conditions().per_byte * static_cast<int64_t>(queue_.front().bytes);
+  const Duration takes = std::chrono::floor<Duration>(usual * process_.machine().faults.disk_slowdown);
+  world.schedule(world.now() + takes, &process_, [this] {
+    const Loop::Task task = std::move(queue_.front().task);
+    queue_.pop_front();
+    if (!queue_.empty()) begin_next();
+    task();
+  });
 }
 
 void SimDisk::enqueue_change(const std::string& path, uint64_t bytes, std::function<std::error_code()> change,

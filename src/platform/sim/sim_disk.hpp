@@ -1,6 +1,8 @@
 // The Disk of a simulated process: operations on its machine's Drive, each taking a drawn time.
 #pragma once
 
+#include <deque>
+
 #include "platform/disk.hpp"
 #include "platform/loop.hpp"
 
@@ -26,13 +28,19 @@ class SimDisk final : public Disk {
   uint64_t free_bytes() const override;
 
  private:
+  struct Operation {
+    uint64_t bytes;
+    Loop::Task task;
+  };
+
   void enqueue(uint64_t bytes, Loop::Task task);
+  void begin_next();
   void enqueue_change(const std::string& path, uint64_t bytes, std::function<std::error_code()> change,
                       Done done);
 
   Process& process_;
   Drive& drive_;
-  Duration busy_until_{};
+  std::deque<Operation> queue_;
 };
 
 }  // namespace halo::sim
