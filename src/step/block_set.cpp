@@ -7,9 +7,14 @@
 namespace halo {
 namespace {
 
-// The most whose surroundings, pair sums and index still fit a second-level cache of a megabyte.
-constexpr double default_block_agents = 8192;
 constexpr double fewest_agents_worth_a_thread = 512;
+
+/// A block's surroundings should fit a second-level cache, but a smaller block has more ghosts per agent.
+double default_block_agents(const World& world) {
+  const bool wide =
+      std::ranges::any_of(world.kinds, [](const Schema& kind) { return kind.visible_bytes >= 32; });
+  return wide ? 4096 : 8192;
+}
 
 }  // namespace
 
@@ -33,9 +38,10 @@ uint64_t BlockSet::agents() const {
 
 double BlockSet::target_agents() const {
   if (block_agents_ != 0) return static_cast<double>(block_agents_);
-  if (threads_ == 1) return default_block_agents;
+  const double most = default_block_agents(model_.world);
+  if (threads_ == 1) return most;
   const double shared_out = static_cast<double>(agents()) / static_cast<double>(4 * threads_);
-  return std::clamp(shared_out, fewest_agents_worth_a_thread, default_block_agents);
+  return std::clamp(shared_out, fewest_agents_worth_a_thread, most);
 }
 
 bool BlockSet::overfull() const {
