@@ -68,7 +68,8 @@ def nodes(seed: int) -> str:
     step_s = result.done["mean_step_s"]
     return (
         f"{against_separate_runs(result, 8, seed)}; codec {step_s['codec'] / step_s['total']:.1%}, "
-        f"waiting {step_s['waiting'] / step_s['total']:.1%}, {result.done['halo_bytes_per_ghost']:.2f} B a ghost"
+        f"waiting {step_s['waiting'] / step_s['total']:.1%}, "
+        f"{result.done['halo_bytes_per_ghost']:.2f} B a ghost"
     )
 
 
@@ -131,7 +132,7 @@ def resident_bytes(process: int, field: str) -> list[int]:
 
 
 def watch(arguments: str, sample) -> tuple[list, dict]:
-    """Runs spheres. Returns (step, sample(process, folder)) for each report of progress, and the last event."""
+    """Runs spheres. Returns (step, sample(process, folder)) for each progress event, and the last."""
     samples = []
     with scratch() as folder:
         command = [HALO, "run", "spheres", *arguments.split(), "--threads=1", f"--dir={folder}/run", "--json"]
@@ -148,9 +149,12 @@ def watch(arguments: str, sample) -> tuple[list, dict]:
 def memory(seed: int) -> str:
     """Peak resident bytes for each of 2 million 256-byte agents, before the first save and after two."""
     samples, done = watch(
-        f"--seed {seed} --steps 250 --save-every 100", lambda process, _: max(resident_bytes(process, "VmHWM"))
+        f"--seed {seed} --steps 250 --save-every 100",
+        lambda process, _: max(resident_bytes(process, "VmHWM")),
     )
-    stepping, saving = (max(peak for step, peak in samples if step < end) / done["agents"] for end in (90, 251))
+    stepping, saving = (
+        max(peak for step, peak in samples if step < end) / done["agents"] for end in (90, 251)
+    )
     return f"{stepping:.0f} B an agent while stepping, {saving:.0f} during a save"
 
 
@@ -165,7 +169,8 @@ def endurance(seed: int) -> str:
     samples, _ = watch(f"--seed {seed} --steps 20000 --save-every 500 --nodes 8 --set side=48", sample)
     fifths = [[used for step, used in samples if step // 4000 == fifth] for fifth in range(5)]
     return "; ".join(
-        f"{name} MB " + " ".join(f"{sorted(used[which] for used in fifth)[len(fifth) // 2] / 1e6:.0f}" for fifth in fifths)
+        f"{name} MB "
+        + " ".join(f"{sorted(used[which] for used in fifth)[len(fifth) // 2] / 1e6:.0f}" for fifth in fifths)
         for which, name in enumerate(("median memory", "median disk"))
     )
 
