@@ -11,6 +11,7 @@
 #include <system_error>
 
 #include "base/checksum.hpp"
+#include "base/scratch_folder.hpp"
 #include "model/files.hpp"
 #include "model/installation.hpp"
 #include "model/purity.hpp"
@@ -62,30 +63,14 @@ fs::path cache_folder() {
   throw BadInput("there is nowhere to keep its plug-in: set HALO_CACHE to a folder");
 }
 
-/// Removed with all that it holds.
-class Scratch {
- public:
-  explicit Scratch(const fs::path& parent) {
-    std::error_code ignored;
-    fs::create_directories(parent, ignored);
-    std::string name = parent / "building-XXXXXX";
-    if (mkdtemp(name.data()) == nullptr) {
-      throw BadInput(fmt::format("cannot write in {}: set HALO_CACHE to another folder", parent.string()));
-    }
-    folder_ = name;
+ScratchFolder scratch_in(const fs::path& cache) {
+  try {
+    fs::create_directories(cache);
+    return ScratchFolder(cache);
+  } catch (const std::system_error&) {
+    throw BadInput(fmt::format("cannot write in {}: set HALO_CACHE to another folder", cache.string()));
   }
-  Scratch(const Scratch&) = delete;
-  Scratch& operator=(const Scratch&) = delete;
-  ~Scratch() {
-    std::error_code ignored;
-    fs::remove_all(folder_, ignored);
-  }
-
-  fs::path operator/(const char* name) const { return folder_ / name; }
-
- private:
-  fs::path folder_;
-};
+}
 
 /// An optimiser folds exp(1.0) and inlines distributions, so purity is judged on a build that does neither.
 void build_probe(const fs::path& text, const fs::path& object) {
@@ -103,7 +88,7 @@ void build_plugin(const fs::path& text, const fs::path& plugin) {
 
 fs::path compile_model(const fs::path& source) {
   const fs::path cache = cache_folder();
-  const Scratch scratch(cache);
+  const ScratchFolder scratch = scratch_in(cache);
 
   // The very text that names the cache's entry is compiled, so an edit meanwhile cannot poison it.
   const fs::path text = scratch / "model.ii";

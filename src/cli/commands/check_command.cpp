@@ -2,9 +2,8 @@
 #include <fmt/format.h>
 
 #include <csignal>
-#include <cstdlib>
-#include <system_error>
 
+#include "base/scratch_folder.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/connection.hpp"
 #include "cli/local/local_cluster.hpp"
@@ -32,23 +31,6 @@ std::vector<Trial> trials() {
 struct CheckOptions {
   ScenarioOptions scenario{.seed = 1, .steps = 20, .save_every = 1};
   uint64_t most_agents = 200000;
-};
-
-class ScratchFolder {
- public:
-  ScratchFolder() : path_(std::filesystem::temp_directory_path() / "halo-check-XXXXXX") {
-    if (mkdtemp(path_.data()) == nullptr) throw std::system_error(errno, std::generic_category(), path_);
-  }
-  ScratchFolder(const ScratchFolder&) = delete;
-  ~ScratchFolder() {
-    std::error_code ignored;
-    std::filesystem::remove_all(path_, ignored);
-  }
-
-  const std::string& path() const { return path_; }
-
- private:
-  std::string path_;
 };
 
 /// The digest of each state, from the first.

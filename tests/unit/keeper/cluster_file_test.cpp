@@ -5,7 +5,7 @@
 #include <fstream>
 
 #include "base/error.hpp"
-#include "unit/keeper/scratch_folder.hpp"
+#include "base/scratch_folder.hpp"
 
 namespace halo {
 namespace {
@@ -17,10 +17,10 @@ TEST(ClusterFile, ReadsWhatInitWrote) {
   const ScratchFolder scratch;
   const ClusterPlan plan{
       .nodes = {"a:1", "a:2", "[::1]:3", "d:4"}, .etcd = {100, 101}, .encrypt_bulk = false};
-  const ClusterFile written = init_cluster(plan, scratch.path / "cluster.toml");
-  const ClusterFile file = read_cluster_file(scratch.path / "cluster.toml");
+  const ClusterFile written = init_cluster(plan, scratch / "cluster.toml");
+  const ClusterFile file = read_cluster_file(scratch / "cluster.toml");
   EXPECT_EQ(file.identity, written.identity);
-  EXPECT_EQ(file.keys, scratch.path / "keys");
+  EXPECT_EQ(file.keys, scratch / "keys");
   EXPECT_EQ(file.etcd_members, 3U);
   EXPECT_FALSE(file.encrypt_bulk);
   ASSERT_EQ(file.keepers.size(), 3U);
@@ -31,14 +31,14 @@ TEST(ClusterFile, ReadsWhatInitWrote) {
 
 TEST(ClusterFile, TwoNodesRunOneMember) {
   const ScratchFolder scratch;
-  EXPECT_EQ(init_cluster({.nodes = {"a:1", "b:1"}}, scratch.path / "cluster.toml").etcd_members, 1U);
+  EXPECT_EQ(init_cluster({.nodes = {"a:1", "b:1"}}, scratch / "cluster.toml").etcd_members, 1U);
 }
 
 TEST(ClusterFile, InitReplacesNeitherFileNorKeys) {
   const ScratchFolder scratch;
-  init_cluster({.nodes = {"a:1"}}, scratch.path / "cluster.toml");
-  EXPECT_THROW(init_cluster({.nodes = {"a:1"}}, scratch.path / "cluster.toml"), BadInput);
-  EXPECT_THROW(init_cluster({.nodes = {"a:1"}}, scratch.path / "other.toml"), BadInput);
+  init_cluster({.nodes = {"a:1"}}, scratch / "cluster.toml");
+  EXPECT_THROW(init_cluster({.nodes = {"a:1"}}, scratch / "cluster.toml"), BadInput);
+  EXPECT_THROW(init_cluster({.nodes = {"a:1"}}, scratch / "other.toml"), BadInput);
 }
 
 TEST(ClusterFile, MistakesAreNamed) {
@@ -55,8 +55,8 @@ TEST(ClusterFile, MistakesAreNamed) {
       {"identity = 'x'\n[[keeper]]\naddress = 'a:70000'", "HOST:PORT"},
   };
   for (const auto& [text, complaint] : cases) {
-    std::ofstream(scratch.path / "cluster.toml") << text;
-    EXPECT_THAT([&] { read_cluster_file(scratch.path / "cluster.toml"); },
+    std::ofstream(scratch / "cluster.toml") << text;
+    EXPECT_THAT([&] { read_cluster_file(scratch / "cluster.toml"); },
                 ThrowsMessage<BadInput>(HasSubstr(complaint)));
   }
 }

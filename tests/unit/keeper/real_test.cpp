@@ -5,12 +5,12 @@
 #include <algorithm>
 #include <fstream>
 
+#include "base/scratch_folder.hpp"
 #include "keeper/keepers.hpp"
 #include "keeper/protocol/record.hpp"
 #include "platform/real/etcd_store.hpp"
 #include "platform/real/real_disk.hpp"
 #include "platform/real/tcp_network.hpp"
-#include "unit/keeper/scratch_folder.hpp"
 
 namespace halo {
 namespace {
@@ -31,16 +31,16 @@ class RealKeepers : public testing::Test {
   };
 
   void choose_addresses(size_t count) {
-    fs::create_directories(scratch_.path / "trial");
-    const Keys keys = generate_keys(scratch_.path / "trial");
+    fs::create_directories(scratch_ / "trial");
+    const Keys keys = generate_keys(scratch_ / "trial");
     std::vector<std::unique_ptr<TcpNetwork>> holders;
     addresses_.clear();
     for (size_t i = 0; i < count; ++i) {
       holders.push_back(std::make_unique<TcpNetwork>(loop_, TcpNetwork::Options{keys, "127.0.0.1:0"}));
       addresses_.push_back(holders.back()->address());
-      if (i == folders_.size()) folders_.push_back(scratch_.path / std::to_string(i));
+      if (i == folders_.size()) folders_.push_back(scratch_ / std::to_string(i));
     }
-    fs::remove_all(scratch_.path / "trial");
+    fs::remove_all(scratch_ / "trial");
   }
 
   void begin(size_t count) {
@@ -118,7 +118,7 @@ class RealKeepers : public testing::Test {
     return tickets;
   }
 
-  fs::path file_path() const { return scratch_.path / "cluster.toml"; }
+  fs::path file_path() const { return scratch_ / "cluster.toml"; }
 
   ScratchFolder scratch_;
   RealLoop loop_;
@@ -145,10 +145,10 @@ TEST_F(RealKeepers, MembersAreReplacedWithoutANewGeneration) {
 TEST_F(RealKeepers, AnchorOutlivesTheLossOfAllMembersAndAnOldDisk) {
   begin(3);
   ASSERT_TRUE(announce(0, "old"));
-  fs::copy(folders_[1] / keeping::saved_path, scratch_.path / "old");
+  fs::copy(folders_[1] / keeping::saved_path, scratch_ / "old");
   ASSERT_TRUE(announce(0, "new"));
   nodes_.clear();
-  fs::rename(scratch_.path / "old", folders_[1] / keeping::saved_path);
+  fs::rename(scratch_ / "old", folders_[1] / keeping::saved_path);
   start_all();
   for (auto& [i, node] : nodes_) EXPECT_EQ(node.carried.value, "new");
 
@@ -189,7 +189,7 @@ TEST_F(RealKeepers, FolderOfAnotherClusterIsRefused) {
   begin(1);
   nodes_.clear();
   fs::remove(file_path());
-  fs::remove_all(scratch_.path / keys_folder);
+  fs::remove_all(scratch_ / keys_folder);
   init_cluster({.nodes = addresses_}, file_path());
   start(0);
   ASSERT_TRUE(eventually([&] { return !nodes_[0].waiting.empty(); }));

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/scratch_folder.hpp"
 #include "model/files.hpp"
 #include "output/archive.hpp"
 #include "output/import/import.hpp"
@@ -11,17 +12,6 @@
 #include "support/sample_state.hpp"
 
 namespace halo {
-
-class Scratch {
- public:
-  Scratch() { HALO_CHECK(mkdtemp(path_.data()) != nullptr); }
-  Scratch(const Scratch&) = delete;
-  ~Scratch() { std::filesystem::remove_all(path_); }
-  std::filesystem::path operator/(const std::string& name) const { return path_ + "/" + name; }
-
- private:
-  std::string path_ = std::filesystem::temp_directory_path() / "halo-output-XXXXXX";
-};
 
 /// Saves a state of medley, cut into `slabs` parcels.
 inline SavedRun archived(const std::filesystem::path& folder, const medley::Case& one,

@@ -31,7 +31,7 @@ class Diff : public testing::Test {
     return compare(*first, first->state(), second, second.state(), workers);
   }
 
-  Scratch scratch;
+  ScratchFolder scratch;
   medley::Case one;
   ModelPtr model = one.load();
   Bytes bytes;

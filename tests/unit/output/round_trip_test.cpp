@@ -9,7 +9,7 @@ class RoundTrip : public testing::TestWithParam<medley::Case> {};
 
 TEST_P(RoundTrip, KeepsEveryBit) {
   const medley::Case& one = GetParam();
-  const Scratch scratch;
+  const ScratchFolder scratch;
   const ModelPtr model = one.load();
   Reference original(model, 3);
   run_case(original, one);

@@ -31,14 +31,7 @@ pid_t spawn(std::vector<std::string> words) {
 
 }  // namespace
 
-RealRig::RealRig() {
-  std::string name = std::filesystem::temp_directory_path() / "halo-platform-XXXXXX";
-  HALO_CHECK(::mkdtemp(name.data()) != nullptr);
-  folder = name;
-  keys = generate_keys(folder / "keys");
-}
-
-RealRig::~RealRig() { std::filesystem::remove_all(folder); }
+RealRig::RealRig() : keys(generate_keys(folder / "keys")) {}
 
 bool RealRig::run_until(const std::function<bool()>& done, Duration limit) {
   const Duration end = loop_.now() + limit;

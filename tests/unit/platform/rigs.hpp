@@ -6,6 +6,7 @@
 
 #include <filesystem>
 
+#include "base/scratch_folder.hpp"
 #include "platform/real/etcd_store.hpp"
 #include "platform/real/real_disk.hpp"
 #include "platform/real/tcp_network.hpp"
@@ -56,11 +57,10 @@ class SimRig : public Rig {
 class RealRig : public Rig {
  public:
   RealRig();
-  ~RealRig() override;
   RealLoop& loop() override { return loop_; }
   bool run_until(const std::function<bool()>& done, Duration limit = 60s) override;
 
-  std::filesystem::path folder;
+  ScratchFolder folder;
   Keys keys;
 
  private:
