@@ -4,6 +4,7 @@ import atexit
 import contextlib
 import json
 import os
+import re
 import shutil
 import subprocess
 import tempfile
@@ -30,9 +31,16 @@ def find_halo() -> str:
     raise HaloError("cannot find the halo command; run scripts/build, and put build/bin on the PATH")
 
 
+def advice_in(errors: str) -> str:
+    """The command's complaint, without the remarks before it, and without what only a shell's user needs."""
+    complaint = re.split(r"^halo: ", errors, maxsplit=1, flags=re.MULTILINE)[-1]
+    complaint = complaint.removesuffix("Run with --help for more information.").rstrip()
+    return re.sub(r"^--([a-z-]+)", lambda option: option[1].replace("-", "_"), complaint)
+
+
 def failure(code: int, errors: str) -> HaloError:
-    kind = BadInput if code == BAD_INPUT_CODE else RunFailed
-    return kind(errors.strip() or f"halo ended with code {code}")
+    errors = errors.strip() or f"halo ended with code {code}"
+    return BadInput(advice_in(errors)) if code == BAD_INPUT_CODE else RunFailed(errors)
 
 
 def call(*arguments: str) -> str:

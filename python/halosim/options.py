@@ -68,6 +68,8 @@ def option_flags(options: Options) -> list[str]:
 
 def scenario_flags(model: PathLike, seed: int, steps: int, parameters: Parameters | None) -> list[str]:
     """All that decides a result, but for a first state."""
+    if not isinstance(model, str | os.PathLike):
+        raise BadInput(f"model must be a shipped model's name or the path of a file, not {model!r}")
     if not isinstance(parameters, Mapping | None):
         raise BadInput(f"parameters must be a dict, such as {{'scale': 2}}, not {parameters!r}")
     settings = [

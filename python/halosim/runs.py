@@ -49,7 +49,10 @@ def box_numbers(box: ArrayLike | None) -> list[float] | None:
         corners = np.asarray(box, dtype=float)
         if corners.shape == (2, 3) and (corners[0] < corners[1]).all():
             return list(corners.flat)
-    raise BadInput(f"box must be a low and a high corner, such as ((0, 0, 0), (10, 10, 10)), not {box!r}")
+    raise BadInput(
+        f"box must be a low and a high corner, such as ((0, 0, 0), (10, 10, 10)), not {box!r}; "
+        "the second must be higher on all three axes, even in a flat world"
+    )
 
 
 class Run:

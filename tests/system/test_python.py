@@ -130,6 +130,7 @@ def test_a_grid_is_indexed_by_x_then_y_then_z(cortex):
         (lambda run: run.agents("Soma", fields=["colour"]), "no field 'colour'; choose from"),
         (lambda run: run.agents("Soma", step=80), "40, 120"),
         (lambda run: run.agents("Soma", box=(0, 10)), "a low and a high corner"),
+        (lambda run: run.agents("Soma", box=((0, 0, 0), (9, 9, 0))), "higher on all three axes"),
         (lambda run: run.agents("Soma", sample=2), "at most 1"),
         (lambda run: run.grid("scent"), "no grid 'scent'; the model has cue"),
     ],
@@ -143,7 +144,9 @@ def test_a_bad_question_gets_advice(cortex, read, advice):
     ("wrong", "advice"),
     [
         ({"model": "epidemics"}, "epidemic"),
-        ({"seed": -1}, "seed"),
+        ({"model": None}, "a shipped model's name"),
+        ({"seed": -1}, "^seed: must be a whole number .*'-1'$"),
+        ({"save_every": -1}, "^save_every: must be"),
         ({"seed": None}, "seed"),
         ({"parameters": {"infektion": 0.1}}, "did you mean 'infection'"),
         ({"parameters": {"infection": 2}}, "from 0 to 1"),
@@ -154,6 +157,7 @@ def test_a_bad_question_gets_advice(cortex, read, advice):
         ({"first_state": halosim.FirstState({"Person": {"position": [[1, 2]]}})}, "needs 3"),
         ({"first_state": halosim.FirstState({"Person": {"health": ["ill"]}})}, "must hold numbers"),
         ({"first_state": halosim.FirstState({"Cow": {"position": [[1, 2, 3]]}})}, "has only: Person"),
+        ({"first_state": halosim.FirstState({"Person": {"position": [[-1, 2, 3]]}})}, "^[^\n]*x is -1"),
     ],
     ids=str,
 )
