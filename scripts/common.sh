@@ -4,7 +4,14 @@ set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
 as_root() {
-  if [[ $EUID == 0 ]]; then "$@"; else sudo "$@"; fi
+  if [[ $EUID == 0 ]]; then
+    "$@"
+  elif command -v sudo >/dev/null; then
+    sudo "$@"
+  else
+    echo "That needs root, and there is no sudo. Have root install the packages, and then run this again." >&2
+    return 1
+  fi
 }
 
 apt_get() {
@@ -22,7 +29,7 @@ install_missing() {
     [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) == installed ]] || missing+=("$package")
   done
   ((${#missing[@]})) || return 0
-  echo "Installing ${missing[*]}" >&2
+  echo "Installing, which may take some minutes: ${missing[*]}" >&2
   apt_get update
   apt_get install -y --no-install-recommends "${missing[@]}" >/dev/null
 }
