@@ -65,6 +65,10 @@ class History:
         """The latest step that anybody had been told was saved."""
         return max((claim.step for claim in self.claims[run] if claim.time < time), default=0)
 
+    def first_heard(self, run, step):
+        """When anybody was first told that this step, or a later one, was saved."""
+        return min((claim.time for claim in self.claims[run] if claim.step >= step), default=float("inf"))
+
     def met_no_fault(self, call):
         """Whether the fault driver knew the cluster to be whole for all the time that the call took."""
         entries = self.record.entries

@@ -26,7 +26,7 @@ def make_switch(scratch):
         run("mount", "-t", "tmpfs", "scratch", folder)
     run("ip", "link", "set", "dev", "lo", "up")
     run("ip", "link", "add", "name", "switch", "up", "type", "bridge")
-    run("ip", "address", "add", "10.77.0.254/24", "dev", "switch")
+    run("ip", "address", "add", "10.99.0.254/24", "dev", "switch")
 
 
 class Disk:
@@ -95,7 +95,7 @@ def flip_a_bit(path, random):
 
 class Machine:
     def __init__(self, index, halo, scratch, folder):
-        self.name, self.ip = f"m{index}", f"10.77.0.{index + 1}"
+        self.name, self.ip = f"m{index}", f"10.99.0.{index + 1}"
         self.address = f"{self.ip}:7400"
         self.inside = ["nsenter", f"--net=/run/netns/{self.name}"]
         self.disk = Disk(scratch / self.name)

@@ -9,7 +9,6 @@ import parade
 from history import rows
 
 CHECKS = []
-HEARING_S = 3  # a watcher may hear of a recovery this long after the cluster is whole again
 
 
 def check(function):
@@ -162,20 +161,22 @@ def no_answer_is_stale(history):
 def rollbacks_stop_at_the_last_saved_step(history):
     """Only the loss of two nodes may take a run further back, so this needs a fault driver's entries."""
     entries = history.record.entries
-    for call, time, event, saved in deep_rollbacks(history) if entries["fault"] else ():
-        whole = max((entry["t"] for entry in entries["whole"] if entry["t"] < time - HEARING_S), default=0)
-        if not any(fault["victims"] > 1 and whole < fault["t"] < time for fault in entries["fault"]):
-            yield f"{call}: {event} at {time:.1f} s, after step {saved} was announced"
+    for run, saved, recovery in deep_rollbacks(history) if entries["fault"] else ():
+        since, until = history.first_heard(run, saved), history.first_heard(run, saved + 1)
+        whole = max((entry["t"] for entry in entries["whole"] if entry["t"] < since), default=0)
+        if not any(fault["victims"] > 1 and whole < fault["t"] < until for fault in entries["fault"]):
+            yield f"{run}: {recovery}, after step {saved} was announced at {since:.1f} s"
 
 
 def deep_rollbacks(history):
+    """From the histories that are read at the end, since `--from` leaves out rollbacks to before its step."""
     for call in history.watches:
-        saved = int(call.option("--from", 1)) - 1  # this watcher starts just after the last step that it saw
-        for time, event in call.lines if call.client == "steady watcher" else ():
-            if event.get("event") == "saved":
+        saved = 0
+        for event in call.events("saved", "recovery") if call.client == "auditor" else ():
+            if event["event"] == "saved":
                 saved = event["step"]
-            elif event.get("event") == "recovery" and event["from_step"] < saved:
-                yield call, time, event, saved
+            elif event["from_step"] < saved:
+                yield call.run, saved, event
 
 
 @check
