@@ -1,0 +1,43 @@
+#include "cluster/coordinator/registry.hpp"
+
+#include <gtest/gtest.h>
+
+#include "cluster/timing.hpp"
+#include "keeper/fixed_keeper.hpp"
+#include "platform/sim/store_service.hpp"
+#include "platform/sim/world.hpp"
+
+namespace halo {
+namespace {
+
+/// In a whole cluster a coordinator nearly always hears of its successor first, so no scenario gets here.
+TEST(Registry, ACoordinatorThatHasNotHeardOfItsSuccessorChangesNothing) {
+  sim::World world(1);
+  sim::Process& process = world.add_client("coordinator").process();
+  StoreState& store = world.newest_store().state();
+  const auto elect = [&] { return store.commit({.puts = {{coordinator_key, "somebody"}}}).revision; };
+  wire::Term term;
+  term.set_revision(elect());
+
+  Vault vault(process.loop(), process.network(), nullptr, {});
+  ModelCache models(nullptr);
+  const std::string no_trouble;
+  const Services services{"coordinator", process.loop(), process.network(), vault, models, no_trouble};
+  FixedKeeper keeper(process.loop(), process.store());
+  Registry registry(services, {process.store(), keeper, term, ""}, [] {});
+  const auto is_settled = [&] { return registry.idle() || registry.deposed(); };
+  const auto begin_epoch = [&](uint64_t epoch) {
+    registry.change([&](Record& record) { record.set_epoch(epoch); });
+    return world.run_until(is_settled, 10s);
+  };
+  ASSERT_TRUE(world.run_until(is_settled, 10s));
+  ASSERT_TRUE(begin_epoch(1));
+
+  elect();
+  ASSERT_TRUE(begin_epoch(2));
+  EXPECT_TRUE(registry.deposed());
+  EXPECT_EQ(decode_record(store.list(record_key).entries.at(0).value).epoch(), 1);
+}
+
+}  // namespace
+}  // namespace halo
