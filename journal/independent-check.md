@@ -1,0 +1,108 @@
+# The independent check
+
+Tests that are written with the code share its blind spots. So [the promises](../docs/promises.md) were listed,
+and `tests/promises/` was written, from the documents alone. The source was first read after the first campaign
+had begun, to [plant bugs](planted-bugs.md). Some kinds of fault were added later, and one check was repaired.
+
+## How it works, and why
+
+- **Recording is apart from checking.** A record can be checked again when a check improves, and the recorder
+  also runs against real machines whose faults come from elsewhere.
+- **Each machine has an ext4 disk of its own**, on a loop device. Killing a process loses nothing that it wrote,
+  so it cannot show a missing sync. Shutting the file system down without flushing does.
+- **Faults come in episodes**, each within what [faults.md](../docs/faults.md) says is survived, and the cluster
+  must be whole again before the next. So any loss is a violation, and nothing has to be explained away.
+- **Ten clusters of five run side by side**, because a fault mostly waits for timers.
+
+## The campaigns
+
+    tests/promises/campaign.py --out FOLDER --seed SEED
+
+All three ran on 32 cores that other work kept at a load of about 70 to 190. Each took about 40 core-minutes.
+
+| | First | Second | Third |
+| --- | --- | --- | --- |
+| Commit | f4475d8 | 3dc685c | 66b46e1 |
+| Seed | 101 | 1 | 11 |
+| Minutes | 9.1 | 8.0 | 7.7 |
+| **Faults** | 328 | 327 | 330 |
+| Node killed | 17 | 49 | 40 |
+| etcd killed | 18 | 15 | 9 |
+| Paused | 18 | 12 | 30 |
+| Power cut on one machine | 15 | 11 | 13 |
+| Power cut everywhere | 27 | 50 | 44 |
+| One machine stays away after that | 6 | 7 | 6 |
+| Cut off | 18 | 11 | 31 |
+| Cut off one way | 37 | 24 | 22 |
+| One link broken | 20 | 11 | 11 |
+| Split two against three | 27 | 14 | 15 |
+| 2 to 30% of packets lost | 15 | 12 | 11 |
+| Old disk | 24 | 40 | 31 |
+| Empty disk | 26 | 21 | 22 |
+| A bit flipped in every file, then a restart | 20 | 17 | 18 |
+| A bit flipped in every piece, while running | 19 | 14 | 12 |
+| Full disk | 16 | 15 | 10 |
+| Drained | 5 | 4 | 5 |
+| Of all those, on the coordinator | 141 | 142 | 160 |
+| At an announcement | 42 | 38 | 71 |
+| In a save | 40 | 35 | 36 |
+| Amid hand-overs | 10 | 8 | 7 |
+| Just after a `recovery` event | 8 | 3 | 3 |
+| Runs | 98 | 85 | 99 |
+| Saved steps | 3,606 | 3,435 | 3,946 |
+| Digests compared | 44,358 | 38,964 | 38,197 |
+| Readings of the disks | 51 | 58 | 55 |
+| Tries without the key | 670 | 605 | 675 |
+| **Violations** | 4, all of the first finding below | 0 | 0 |
+
+No campaign saw a wrong bit, a lost or repeated step, a stale answer, a stall or a crash.
+
+## What was found
+
+Trial runs found these. All are fixed, and the first two are in [bugs.md](bugs.md).
+
+1. During a drain, `halo verify` reported one copy and exited with 0. There were two, and it counted wrongly.
+2. With no fault, `halo verify` said that no copy of a step could be read, just after a `halo stop --now`.
+   `a_whole_cluster_can_read_its_saves` was added for it.
+3. The `model_hash` of `submitted` was the end of a file's name, and not the hash.
+
+The documents left these out, and now say them:
+
+- Absent machines are waited for, for 30 s, before their pieces are recomputed.
+- `watch --from` also leaves out recoveries from earlier steps.
+- `intact: false` from `verify` may only mean that a piece's holders are down.
+- A run's status has no `saved_step` before the first save; the names of its phases; that a cluster works on one
+  run at a time; that a drained node stays idle until it is restarted.
+
+Both new models were written from [api.md](../docs/api.md), and compiled and agreed with the reference at the
+first try. So did the reader of pieces with [the format](../docs/checkpoint-format.md).
+
+## Mistakes in the check itself
+
+- **One check could hardly fail.** It looked for rollbacks past a saved step in the streams of watchers that used
+  `--from`, which hides most of them. We noticed because it counted none after 27 partitions. It now reads the
+  whole history. All three records were checked again with it, and every such rollback followed the loss of two
+  machines.
+- halo's own client hangs up on a server with another key, so its failure says nothing about the server. A plain
+  TLS client now knocks with no key, a wrong one and the right one.
+- Two planted bugs got past the first kinds of fault: see [planted-bugs.md](planted-bugs.md).
+
+## What it does not show
+
+- The seed decides the faults, not the scheduling, so a campaign does not replay. The simulation does.
+- Hand-overs cannot be seen from outside. "Amid hand-overs" means in a run with a new layout every third step.
+- The runs have a few thousand agents, and the disks are in memory. The network loses packets but delays none.
+- Faults beyond the documented limits, and `halo cluster recover`, are left to the other tests.
+
+## Fault tests that were changed
+
+Each was read by someone who had not written the change.
+
+| Change | As strict? |
+| --- | --- |
+| The vault's old-disk test uses `verify()` for the removed `audit()` | Yes. It asserts the same, and reads more |
+| The vault's corruption test no longer asserts that a hook was called | Yes. The hook is gone, and the inventory is still checked |
+| `test_clocks_need_not_agree` has its own clock shim in place of libfaketime | Yes. The skews are the same, the monotonic clock is skewed too, and it checks that the skew took hold |
+| Variants of the tests on real processes moved behind `--long` | None was changed or lost, but a full check now needs `--long` |
+| The simulation's audit counts a copy as harmed when an operation on it was made to fail | Yes. Only the new fault does that, and never to the last copy |
+| The simulation calls the operator when a cluster waits for a destroyed machine | **No.** Any second fault excused the wait, even with the four or five witnesses that must go on. It now also needs three witnesses or fewer. 4,000 schedules pass with that, and 31 of them call the operator |

@@ -1,0 +1,44 @@
+# Can the checks fail?
+
+A check that has never failed may be unable to. `tests/planted/` holds 13 bugs as patches.
+`tests/planted/plant.py SCRATCH` builds the engine once with each, and runs three kinds of check on it: the unit
+tests of five layers, 300 simulated schedules, and 24 faults on real processes
+([the independent check](independent-check.md)). A build with no patch passed all three.
+
+The table names the first unit test that failed, and the schedules that failed. It was made on one day's code,
+on a very busy machine, and each cell is one try.
+
+| Bug | Unit tests | Simulation | Real processes |
+| --- | --- | --- | --- |
+| 1. Announcing after one copy, and saying two | `Joining.AReaderCountsTheCopies…` | 298 | `announced_steps_are_on_two_disks` |
+| 2. No sync of a piece | `VaultFault.NoClaimIsFalse…` | 300 | `announced_steps_are_on_two_disks` |
+| 3. Accepting an old epoch | `Stepper.IgnoresAFrameOfAnotherEpoch` | **missed** | **missed** |
+| 4. Stepping on a missing halo | `Stepper.StallsRatherThanStep…` | 41 | missed at first; now `same_bits` |
+| 5. A stale delta base after a rollback | `AwkwardStates.EqualTheReference…` | 106 | `same_bits`, and five more |
+| 6. A migrant dropped in a hand-over | `…WhileRandomLayoutsChange` | 40 | `every_run_finishes` |
+| 7. A migrant doubled | The same | 40 | `every_run_finishes` |
+| 8. Trusting an old disk | `Quorum.AnyTwoShare…` | 1 | missed at first; now `no_answer_is_stale` |
+| 9. The real disk does not sync | `DiskContract.ReadsWhatWasWritten` | cannot see it | `announced_steps_are_on_two_disks` |
+| a. Announcing before the witnesses have the record | missed | 300 | `no_answer_is_stale`, and four more |
+| b. A deposed coordinator commits | missed at first; now `Registry.ACoordinatorThat…` | **missed** | **missed** |
+| c. Trusting a damaged piece | `VaultFault.EachCorruption…` | 12 | `every_run_finishes` |
+| d. Deleting a step that is kept | `Runs.OnlyTheLastAndTheKept…` | 70 | `a_whole_cluster_can_read_its_saves` |
+
+Every bug is now caught by something, and no kind of check catches all.
+
+## What the misses taught
+
+- **4.** The bug needs a halo that is late and then comes, from a node that is not dropped. Nearly all faults
+  lasted long enough to end the epoch, and the rollback hid the wrong step. The campaign now has pauses and
+  cuts of 0.7 to 2 s.
+- **8.** The campaign already brought back a stale majority, but in the record that we read it was hardly stale:
+  the three survivors were still waiting their 30 s for the other two when the power was cut. Now it waits until
+  they have saved steps.
+- **b escaped everything.** Our guess is that a coordinator hears of its successor, or loses its nodes, before
+  it has anything to commit. A new unit test replaces it behind its back.
+- **3** is caught by two unit tests only. Our guess, which we did not test, is that the next defence hides it:
+  frames are numbered on each link, so an old one looks like a lost one, and costs a rollback but no wrong bit.
+- **6 and 7** never reach a client. The engine's own ledger fails the run: "1000 agents, 100 births and 100
+  deaths became 999 agents".
+- **9** fails a unit test only by luck, because a sync of a missing file no longer fails. The check that is meant
+  for it is the power cut on real ext4.
