@@ -63,7 +63,7 @@ Trial runs found these. All are fixed, and the first two are in [bugs.md](bugs.m
 
 1. During a drain, `halo verify` reported one copy and exited with 0. There were two, and it counted wrongly.
 2. With no fault, `halo verify` said that no copy of a step could be read, just after a `halo stop --now`.
-   `a_whole_cluster_can_read_its_saves` was added for it.
+   `a_whole_cluster_can_read_its_saves` was added for it, too late for the first campaign.
 3. The `model_hash` of `submitted` was the end of a file's name, and not the hash.
 
 The documents left these out, and now say them:
@@ -81,8 +81,8 @@ first try. So did the reader of pieces with [the format](../docs/checkpoint-form
 
 - **One check could hardly fail.** It looked for rollbacks past a saved step in the streams of watchers that used
   `--from`, which hides most of them. We noticed because it counted none after 27 partitions. It now reads the
-  whole history. All three records were checked again with it, and every such rollback followed the loss of two
-  machines.
+  whole history. All three records were checked again with it, and each such rollback (0, 2 and 9) was in an
+  episode that may put several machines out of reach.
 - halo's own client hangs up on a server with another key, so its failure says nothing about the server. A plain
   TLS client now knocks with no key, a wrong one and the right one.
 - Two planted bugs got past the first kinds of fault: see [planted-bugs.md](planted-bugs.md).
