@@ -5,6 +5,7 @@
 #include <atomic>
 #include <csignal>
 #include <random>
+#include <tuple>
 
 #include "base/allocator.hpp"
 #include "cli/commands/commands.hpp"
@@ -34,6 +35,8 @@ std::atomic<Node*> running_node;
 /// The loop's thread lives on while this one sleeps, and tells the coordinator in which step it happened.
 void report_crash(int signal, siginfo_t* cause, void*) {
   const bool own_fault = cause->si_code > 0 || cause->si_pid == getpid();
+  constexpr std::string_view last_words = "halo: this node has crashed\n";
+  std::ignore = write(STDERR_FILENO, last_words.data(), last_words.size());
   if (Node* node = running_node; node != nullptr && own_fault && gettid() != getpid()) {
     node->note_crash();
     for (unsigned left = seconds_to_report_a_crash; left != 0;) left = sleep(left);
