@@ -132,7 +132,7 @@ void Copier::start(Copying& copying, const std::string& name, const vault_wire::
     sources->push_back({source.name(), source.address()});
   }
   const auto deliver = [&copying](Fetch::Item item, std::function<void()> freed) {
-    copying.early[item.number] = {{item.entry, std::move(item.bytes)}, std::move(freed)};
+    copying.early[item.number] = {StoredEntry{item.entry, std::move(item.bytes)}, std::move(freed)};
     while (auto next = copying.early.extract(copying.next_entry)) {
       copying.upload->add(std::move(next.mapped().first), std::move(next.mapped().second));
       ++copying.next_entry;

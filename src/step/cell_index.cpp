@@ -13,7 +13,8 @@ double cells_along(const Window& window, size_t axis, double side) {
 }  // namespace
 
 void sum_before(std::span<uint32_t> counts) {
-  using Four = uint32_t __attribute__((vector_size(16), aligned(4), may_alias));
+  using Four [[gnu::vector_size(16), gnu::aligned(4), gnu::may_alias]] = uint32_t;
+  static_assert(alignof(Four) == 4);
   const Four none{};
   Four total{};
   for (size_t at = 0; at + 4 <= counts.size(); at += 4) {

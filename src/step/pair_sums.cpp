@@ -5,8 +5,9 @@
 namespace halo {
 namespace {
 
-using Doubles = double __attribute__((vector_size(32), aligned(8), may_alias));
-using Longs = int64_t __attribute__((vector_size(32), aligned(8), may_alias));
+using Doubles [[gnu::vector_size(32), gnu::aligned(8), gnu::may_alias]] = double;
+using Longs [[gnu::vector_size(32), gnu::aligned(8), gnu::may_alias]] = int64_t;
+static_assert(alignof(Doubles) == 8 && alignof(Longs) == 8);
 
 }  // namespace
 
