@@ -79,6 +79,27 @@ second version, on a busy machine. Small runs, so ghosts weigh more. Wall second
 | `cortex`, scale 0.3 | 4.92 / 0 / 60 | 3.06 / 0.04 / 69 | 4.04 / 0.02 / 112 | 3.03 / 0.04 / 69 |
 | `jumpers`, side 66 | 5.82 / 0 / 30 | 2.46 / 0.35 / 38 | 2.55 / 0.08 / 62 | 2.42 / 0.35 / 38 |
 
+## On real machines
+
+Rented one-core virtual machines, one run each. *Fixed* is the version after lesson 5. [scaling.md](scaling.md) tells
+why even `spheres` is uneven there.
+
+| Machines, model | Version | Step, ms | Imbalance: median, worst | Moves | GB moved |
+| --- | --- | --- | --- | --- | --- |
+| 27, `spheres` | before | 177 | 1.16, 1.78 | 1 | 0.6 |
+| 27, `tumour`, one at half speed, one added, one drained | before | 285 | 1.21, 1.99 | 17 | 16.4 |
+| 64, `spheres` | off | 228 | 1.68, 2.18 | | |
+| | before | 201 | 1.35, 2.13 | 1 | 4.2 |
+| 64, `cortex`, one destroyed | before | 185 | 1.40, 2.84 | 7 | 10.4 |
+| 216, `spheres` | off, with a save and a fault | 253 | 1.80, 2.02 | | |
+| | fixed | 223 | 1.54, 2.05 | 1 | 4.0 |
+| 215, `tumour`, tenfold in 400 steps | fixed | 247 | 1.39, 2.23 | 8 | 10.1 |
+| 8 of 8 cores, `spheres` | before | 289 | | 0 | |
+| | fixed | 225; 210 after the move | | 1 | |
+
+The toy was too kind: it has 1.11 for 216 machines, over 2,000 steps and with the noise left out. The tumour on 215 was
+more even than even `spheres`, with eight moves against one. So what is left comes from the machines, not from the growth.
+
 ## What went wrong
 
 1. **Surveys are not independent.** With noise that lasts 50 steps, the first filter soon felt sure and moved: 13.8 s

@@ -43,6 +43,10 @@ the same core and is not in it, which is why the wall time is the figure to read
 | **Bit-packed differences** | 1.42, 1.31 | 0.38, 0.34 | **13.6, 13.8** |
 | The same, with prediction | 3.31, 2.90 | 0.40, 0.35 | 13.7, 14.5 |
 
+In whole runs of `spheres` on 8 to 216 such machines, a ghost cost 6.9 to 7.2 bytes, with framing and migrants. Finding
+the border, encoding and decoding took 2.8 to 3.7 ms of a step of 143 to 223 ms. With all 256 bytes visible it was 13.6
+bytes, and 9 to 10 ms ([docs/scaling.md](../docs/scaling.md)).
+
 ## Inside the codec
 
 - **Eight columns at a time.** Subtracting and finding widths treats a row as vectors of eight words, so

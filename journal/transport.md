@@ -26,6 +26,20 @@ sending one message and receiving one.
 
 100 kB is about one face of a 2-million-agent region with the delta codec; 4 MB is a piece of a save.
 
+Between two rented one-core virtual machines, with 60,000-byte packets, after TLS was batched (see below). One run
+of each. The machines' tunnel runs on the same core and is not in the process's CPU, so read the round trips.
+
+| Message | | Asio, in the clear | Asio, TLS | UCX |
+| --- | --- | --- | --- | --- |
+| 1 kB | round trip, median | 0.71 ms | 0.72 ms | 0.71 ms |
+| | CPU | 11 us | 15 us | 12 us |
+| 100 kB | round trip, median | 1.8 ms | 1.9 ms | 4.8 ms |
+| | CPU per byte | 0.33 ns | 0.90 ns | 0.80 ns |
+| 4 MB | round trip, median | 41.7 ms | 42.5 ms | 42.4 ms |
+| | CPU per byte | 0.19 ns | 0.79 ns | 0.23 ns |
+
+In another round UCX could not connect ("Destination is unreachable"), and Asio's round trips were within 13% of these.
+
 ## When the peer goes away
 
 `run.sh faults`, with 1 kB messages in flight.
@@ -54,7 +68,7 @@ dear it will cost more than here. Encryption is therefore the default, and a clu
 the halo and bulk lanes. Those connections still begin with mutual TLS (SECURITY.md).
 
 **That warning came true.** On the real one-core machines, whose network charges for each packet as well
-as each byte, a 530 MB save took 9.2 s with TLS and 7.0 s in the clear. So Asio's stream now does only the
+as each byte, a 530 MB save took 9.2 s with TLS (8 machines) and 7.0 s in the clear (27). So Asio's stream now does only the
 handshake, and `TlsRecords` then seals and opens 256 KiB for each system call. The table above is from
 before. CPU per byte on loopback, side by side, on a machine that was very busy (load 170):
 
@@ -62,6 +76,8 @@ before. CPU per byte on loopback, side by side, on a machine that was very busy 
 | --- | --- | --- | --- |
 | 100 kB | 2.26 ns | 1.10 ns | 0.28 ns |
 | 4 MB | 2.45 ns | 1.82 ns | 0.65 ns |
+
+On 8 other real machines, a last save with batched TLS took 8.9 s. So the gain shows on loopback, and was not shown there.
 
 ## Smaller decisions
 
