@@ -162,12 +162,14 @@ def print_model(model: CostModel) -> None:
     threaded = CostModel(model.ghost_s / 8, model.spread, model.fixed_s)
     for machines in (8, 2000):
         ms = 1e3 * threaded.step_s(20e6, lone_s, machines)
-        print(f"  {machines} servers of 8 cores, 20 million agents and {ghosts(20e6):.0f} ghosts each: {ms:.0f} ms")
+        print(f"  {machines} servers of 8 cores, with {ghosts(20e6):.0f} ghosts each: {ms:.0f} ms")
 
 
 def draw_weak(axes, runs: list[Run]) -> None:
     machines = [run["machines"] for run in runs]
-    axes.loglog(machines, [lone_rate(run) / 1e9 for run in runs], "--", color="grey", label="sum of lone rates")
+    axes.loglog(
+        machines, [lone_rate(run) / 1e9 for run in runs], "--", color="grey", label="sum of lone rates"
+    )
     axes.loglog(machines, [rates(run)[0] / 1e9 for run in runs], "o-", label="measured, stepping only")
     for run in runs:
         rate = rates(run)[0]

@@ -33,6 +33,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [transport.md](transport.md) | Asio over TCP against UCX |
 | [plans-and-reports.md](plans-and-reports.md) | Plans go down a tree and reports up, and how far nodes may run ahead |
 | [balancing.md](balancing.md) | Moving the regions' boundaries only when the gain repays the move |
+| [scaling.md](scaling.md) | What limited each size of real cluster, and the wrong guess about jitter |
 
 ## Saves and faults
 

@@ -57,6 +57,29 @@ All three ran on 32 cores that other work kept at a load of about 70 to 190. Eac
 
 No campaign saw a wrong bit, a lost or repeated step, a stale answer, a stall or a crash.
 
+## On real machines
+
+The same recorder and checker, against 16 rented one-core virtual machines, with faults caused from outside them. The
+checks that need to know the faults say nothing here.
+
+| | First |
+| --- | --- |
+| Commit | Shortly before `v0.1.0` |
+| **Faults**, counting only those confirmed to have struck | 45 |
+| Power lost | 15 |
+| Lossy links | 7 |
+| Partitions | 7 |
+| Disks wiped | 6 |
+| Pauses | 5 |
+| The coordinator killed | 5 |
+| Runs | 22 |
+| Saved steps | 1,128 |
+| Recoveries | 40 |
+| Digests compared | 12,342 |
+| **Checks that held** | 19 of 19 |
+
+Faults in runs of 16 million agents and more, with their recovery times, are in [docs/scaling.md](../docs/scaling.md#faults).
+
 ## What was found
 
 Trial runs found these. All are fixed, and the first two are in [bugs.md](bugs.md).
