@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstring>
 
 namespace halo {
 namespace {
@@ -13,15 +14,16 @@ double cells_along(const Window& window, size_t axis, double side) {
 }  // namespace
 
 void sum_before(std::span<uint32_t> counts) {
-  using Four [[gnu::vector_size(16), gnu::aligned(4), gnu::may_alias]] = uint32_t;
-  static_assert(alignof(Four) == 4);
+  using Four [[gnu::vector_size(16)]] = uint32_t;
   const Four none{};
   Four total{};
   for (size_t at = 0; at + 4 <= counts.size(); at += 4) {
-    Four& four = *reinterpret_cast<Four*>(counts.data() + at);
+    Four four;
+    std::memcpy(&four, counts.data() + at, sizeof four);
     Four sums = four + __builtin_shufflevector(four, none, 4, 0, 1, 2);
     sums += __builtin_shufflevector(sums, none, 4, 4, 0, 1);
     four = total + sums - four;
+    std::memcpy(counts.data() + at, &four, sizeof four);
     total += __builtin_shufflevector(sums, none, 3, 3, 3, 3);
   }
 }

@@ -1,13 +1,22 @@
 #include "step/pair_sums.hpp"
 
 #include <algorithm>
+#include <cstring>
 
 namespace halo {
 namespace {
 
-using Doubles [[gnu::vector_size(32), gnu::aligned(8), gnu::may_alias]] = double;
-using Longs [[gnu::vector_size(32), gnu::aligned(8), gnu::may_alias]] = int64_t;
-static_assert(alignof(Doubles) == 8 && alignof(Longs) == 8);
+// Move these with memcpy: compilers disagree on how a vector type may be told that it is not aligned.
+using Doubles [[gnu::vector_size(32)]] = double;
+using Longs [[gnu::vector_size(32)]] = int64_t;
+static_assert(sizeof(Doubles) == sizeof(Point) && sizeof(Longs) == sizeof(detail::ExactSum));
+
+void add_to(detail::ExactSum& sum, const Longs& term) {
+  Longs total;
+  std::memcpy(&total, &sum, sizeof total);
+  total += term;
+  std::memcpy(static_cast<void*>(&sum), &total, sizeof total);
+}
 
 }  // namespace
 
@@ -96,10 +105,17 @@ void PairSums::add_batch(const Job& job, const uint32_t* self, const uint32_t* o
 
 // The few candidates that are not neighbours stay in the batch, at offset zero, and count for nothing.
 void PairSums::measure(const Job& job, const uint32_t* self, const uint32_t* other, size_t count) {
-  const auto* selves = reinterpret_cast<const Doubles*>(job.selves.points.data());
-  const auto* others = reinterpret_cast<const Doubles*>(job.others.points.data());
-  auto* differences = reinterpret_cast<Doubles*>(differences_.data());
-  for (size_t i = 0; i < count; ++i) differences[i] = others[other[i]] - selves[self[i]];
+  const Point* selves = job.selves.points.data();
+  const Point* others = job.others.points.data();
+  auto* differences = differences_.data();
+  static_assert(sizeof *differences == sizeof(Doubles));
+  for (size_t i = 0; i < count; ++i) {
+    Doubles from, to;
+    std::memcpy(&from, selves + self[i], sizeof from);
+    std::memcpy(&to, others + other[i], sizeof to);
+    to -= from;
+    std::memcpy(static_cast<void*>(differences + i), &to, sizeof to);
+  }
   std::copy_n(self, count, self_.data());
   std::copy_n(other, count, other_.data());
 
@@ -149,14 +165,14 @@ void PairSums::accumulate(const Job& job, size_t count) {
     terms_[i][2] = z_[i] & kept_[i];
     terms_[i][3] = terms & kept_[i];
   }
-  auto* self_sums = reinterpret_cast<Longs*>(job.self_sums);
-  auto* other_sums = reinterpret_cast<Longs*>(job.other_sums);
+  detail::ExactSum* self_sums = job.self_sums;
+  detail::ExactSum* other_sums = job.other_sums;
   const bool both = job.sum.antisymmetric;
   const Longs negated{-1, -1, -1, 0};
   for (size_t i = 0; i < count; ++i) {
     const Longs term{terms_[i][0], terms_[i][1], terms_[i][2], terms_[i][3]};
-    self_sums[self_[i]] += term;
-    if (both) other_sums[other_[i]] += (term ^ negated) - negated;
+    add_to(self_sums[self_[i]], term);
+    if (both) add_to(other_sums[other_[i]], (term ^ negated) - negated);
   }
 }
 
