@@ -86,8 +86,10 @@ bool DiskAuditor::can_spare(sim::Machine& machine, const std::string& path) cons
     if (!id || (!path.empty() && name != path)) return true;
     if (scenario_.loses_saves && !is_irreplaceable(name, *id)) return true;
     return std::ranges::any_of(world_.machines(), [&](sim::Machine& other) {
-      return &other != &machine && has_sound_copy(other, name) &&
-             !doubted_.contains(other.drive().durable(name));
+      if (&other == &machine || !has_sound_copy(other, name)) return false;
+      // A copy that is being made is synced once before it is whole.
+      const std::shared_ptr<const Bytes> copy = other.drive().durable(name);
+      return copy->size() >= file.second->size() && !doubted_.contains(copy);
     });
   });
 }

@@ -1,0 +1,84 @@
+# The seeded simulation
+
+**The problem.** The promises are about rare orders of events: a power cut between a sync and its reply, a
+coordinator that wakes after its successor has saved. Tests with real processes try a few faults a
+minute, and cannot repeat one that failed.
+
+So the real node, coordinator, client, vault, stepper and keepers' protocol also run in one thread on
+simulated time (`src/platform/sim/`), and `tests/simulation/` attacks them.
+
+    build/bin/halo_simulate --seeds 1..20000 --paths      # the campaign, and what it reached
+    build/bin/halo_simulate --replay 366                  # one schedule, with every fault and log line
+    build/bin/halo_simulate --seeds 1000000001..1000000020   # 1,000 nodes each
+
+## One schedule
+
+A seed chooses 2 to 43 nodes, a small model's settings (messages, a grid, unbounded jumps, crowding), the
+save interval, codec, copies, random layouts, an import, an earlier run, and how slow disks and links are.
+Up to 42 faults follow, often overlapping. Each is aimed at a moment, such as a hand-over's frame or a
+record that has just been secured, and often at the node that is acting or at the coordinator.
+
+| Who checks | What |
+| --- | --- |
+| Two watchers, which also restart | The same saved steps, in order, with no gap or repeat; each digest, ledger row and observable is the reference's |
+| The auditor, at every secured record | Each piece is synced on enough simulated disks, but for copies that a fault destroyed; records form one chain across coordinators and generations |
+| The schedule, once faults stop | The run finishes. Unless faults were allowed to take a save's last copy, all that is kept reads back with the reference's digest, regains its copies, and no other save is left on a disk |
+
+Faults stay inside the promises in two ways only. They spare the last copy of what cannot be recomputed,
+and a witness's disk goes back only once the last one that did has caught up.
+
+## Decisions
+
+- **Interfaces, not intercepted system calls.** Four small interfaces were cheap, since the code was
+  written against them. The risk is that the imitation is wrong, so each has one contract test that runs on
+  both, and 200 random transactions must get the same replies from the simulated store and from etcd.
+- **Work runs at the end of its simulated time.** That is when a dangling reference is likeliest to show.
+- **A process for each seed.** A failed check, a crash or an endless loop is then one line of the report.
+- **Rare paths are counted from the logs**, with names and numbers struck out. The engine needs no counters
+  of its own, and a path that is worth counting is worth telling the operator.
+- **Each schedule favours half of the kinds of fault**, so that the same kinds meet each other often.
+
+## Results
+
+The last campaign, on the engine of commit 3dcbeb4: **seeds 1 to 20,000, with no violation or hang**, in
+7 minutes on 11 cores of a busy machine. Also clean: 20 schedules of 1,000 nodes (about 18 s of CPU and
+0.8 GB each), 2 of 2,000 nodes, and, on earlier code, 1,000 under the address and undefined-behaviour
+sanitizers. The two campaigns of 20,000 before it had 5 failures and 1.
+
+The table counts the 20,000 and the 65 seeds that once failed. They had 121,721 faults of 34 kinds.
+
+| Path | Schedules that reached it |
+| --- | --- |
+| A fault on the coordinator | 15,287 |
+| A fault aimed at a copy, a secured record, a hand-over | 6,604; 6,566; 3,032 |
+| A recovery under a new coordinator | 9,319 |
+| The history outgrows the record | 4,649 |
+| An old disk; an empty one | 3,095; 3,036 |
+| A power cut everywhere, with one disk old or empty | 2,481 |
+| The balancer moves blocks of its own accord | 1,660 |
+| A node finds its copy damaged | 1,509 |
+| A saved step cannot be had, and is recomputed | 767 |
+| An operator must declare a machine gone | 128 |
+| Only the last-resort time-out ends a stall | 14 |
+
+What it found is in [bugs.md](bugs.md). Every seed that ever failed runs with the tests, but a seed names
+the same schedule only while the code is the same, so those are a memorial more than a guard.
+
+## What went wrong with it
+
+- **The first 100 seeds passed, which proved little.** Most bugs showed in one schedule in a thousand.
+- **Three of twelve planted bugs survived the first 300 seeds** ([planted-bugs.md](planted-bugs.md) has the
+  present figures). Two were a deposed coordinator that commits, and trusting an old disk: the auditor had
+  silently skipped a record that was older than it should be. Checking the chain caught them in 15 and 9
+  of 3,000 schedules. The third was accepting frames of an old epoch. No fault let one lane overtake another;
+  with that fault, and four further defences removed, it was caught in 2 of 1,500.
+- **It missed a loss of data that real processes found**: steps were announced while the model had one
+  copy. The auditor excuses copies that faults destroyed, and the faults spare the last one.
+- **The test itself was wrong seven times.** It lacked the operator whom the cluster rightly asks for when
+  a keeper is destroyed and another fails. It gave a restarted client its last life's replies. It did not
+  count a copy that cannot be synced as lost. It took chapters of history for something recomputable, and a
+  half-made copy for a whole one. Its slow disk stayed slow for all that was queued. And two runs that were saving steadily outlasted its
+  20 minutes; overtime is now allowed, but only while every minute brings a newly saved step.
+
+**Not simulated:** etcd's own Raft (a store works while most of its members do), TLS and TCP, threads, memory
+limits, a model that crashes, and nodes that share a machine. Other tests cover those.
