@@ -38,9 +38,10 @@ struct Window {
   /// Axes on which the window could meet itself round a periodic wall. The cells do not divide them.
   std::array<bool, 3> collapsed{};
 
+  /// A ghost may claim to be anywhere. If this holds, it has a cell.
   bool contains(Vec3 at) const {
     const auto within = [](double difference, double its_period, double its_half) {
-      return int{std::min(std::abs(difference), its_period - std::abs(difference)) <= its_half};
+      return int{std::min(std::abs(difference), std::abs(its_period - std::abs(difference))) <= its_half};
     };
     return within(at.x - centre.x, period.x, half.x) & within(at.y - centre.y, period.y, half.y) &
            within(at.z - centre.z, period.z, half.z);
