@@ -30,3 +30,4 @@
 | With too few disks that had room, clients were told of a recovery every 8 s, each of which ended in the same failed save | The next epoch began without a look at the disks | It waits until enough disks have room, or for 100 s, since only a new epoch deletes what the failed save left |
 | On two nodes, a submission failed for ever after a disk had briefly failed (simulation, seed 16364) | A repeated upload wrote over a whole copy and failed. The file could then never be synced again, and being whole it was never removed | Such a piece is not written again: the sender's index is compared with it |
 | Built with clang++, every run crashed in its first step (the `clang` and `asan` stages) | clang++ ignores `aligned` where it stood in a vector type's alias, and used aligned loads | The vectors are moved with `memcpy`. Moving the attribute was tried first, and made the g++ build crash instead |
+| `frame_fuzz` read outside the cell index | A forged ghost more than a period away counted as inside a block's window | The distance round the wall is taken as an absolute value ([more](fuzzing.md)) |

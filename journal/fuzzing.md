@@ -28,6 +28,12 @@ began empty, or with what ten seconds had found.
 `frame` and `keeper` run a small cluster for each input, so they manage about twenty a second, and were still
 finding new paths at the end. Their silence means little. The toml++, CLI11 and HDF5 parsers are not fuzzed.
 
+That was borne out. Ten more seconds of `frame`, from the campaign's corpus but on a later commit, read outside
+the cell index. A ghost whose position was more than a period away passed the test for being in the block's
+window, because the distance round the wall came out negative. The test now takes its absolute value, and the
+input is kept in [tests/fuzz/found](../tests/fuzz/found), which every run begins with. 28,000 further inputs
+found nothing.
+
 ## What is not validated
 
 After some 560 inputs, `frame` changed a `bool` in an agent to 4 and sealed the frame again, and the model
