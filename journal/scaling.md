@@ -12,6 +12,8 @@ one run on rented one-core virtual machines, unless it is called computed.
 | 216 | Machines that are slower for a while | Imbalance 1.54; waiting 42% | Not cured |
 | 215, small regions | A fixed cost in each step | 4.8 ms of compute in a step of 18.7 | Nothing |
 
+The next size, 1,000 machines, was not run: they could not be started when we asked for them.
+
 What we had feared did not limit it. On 216 machines start-up took 4.4 s, the coordinator's loop at most 5.5% of a core,
 and etcd 2.3%. The codec stayed under 2.1% of a step.
 
