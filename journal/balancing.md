@@ -22,7 +22,7 @@ cutting where the load is least even (`summary.cpp`); an even region takes 8.
 
 `experiments/balancers.cpp` runs the real summary and balancer on made-up densities (`tests/unit/balance/scenarios.hpp`).
 Nothing is stepped: these are modelled seconds, one seed each. A cell is **wall seconds / GB moved / ghosts in percent of
-agents**. "(real)" has the real machines' 20 ns a byte; the others have 2. The imbalance leaves the noise out.
+agents**. "(slow network)" has the real machines' 20 ns a byte; the others have 2. The imbalance leaves the noise out.
 
 | Nodes, load | Off | Afresh | Shift | Hand out | All three | Its median imbalance, hand-overs |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -32,14 +32,14 @@ agents**. "(real)" has the real machines' 20 ns a byte; the others have 2. The i
 | 27, sheet in empty space | 93.6 | 24.3 / 1.71 / 5 | 25.6 / 1.98 / 27 | 25.6 / 0.36 / 8 | 23.9 / 1.31 / 5 | 1.06, 3.0% |
 | 27, from one cell | 168.8 | 14.9 / 9.27 / 118 | 11.6 / 2.7 / 113 | 12.5 / 0.68 / 32 | 11.2 / 2.39 / 118 | 1.47, 7.7% |
 | 27, collapse | 73.5 | 28.1 / 1.04 / 10 | 27.9 / 0.94 / 9 | 28.7 / 0.52 / 12 | 28.1 / 1.2 / 10 | 1.03, 1.8% |
-| 27 (real), tumour, one at half speed | out of memory | 627.3 / 29.4 / 4 | 520.6 / 18.6 / 4 | 434.9 / 2.88 / 8 | 434.2 / 3.24 / 8 | 1.09, 7.2% |
-| 64 (real), unequal and wandering | 495.0 | 376.0 / 9.92 / 4 | 366.4 / 6.3 / 4 | 365.3 / 2.34 / 5 | 366.9 / 6.02 / 4 | 1.08, 4.0% |
-| 216 (real), unequal and wandering | 551.8 | 472.0 / 117 / 4 | 399.1 / 29.8 / 4 | 388.5 / 8.06 / 5 | 390.2 / 22.8 / 4 | 1.11, 5.4% |
-| 1,000 (real), a quarter 1.3 times slower | 394.0 | 394.0 / 0 / 5 | 368.2 / 64.8 / 5 | 354.7 / 22.3 / 5 | 354.7 / 22.3 / 5 | 1.17, 0.9% |
-| 1,000 (real), tenfold in 400 steps | out of memory | 183.8 / 1,130 / 5 | 182.3 / 331 / 5 | 108.3 / 32.6 / 6 | 108.3 / 32.6 / 6 | 1.16, 23.5% |
-| 1,000 (real), moving hot spot | 379.0 | 379.0 / 0 / 7 | 253.9 / 437 / 9 | 146.1 / 132 / 13 | 146.1 / 132 / 13 | 1.24, 38.9% |
-| 1,000 (real), sheet | out of memory | 35.9 / 69.5 / 5 | 73.4 / 266 / 112 | 35.9 / 21.4 / 8 | 35.9 / 21.4 / 8 | 1.17, 12.7% |
-| 2,000 (real), tenfold in 2,000 steps | out of memory | 492.8 / 3,110 / 5 | 477.8 / 363 / 5 | 370.6 / 90.3 / 6 | 375.2 / 126 / 6 | 1.20, 11.3% |
+| 27 (slow network), tumour, one at half speed | out of memory | 627.3 / 29.4 / 4 | 520.6 / 18.6 / 4 | 434.9 / 2.88 / 8 | 434.2 / 3.24 / 8 | 1.09, 7.2% |
+| 64 (slow network), unequal and wandering | 495.0 | 376.0 / 9.92 / 4 | 366.4 / 6.3 / 4 | 365.3 / 2.34 / 5 | 366.9 / 6.02 / 4 | 1.08, 4.0% |
+| 216 (slow network), unequal and wandering | 551.8 | 472.0 / 117 / 4 | 399.1 / 29.8 / 4 | 388.5 / 8.06 / 5 | 390.2 / 22.8 / 4 | 1.11, 5.4% |
+| 1,000 (slow network), a quarter 1.3 times slower | 394.0 | 394.0 / 0 / 5 | 368.2 / 64.8 / 5 | 354.7 / 22.3 / 5 | 354.7 / 22.3 / 5 | 1.17, 0.9% |
+| 1,000 (slow network), tenfold in 400 steps | out of memory | 183.8 / 1,130 / 5 | 182.3 / 331 / 5 | 108.3 / 32.6 / 6 | 108.3 / 32.6 / 6 | 1.16, 23.5% |
+| 1,000 (slow network), moving hot spot | 379.0 | 379.0 / 0 / 7 | 253.9 / 437 / 9 | 146.1 / 132 / 13 | 146.1 / 132 / 13 | 1.24, 38.9% |
+| 1,000 (slow network), sheet | out of memory | 35.9 / 69.5 / 5 | 73.4 / 266 / 112 | 35.9 / 21.4 / 8 | 35.9 / 21.4 / 8 | 1.17, 12.7% |
+| 2,000 (slow network), tenfold in 2,000 steps | out of memory | 492.8 / 3,110 / 5 | 477.8 / 363 / 5 | 370.6 / 90.3 / 6 | 375.2 / 126 / 6 | 1.20, 11.3% |
 
 A survey of 1,000 nodes took about 0.13 s of one core, and of 2,000 about 0.26 s, the toy's own work included.
 
