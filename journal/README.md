@@ -59,6 +59,8 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 
 | | |
 | --- | --- |
+| [simulation.md](simulation.md) | The real protocols in one thread, under seeded faults that can be replayed |
+| [fuzzing.md](fuzzing.md) | A fuzzer for every reader of bytes, and what they found |
 | [sampled-verification.md](sampled-verification.md) | Checking a run that no one machine can hold |
 | [independent-check.md](independent-check.md) | What clients saw of 985 faults on real processes, checked from the documents alone |
 | [planted-bugs.md](planted-bugs.md) | Which check catches which bug, and which got away at first |
