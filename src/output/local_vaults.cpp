@@ -38,10 +38,10 @@ class ReadOnlyDisk final : public Disk {
  public:
   ReadOnlyDisk(Loop& loop, fs::path folder) : loop_(loop), folder_(std::move(folder)) {}
 
-  bool has(const std::string& path, bool pin) {
-    std::ifstream file(folder_ / path, std::ios::binary);
-    if (!file) return false;
-    if (pin) pinned_[path] = std::move(file);
+  bool has(const Piece& piece, bool pin) {
+    std::ifstream file(folder_ / piece.name, std::ios::binary | std::ios::ate);
+    if (!file || static_cast<uint64_t>(file.tellg()) < piece.bytes) return false;
+    if (pin) pinned_[piece.name] = std::move(file);
     return true;
   }
 
@@ -121,7 +121,7 @@ HoldersPtr LocalVaults::holders() const {
 void LocalVaults::locate(Piece& piece, bool pin) {
   piece.holders.clear();
   for (FolderVault& folder : parts_->folders) {
-    if (folder.disk.has(piece.name, pin)) piece.holders.push_back(folder.network.address());
+    if (folder.disk.has(piece, pin)) piece.holders.push_back(folder.network.address());
   }
 }
 

@@ -22,7 +22,7 @@ class LocalVaults {
   /// Each is named by its folder.
   HoldersPtr holders() const;
 
-  /// Lists as the piece's holders the folders that have its file. With `pin` these files are kept open,
+  /// Lists as the piece's holders the folders that have all of it. With `pin` these files are kept open,
   /// so that they can still be read after a node has deleted them.
   void locate(Piece& piece, bool pin);
 
