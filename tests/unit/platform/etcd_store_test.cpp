@@ -33,6 +33,7 @@ TEST_F(EtcdStoreTest, OneCallGetsPastAFrozenMemberAndWatchesFollow) {
   const auto watch = idle_watcher.watch("", [&] { ++hints; });
   ASSERT_TRUE(run_until([&] { return hints > 0; }));
   const auto lease = reply<Store::LeaseId>([&](auto done) { store.grant(60s, done); });
+  ASSERT_TRUE(lease) << "the healthy cluster granted no lease";
 
   cluster.signal(follower, SIGSTOP);
   hints = 0;

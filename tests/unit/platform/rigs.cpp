@@ -103,6 +103,10 @@ EtcdCluster::~EtcdCluster() {
   }
 }
 
-void EtcdCluster::signal(size_t member, int signal) const { ::kill(members_[member], signal); }
+void EtcdCluster::signal(size_t member, int signal) const {
+  ::kill(members_[member], signal);
+  // On a busy machine its threads can answer one more call before they have all stopped.
+  if (signal == SIGSTOP) ::waitpid(members_[member], nullptr, WUNTRACED);
+}
 
 }  // namespace halo
