@@ -22,6 +22,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | --- | --- |
 | [data-layout.md](data-layout.md) | Records that stay put, and blocks that only their node knows of |
 | [search.md](search.md) | A search cheap enough to do anew in every step |
+| [bottlenecks.md](bottlenecks.md) | What held the main job back, in turn, and what did not help |
 | [grids.md](grids.md) | Diffusion with margins, in place of an exchange for each sub-step |
 
 ## Between nodes

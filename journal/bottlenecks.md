@@ -1,0 +1,79 @@
+# Bottlenecks of the main job, in turn
+
+The aim was three times `v0.1.0`. We reached 2.1 with AVX2 and 1.26 with AVX-512
+([every run](../docs/performance.md)). Figures here are ns of CPU time per update of `cortex`, from step 700 at scale
+0.5, timed by [step_timer.cpp](experiments/step_timer.cpp). The machine was very busy, so variants shared one core at
+the same time. Compare only figures that stand together; two copies of one program differed by 1.4%.
+
+## 1. Not the cluster
+
+On a quiet machine, 8 nodes at scale 3 spent 90% of a step computing, 7.5% waiting, 1.7% in the codec and 0.3% on
+hand-overs and saves. So we left the exchange alone.
+
+## 2. A table copied for every row of cells
+
+That machine had only AVX2, on which nothing had ever been profiled, and the search was 56% of its time. Highway 1.0's
+`Compress` for eight lanes reads a local `constexpr` table of a kilobyte, and g++ builds it on the stack in every
+call. A static table of our own took 367 ns to 199. The tests had run AVX2 all along, but only for its bits.
+
+## 3. Ghosts that nobody reads
+
+A block of segments had 0.69 ghosts for each of its own agents, since the radius is 8. But segments are searched
+for only within 5, and mostly within 2. Now a kind's ghosts are gathered only as far as it has ever been searched for,
+which leaves 0.36. A rule that looks farther gets the rest then; room is reserved, so what it holds does not move. The
+few cell bodies borrow the segments' index with a search two cells wide, where a second index was built for them. Rims
+are written while the batch is in the cache, the first eight candidates of a row are tested without a branch, and an
+agent without letters makes no call. Together: 199 to 160 with AVX2. With AVX-512 one trial gave 194 to 189, and
+another 231 to 192.
+
+## 4. A hash table for a few wrong guesses
+
+Only 1.5% of agents guess wrongly where a link leads ([ids.md](ids.md)), but the first of them built a table of the
+whole block. Ghosts shift together, so the last shift is tried first, then the cells round the agent, then a few plain
+scans. Tables were still built for two blocks in three until the scans were added: cell bodies follow links before
+any index exists. The lookup fell from 5.6% of the profile to 1.7%, but the trial of the scans alone showed no gain
+(191.7 and 189.8).
+
+## 5. Draws that nobody uses, and cells too far away
+
+Most segments draw no random number, yet all got four. A kind now gets the vectorised draw only while a fifth of it
+draws. Cells are 3.6 wide for a range of 2, so a seeker skips the faces that it is too far from. Together: 172 to 164.
+
+## 6. The second-level cache
+
+Blocks of 4,096 beat 8,192 once ghosts were cheaper: 178 to 173, and 228 to 214. Models with 32 visible bytes or
+more now get the smaller ones, at 6% more memory for rims. Blocks of 20,000 were a third slower, even with
+agents stored in the order of the search.
+
+## The plain loop over neighbours
+
+Each agent searched nine rows and sorted its own list, which was 62% of `plain_spheres`. Now, when most of a block asks,
+each pair is found once, the agents are sorted by id, and in that order each adds itself to its partners' lists, which
+are thus born sorted: 250 to 209. Moving the exact test out of each agent's loop gave only 8 of that.
+
+## What did not help
+
+| Tried | Without | With |
+| --- | --- | --- |
+| Huge pages for the whole heap | 161.5 | 168.7 |
+| Prefetching the agent's other columns in the rule's loop | 118.4 | 121.6 |
+| Prefetching linked agents from their guesses | 118.4 | 118.8 |
+| `-mtune=znver3` for the plug-in | 159.6 | 160.0 |
+| `-fno-tree-slp-vectorize` for it | 159.6, 219.9 | 156.5, 216.9 |
+| clang++ for it | 159.6, 219.9 | 178.1, 208.8 |
+| Three cells for each agent, or one, in place of two | 174.9 | 180.5, 179.1 |
+| Storing agents in the order of the search, not along a Morton curve | 113.9 | 111.4 |
+| Sorting every block afresh | 189.8 | 191.0 |
+| `MADV_POPULATE_WRITE` for a save's copy (seconds for a million agents; too noisy to tell) | 0.14, 0.24, 0.20 | 0.21, 0.21, 0.25 |
+
+## What is left
+
+The profile is flat: the model's own rule 31%, the search 16%, writing and reading rims 13%, the pair terms 8%. With
+the rule unchanged, three times the baseline on AVX-512 would leave almost nothing for the engine.
+
+These were weighed and not built, so the gains are estimates. Pair lists kept across steps might save 8%: signals need
+a fresh index of the segments in every step anyway, and ghosts have no lasting places. Publishing a block's old rim only
+towards blocks that have not yet been stepped might save 6%, but makes threads depend on each other's order.
+
+Now that the step is shorter, waiting is 13% of the main job, and eight nodes reach only 84% of eight separate runs.
+Half of that gap is waiting. We suspect the thin blocks at a region's faces for the rest, and did not confirm it.
