@@ -129,3 +129,6 @@ Each was read by someone who had not written the change.
 | Variants of the tests on real processes moved behind `--long` | None was changed or lost, but a full check now needs `--long` |
 | The simulation's audit counts a copy as harmed when an operation on it was made to fail | Yes. Only the new fault does that, and never to the last copy |
 | The simulation calls the operator when a cluster waits for a destroyed machine | **No.** Any second fault excused the wait, even with the four or five witnesses that must go on. It now also needs three witnesses or fewer. 4,000 schedules pass with that, and 31 of them call the operator |
+| The etcd rig waits until a member that it froze has stopped | Yes. The fault is surer to have struck, and one assertion was added |
+
+The simulation's later changes are reviewed in [its own entry](simulation.md#the-changes-to-the-test-reviewed).

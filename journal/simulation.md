@@ -80,5 +80,24 @@ the same schedule only while the code is the same, so those are a memorial more 
   half-made copy for a whole one. Its slow disk stayed slow for all that was queued. And two runs that were saving steadily outlasted its
   20 minutes; overtime is now allowed, but only while every minute brings a newly saved step.
 
+## The changes to the test, reviewed
+
+Someone who had written none of it read each change, and replayed the seeds behind four of them on the code of that time.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| Overtime while each minute brings a saved step | Yes. With their faults taken out, seeds 17606 and 18128 still need 28 minutes | **No, the limit is looser.** A stall still fails, but a run that faults have left slow for good now passes. A limit from the same scenario without faults would be as strict |
+| Faults spare the last copy of a chapter of history | It did not do what its comment said, since it did not recognise a chapter's name | **No, and it hides a limit of the system**: see below |
+| Faults spare a last whole copy beside a half-made one | Yes. In seed 13404 two disks went back within 6 s, and the last step of the finished run could not be read. Nothing promises to outlive the loss of both copies | Yes. Only such faults are held back, and schedules that may lose saves still cause them |
+| A slow disk draws its delay when an operation starts | Yes. In seed 18869 a fault of 11 s blocked a disk for 22 minutes after all faults had ended. It was one of only two undrained machines, so the run had to wait. Given more time, the old test ends with every promise kept | The checks are, but **the fault is milder**: no schedule now has a disk that hangs for many minutes. That seed also showed that clients then see a recovery about every 20 s |
+| Each life of a client has its own name | Yes. A real client is named by a number drawn for each process, so it cannot get its last life's replies | Yes. Nodes keep their names |
+| The operator is called only with three witnesses or fewer | Yes, it was too lenient | Stricter. Two gaps remain: any second fault still counts, however harmless, and a node with no record counts as having few witnesses. With the second closed in a scratch copy, 3,000 schedules passed, and 24 called the operator |
+
+**A lost chapter is never recomputed, although it could be.** In seed 13513 both copies of one were destroyed. The run
+finished, but both watchers were still "waiting for the machines that hold the history" after 200 minutes, with every machine
+present. On real processes, with a chapter's files deleted, `halo verify` reported it, `resume` and `run --from` worked, and `archive`
+and the export of observables failed. No bit is wrong, and it takes two faults, but we had promised to recompute what can be recomputed.
+It is not fixed, and is now listed in [faults.md](../docs/faults.md#what-is-not-covered).
+
 **Not simulated:** etcd's own Raft (a store works while most of its members do), TLS and TCP, threads, memory
 limits, a model that crashes, and nodes that share a machine. Other tests cover those.
