@@ -51,6 +51,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 
 | | |
 | --- | --- |
+| [first-use.md](first-use.md) | A new user's trial on a bare Debian, and each stumble |
 | [local-runs.md](local-runs.md) | `halo run` is a real cluster on one machine |
 | [live-page.md](live-page.md) | Looking at a run without slowing it, and planning one |
 | [cortex-model.md](cortex-model.md) | The design of the main model |
