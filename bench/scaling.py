@@ -151,7 +151,7 @@ def print_measurements() -> None:
 
 def print_model(model: CostModel) -> None:
     print(f"{1e9 * model.ghost_s:.0f} ns a ghost, spread {model.spread:.3f}, {1e3 * model.fixed_s:.1f} ms")
-    for name in dict.fromkeys([*FITTED, *WEAK, "spheres-64-off", "spheres-216-off"]):
+    for name in dict.fromkeys([*FITTED, *WEAK, "spheres-8-small-packets"]):
         run = RUNS[name]
         ms = 1e3 * model.step_s(*share(run), run["machines"])
         print(

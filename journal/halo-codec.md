@@ -43,8 +43,19 @@ the same core and is not in it, which is why the wall time is the figure to read
 | **Bit-packed differences** | 1.42, 1.31 | 0.38, 0.34 | **13.6, 13.8** |
 | The same, with prediction | 3.31, 2.90 | 0.40, 0.35 | 13.7, 14.5 |
 
+With 1,500-byte packets, on two other machines. These were faster, as the first column shows, so compare the rows
+and not the two tables. The order is the same.
+
+| Way | Encode + decode | Network CPU | Network wall |
+| --- | --- | --- | --- |
+| Whole agents, one by one | 7.76, 8.17 | 18.32, 19.29 | 313, 310 |
+| Visible fields, raw, in place | 0.15, 0.13 | 2.10, 2.30 | 38.9, 38.8 |
+| XOR with last step, LZ4 | 2.98, 3.66 | 0.87, 0.90 | 18.0, 15.9 |
+| **Bit-packed differences** | 0.51, 0.66 | 0.41, 0.46 | **8.1, 7.9** |
+| The same, with prediction | 1.58, 1.70 | 0.52, 0.47 | 8.5, 7.7 |
+
 In whole runs of `spheres` on 8 to 216 such machines, a ghost cost 6.9 to 7.2 bytes, with framing and migrants. Finding
-the border, encoding and decoding took 2.8 to 3.7 ms of a step of 143 to 223 ms. With all 256 bytes visible it was 13.6
+the border, encoding and decoding took 2.7 to 3.7 ms of a step of 124 to 223 ms. With all 256 bytes visible it was 13.6
 bytes, and 9 to 10 ms ([docs/scaling.md](../docs/scaling.md)).
 
 ## Inside the codec

@@ -40,6 +40,20 @@ of each. The machines' tunnel runs on the same core and is not in the process's 
 
 In another round UCX could not connect ("Destination is unreachable"), and Asio's round trips were within 13% of these.
 
+With 1,500-byte packets, between two other such machines:
+
+| Message | | Asio, in the clear | Asio, TLS | UCX |
+| --- | --- | --- | --- | --- |
+| 1 kB | round trip, median | 0.54 ms | 0.57 ms | 0.58 ms |
+| | CPU | 10 us | 17 us | 12 us |
+| 100 kB | round trip, median | 2.1 ms | 2.1 ms | 4.4 ms |
+| | CPU per byte | 1.05 ns | 1.72 ns | 1.66 ns |
+| 4 MB | round trip, median | 58.0 ms | 47.2 ms | 54.4 ms |
+| | CPU per byte | 0.53 ns | 1.24 ns | 0.53 ns |
+
+At the size of a halo, UCX's round trip is over twice Asio's with either packet size. At 4 MB TLS came out fastest here,
+which shows how large the noise is.
+
 ## When the peer goes away
 
 `run.sh faults`, with 1 kB messages in flight.
@@ -56,7 +70,7 @@ UCX has keep-alive settings that we did not tune.
 
 ## The choice
 
-Asio. Over TCP, UCX was no faster at any size, and it has no authentication, so we would have needed
+Asio. Over TCP, UCX was no faster at any size, beyond the noise, and it has no authentication, so we would have needed
 TLS beside it anyway. On RDMA it would probably win; `Network` is six functions, so that door is open.
 
 ## Encrypting bulk traffic
