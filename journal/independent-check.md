@@ -18,42 +18,43 @@ had begun, to [plant bugs](planted-bugs.md). Some kinds of fault were added late
 
     tests/promises/campaign.py --out FOLDER --seed SEED
 
-All three ran on 32 cores that other work kept at a load of about 70 to 190. Each took about 40 core-minutes.
+All ran on 32 cores that other work kept at a load of about 70 to 200. Each took about 40 core-minutes.
+The final one was on the finished engine. One fix came after it, in how commands read a run's folder.
 
-| | First | Second | Third |
-| --- | --- | --- | --- |
-| Commit | f4475d8 | 3dc685c | 66b46e1 |
-| Seed | 101 | 1 | 11 |
-| Minutes | 9.1 | 8.0 | 7.7 |
-| **Faults** | 328 | 327 | 330 |
-| Node killed | 17 | 49 | 40 |
-| etcd killed | 18 | 15 | 9 |
-| Paused | 18 | 12 | 30 |
-| Power cut on one machine | 15 | 11 | 13 |
-| Power cut everywhere | 27 | 50 | 44 |
-| One machine stays away after that | 6 | 7 | 6 |
-| Cut off | 18 | 11 | 31 |
-| Cut off one way | 37 | 24 | 22 |
-| One link broken | 20 | 11 | 11 |
-| Split two against three | 27 | 14 | 15 |
-| 2 to 30% of packets lost | 15 | 12 | 11 |
-| Old disk | 24 | 40 | 31 |
-| Empty disk | 26 | 21 | 22 |
-| A bit flipped in every file, then a restart | 20 | 17 | 18 |
-| A bit flipped in every piece, while running | 19 | 14 | 12 |
-| Full disk | 16 | 15 | 10 |
-| Drained | 5 | 4 | 5 |
-| Of all those, on the coordinator | 141 | 142 | 160 |
-| At an announcement | 42 | 38 | 71 |
-| In a save | 40 | 35 | 36 |
-| Amid hand-overs | 10 | 8 | 7 |
-| Just after a `recovery` event | 8 | 3 | 3 |
-| Runs | 98 | 85 | 99 |
-| Saved steps | 3,606 | 3,435 | 3,946 |
-| Digests compared | 44,358 | 38,964 | 38,197 |
-| Readings of the disks | 51 | 58 | 55 |
-| Tries without the key | 670 | 605 | 675 |
-| **Violations** | 4, all of the first finding below | 0 | 0 |
+| | First | Second | Third | Final |
+| --- | --- | --- | --- | --- |
+| Commit | f4475d8 | 3dc685c | 66b46e1 | c4794f7 |
+| Seed | 101 | 1 | 11 | 21 |
+| Minutes | 9.1 | 8.0 | 7.7 | 7.9 |
+| **Faults** | 328 | 327 | 330 | 324 |
+| Node killed | 17 | 49 | 40 | 37 |
+| etcd killed | 18 | 15 | 9 | 8 |
+| Paused | 18 | 12 | 30 | 28 |
+| Power cut on one machine | 15 | 11 | 13 | 11 |
+| Power cut everywhere | 27 | 50 | 44 | 45 |
+| One machine stays away after that | 6 | 7 | 6 | 4 |
+| Cut off | 18 | 11 | 31 | 27 |
+| Cut off one way | 37 | 24 | 22 | 29 |
+| One link broken | 20 | 11 | 11 | 13 |
+| Split two against three | 27 | 14 | 15 | 14 |
+| 2 to 30% of packets lost | 15 | 12 | 11 | 10 |
+| Old disk | 24 | 40 | 31 | 32 |
+| Empty disk | 26 | 21 | 22 | 23 |
+| A bit flipped in every file, then a restart | 20 | 17 | 18 | 16 |
+| A bit flipped in every piece, while running | 19 | 14 | 12 | 11 |
+| Full disk | 16 | 15 | 10 | 10 |
+| Drained | 5 | 4 | 5 | 6 |
+| Of all those, on the coordinator | 141 | 142 | 160 | 169 |
+| At an announcement | 42 | 38 | 71 | 68 |
+| In a save | 40 | 35 | 36 | 33 |
+| Amid hand-overs | 10 | 8 | 7 | 8 |
+| Just after a `recovery` event | 8 | 3 | 3 | 7 |
+| Runs | 98 | 85 | 99 | 80 |
+| Saved steps | 3,606 | 3,435 | 3,946 | 3,672 |
+| Digests compared | 44,358 | 38,964 | 38,197 | 38,113 |
+| Readings of the disks | 51 | 58 | 55 | 57 |
+| Tries without the key | 670 | 605 | 675 | 580 |
+| **Violations** | 4, all of the first finding below | 0 | 0 | 0 |
 
 No campaign saw a wrong bit, a lost or repeated step, a stale answer, a stall or a crash.
 
