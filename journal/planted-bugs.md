@@ -26,6 +26,16 @@ on a very busy machine, and each cell is one try.
 
 Every bug is now caught by something, and no kind of check catches all.
 
+## Again, on the finished engine
+
+All 13 were planted again in commit c4794f7, and all were caught. To save time only the unit tests nearest to the bugs were
+run, with the same 300 schedules. The build with no patch passed.
+
+| Bug | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | a | b | c | d |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| A unit test failed | yes | yes | yes | yes | yes | yes | yes | yes | yes | no | yes | yes | yes |
+| Schedules that failed | 299 | 300 | 0 | 43 | 96 | 35 | 35 | 1 | 0 | 300 | 1 | 9 | 71 |
+
 ## What the misses taught
 
 - **4.** The bug needs a halo that is late and then comes, from a node that is not dropped. Nearly all faults

@@ -40,12 +40,15 @@ and a witness's disk goes back only once the last one that did has caught up.
 
 ## Results
 
-The last campaign, on the engine of commit 3dcbeb4: **seeds 1 to 20,000, with no violation or hang**, in
+**The final check**, on commit c4794f7 with seeds that had never been run: 100,001 to 120,000, with 117,899 faults, and
+1,000,100,001 to 1,000,100,004, of 1,000 nodes. There was **no violation or hang**. It took 12 minutes on 10 cores of a busy machine.
+
+The campaign before it, on the engine of commit 3dcbeb4: **seeds 1 to 20,000, with no violation or hang**, in
 7 minutes on 11 cores of a busy machine. Also clean: 20 schedules of 1,000 nodes (about 18 s of CPU and
 0.8 GB each), 2 of 2,000 nodes, and, on earlier code, 1,000 under the address and undefined-behaviour
 sanitizers. The two campaigns of 20,000 before it had 5 failures and 1.
 
-The table counts the 20,000 and the 65 seeds that once failed. They had 121,721 faults of 34 kinds.
+The table counts seeds 1 to 20,000 and the 65 seeds that once failed. They had 121,721 faults of 34 kinds.
 
 | Path | Schedules that reached it |
 | --- | --- |
