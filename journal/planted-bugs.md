@@ -29,12 +29,13 @@ Every bug is now caught by something, and no kind of check catches all.
 ## Again, on the finished engine
 
 All 13 were planted again in commit c4794f7, and all were caught. To save time only the unit tests nearest to the bugs were
-run, with the same 300 schedules. The build with no patch passed.
+run, with the same 300 schedules, and the last four bugs were not tried on real processes. The build with no patch passed.
 
 | Bug | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | a | b | c | d |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | A unit test failed | yes | yes | yes | yes | yes | yes | yes | yes | yes | no | yes | yes | yes |
 | Schedules that failed | 299 | 300 | 0 | 43 | 96 | 35 | 35 | 1 | 0 | 300 | 1 | 9 | 71 |
+| Real processes broke a promise | yes | yes | no | yes | yes | yes | yes | yes | yes | not run | not run | not run | not run |
 
 ## What the misses taught
 
