@@ -60,24 +60,30 @@ No campaign saw a wrong bit, a lost or repeated step, a stale answer, a stall or
 
 ## On real machines
 
-The same recorder and checker, against 16 rented one-core virtual machines, with faults caused from outside them. The
-checks that need to know the faults say nothing here.
+The same recorder and checker, against rented one-core virtual machines, with faults caused from outside them. The
+checks that need to know the faults, those of rollbacks and of the disks among them, say nothing here.
 
-| | First |
-| --- | --- |
-| Commit | Shortly before `v0.1.0` |
-| **Faults**, counting only those confirmed to have struck | 45 |
-| Power lost | 15 |
-| Lossy links | 7 |
-| Partitions | 7 |
-| Disks wiped | 6 |
-| Pauses | 5 |
-| The coordinator killed | 5 |
-| Runs | 22 |
-| Saved steps | 1,128 |
-| Recoveries | 40 |
-| Digests compared | 12,342 |
-| **Checks that held** | 19 of 19 |
+| | First | On the finished engine |
+| --- | --- | --- |
+| Commit | Shortly before `v0.1.0` | 8739703 |
+| Machines | 16 | 17 |
+| Bytes a packet | 60,000 | 1,500 |
+| **Faults** | 45 | 56 |
+| Power lost | 15 | 13 |
+| Lossy links | 7 | 10 |
+| Partitions | 7 | 6 |
+| Disks wiped | 6 | 4 |
+| Pauses | 5 | 13 |
+| The coordinator killed | 5 | 8 |
+| Machines destroyed | 0 | 2 |
+| Runs | 22 | 15 |
+| Saved steps | 1,128 | 489 |
+| Recoveries | 40 | 20 |
+| Digests compared | 12,342 | 5,854 |
+| **Violations** | 0, in 19 checks | 0, in 21 checks |
+
+The first column leaves out 12 tries to kill the coordinator that are not known to have struck. The second run had
+`--seed 31 --size 8 --drains 1`, and 93 tries without the key.
 
 Faults in runs of 16 million agents and more, with their recovery times, are in [docs/scaling.md](../docs/scaling.md#faults).
 
