@@ -41,6 +41,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | | |
 | --- | --- |
 | [commit-protocol.md](commit-protocol.md) | When a step counts as saved |
+| [lost-history.md](lost-history.md) | Recomputing a history that has lost every copy |
 | [save-path.md](save-path.md) | From memory to two disks, without holding up the steps |
 | [save-interval.md](save-interval.md) | How often to save, and how fast |
 | [placement-of-copies.md](placement-of-copies.md) | The size of a piece, and where its copies go |

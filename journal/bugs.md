@@ -33,3 +33,5 @@
 | `frame_fuzz` read outside the cell index | A forged ghost more than a period away counted as inside a block's window | The distance round the wall is taken as an absolute value ([more](fuzzing.md)) |
 | `halo verify` failed once after a finished run on a loaded machine; the message was not kept | Probably this, found by reading and then shown by a test: a run can end while the history's spare third copy is half written, and a reader of folders took that file for a damaged copy | A file that is too short is not a copy, as on a running node |
 | `OneCallGetsPastAFrozenMember…` failed about once in a hundred runs on a busy machine | Probably the test: SIGSTOP takes effect late, so the "frozen" member could answer the first call and then be sent the write | The test waits until the member has stopped; its assertions are the same. 144 runs passed, beside 143 of 144 before |
+| A watch waited for ever, and `halo archive` failed, once a chapter of history had lost every copy (simulation, seed 13513) | Nothing recomputed it | [It is recomputed](lost-history.md) |
+| A lost chapter stayed listed, so was not recomputed (`History` in the unit tests) | A repair that failed gave fresh credit to the holders that it had failed to read from, every 5 s, and credit lasts 8 s | Only new copies get credit |

@@ -43,7 +43,7 @@ copy that comes back, draining, and resuming a local run on fewer folders.
 
 **History moves out of the record** in chapters of 64 KiB, which are blobs in the vault. A chapter is synced
 before the commit that names it. Chapters and the model get a third copy where there is a third machine,
-since they cannot be recomputed.
+since they are the dearest to lose ([lost-history.md](lost-history.md)).
 
 **Joining and draining lose no work.** The epoch saves the state that it has reached, and the next starts
 from it. If the user has named an interval, that save is not announced, so that the saved steps are the same

@@ -96,11 +96,9 @@ Someone who had written none of it read each change, and replayed the seeds behi
 | Each life of a client has its own name | Yes. A real client is named by a number drawn for each process, so it cannot get its last life's replies | Yes. Nodes keep their names |
 | The operator is called only with three witnesses or fewer | Yes, it was too lenient | Stricter. Two gaps remain: any second fault still counts, however harmless, and a node with no record counts as having few witnesses. With the second closed in a scratch copy, 3,000 schedules passed, and 24 called the operator |
 
-**A lost chapter is never recomputed, although it could be.** In seed 13513 both copies of one were destroyed. The run
-finished, but both watchers were still "waiting for the machines that hold the history" after 200 minutes, with every machine
-present. On real processes, with a chapter's files deleted, `halo verify` reported it, `resume` and `run --from` worked, and `archive`
-and the export of observables failed. No bit is wrong, and it takes two faults, but we had promised to recompute what can be recomputed.
-It is not fixed, and is now listed in [faults.md](../docs/faults.md#what-is-not-covered).
+**A lost chapter was never recomputed, although it could be.** In seed 13513 both copies of one were destroyed, and both
+watchers were still waiting after 200 minutes. We changed the faults, where we should have changed the system. Now the
+sparing is gone, a fault aims at chapters, and they are recomputed ([lost-history.md](lost-history.md)).
 
 **Not simulated:** etcd's own Raft (a store works while most of its members do), TLS and TCP, threads, memory
 limits, a model that crashes, and nodes that share a machine. Other tests cover those.

@@ -38,7 +38,7 @@ void SourceOptions::add_to(CLI::App& command) {
   add_number(command, "--run", run, "Which of a cluster's runs (default: the latest)", 1);
 }
 
-OpenedRun::OpenedRun(const SourceOptions& options) {
+OpenedRun::OpenedRun(const SourceOptions& options, bool with_history) {
   const std::string& path = options.place.cluster;
   std::error_code unreadable;
   if (is_archive(path)) {
@@ -49,8 +49,8 @@ OpenedRun::OpenedRun(const SourceOptions& options) {
     on_cluster_ = true;
     const auto link = std::make_shared<Link>(options.place);
     Connection& connection = link->connection;
-    auto catalogue =
-        connection.ask<RunCatalogue>([&](Client& client, auto done) { client.catalogue(options.run, done); });
+    auto catalogue = connection.ask<RunCatalogue>(
+        [&](Client& client, auto done) { client.catalogue(options.run, done, with_history); });
     saved_ = std::make_shared<SavedRun>(
         SavedRun::Access{link, &connection.loop(), &connection.client().vault(), catalogue.holders},
         std::move(catalogue.run));

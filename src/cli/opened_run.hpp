@@ -20,7 +20,8 @@ struct SourceOptions {
 class OpenedRun {
  public:
   /// Throws BadInput.
-  explicit OpenedRun(const SourceOptions& options);
+  /// `with_history` has a cluster recompute any part of the history that it has lost, and waits for that.
+  explicit OpenedRun(const SourceOptions& options, bool with_history = false);
 
   const std::shared_ptr<SavedRun>& saved() const { return saved_; }
   /// How many there should be of each piece.

@@ -63,7 +63,13 @@ Bytes SavedRun::blob(const Piece& piece) {
 
 void SavedRun::for_each_announcement(const std::function<void(const Announcement&)>& visit) {
   for (const Piece& piece : files_.chapters) {
-    const Bytes bytes = blob(piece);
+    Bytes bytes;
+    try {
+      bytes = blob(piece);
+    } catch (const std::runtime_error& error) {
+      throw std::runtime_error(
+          fmt::format("{}; it is a part of the history, which `halo resume` recomputes", error.what()));
+    }
     Announcements chapter;
     if (!chapter.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
       throw Corrupt(piece.name + " is not a part of a run's history");

@@ -1,14 +1,6 @@
 #include "disk_auditor.hpp"
 
 namespace halo::simulation {
-namespace {
-
-/// Models, imports and chapters of history cannot be recomputed.
-bool is_irreplaceable(const std::string& path, const SaveId& id) {
-  return id.epoch == 0 || path.ends_with(".blob");
-}
-
-}  // namespace
 
 DiskAuditor::DiskAuditor(sim::World& world, const Scenario& scenario, Findings& findings)
     : world_(world), scenario_(scenario), findings_(findings) {}
@@ -70,8 +62,10 @@ std::string DiskAuditor::untidiness() const {
   return "";
 }
 
-std::vector<Piece> DiskAuditor::last_saved_pieces() const {
-  return files_.saves.empty() ? std::vector<Piece>() : files_.saves.back().pieces;
+std::vector<Piece> DiskAuditor::needed_pieces() const {
+  std::vector<Piece> pieces = files_.saves.empty() ? std::vector<Piece>() : files_.saves.back().pieces;
+  pieces.insert(pieces.end(), files_.chapters.begin(), files_.chapters.end());
+  return pieces;
 }
 
 bool DiskAuditor::has_sound_copy(sim::Machine& machine, const std::string& path) const {
@@ -84,7 +78,8 @@ bool DiskAuditor::can_spare(sim::Machine& machine, const std::string& path) cons
     const std::string& name = file.first;
     const std::optional<SaveId> id = id_in_name(name);
     if (!id || (!path.empty() && name != path)) return true;
-    if (scenario_.loses_saves && !is_irreplaceable(name, *id)) return true;
+    const bool recomputable = id->epoch != 0;  // all but the model and an import
+    if (scenario_.loses_saves && recomputable) return true;
     return std::ranges::any_of(world_.machines(), [&](sim::Machine& other) {
       if (&other == &machine || !has_sound_copy(other, name)) return false;
       // A copy that is being made is synced once before it is whole.

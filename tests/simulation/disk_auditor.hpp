@@ -25,8 +25,8 @@ class DiskAuditor {
   /// Empty if every piece of the newest record has all its copies, sound, and the disks hold no other save.
   std::string untidiness() const;
 
-  /// The pieces of the newest record's last saved step.
-  std::vector<Piece> last_saved_pieces() const;
+  /// The pieces of the newest record's last saved step, and its chapters of history.
+  std::vector<Piece> needed_pieces() const;
 
   /// Whether losing this file, or without one the whole disk, leaves enough for the promises to apply.
   bool can_spare(sim::Machine& machine, const std::string& path = "") const;

@@ -197,7 +197,7 @@ void Nemesis::make_disk_fail(Machine& machine) {
 
 /// The crash makes sure that the piece is needed.
 bool Nemesis::lose_a_piece(Machine& victim) {
-  const std::vector<Piece> pieces = cluster_.auditor.last_saved_pieces();
+  const std::vector<Piece> pieces = cluster_.auditor.needed_pieces();
   if (!loses_saves_ || pieces.empty()) return false;
   const std::string& path = random_.pick(pieces).name;
   for (Machine* machine : cluster_.machines) damage(*machine, path, random_.chance(0.5));

@@ -5,7 +5,7 @@ import subprocess
 import pytest
 
 from cluster import CORTEX, JUMPERS, RECOMPUTED, long
-from harness import wait_until
+from harness import Scenario, halo, run, wait_until
 from networks import needs_root
 
 
@@ -151,6 +151,22 @@ def test_step_whose_copies_are_all_gone_is_computed_again_and_not_announced_twic
     assert recovery["from_step"] == kept
     cluster.goes_on(cluster.nodes)
     cluster.finish()
+
+
+def test_history_whose_copies_are_all_gone_is_computed_again(tmp_path):
+    folder, epidemic = tmp_path / "run", Scenario("epidemic", 5000, "scale=0.1")
+    run(epidemic, folder, "--nodes", 2, "--save-every", 100)
+    halo("export", folder, "--format", "observables", "--out", tmp_path / "before.csv")
+    chapters = [file for file in folder.rglob("*.blob") if file.name.split("-")[1] != "0"]  # 0: the model
+    assert len(chapters) >= 4
+    for file in chapters:
+        file.unlink()
+    refused = halo("archive", folder, "--out", tmp_path / "archive", code=1)
+    assert "halo resume" in refused.errors
+    halo("resume", folder)
+    halo("export", folder, "--format", "observables", "--out", tmp_path / "after.csv")
+    assert (tmp_path / "after.csv").read_text() == (tmp_path / "before.csv").read_text()
+    halo("verify", folder)
 
 
 def on(node, script):

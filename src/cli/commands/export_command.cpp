@@ -63,7 +63,7 @@ std::vector<const Manifest*> states_of(const ExportOptions& options, const Saved
 
 void export_run(const ExportOptions& options) {
   const Selection selection = selection_of(options);
-  OpenedRun run(options.source);
+  OpenedRun run(options.source, /*with_history=*/options.format == "observables");
   const ExportOrder order{options.out, states_of(options, *run.saved()), selection, options.links};
   Workers workers(options.threads);
   const Written written = formats.at(options.format)(*run.saved(), order, workers);

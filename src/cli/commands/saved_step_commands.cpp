@@ -53,7 +53,7 @@ struct ArchiveOptions {
 };
 
 void archive(const ArchiveOptions& options) {
-  OpenedRun run(options.source);
+  OpenedRun run(options.source, /*with_history=*/true);
   const Manifest& state = run.saved()->state(options.step);
   write_archive(*run.saved(), state, options.out);
   fmt::print(

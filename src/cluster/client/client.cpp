@@ -138,9 +138,9 @@ void Client::drain(const std::string& node, Done<ClusterStatus> done) {
   parts_->caller.call(std::move(request), with_cluster_status(std::move(done)));
 }
 
-void Client::catalogue(uint64_t run, Done<RunCatalogue> done) {
+void Client::catalogue(uint64_t run, Done<RunCatalogue> done, bool with_history) {
   wire::Request request = about(run);
-  request.mutable_catalogue();
+  request.mutable_catalogue()->set_with_history(with_history);
   parts_->caller.call(std::move(request),
                       [this, done = std::move(done)](const Answer<wire::Response>& answer) {
                         if (answer.refusal) return done({answer.refusal});

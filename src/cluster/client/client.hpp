@@ -91,7 +91,8 @@ class Client {
   void drain(const std::string& node, Done<ClusterStatus> done);
 
   /// The saves that are listed are not deleted while this client lives and can be heard.
-  void catalogue(uint64_t run, Done<RunCatalogue> done);
+  /// `with_history` waits until any part of the history that is lost has been recomputed.
+  void catalogue(uint64_t run, Done<RunCatalogue> done, bool with_history = false);
   Vault& vault();
 
  private:

@@ -1,5 +1,6 @@
 #include "cluster/coordinator/chronicle.hpp"
 
+#include "cluster/coordinator/outline.hpp"
 #include "cluster/costs.hpp"
 
 namespace halo {
@@ -71,6 +72,7 @@ void Announcer::apply(RunRecord& run) const {
     chapter.set_blob(string_of(serialise(*chapter_)));
     chapter.set_end(end);
     chapter.set_latest_step(step());
+    write_outline(chapter, step_before_chapter(run, history.chapters_size() - 1), history.recent());
     history.clear_recent();
   }
   *run.mutable_last_saved() = announcement_.saved();
@@ -92,31 +94,28 @@ void announce_rollback(RunRecord& run, uint64_t from_step, const std::string& re
 Chronicle::Chronicle(const Services& services, Custodian& custodian, std::function<void()> changed)
     : services_(services), custodian_(custodian), changed_(std::move(changed)) {}
 
-bool Chronicle::read(const RunRecord& run, const wire::Request::Watch& watch, wire::Response& response) {
+Chronicle::Reading Chronicle::read(const RunRecord& run, const wire::Request::Watch& watch,
+                                   wire::Response& response) {
   const Duration now = services_.loop.now();
   std::erase_if(chapters_, [&](const auto& entry) { return now - entry.second.used > time_in_cache; });
   const History& history = run.history();
-  for (const History::Chapter& chapter : history.chapters()) {
-    if (chapter.end() <= watch.next_announcement() || chapter.latest_step() < watch.from_step()) continue;
-    const Announcements* content = open(chapter, response);
-    if (content) copy_entries(content->entries(), chapter.end(), watch, response);
-    return content != nullptr;
+  for (int number = 0; number < history.chapters_size(); ++number) {
+    const History::Chapter& listed = history.chapters(number);
+    if (listed.end() <= watch.next_announcement() || listed.latest_step() < watch.from_step()) continue;
+    const Chapter& chapter = open(listed);
+    if (chapter.content) copy_entries(chapter.content->entries(), listed.end(), watch, response);
+    if (chapter.content || chapter.fetching) return {.done = chapter.content.has_value()};
+    return {.lost_chapter = number};
   }
   copy_entries(history.recent(), announcements_in(history), watch, response);
-  return true;
+  return {.done = true};
 }
 
-const Announcements* Chronicle::open(const History::Chapter& listed, wire::Response& response) {
+const Chronicle::Chapter& Chronicle::open(const History::Chapter& listed) {
   Piece blob = parse_piece(view_of(listed.blob()));
   Chapter& chapter = chapters_[blob.name];
   chapter.used = services_.loop.now();
-  if (chapter.content) return &*chapter.content;
-  if (chapter.fetching) return nullptr;
-  if (!custodian_.locate(blob)) {
-    response.set_text(
-        fmt::format("waiting for the machines that hold the history up to step {}", listed.latest_step()));
-    return nullptr;
-  }
+  if (chapter.content || chapter.fetching || !custodian_.locate(blob)) return chapter;
   chapter.fetching = services_.vault.fetch_blob(
       std::move(blob), custodian_.holders(),
       [this, &chapter](const RestoreResult& result, const Bytes& bytes) {
@@ -127,7 +126,7 @@ const Announcements* Chronicle::open(const History::Chapter& listed, wire::Respo
         }
         chapter.fetching.reset();
       });
-  return nullptr;
+  return chapter;
 }
 
 }  // namespace halo

@@ -38,9 +38,12 @@ class Chronicle {
  public:
   Chronicle(const Services& services, Custodian& custodian, std::function<void()> changed);
 
-  /// Adds the next few announcements to `response`, and where to go on from. Returns false if they have
-  /// to be fetched first, and then says in its text if that is not possible at present.
-  bool read(const RunRecord& run, const wire::Request::Watch& watch, wire::Response& response);
+  struct Reading {
+    bool done = false;                ///< if not, the announcements are being fetched
+    std::optional<int> lost_chapter;  ///< or no member has them
+  };
+  /// Adds the next few announcements to `response`, and where to go on from.
+  Reading read(const RunRecord& run, const wire::Request::Watch& watch, wire::Response& response);
 
  private:
   struct Chapter {
@@ -49,7 +52,7 @@ class Chronicle {
     Duration used{};
   };
 
-  const Announcements* open(const History::Chapter& chapter, wire::Response& response);
+  const Chapter& open(const History::Chapter& listed);
 
   const Services& services_;
   Custodian& custodian_;

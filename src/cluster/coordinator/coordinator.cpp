@@ -9,8 +9,9 @@ Coordinator::Coordinator(const Services& services, const Office& office, size_t 
               {.changed = [this] { wake(); },
                .troubled = [this](const Member& member) { director_.troubled(member); }}),
       custodian_(services, registry_, roster_),
-      director_(services, registry_, roster_, custodian_, [this] { wake(); }),
-      reception_(services, registry_, roster_, custodian_, director_, [this] { wake(); }),
+      historian_(services, registry_, roster_, custodian_, [this] { wake(); }),
+      director_(services, registry_, roster_, custodian_, historian_, [this] { wake(); }),
+      reception_(services, registry_, roster_, custodian_, historian_, director_, [this] { wake(); }),
       ticker_(services.loop, tick_period, [this] {
         roster_.tick();
         wake();

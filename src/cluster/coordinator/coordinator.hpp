@@ -34,6 +34,7 @@ class Coordinator {
   Registry registry_;
   Roster roster_;
   Custodian custodian_;
+  Historian historian_;
   Director director_;
   Reception reception_;
   Ticker ticker_;

@@ -122,6 +122,12 @@ void Custodian::credit(std::vector<Piece>& pieces) {
 
 void Custodian::pin(const SaveId& save) { pins_[save] = services_.loop.now() + pin_time; }
 
+void Custodian::hold_for_replay(uint64_t run, std::optional<SaveId> save) {
+  if (run != replayed_run_ || save != replayed_) tidied_version_.reset();
+  replayed_run_ = run;
+  replayed_ = save;
+}
+
 void Custodian::advance(Pace pace) {
   const Duration now = services_.loop.now();
   keep_house();
@@ -150,7 +156,7 @@ void Custodian::advance(Pace pace) {
   }
 }
 
-/// The model and the history are small and cannot be recomputed, so they go first and get one copy more.
+/// The model and the history are small, and the dearest to lose, so they go first and get one copy more.
 /// After a failure another shortfall has its turn.
 std::optional<Custodian::Shortfall> Custodian::find_shortfall() {
   const CopyCount most = room();
@@ -177,9 +183,9 @@ std::optional<Custodian::Shortfall> Custodian::find_shortfall() {
 void Custodian::repair(Shortfall shortfall) {
   services_.log("copying {} pieces that have fewer than {} copies", shortfall.pieces.size(),
                 shortfall.redundancy.copies);
-  repair_ = services_.vault.repair(std::move(shortfall.pieces), holders(), shortfall.redundancy,
-                                   [this](RepairResult result) {
-                                     credit(result.pieces);
+  repair_ = services_.vault.repair(shortfall.pieces, holders(), shortfall.redundancy,
+                                   [this, before = shortfall.pieces](RepairResult result) {
+                                     credit_new_copies(before, result.pieces);
                                      checked_version_ = 0;
                                      if (!result.failure.empty()) {
                                        services_.log("cannot make all copies: {}", result.failure);
@@ -188,6 +194,16 @@ void Custodian::repair(Shortfall shortfall) {
                                      }
                                      repair_.reset();
                                    });
+}
+
+/// Credit for the old ones too would keep a lost copy listed for as long as repairs from it kept failing.
+void Custodian::credit_new_copies(const std::vector<Piece>& before, std::vector<Piece>& after) {
+  for (size_t index = 0; index < after.size(); ++index) {
+    std::erase_if(after[index].holders, [&](const std::string& name) {
+      return std::ranges::count(before[index].holders, name) > 0;
+    });
+    if (!after[index].holders.empty()) credit(after[index]);
+  }
 }
 
 /// Whatever was begun before the moment of an order, and is not in a record secured since, is of no use
@@ -205,15 +221,19 @@ void Custodian::keep_house() {
     if (record.epoch() == 0) break;
     const RunFiles files = RunFiles::of(run);
     SaveId moment{run.id(), every_step, record.epoch()};
-    if (run.phase() == RUN_ACTIVE) {
-      const bool saved_in_epoch = !files.saves.empty() && files.saves.back().id.epoch == record.epoch();
-      moment = saved_in_epoch ? files.saves.back().id : SaveId{run.id(), every_step, record.epoch() - 1};
+    if (run.phase() == RUN_ACTIVE || run.id() == replayed_run_) {
+      moment.epoch = record.epoch() - 1;
+      if (!files.saves.empty() && files.saves.back().id.epoch == record.epoch())
+        moment = files.saves.back().id;
+      if (run.id() == replayed_run_ && replayed_ && replayed_->epoch == record.epoch()) moment = *replayed_;
     }
     wire::Housekeeping::Keep& keep = *housekeeping.add_keep();
     *keep.mutable_moment() = wire::encode(moment);
     for (const Manifest& save : files.saves) *keep.add_saves() = wire::encode(save.id);
     for (const auto& [save, until] : pins_) *keep.add_saves() = wire::encode(save);
-    if (held_) *keep.add_saves() = wire::encode(*held_);
+    for (const std::optional<SaveId>& held : {held_, replayed_}) {
+      if (held) *keep.add_saves() = wire::encode(*held);
+    }
     for (const Piece& chapter : files.chapters) keep.add_blobs(chapter.name);
   }
   roster_.publish(std::move(housekeeping));

@@ -28,7 +28,7 @@ class Custodian {
   /// Whether every piece that the node holds has enough copies elsewhere.
   bool can_spare(const std::string& node);
 
-  /// Whether the model and the history, which cannot be recomputed, have as many copies as a saved step.
+  /// Whether the model and the history have as many copies as a saved step.
   /// If not, they are copied without the usual delay.
   bool insist_on_blobs(const RunRecord& run);
 
@@ -43,6 +43,8 @@ class Custodian {
   void pin(const SaveId& save);
   /// Keeps a save that is not in the record, in place of the last such.
   void hold(std::optional<SaveId> save) { held_ = save; }
+  /// The run's history is being recomputed, if `run` is not 0. Keeps that state of it, and all later ones.
+  void hold_for_replay(uint64_t run, std::optional<SaveId> save);
 
   /// Repairs wait while nodes are restoring, and are paced while they step.
   enum class Pace : uint8_t { paused, gentle, hurried };
@@ -64,6 +66,7 @@ class Custodian {
   CopyCount room() const;
   std::optional<Shortfall> find_shortfall();
   void repair(Shortfall shortfall);
+  void credit_new_copies(const std::vector<Piece>& before, std::vector<Piece>& after);
   void keep_house();
 
   const Services& services_;
@@ -76,6 +79,8 @@ class Custodian {
 
   std::map<SaveId, Duration> pins_;
   std::optional<SaveId> held_;
+  uint64_t replayed_run_ = 0;
+  std::optional<SaveId> replayed_;
   std::optional<uint64_t> tidied_version_;
   Duration next_tidying_{};
 

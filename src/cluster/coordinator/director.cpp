@@ -5,9 +5,8 @@
 namespace halo {
 namespace {
 
-/// With every node waiting for another. It catches what no other time-out does.
-constexpr Duration longest_stall = 30s;
 constexpr Duration crew_period = 1s;
+constexpr const char* mending_history = "a client is waiting for lost history, which is being recomputed";
 
 void set_phase(RunRecord& run, RunPhase phase, const std::string& reason) {
   run.set_phase(phase);
@@ -18,17 +17,21 @@ void set_phase(RunRecord& run, RunPhase phase, const std::string& reason) {
 }  // namespace
 
 Director::Director(const Services& services, Registry& registry, Roster& roster, Custodian& custodian,
-                   std::function<void()> changed)
+                   Historian& historian, std::function<void()> changed)
     : services_(services),
       registry_(registry),
       roster_(roster),
       custodian_(custodian),
+      historian_(historian),
       changed_(changed),
       launcher_(services, registry, roster, custodian, changed) {}
 
 void Director::advance() {
   const RunRecord* run = registry_.active_run();
   if (run && epoch_) watch_members(*run);
+  if (!registry_.idle()) return;
+  historian_.review();
+  if (!epoch_ && historian_.has_work()) historian_.advance();
   if (!run || !registry_.idle()) return;
   if (crash_) return settle_crash(*run);
   if (!fatal_.empty()) return finish(RUN_FAILED, fatal_);
@@ -38,6 +41,7 @@ void Director::advance() {
 void Director::launch(const RunRecord& run) {
   const bool ahead = waypoint_ && waypoint_->manifest.id.step > last_saved_step(run).value_or(0);
   if (stop_requested_ && (!ahead || !waiting_.empty())) return finish(RUN_STOPPED, "");
+  if (gives_way_to_history(run)) return;
   if (!idle_since_) idle_since_ = services_.loop.now();
   if (waypoint_ && waypoint_->manifest.id.step >= run.definition().steps()) set_waypoint(std::nullopt);
 
@@ -55,9 +59,7 @@ void Director::launch(const RunRecord& run) {
   nodes_ = std::move(verdict.nodes);
   registry_.change(
       [&](Record& record) {
-        record.set_epoch(record.epoch() + 1);
-        record.clear_members();
-        for (const auto& [name, enrolment] : nodes_) record.add_members(name);
+        begin_epoch(record, nodes_);
         latest_run(record).set_stepping(true);
         if (!verdict.rollback.empty()) announce_rollback(latest_run(record), step, verdict.rollback);
       },
@@ -69,12 +71,20 @@ void Director::launch(const RunRecord& run) {
       });
 }
 
+/// A run that has nothing left to compute was resumed to make it whole.
+bool Director::gives_way_to_history(const RunRecord& run) {
+  if (historian_.has_work()) waiting_ = mending_history;
+  if (last_saved_step(run) != run.definition().steps() || !roster_.roll_answered())
+    return historian_.has_work();
+  const auto prospect = historian_.ask_for_all(run);
+  if (prospect) waiting_ = prospect->text;
+  return historian_.has_work() || (prospect && !prospect->hopeless);
+}
+
 void Director::watch_members(const RunRecord& run) {
   if (std::exchange(roster_version_, roster_.version()) != roster_.version()) {
-    for (const auto& [name, enrolment] : nodes_) {
-      const Member* member = roster_.find(name);
-      if (!member || member->enrolment != enrolment) return fault(fmt::format("node {} was lost", name));
-    }
+    const std::vector<std::string> lost = lost_of(nodes_, roster_);
+    if (!lost.empty()) return fault(fmt::format("node {} was lost", lost.front()));
   }
   const Duration now = services_.loop.now();
   if (now < next_look_at_crew_ || !epoch_->reached_step()) return;
@@ -110,15 +120,8 @@ void Director::supervise(const RunRecord& run) {
     waiting_ = safe ? "" : "copying the model and the history to another disk, before a step counts as saved";
     if (safe) return commit_announcement();
   }
-  watch_for_stall();
-}
-
-void Director::watch_for_stall() {
-  const Duration now = services_.loop.now();
-  if (now - std::max(last_busy_, epoch_->last_progress()) < tick_period) return;
-  const auto busy = [](const auto& entry) { return entry.second.latest.busy(); };
-  if (announcer_ || std::ranges::any_of(roster_.members(), busy)) last_busy_ = now;
-  if (now - std::max(last_busy_, epoch_->last_progress()) > longest_stall) fault("all nodes were waiting");
+  if (stall_watch_.is_stalled(*epoch_, roster_, services_.loop.now(), announcer_.has_value()))
+    fault("all nodes were waiting");
 }
 
 void Director::take(const RunRecord& run, StoredState state) {
@@ -190,7 +193,7 @@ void Director::commit_announcement() {
 void Director::after_save(uint64_t step) {
   if (!epoch_) return;
   if (!epoch_->halts_at(step) && step < registry_.active_run()->definition().steps())
-    return epoch_->release();
+    return historian_.has_work() ? fault(mending_history) : epoch_->release();
   fatal_ = epoch_->shortage();
   orderly_ = true;
   end_epoch();
@@ -202,11 +205,12 @@ void Director::request_stop(bool at_once) {
 }
 
 void Director::receive(const wire::Report& report) {
-  if (epoch_) epoch_->receive(report);
+  epoch_ ? epoch_->receive(report) : historian_.receive(report);
 }
 
 void Director::troubled(const Member& member) {
   const wire::Trouble& trouble = member.latest.trouble();
+  if (historian_.troubled(member)) return;
   if (!registry_.active_run() || member.latest.epoch() != registry_.record().epoch()) return;
   if (trouble.kind() == wire::Trouble::CRASH) {
     if (crash_) fatal_ = crash_->text() + ", and others too";
@@ -228,17 +232,11 @@ void Director::settle_crash(const RunRecord& run) {
 }
 
 void Director::broken(const Address& peer) {
-  if (!epoch_ || !epoch_->sends_to(peer)) return;
-  wire::Trouble trouble;
-  trouble.set_text(fmt::format("the link from the coordinator to {} broke", peer));
-  fault(services_.name, trouble);
+  historian_.broken(peer);
+  if (epoch_ && epoch_->sends_to(peer)) fault(fmt::format("the link from the coordinator to {} broke", peer));
 }
 
-void Director::fault(const std::string& text) {
-  wire::Trouble trouble;
-  trouble.set_text(text);
-  fault(services_.name, trouble);
-}
+void Director::fault(const std::string& text) { fault(services_.name, passing_trouble(text)); }
 
 void Director::fault(const std::string& reporter, const wire::Trouble& trouble) {
   services_.log("epoch {} ends: {}", epoch_->number(), trouble.text());

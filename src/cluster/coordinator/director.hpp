@@ -9,15 +9,14 @@
 #include <optional>
 
 #include "cluster/coordinator/chronicle.hpp"
-#include "cluster/coordinator/epoch.hpp"
-#include "cluster/coordinator/launcher.hpp"
+#include "cluster/coordinator/historian.hpp"
 
 namespace halo {
 
 class Director {
  public:
   Director(const Services& services, Registry& registry, Roster& roster, Custodian& custodian,
-           std::function<void()> changed);
+           Historian& historian, std::function<void()> changed);
 
   /// Does whatever is due. Call it after every change, and at every tick.
   void advance();
@@ -43,7 +42,7 @@ class Director {
   void launch(const RunRecord& run);
   void supervise(const RunRecord& run);
   void watch_members(const RunRecord& run);
-  void watch_for_stall();
+  bool gives_way_to_history(const RunRecord& run);
   void take(const RunRecord& run, StoredState state);
   void replace_save(const RunRecord& run, const StoredState& state);
   void commit_announcement();
@@ -62,6 +61,7 @@ class Director {
   Registry& registry_;
   Roster& roster_;
   Custodian& custodian_;
+  Historian& historian_;
   std::function<void()> changed_;
   Launcher launcher_;
 
@@ -69,7 +69,7 @@ class Director {
   Enrolments nodes_;
   uint64_t roster_version_ = 0;
   Duration next_look_at_crew_{};
-  Duration last_busy_{};
+  StallWatch stall_watch_;
   std::optional<Announcer> announcer_;
   std::optional<StoredState> waypoint_;
 

@@ -28,6 +28,27 @@ uint64_t usable_disk_bytes(const Member& member) {
 
 }  // namespace
 
+std::vector<std::string> lost_of(const Enrolments& nodes, const Roster& roster) {
+  std::vector<std::string> lost;
+  for (const auto& [name, enrolment] : nodes) {
+    const Member* member = roster.find(name);
+    if (!member || member->enrolment != enrolment) lost.push_back(name);
+  }
+  return lost;
+}
+
+void begin_epoch(Record& record, const Enrolments& nodes) {
+  record.set_epoch(record.epoch() + 1);
+  record.clear_members();
+  for (const auto& [name, enrolment] : nodes) record.add_members(name);
+}
+
+wire::Trouble passing_trouble(const std::string& text) {
+  wire::Trouble trouble;
+  trouble.set_text(text);
+  return trouble;
+}
+
 Launcher::Launcher(const Services& services, const Registry& registry, Roster& roster, Custodian& custodian,
                    std::function<void()> changed)
     : services_(services),
@@ -98,11 +119,7 @@ Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* wa
 }
 
 void Launcher::judge(const Fault& fault) {
-  std::vector<std::string> lost;
-  for (const auto& [name, enrolment] : fault.nodes) {
-    const Member* member = roster_.find(name);
-    if (!member || member->enrolment != enrolment) lost.push_back(name);
-  }
+  const std::vector<std::string> lost = lost_of(fault.nodes, roster_);
   const wire::Trouble& trouble = fault.trouble;
   cause_ = lost.empty() || trouble.kind() == wire::Trouble::CRASH ? trouble.text() : words_for_loss(lost);
   if (!lost.empty()) return;

@@ -15,6 +15,13 @@ namespace halo {
 /// Who was enrolled when, by name.
 using Enrolments = std::map<std::string, uint64_t>;
 
+/// Those of `nodes` that have left the roster, or have enrolled again.
+std::vector<std::string> lost_of(const Enrolments& nodes, const Roster& roster);
+/// An edit of the record, which fences every earlier epoch.
+void begin_epoch(Record& record, const Enrolments& nodes);
+/// One that the next epoch may well not have.
+wire::Trouble passing_trouble(const std::string& text);
+
 class Launcher {
  public:
   Launcher(const Services& services, const Registry& registry, Roster& roster, Custodian& custodian,

@@ -22,6 +22,10 @@ Response::Outcome refuse_for(const RunRecord& active, Response& response) {
              fmt::format("the cluster is busy with run {}: wait for it, or stop it", active.id()));
 }
 
+Response::Outcome hold_out(const Historian::Prospect& prospect, Response& response) {
+  return say(response, prospect.hopeless ? Response::REFUSED : Response::NOT_YET, prospect.text);
+}
+
 const RunRecord* find_same(const Record& record, uint64_t fingerprint) {
   const auto found = std::ranges::find(record.runs(), fingerprint, &RunRecord::fingerprint);
   return found == record.runs().end() ? nullptr : &*found;
@@ -51,11 +55,12 @@ void remove_run(Record& record, uint64_t id) {
 }  // namespace
 
 Reception::Reception(const Services& services, Registry& registry, Roster& roster, Custodian& custodian,
-                     Director& director, std::function<void()> changed)
+                     Historian& historian, Director& director, std::function<void()> changed)
     : services_(services),
       registry_(registry),
       roster_(roster),
       custodian_(custodian),
+      historian_(historian),
       director_(director),
       chronicle_(services, custodian, std::move(changed)) {}
 
@@ -137,6 +142,9 @@ Response::Outcome Reception::attempt_on_run(Held& held, const RunRecord& run, Re
     case Request::kForget:
       return forget(run, response);
     case Request::kCatalogue:
+      if (held.request.catalogue().with_history()) {
+        if (const auto prospect = historian_.ask_for_all(run)) return hold_out(*prospect, response);
+      }
       return catalogue(run, response);
     default:
       return say(response, Response::BAD_INPUT, "the request is of a kind that this version does not know");
@@ -191,7 +199,9 @@ Response::Outcome Reception::submit(const Request::Submit& request, Response& re
 
 Response::Outcome Reception::watch(const Held& held, const RunRecord& run, Response& response) {
   const Request::Watch& watch = held.request.watch();
-  if (!chronicle_.read(run, watch, response)) return Response::NOT_YET;
+  const Chronicle::Reading reading = chronicle_.read(run, watch, response);
+  if (reading.lost_chapter) return hold_out(historian_.ask_for(run, *reading.lost_chapter), response);
+  if (!reading.done) return Response::NOT_YET;
   const bool has_all = response.next_announcement() >= announcements_in(run.history());
   if (run.phase() != RUN_ACTIVE) return has_all ? tell(run, response) : Response::GRANTED;
   response.set_text(director_.waiting());

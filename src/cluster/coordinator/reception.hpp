@@ -13,7 +13,7 @@ namespace halo {
 class Reception {
  public:
   Reception(const Services& services, Registry& registry, Roster& roster, Custodian& custodian,
-            Director& director, std::function<void()> changed);
+            Historian& historian, Director& director, std::function<void()> changed);
 
   void receive(const Address& client, wire::Request request);
   /// Call it after every change, and at every tick.
@@ -49,6 +49,7 @@ class Reception {
   Registry& registry_;
   Roster& roster_;
   Custodian& custodian_;
+  Historian& historian_;
   Director& director_;
   Chronicle chronicle_;
   std::list<Held> held_;

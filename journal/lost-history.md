@@ -1,0 +1,31 @@
+# A history that has lost every copy
+
+**The problem.** Past ledgers and observables leave the record in chapters of 64 KiB, which are files on three
+machines. Seed 13513 of the simulation destroyed all copies of one. The run finished with the right bits, but two
+watchers waited for ever. We had promised to recompute what can be recomputed.
+
+**The wrong guess** was that a chapter is like the model: something to keep many copies of. Most of it is a function of
+the seed. What is not is small: which steps were saved (the clock chooses them), on how many disks, and the recoveries.
+
+| Option | Why not, or why |
+| --- | --- |
+| A copy on every node | Makes the loss rarer, and does not keep the promise. Each chapter would cost 1,000 writes on 1,000 nodes |
+| The whole history in the record | The record is one value of at most 1 MB, and is rewritten with each save. `epidemic` fills 64 KiB in 1,900 steps |
+| Skip the lost part, and tell the client | Simple, but leaves a gap in a stream that is promised to have none |
+| Roll the run itself back to before the chapter | Uses the existing recovery, but the run would then repeat *all* steps since, for something that it does not need |
+| **Keep an outline in the record, and replay just the lost steps** | Chosen |
+
+Only the last was built. The outline holds the part that cannot be recomputed, as runs of like saves: 998 saves and a
+recovery take four entries in the unit test. It leaves out the digests, which at 16 bytes each would fill the record
+after some 60,000 saves. So the replay stores each step that was once saved, to get its digest, and costs about what those
+steps cost the first time.
+
+**The check is free.** A chapter's name holds the SHA-256 of its bytes. The recomputed chapter is accepted only if it has
+that hash, so a client cannot be told two different things about one step. If it differs, the model is impure, and the
+client is told that in place of waiting.
+
+**When.** A run does not need its history, so it carries on. The replay takes an idle cluster, or the moment after an
+announcement if a client is waiting for the chapter. It is dropped if the chapter turns up.
+
+**What the tests found.** A failed repair renewed the coordinator's belief in the copies that it had just failed to read,
+so the loss was never seen ([bugs.md](bugs.md)). That applied to pieces of saves too.

@@ -1,0 +1,69 @@
+#include "cluster/coordinator/draft.hpp"
+
+#include "cluster/coordinator/outline.hpp"
+
+namespace halo {
+
+Draft::Draft(const RunRecord& run, int chapter)
+    : run_(run.id()),
+      chapter_(chapter),
+      blob_(parse_piece(view_of(run.history().chapters(chapter).blob()))),
+      step_(step_before_chapter(run, chapter)),
+      content_(read_outline(run.history().chapters(chapter), step_)) {
+  skip_recoveries();
+}
+
+void Draft::skip_recoveries() {
+  while (!is_complete() && content_.entries(next_).has_recovery()) ++next_;
+}
+
+bool Draft::can_follow(uint64_t step) const {
+  return step <= step_ && !is_complete() && step < content_.entries(next_).saved().step();
+}
+
+RunRecord Draft::as_run(const RunRecord& run) const {
+  RunRecord replay;
+  replay.set_id(run.id());
+  replay.set_model(run.model());
+  replay.set_imported(run.imported());
+  *replay.mutable_ownership() = run.ownership();
+  for (const std::string& save : run.saves()) {
+    if (can_follow(Manifest::parse(view_of(save)).id.step)) replay.add_saves(save);
+  }
+  RunDefinition& definition = *replay.mutable_definition() = run.definition();
+  definition.set_steps(run.history().chapters(chapter_).latest_step());
+  definition.set_save_every(0);
+  definition.clear_keep_every();
+  definition.clear_keep_steps();
+  definition.clear_wait_for_nodes();
+  for (int entry = next_; entry < content_.entries_size(); ++entry) {
+    if (content_.entries(entry).has_saved())
+      definition.add_keep_steps(content_.entries(entry).saved().step());
+  }
+  return replay;
+}
+
+void Draft::take(StoredState& state) {
+  const SavedStep told = std::exchange(state.pages, {}).told;
+  const uint64_t step = state.manifest.id.step;
+  SavedStep& saved = *content_.mutable_entries(next_)->mutable_saved();
+  for (const LedgerRow& row : told.ledger()) {
+    if (row.step() <= step_) continue;
+    if (saved.ledger().empty()) *saved.mutable_observables() = told.observables();
+    *saved.add_ledger() = row;
+  }
+  step_ = std::max(step_, step);
+  if (step != saved.step()) return;
+  saved.set_agents(state.agents);
+  saved.set_digest(state.manifest.digest.hex());
+  ++next_;
+  skip_recoveries();
+}
+
+std::optional<Bytes> Draft::bytes() const {
+  Bytes bytes = bytes_of(content_.SerializeAsString());
+  if (blob_name(id_in_name(blob_.name).value_or(SaveId{}), bytes) != blob_.name) return std::nullopt;
+  return bytes;
+}
+
+}  // namespace halo

@@ -1,0 +1,219 @@
+#include "cluster/coordinator/historian.hpp"
+
+namespace halo {
+namespace {
+
+constexpr Duration look_period = 1s;
+constexpr Duration time_for_holders = 10s;
+/// A client that is waiting asks again well within this, even across a change of its connection.
+constexpr Duration time_of_urgency = 20s;
+constexpr Duration pause_after_obstacle = 30s;
+
+}  // namespace
+
+Historian::Historian(const Services& services, Registry& registry, Roster& roster, Custodian& custodian,
+                     std::function<void()> changed)
+    : services_(services),
+      registry_(registry),
+      roster_(roster),
+      custodian_(custodian),
+      changed_(changed),
+      launcher_(services, registry, roster, custodian, changed) {}
+
+Historian::Prospect Historian::ask_for(const RunRecord& run, int chapter) {
+  asked_[run.id()] = services_.loop.now();
+  const History::Chapter& listed = run.history().chapters(chapter);
+  Prospect prospect{
+      fmt::format("the history up to step {} is on no machine that is here", listed.latest_step())};
+  const auto loss = losses_.find(listed.blob());
+  if (loss == losses_.end() || loss->second.obstacle.empty()) {
+    prospect.text += ", and is being recomputed";
+  } else {
+    prospect.text += ", and cannot be recomputed: " + loss->second.obstacle;
+    prospect.hopeless = loss->second.hopeless;
+  }
+  return prospect;
+}
+
+std::optional<Historian::Prospect> Historian::ask_for_all(const RunRecord& run) {
+  for (int chapter = 0; chapter < run.history().chapters_size(); ++chapter) {
+    if (is_lost(run.history().chapters(chapter))) return ask_for(run, chapter);
+  }
+  return std::nullopt;
+}
+
+bool Historian::is_lost(const History::Chapter& chapter) {
+  Piece blob = parse_piece(view_of(chapter.blob()));
+  return !custodian_.locate(blob);
+}
+
+bool Historian::may_work_on(uint64_t run) const {
+  const auto asked = asked_.find(run);
+  return !registry_.active_run() ||
+         (asked != asked_.end() && services_.loop.now() - asked->second < time_of_urgency);
+}
+
+void Historian::review() {
+  if (draft_) {
+    const RunRecord* run = find_run(registry_.record(), draft_->run());
+    if (run && may_work_on(run->id()) && is_lost(run->history().chapters(draft_->chapter()))) return;
+    drop_draft();
+  }
+  if (services_.loop.now() < next_look_ || !roster_.settled() || !roster_.roll_answered()) return;
+  next_look_ = services_.loop.now() + look_period;
+  look_for_losses();
+  if (!draft_) set_waypoint(std::nullopt);
+}
+
+void Historian::look_for_losses() {
+  const Duration now = services_.loop.now();
+  auto known = std::exchange(losses_, {});
+  for (const RunRecord& run : registry_.record().runs()) {
+    for (int chapter = 0; chapter < run.history().chapters_size(); ++chapter) {
+      const History::Chapter& listed = run.history().chapters(chapter);
+      if (!is_lost(listed)) continue;
+      const Loss& loss = losses_[listed.blob()] =
+          known.try_emplace(listed.blob(), Loss{now + time_for_holders}).first->second;
+      if (draft_ || loss.hopeless || now < loss.due || !may_work_on(run.id())) continue;
+      draft_.emplace(run, chapter);
+      const bool leads_there = waypoint_ && waypoint_->manifest.id.run == run.id() &&
+                               draft_->can_follow(waypoint_->manifest.id.step);
+      if (!leads_there) set_waypoint(std::nullopt);
+    }
+  }
+}
+
+void Historian::advance() {
+  if (!fatal_.empty()) return put_off(std::exchange(fatal_, {}), false);
+  const RunRecord& run = *find_run(registry_.record(), draft_->run());
+  if (draft_->is_complete()) return store(run);
+  epoch_ ? supervise() : launch(run);
+}
+
+void Historian::launch(const RunRecord& run) {
+  RunRecord replay = draft_->as_run(run);
+  Launcher::Verdict verdict = launcher_.consider(replay, waypoint_ ? &*waypoint_ : nullptr, true);
+  if (!verdict.fatal.empty()) return put_off(verdict.fatal, false);
+  if (!verdict.waiting.empty()) return put_off(verdict.waiting, false);
+  if (!verdict.launch) return;
+  nodes_ = std::move(verdict.nodes);
+  custodian_.hold_for_replay(run.id(), waypoint_ ? std::optional(waypoint_->manifest.id) : std::nullopt);
+  registry_.change([&](Record& record) { begin_epoch(record, nodes_); },
+                   [this, replay = std::move(replay), launch = std::move(*verdict.launch)]() mutable {
+                     epoch_number_ = registry_.record().epoch();
+                     services_.log("epoch {} recomputes the history of run {} from step {} to step {}",
+                                   epoch_number_, replay.id(), launch.opening.step,
+                                   replay.definition().steps());
+                     epoch_.emplace(services_, replay, epoch_number_, std::move(launch), changed_);
+                   });
+}
+
+void Historian::supervise() {
+  if (const std::vector<std::string> lost = lost_of(nodes_, roster_); !lost.empty())
+    return fault(services_.name, passing_trouble(fmt::format("node {} was lost", lost.front())));
+  if (epoch_->trouble()) return fault(services_.name, wire::Trouble(*epoch_->trouble()));
+  if (!epoch_->shortage().empty()) return put_off(std::string(epoch_->shortage()), false);
+  std::optional<StoredState> state = epoch_->take_stored();
+  if (!state) {
+    if (stall_watch_.is_stalled(*epoch_, roster_, services_.loop.now(), false))
+      fault(services_.name, passing_trouble("all nodes were waiting"));
+    return;
+  }
+  custodian_.credit(state->manifest.pieces);
+  launcher_.note_progress();
+  draft_->take(*state);
+  if (draft_->is_complete()) {
+    ending_ = std::move(state);
+    return end_epoch();
+  }
+  if (draft_->can_follow(state->manifest.id.step)) set_waypoint(std::move(state));
+  epoch_->release();
+}
+
+/// The blob is named after `ending_`, which is later than the waypoint, so no housekeeping deletes it.
+void Historian::store(const RunRecord& run) {
+  if (storing_ && !stored_) return;
+  if (!storing_) {
+    std::optional<Bytes> bytes = draft_->bytes();
+    if (!bytes || !ending_) return put_off("the model does not give the same results again", true);
+    const Crew crew = launcher_.crew(run.definition());
+    if (!crew.lack.empty()) return put_off(crew.lack, false);
+    storing_ = services_.vault.store_blob(ending_->manifest.id, std::move(*bytes), crew.holders,
+                                          crew.redundancy, [this](SaveResult result) {
+                                            stored_ = std::move(result);
+                                            changed_();
+                                          });
+    return;
+  }
+  if (!stored_->failure.empty()) return put_off(std::string(stored_->failure), false);
+  Piece& blob = stored_->part.pieces.front();
+  custodian_.credit(blob);
+  registry_.change(
+      [&](Record& record) {
+        RunRecord& mended = *std::ranges::find(*record.mutable_runs(), run.id(), &RunRecord::id);
+        mended.mutable_history()->mutable_chapters(draft_->chapter())->set_blob(string_of(serialise(blob)));
+      },
+      [this] {
+        services_.log("the history up to step {} is recomputed", ending_->manifest.id.step);
+        set_waypoint(std::move(ending_));
+        drop_draft();
+        next_look_ = {};
+      });
+}
+
+void Historian::set_waypoint(std::optional<StoredState> state) {
+  waypoint_ = std::move(state);
+  if (!waypoint_) return custodian_.hold_for_replay(0, std::nullopt);
+  custodian_.hold_for_replay(waypoint_->manifest.id.run, waypoint_->manifest.id);
+}
+
+void Historian::receive(const wire::Report& report) {
+  if (epoch_) epoch_->receive(report);
+}
+
+bool Historian::troubled(const Member& member) {
+  if (member.latest.epoch() != epoch_number_) return false;
+  if (epoch_) fault(member.name(), member.latest.trouble());
+  return true;
+}
+
+void Historian::broken(const Address& peer) {
+  if (epoch_ && epoch_->sends_to(peer))
+    fault(services_.name, passing_trouble(fmt::format("the link from the coordinator to {} broke", peer)));
+}
+
+void Historian::fault(const std::string& reporter, const wire::Trouble& trouble) {
+  services_.log("epoch {} ends: {}", epoch_number_, trouble.text());
+  launcher_.note_fault(nodes_, reporter, trouble);
+  custodian_.forget_credits();
+  end_epoch();
+  const auto kind = trouble.kind();
+  if (kind == wire::Trouble::FATAL || kind == wire::Trouble::MISTAKE || kind == wire::Trouble::CRASH)
+    fatal_ = trouble.text();
+}
+
+/// The active run, if there is one, has the nodes meanwhile.
+void Historian::put_off(const std::string& obstacle, bool hopeless) {
+  services_.log("cannot recompute the history of run {}: {}", draft_->run(), obstacle);
+  losses_[string_of(serialise(draft_->blob()))] = {services_.loop.now() + pause_after_obstacle, obstacle,
+                                                   hopeless};
+  drop_draft();
+}
+
+void Historian::end_epoch() {
+  roster_.end_epoch(epoch_number_);
+  epoch_.reset();
+  changed_();
+}
+
+void Historian::drop_draft() {
+  if (epoch_) end_epoch();
+  draft_.reset();
+  ending_.reset();
+  storing_.reset();
+  stored_.reset();
+  fatal_.clear();
+  changed_();
+}
+
+}  // namespace halo

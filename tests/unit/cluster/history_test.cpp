@@ -1,0 +1,125 @@
+// A history whose chapters have lost every copy is recomputed, and is then told exactly as before.
+#include "cluster/coordinator/outline.hpp"
+#include "small_cluster.hpp"
+
+namespace halo {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr size_t nodes = 4;
+
+RunDefinition long_run(uint64_t steps, uint64_t save_every = 3) {
+  RunDefinition definition = gossips(steps);
+  definition.set_save_every(save_every);
+  (*definition.mutable_settings())["agents"] = "20";
+  return definition;
+}
+
+RunCatalogue catalogue(SmallCluster& cluster) {
+  return cluster.ask<RunCatalogue>([&](Client& client, auto done) { client.catalogue(0, done); }).value;
+}
+
+/// No node is told: they find out when they next read the chapter.
+void lose_chapters(SmallCluster& cluster, const std::vector<size_t>& numbers) {
+  const std::vector<Piece> chapters = RunFiles::of(catalogue(cluster).run).chapters;
+  for (const size_t number : numbers) {
+    for (size_t node = 0; node < nodes; ++node)
+      cluster.machine(node).process().disk().remove(chapters.at(number).name, [](auto) {});
+  }
+  cluster.world.run_for(10s);
+}
+
+void expect_same(const Transcript& first, const Transcript& second) {
+  const auto bytes = [](const auto& message) { return message.SerializeAsString(); };
+  EXPECT_TRUE(std::ranges::equal(first.saved, second.saved, {}, bytes, bytes));
+  EXPECT_TRUE(std::ranges::equal(first.rollbacks, second.rollbacks, {}, bytes, bytes));
+}
+
+size_t files_on_disks(SmallCluster& cluster) {
+  cluster.world.run_for(90s);
+  size_t files = 0;
+  for (size_t node = 0; node < nodes; ++node)
+    files += cluster.machine(node).drive().list(std::string(vault_folder)).size();
+  return files;
+}
+
+TEST(History, LostChaptersOfAFinishedRunAreToldAgainWithTheirRecoveries) {
+  SmallCluster cluster(nodes);
+  RunDefinition definition = long_run(4000);
+  definition.add_keep_steps(0);
+  const Transcript& told = cluster.run_until_saved(definition, 100);
+  sim::Machine& victim = *cluster.followers()[0];
+  victim.crash();
+  victim.start();
+  cluster.expect_right_ending(told);
+  ASSERT_FALSE(told.rollbacks.empty());
+  const size_t files = files_on_disks(cluster);
+
+  lose_chapters(cluster, {0, 2});
+  const Transcript& again = cluster.watch();
+  cluster.expect_right_ending(again);
+  expect_same(told, again);
+  EXPECT_EQ(files_on_disks(cluster), files);
+}
+
+TEST(History, ARunThatStepsGivesWayToAClientThatWaitsAndThenGoesOn) {
+  SmallCluster cluster(nodes);
+  const Transcript& told = cluster.run_until_saved(long_run(6000), 3000);
+  lose_chapters(cluster, {1});
+  const Transcript& again = cluster.watch();
+  cluster.await([&] { return !again.saved.empty() && again.saved.back().step() >= 3000; });
+  EXPECT_FALSE(told.ending.has_value());
+  cluster.expect_right_ending(told);
+  cluster.expect_right_ending(again);
+  expect_same(told, again);
+  ASSERT_EQ(told.rollbacks.size(), 1);
+  EXPECT_THAT(told.rollbacks[0].reason(), HasSubstr("history"));
+}
+
+TEST(History, RecomputingOutlivesTheLossOfAFollowerAndThenOfTheCoordinator) {
+  SmallCluster cluster(nodes);
+  const Transcript& told = cluster.run_until_saved(long_run(4000), 4000);
+  lose_chapters(cluster, {0, 1, 2});
+  const Transcript& again = cluster.watch();
+  cluster.world.run_for(20s);
+  cluster.followers()[0]->crash();
+  cluster.world.run_for(15s);
+  ASSERT_LT(again.saved.size(), told.saved.size());
+  cluster.coordinator().cut_power();
+  cluster.expect_right_ending(again);
+  expect_same(told, again);
+}
+
+TEST(History, AnIdleClusterRecomputesWhatItKnowsToBeLostUnasked) {
+  SmallCluster cluster(nodes);
+  cluster.expect_right_ending(cluster.run_until_saved(long_run(2000, 1), 2000));
+  lose_chapters(cluster, {0});
+  const RunCatalogue before = catalogue(cluster);
+  Vault::JobPtr job;
+  const auto verified = [&](Client& client, auto done) {
+    job = client.vault().verify(RunFiles::of(before.run).chapters, nullptr, before.holders,
+                                [done](const CheckResult& result) { done({.value = result}); });
+  };
+  ASSERT_FALSE(cluster.ask<CheckResult>(verified).value.unreadable.empty());
+  cluster.world.run_for(5min);
+  for (const Piece& chapter : RunFiles::of(catalogue(cluster).run).chapters)
+    EXPECT_EQ(chapter.holders.size(), 3);
+}
+
+TEST(History, AnOutlineOfRegularSavesIsShort) {
+  Announcements content;
+  for (uint64_t step = 15; step <= 5000; step += 5) {
+    SavedStep& saved = *content.add_entries()->mutable_saved();
+    saved.set_step(step);
+    saved.set_copies(step < 100 ? 2 : 3);
+    if (step == 500) content.add_entries()->mutable_recovery()->set_reason("a node was lost");
+  }
+  History::Chapter chapter;
+  write_outline(chapter, 10, content.entries());
+  EXPECT_EQ(chapter.outline_size(), 4);
+  EXPECT_EQ(read_outline(chapter, 10).SerializeAsString(), content.SerializeAsString());
+}
+
+}  // namespace
+}  // namespace halo
