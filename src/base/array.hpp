@@ -14,7 +14,7 @@ namespace halo {
 
 template <class T>
 class Array {
-  static_assert(std::is_trivially_copyable_v<T> && alignof(T) <= alignof(std::max_align_t));
+  static_assert(std::is_trivially_copyable_v<T>);
 
  public:
   using value_type = T;
@@ -101,8 +101,14 @@ class Array {
 
  private:
   void reallocate(size_t capacity) {
-    void* items = std::realloc(items_, capacity * sizeof(T));
+    constexpr bool in_place = alignof(T) <= alignof(std::max_align_t);  // all that realloc promises
+    const size_t bytes = capacity * sizeof(T);
+    void* items = in_place ? std::realloc(items_, bytes) : std::aligned_alloc(alignof(T), bytes);
     if (items == nullptr) throw std::bad_alloc();
+    if constexpr (!in_place) {
+      std::copy_n(items_, size_, static_cast<T*>(items));
+      std::free(items_);
+    }
     items_ = static_cast<T*>(items);
     capacity_ = capacity;
   }

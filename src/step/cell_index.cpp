@@ -7,6 +7,8 @@
 namespace halo {
 namespace {
 
+using code::ticks_per_cell;
+
 double cells_along(const Window& window, size_t axis, double side) {
   return window.collapsed[axis] ? 1 : std::floor(2 * window.half[axis] / side * (1 + 1e-6)) + 1;
 }
@@ -41,19 +43,21 @@ double CellIndex::cell_side(const Window& window, size_t count, double range) {
 }
 
 void CellIndex::build(const Window& window, std::span<const Point> points, size_t own, double side,
-                      Simd simd) {
+                      const Kernels& kernels) {
   // A layer of empty cells all round spares the search any test of bounds.
   std::array<uint32_t, 3> counts{};
   for (size_t axis = 0; axis < 3; ++axis) {
     const double scale = window.collapsed[axis] ? 0 : ticks_per_cell / side;
-    axes_[axis] = {window.centre[axis], window.period[axis], scale,
-                   window.half[axis] * scale + ticks_per_cell + 1e-6};
+    const double period = window.period[axis];
+    lattice_.axes[axis] = {window.centre[axis], scale, window.half[axis] * scale + ticks_per_cell + 1e-6,
+                           std::isinf(period) ? 0 : period, 1 / period};
     counts[axis] = static_cast<uint32_t>(cells_along(window, axis, side)) + 2;
   }
+  locate_ = kernels.locate;
   window_ = window;
   side_ = side;
-  row_cells_ = counts[0];
-  slab_cells_ = counts[0] * counts[1];
+  lattice_.row_cells = counts[0];
+  lattice_.slab_cells = counts[0] * counts[1];
 
   const size_t count = points.size();
   for (Array<uint32_t>* column : {&cells_, &codes_, &agents_, &unsorted_cells_, &unsorted_codes_}) {
@@ -61,11 +65,11 @@ void CellIndex::build(const Window& window, std::span<const Point> points, size_
     column->resize(count);
   }
   uint32_t* const cells = unsorted_cells_.data();
-  detail::with_simd(simd, [&] { locate(points, own, cells, unsorted_codes_.data()); });
+  locate(points, own, cells, unsorted_codes_.data());
 
   // A counting sort. Spare cells let a wide search start from the outermost, should rounding fill it.
-  spare_cells_ = 2 * (slab_cells_ + row_cells_ + 1);
-  starts_.assign(size_t{slab_cells_} * counts[2] + 2 * size_t{spare_cells_} + CellView::overrun, 0);
+  spare_cells_ = 2 * (lattice_.slab_cells + lattice_.row_cells + 1);
+  starts_.assign(size_t{lattice_.slab_cells} * counts[2] + 2 * size_t{spare_cells_} + CellView::overrun, 0);
   uint32_t* const next = starts_.data() + spare_cells_ + 1;
   for (size_t i = 0; i < count; ++i) ++next[cells[i]];
   sum_before({next, starts_.end()});
@@ -83,9 +87,9 @@ CellView CellIndex::view(double range) const {
   return {.starts = starts_.data() + spare_cells_,
           .codes = codes_.data(),
           .agents = agents_.data(),
-          .row_cells = row_cells_,
-          .slab_cells = slab_cells_,
-          .limit = static_cast<int32_t>(ticks * ticks) + 1,
+          .row_cells = lattice_.row_cells,
+          .slab_cells = lattice_.slab_cells,
+          .limit = static_cast<int32_t>(ticks * ticks) + 1 + code::mark_gap * code::mark_gap,
           .reach = static_cast<uint32_t>(ticks),
           .wide = range > narrow_range()};
 }

@@ -13,13 +13,6 @@
 
 namespace halo {
 
-/// A position, padded so that one vector instruction can subtract two.
-struct Point {
-  double x, y, z, unused;
-
-  Vec3 vector() const { return {x, y, z}; }
-};
-
 /// Measures between the agents round one block.
 struct Ruler {
   Vec3 period;
@@ -67,7 +60,8 @@ class CellIndex {
   static double cell_side(const Window& window, size_t count, double range);
 
   /// All `points` are in the window. Those from `own` on are ghosts.
-  void build(const Window& window, std::span<const Point> points, size_t own, double side, Simd simd);
+  void build(const Window& window, std::span<const Point> points, size_t own, double side,
+             const Kernels& kernels);
 
   double side() const { return side_; }
   const Window& window() const { return window_; }
@@ -79,37 +73,18 @@ class CellIndex {
   /// The indexed agents, for a search within them.
   Seekers members() const { return {cells_.data(), codes_.data(), agents_.data(), cells_.size()}; }
 
-  /// Writes the cell and the code of each of some points in the window.
+  /// Writes the cell and the code of each of some points in the window. Those from `own` on are ghosts.
   void locate(std::span<const Point> points, size_t own, uint32_t* cells, uint32_t* codes) const {
-    const Axes axes = axes_;
-    const uint32_t row_cells = row_cells_;
-    const uint32_t slab_cells = slab_cells_;
-    for (size_t i = 0; i < points.size(); ++i) {
-      const uint32_t x = axes[0].ticks(points[i].x);
-      const uint32_t y = axes[1].ticks(points[i].y);
-      const uint32_t z = axes[2].ticks(points[i].z);
-      cells[i] = x / ticks_per_cell + y / ticks_per_cell * row_cells + z / ticks_per_cell * slab_cells;
-      codes[i] = (x & 255) | (y & 255) << 8 | (z & 255) << 16;
-    }
-    for (size_t i = own; i < points.size(); ++i) codes[i] |= CellView::ghost_mark;
+    locate_(lattice_, points.first(own), code::own_mark, cells, codes);
+    if (own < points.size())
+      locate_(lattice_, points.subspan(own), code::ghost_mark, cells + own, codes + own);
   }
 
  private:
-  static constexpr uint32_t ticks_per_cell = CellView::ticks_per_cell;
-
-  struct Axis {
-    double centre = 0, period = 0, scale = 0, shift = 0;
-
-    uint32_t ticks(double at) const {
-      return static_cast<int32_t>(nearest_image(at - centre, period) * scale + shift);
-    }
-  };
-  using Axes = std::array<Axis, 3>;
-
+  decltype(Kernels::locate) locate_ = nullptr;
   Window window_;
-  Axes axes_;
+  Lattice lattice_;
   double side_ = 0;
-  uint32_t row_cells_ = 0, slab_cells_ = 0;
   uint32_t spare_cells_ = 0;  ///< empty ones at each end of starts_
   Array<uint32_t> starts_, cells_, codes_, agents_;
   Array<uint32_t> unsorted_cells_, unsorted_codes_;

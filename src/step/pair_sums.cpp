@@ -4,21 +4,6 @@
 #include <cstring>
 
 namespace halo {
-namespace {
-
-// Move these with memcpy: compilers disagree on how a vector type may be told that it is not aligned.
-using Doubles [[gnu::vector_size(32)]] = double;
-using Longs [[gnu::vector_size(32)]] = int64_t;
-static_assert(sizeof(Doubles) == sizeof(Point) && sizeof(Longs) == sizeof(detail::ExactSum));
-
-void add_to(detail::ExactSum& sum, const Longs& term) {
-  Longs total;
-  std::memcpy(&total, &sum, sizeof total);
-  total += term;
-  std::memcpy(static_cast<void*>(&sum), &total, sizeof total);
-}
-
-}  // namespace
 
 PairSums::PairSums(const Model& model, const Kernels& kernels, Surroundings& surroundings)
     : model_(model), kernels_(kernels), surroundings_(surroundings) {
@@ -61,7 +46,7 @@ Seekers PairSums::locate(const CellIndex& index, const Surroundings::Gathered& s
   }
   cells_.resize(inside_.size());
   codes_.resize(inside_.size());
-  detail::with_simd(kernels_.simd, [&] { index.locate(inside_, seeking.own, cells_.data(), codes_.data()); });
+  index.locate(inside_, seeking.own, cells_.data(), codes_.data());
   return {cells_.data(), codes_.data(), seeking_.data(), inside_.size()};
 }
 
@@ -74,6 +59,7 @@ void PairSums::add_term(const Job& job) {
                                                job.range, seeking.points.size());
   const Seekers seekers = one_kind ? index.members() : locate(index, seeking);
 
+  constexpr size_t batch_pairs = PairColumns::capacity;
   constexpr size_t enough = 4 * batch_pairs - 64;
   seeker_.resize(enough + 16 * index.members().count + CellView::overrun);
   found_.resize(seeker_.size());
@@ -92,87 +78,27 @@ void PairSums::add_term(const Job& job) {
   }
 }
 
-void PairSums::add_batch(const Job& job, const uint32_t* self, const uint32_t* other, size_t count) {
-  detail::with_simd(kernels_.simd, [&] {
-    measure(job, self, other, count);
-    if (job.sum.antisymmetric && job.term.self_kind == job.term.other_kind) orient(job, count);
-  });
-  job.term.evaluate({count, job.selves.crowd, job.others.crowd, self_.data(), other_.data(), dx_.data(),
-                     dy_.data(), dz_.data(), 1 / job.sum.quantum, x_.data(), y_.data(), z_.data()},
-                    kernels_.simd);
-  detail::with_simd(kernels_.simd, [&] { accumulate(job, count); });
-}
-
-// The few candidates that are not neighbours stay in the batch, at offset zero, and count for nothing.
-void PairSums::measure(const Job& job, const uint32_t* self, const uint32_t* other, size_t count) {
-  const Point* selves = job.selves.points.data();
-  const Point* others = job.others.points.data();
-  auto* differences = differences_.data();
-  static_assert(sizeof *differences == sizeof(Doubles));
-  for (size_t i = 0; i < count; ++i) {
-    Doubles from, to;
-    std::memcpy(&from, selves + self[i], sizeof from);
-    std::memcpy(&to, others + other[i], sizeof to);
-    to -= from;
-    std::memcpy(static_cast<void*>(differences + i), &to, sizeof to);
-  }
-  std::copy_n(self, count, self_.data());
-  std::copy_n(other, count, other_.data());
-
-  const Vec3 period = model_.domain.period();
-  const double range_squared = job.range * job.range;
-  for (size_t i = 0; i < count; ++i) {
-    const Vec3 offset = nearest_image(differences_[i].vector(), period);
-    const bool kept = dot(offset, offset) < range_squared;
-    dx_[i] = kept ? offset.x : 0;
-    dy_[i] = kept ? offset.y : 0;
-    dz_[i] = kept ? offset.z : 0;
-    kept_[i] = kept ? -1 : 0;
-  }
-}
-
 // Which of two agents is `self` must follow from the state alone. Then the sum is the same on every
 // layout even if the model's term is antisymmetric only up to rounding.
-void PairSums::orient(const Job& job, size_t count) {
-  int32_t coincident = 0;
-  for (size_t i = 0; i < count; ++i) {
-    const double x = dx_[i];
-    const double y = dy_[i];
-    const double z = dz_[i];
-    const double deciding = z != 0 ? z : y != 0 ? y : x;
-    const bool turn = deciding < 0;
-    dx_[i] = turn ? 0 - x : x;
-    dy_[i] = turn ? 0 - y : y;
-    dz_[i] = turn ? 0 - z : z;
-    const uint32_t swap = turn ? self_[i] ^ other_[i] : 0;
-    self_[i] ^= swap;
-    other_[i] ^= swap;
-    coincident |= kept_[i] & -int32_t{deciding == 0};
-  }
-  if (coincident == 0) return;
-  for (size_t i = 0; i < count; ++i) {
-    if (dx_[i] == 0 && dy_[i] == 0 && dz_[i] == 0 && job.selves.ids[other_[i]] < job.selves.ids[self_[i]]) {
-      std::swap(self_[i], other_[i]);
-    }
-  }
+void PairSums::add_batch(const Job& job, const uint32_t* self, const uint32_t* other, size_t count) {
+  const PairGeometry geometry{job.selves.points.data(), job.others.points.data(), model_.domain.period(),
+                              job.range, job.sum.antisymmetric && job.term.self_kind == job.term.other_kind};
+  PairColumns& pairs = pairs_;
+  pairs.count = count;
+  if (kernels_.measure(geometry, self, other, pairs)) orient_coincident(job.selves.ids.data());
+  job.term.evaluate(
+      {count, job.selves.crowd, job.others.crowd, pairs.self.data(), pairs.other.data(), pairs.dx.data(),
+       pairs.dy.data(), pairs.dz.data(), 1 / job.sum.quantum, pairs.x.data(), pairs.y.data(), pairs.z.data()},
+      kernels_.simd);
+  kernels_.accumulate(pairs, job.self_sums, job.sum.antisymmetric ? job.other_sums : nullptr);
 }
 
-void PairSums::accumulate(const Job& job, size_t count) {
-  for (size_t i = 0; i < count; ++i) {
-    const int32_t terms = x_[i] == detail::bad_term ? INT32_MIN + 1 : 1;
-    terms_[i][0] = x_[i] & kept_[i];
-    terms_[i][1] = y_[i] & kept_[i];
-    terms_[i][2] = z_[i] & kept_[i];
-    terms_[i][3] = terms & kept_[i];
-  }
-  detail::ExactSum* self_sums = job.self_sums;
-  detail::ExactSum* other_sums = job.other_sums;
-  const bool both = job.sum.antisymmetric;
-  const Longs negated{-1, -1, -1, 0};
-  for (size_t i = 0; i < count; ++i) {
-    const Longs term{terms_[i][0], terms_[i][1], terms_[i][2], terms_[i][3]};
-    add_to(self_sums[self_[i]], term);
-    if (both) add_to(other_sums[other_[i]], (term ^ negated) - negated);
+void PairSums::orient_coincident(const Id* ids) {
+  for (size_t i = 0; i < pairs_.count; ++i) {
+    if (Vec3{pairs_.dx[i], pairs_.dy[i], pairs_.dz[i]} == Vec3{} &&
+        ids[pairs_.other[i]] < ids[pairs_.self[i]]) {
+      std::swap(pairs_.self[i], pairs_.other[i]);
+    }
   }
 }
 

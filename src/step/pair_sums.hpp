@@ -1,7 +1,7 @@
 // Computes a pair sum for all of a block's agents at once.
 //
 // Pairs flow through in batches that stay in the first-level cache: search, exact offsets, the model's
-// term, and integer addition. Each stage but the last is a straight loop over arrays, and vectorises.
+// term, and integer addition. The term is a straight loop over arrays, which the compiler vectorises.
 #pragma once
 
 #include <array>
@@ -22,10 +22,6 @@ class PairSums {
   const detail::ExactSum* of(uint32_t sum, uint32_t kind);
 
  private:
-  static constexpr size_t batch_pairs = 256;
-  template <class T>
-  struct alignas(64) Column : std::array<T, batch_pairs> {};
-
   /// One term of one sum, as it is being computed.
   struct Job {
     const detail::PairSumSpec& sum;
@@ -38,9 +34,7 @@ class PairSums {
   Seekers locate(const CellIndex& index, const Surroundings::Gathered& seeking);
   void add_term(const Job& job);
   void add_batch(const Job& job, const uint32_t* self, const uint32_t* other, size_t count);
-  void measure(const Job& job, const uint32_t* self, const uint32_t* other, size_t count);
-  void orient(const Job& job, size_t count);
-  void accumulate(const Job& job, size_t count);
+  void orient_coincident(const Id* ids);
 
   const Model& model_;
   Kernels kernels_;
@@ -49,12 +43,7 @@ class PairSums {
   std::array<std::vector<Array<detail::ExactSum>>, detail::max_pair_sums> sums_;
   Array<uint32_t> seeker_, found_, cells_, codes_, seeking_;
   Array<Point> inside_;
-
-  Column<Point> differences_;
-  Column<double> dx_, dy_, dz_;
-  Column<uint32_t> self_, other_;
-  Column<int32_t> kept_, x_, y_, z_;
-  Column<std::array<int32_t, 4>> terms_;
+  PairColumns pairs_;
 };
 
 }  // namespace halo

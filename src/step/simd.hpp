@@ -1,24 +1,52 @@
-// The loops that are written with explicit vectors, once for each level of Simd.
+// The loops that are written with explicit vectors, once for each level of Simd. They are in kernels/.
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <span>
 
 #include "agents/model.hpp"
 
 namespace halo {
 
+/// A position, padded so that one vector instruction can subtract two.
+struct alignas(32) Point {
+  double x, y, z, unused;
+
+  Vec3 vector() const { return {x, y, z}; }
+};
+
+/// An agent's coarse position: x, y and z in ticks, modulo 256, a byte each, and then a mark.
+///
+/// A seeker inverts its mark, and the four bytes are subtracted. The marks then differ by mark_gap, unless
+/// both are ghosts', which so seem far apart.
+namespace code {
+constexpr uint32_t ticks_per_cell = 64;
+constexpr uint32_t own_mark = -21U << 24, ghost_mark = 61U << 24;
+constexpr int32_t mark_gap = 41;
+constexpr uint32_t seeker_flips = 255U << 24;
+}  // namespace code
+
+/// Where the cells of an index lie.
+struct Lattice {
+  struct Axis {
+    double centre = 0, scale = 0, shift = 0;  ///< ticks are (at - centre) * scale + shift
+    double period = 0, per_period = 0;        ///< both 0 if it does not repeat
+  };
+  std::array<Axis, 3> axes;
+  uint32_t row_cells = 0, slab_cells = 0;
+};
+
 /// Agents sorted into cells, as the search reads them. See CellIndex.
 struct CellView {
   const uint32_t* starts = nullptr;  ///< for each cell, its first place in the arrays below
-  const uint32_t* codes = nullptr;   ///< coarse x, y, z in three bytes, and ghost_mark in the fourth
+  const uint32_t* codes = nullptr;
   const uint32_t* agents = nullptr;  ///< indices in the crowd
   uint32_t row_cells = 0, slab_cells = 0;
   int32_t limit = 0;   ///< two codes nearer than this, squared, may be neighbours
   uint32_t reach = 0;  ///< nor do neighbours differ by more than this on any axis
   bool wide = false;   ///< the range spans two cells, which only search_across can do
 
-  static constexpr uint32_t ticks_per_cell = 64;
-  static constexpr uint32_t ghost_mark = 127U << 24;
   static constexpr size_t overrun = 32;  ///< items that a search may read or write past any end
 };
 
@@ -28,14 +56,40 @@ struct Seekers {
   size_t count = 0;
 };
 
-/// Room for pairs that may be neighbours. Two ghosts never make a pair.
+/// Room for pairs that may be neighbours. Few of them are two ghosts.
 struct Candidates {
   uint32_t *seeker = nullptr, *found = nullptr;
   size_t count = 0;
 };
 
+/// What decides the offset of a pair, and whether it counts.
+struct PairGeometry {
+  const Point *selves = nullptr, *others = nullptr;
+  Vec3 period;
+  double range = 0;
+  /// Both are of one kind, and change places if the offset points back: in z, or else in y, or else in x.
+  bool oriented = false;
+};
+
+/// So many pairs as stay in the first-level cache, with all that is worked out for them.
+struct PairColumns {
+  static constexpr size_t capacity = 256;
+  template <class T>
+  struct alignas(64) Column : std::array<T, capacity> {};
+
+  size_t count = 0;
+  Column<uint32_t> self, other;
+  Column<double> dx, dy, dz;  ///< from self to other; zero if the pair is not kept
+  Column<int32_t> kept;       ///< 0 for a pair that is out of range, and counts for nothing
+  Column<int32_t> x, y, z;    ///< the term
+};
+
 struct Kernels {
   Simd simd = Simd::scalar;
+
+  /// Writes the cell and the code of each point.
+  void (*locate)(const Lattice& lattice, std::span<const Point> points, uint32_t mark, uint32_t* cells,
+                 uint32_t* codes) = nullptr;
 
   /// Both searches go through seekers from `first` until they have `enough` pairs, and return the next
   /// seeker. They need room for `enough`, plus sixteen times the agents in `cells`, plus the overrun.
@@ -44,6 +98,13 @@ struct Kernels {
   /// The seekers are the view's own agents, in its order. Finds each pair once.
   Search* search_within = nullptr;
   Search* search_across = nullptr;
+
+  /// Fills all but the term for `pairs.count` pairs. True if two that are to be oriented may be at one point.
+  bool (*measure)(const PairGeometry& geometry, const uint32_t* self, const uint32_t* other,
+                  PairColumns& pairs) = nullptr;
+  /// Adds each term to the sum of `self`, and its negative to that of `other` unless those are null.
+  void (*accumulate)(const PairColumns& pairs, detail::ExactSum* self_sums,
+                     detail::ExactSum* other_sums) = nullptr;
 
   /// philox(id, key) of each id.
   void (*draw)(const Id* ids, size_t count, uint64_t key, detail::RandomWords* out) = nullptr;

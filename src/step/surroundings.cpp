@@ -151,7 +151,7 @@ const CellIndex& Surroundings::index(uint32_t k, double range, size_t seekers) {
   if (kind.built_indices == kind.indices.size()) kind.indices.emplace_back();
   CellIndex& made = kind.indices[kind.built_indices++];
   // A rule may ask for a new range with every agent; then each index must serve a band of them.
-  made.build(kind.window, kind.points, kind.own, kind.built_indices > 2 ? 1.25 * side : side, kernels_.simd);
+  made.build(kind.window, kind.points, kind.own, kind.built_indices > 2 ? 1.25 * side : side, kernels_);
   return remember(kind, range, made);
 }
 

@@ -63,7 +63,7 @@ struct PairBatch {
 inline constexpr int32_t bad_term = INT32_MIN;
 
 /// An agent's pair sum, in quanta. `terms` is negative if one of them was bad.
-struct ExactSum {
+struct alignas(32) ExactSum {
   int64_t x = 0, y = 0, z = 0, terms = 0;
 };
 

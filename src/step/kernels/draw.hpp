@@ -1,0 +1,67 @@
+// Kernels::draw. See vectors.hpp.
+namespace halo::HWY_NAMESPACE {
+
+#if HALO_VECTORS
+
+/// Philox with one agent in each 64-bit lane. The upper halves of the lanes hold rubbish until the end.
+struct PhiloxLanes {
+  using Longs = hn::ScalableTag<uint64_t>;
+  hn::Vec<Longs> a, b, c, d;
+
+  HWY_INLINE void load(const Id* ids) {
+    hn::LoadInterleaved2(Longs(), &ids->high, a, c);
+    b = hn::ShiftRight<32>(a);
+    d = hn::ShiftRight<32>(c);
+  }
+
+  HWY_INLINE void mix(uint32_t low_key, uint32_t high_key) {
+    const auto every = [](uint32_t word) HWY_ATTR { return hn::Set(Words(), word); };
+    const auto first = hn::MulEven(hn::BitCast(Words(), a), every(PHILOX_M4x32_0));
+    const auto second = hn::MulEven(hn::BitCast(Words(), c), every(PHILOX_M4x32_1));
+    a = hn::Xor3(hn::ShiftRight<32>(second), b, hn::BitCast(Longs(), every(low_key)));
+    c = hn::Xor3(hn::ShiftRight<32>(first), d, hn::BitCast(Longs(), every(high_key)));
+    b = second;
+    d = first;
+  }
+
+  HWY_INLINE void store(detail::RandomWords* out) const {
+    const auto joined = [](auto low, auto high) HWY_ATTR {
+      return hn::BitCast(
+          Longs(), hn::OddEven(hn::BitCast(Words(), hn::ShiftLeft<32>(high)), hn::BitCast(Words(), low)));
+    };
+    hn::StoreInterleaved2(joined(a, b), joined(c, d), Longs(), reinterpret_cast<uint64_t*>(out));
+  }
+};
+
+// Each round waits for the last, so three vectors take turns.
+inline size_t draw_vectors(const Id* ids, size_t count, uint64_t key, detail::RandomWords* out) {
+  constexpr size_t at_once = 3 * double_lanes;
+  if (count < at_once) return 0;
+  for (size_t next = 0; next < count; next += at_once) {
+    const size_t first = std::min(next, count - at_once);
+    std::array<PhiloxLanes, 3> turns;
+    HWY_UNROLL(3)
+    for (size_t i = 0; i < 3; ++i) turns[i].load(ids + first + i * double_lanes);
+    HWY_UNROLL(10)
+    for (uint32_t round = 0; round < 10; ++round) {
+      HWY_UNROLL(3)
+      for (PhiloxLanes& turn : turns)
+        turn.mix(key + round * PHILOX_W32_0, (key >> 32) + round * PHILOX_W32_1);
+    }
+    HWY_UNROLL(3)
+    for (size_t i = 0; i < 3; ++i) turns[i].store(out + first + i * double_lanes);
+  }
+  return count;
+}
+
+#endif
+
+inline void draw(const Id* ids, size_t count, uint64_t key, detail::RandomWords* out) {
+  size_t i = 0;
+#if HALO_VECTORS
+  i = draw_vectors(ids, count, key, out);
+#endif
+  for (; i < count; ++i) out[i] = detail::philox(ids[i], key);
+}
+
+}  // namespace halo::HWY_NAMESPACE

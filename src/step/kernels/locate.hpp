@@ -1,0 +1,65 @@
+// Kernels::locate. See vectors.hpp. No result depends on how it rounds.
+namespace halo::HWY_NAMESPACE {
+
+constexpr int tick_bits = std::countr_zero(code::ticks_per_cell);
+constexpr double to_whole = 0x1.8p52;  ///< adding and subtracting it rounds to a whole number
+
+#if HALO_VECTORS
+
+HWY_INLINE hn::Vec<HalfInts> ticks(const Lattice::Axis& axis, hn::Vec<Doubles> at) {
+  const auto every = [](double value) HWY_ATTR { return hn::Set(Doubles(), value); };
+  const auto from_centre = hn::Sub(at, every(axis.centre));
+  const auto periods = hn::Round(hn::Mul(from_centre, every(axis.per_period)));
+  const auto nearest = hn::NegMulAdd(periods, every(axis.period), from_centre);
+  return truncated(hn::MulAdd(nearest, every(axis.scale), every(axis.shift)));
+}
+
+inline size_t locate_vectors(const Lattice lattice, std::span<const Point> points, uint32_t mark,
+                             uint32_t* cells, uint32_t* codes) {
+  const auto every = [](uint32_t value) HWY_ATTR { return hn::Set(Words(), value); };
+  size_t done = 0;
+  for (; done + lanes <= points.size(); done += lanes) {
+    const Coordinates low = transposed([&](size_t i) HWY_ATTR { return load_point(points[done + i]); });
+    const Coordinates high =
+        transposed([&](size_t i) HWY_ATTR { return load_point(points[done + double_lanes + i]); });
+    const auto both = [](const Lattice::Axis& axis, auto first, auto last) HWY_ATTR {
+      return hn::BitCast(Words(), hn::Combine(Ints(), ticks(axis, last), ticks(axis, first)));
+    };
+    const auto x = both(lattice.axes[0], low.x, high.x);
+    const auto y = both(lattice.axes[1], low.y, high.y);
+    const auto z = both(lattice.axes[2], low.z, high.z);
+    const auto row = hn::Add(hn::Mul(hn::ShiftRight<tick_bits>(y), every(lattice.row_cells)),
+                             hn::Mul(hn::ShiftRight<tick_bits>(z), every(lattice.slab_cells)));
+    hn::StoreU(hn::Add(row, hn::ShiftRight<tick_bits>(x)), Words(), cells + done);
+    auto code = hn::OrAnd(every(mark), x, every(255));
+    code = hn::OrAnd(code, hn::ShiftLeft<8>(y), every(255 << 8));
+    hn::StoreU(hn::OrAnd(code, hn::ShiftLeft<16>(z), every(255 << 16)), Words(), codes + done);
+  }
+  return done;
+}
+
+#endif
+
+inline uint32_t ticks(const Lattice::Axis& axis, double at) {
+  const double from_centre = at - axis.centre;
+  const double periods = (from_centre * axis.per_period + to_whole) - to_whole;
+  return static_cast<int32_t>((from_centre - periods * axis.period) * axis.scale + axis.shift);
+}
+
+inline void locate(const Lattice& lattice, std::span<const Point> points, uint32_t mark, uint32_t* cells,
+                   uint32_t* codes) {
+  size_t i = 0;
+#if HALO_VECTORS
+  if (points.size() >= lanes) i = locate_vectors(lattice, points, mark, cells, codes);
+#endif
+  for (; i < points.size(); ++i) {
+    const uint32_t x = ticks(lattice.axes[0], points[i].x);
+    const uint32_t y = ticks(lattice.axes[1], points[i].y);
+    const uint32_t z = ticks(lattice.axes[2], points[i].z);
+    cells[i] =
+        (x >> tick_bits) + (y >> tick_bits) * lattice.row_cells + (z >> tick_bits) * lattice.slab_cells;
+    codes[i] = (x & 255) | (y & 255) << 8 | (z & 255) << 16 | mark;
+  }
+}
+
+}  // namespace halo::HWY_NAMESPACE

@@ -1,0 +1,61 @@
+// What the kernels share. Like them, it is included by simd.cpp alone, once for each instruction set.
+//
+// Each kernel has a plain form, which serves other processors and the last few items of an array.
+#undef HALO_VECTORS
+#define HALO_VECTORS (HWY_TARGET == HWY_AVX3 || HWY_TARGET == HWY_AVX2)
+
+#if HALO_VECTORS
+namespace halo::HWY_NAMESPACE {
+
+namespace hn = hwy::HWY_NAMESPACE;
+using Words = hn::ScalableTag<uint32_t>;
+using Ints = hn::ScalableTag<int32_t>;
+using Chars = hn::ScalableTag<int8_t>;
+using Doubles = hn::ScalableTag<double>;
+using HalfInts = hn::Half<Ints>;  ///< one for each double
+using PointTag = hn::FixedTag<double, 4>;
+constexpr uint32_t lanes = hn::MaxLanes(Words());
+constexpr uint32_t double_lanes = lanes / 2;
+
+struct Coordinates {
+  hn::Vec<Doubles> x, y, z;
+};
+
+HWY_INLINE hn::Vec<PointTag> load_point(const Point& point) { return hn::Load(PointTag(), &point.x); }
+
+/// Puts `point(i)` in lane i of three vectors.
+HWY_INLINE Coordinates transposed(const auto& point) {
+#if HWY_TARGET == HWY_AVX3
+  const auto row = [&](size_t i) HWY_ATTR { return hn::Combine(Doubles(), point(i + 4), point(i)); };
+  const auto lower = [](hn::Vec<Doubles> a, hn::Vec<Doubles> b) HWY_ATTR {
+    return hn::Vec<Doubles>{
+        _mm512_permutex2var_pd(a.raw, _mm512_setr_epi64(0, 1, 8, 9, 4, 5, 12, 13), b.raw)};
+  };
+  const auto upper = [](hn::Vec<Doubles> a, hn::Vec<Doubles> b) HWY_ATTR {
+    return hn::Vec<Doubles>{
+        _mm512_permutex2var_pd(a.raw, _mm512_setr_epi64(2, 3, 10, 11, 6, 7, 14, 15), b.raw)};
+  };
+#else
+  const auto& row = point;
+  const auto lower = [](auto a, auto b) HWY_ATTR { return hn::ConcatLowerLower(Doubles(), b, a); };
+  const auto upper = [](auto a, auto b) HWY_ATTR { return hn::ConcatUpperUpper(Doubles(), b, a); };
+#endif
+  const auto a = row(0), b = row(1), c = row(2), d = row(3);
+  const auto first_xz = hn::InterleaveLower(Doubles(), a, b);
+  const auto last_xz = hn::InterleaveLower(Doubles(), c, d);
+  return {lower(first_xz, last_xz),
+          lower(hn::InterleaveUpper(Doubles(), a, b), hn::InterleaveUpper(Doubles(), c, d)),
+          upper(first_xz, last_xz)};
+}
+
+/// Cuts off the fractions of numbers that are known to fit, which Highway's DemoteTo would check.
+HWY_INLINE hn::Vec<HalfInts> truncated(hn::Vec<Doubles> v) {
+#if HWY_TARGET == HWY_AVX3
+  return {_mm512_maskz_cvttpd_epi32(0xff, v.raw)};
+#else
+  return {_mm256_cvttpd_epi32(v.raw)};
+#endif
+}
+
+}  // namespace halo::HWY_NAMESPACE
+#endif
