@@ -207,9 +207,11 @@ void Shelf::load_index(const std::string& name, uint64_t file_bytes, IndexDone d
 }
 
 void Shelf::inventory(Vault::Done<std::vector<Piece>> done) {
+  hang_watch_.began();
   disk_.list(std::string(vault_folder),
              from_disk([this, done](std::error_code, const std::vector<Disk::Entry>& files) {
                const auto seen = after_calls(files.size() + 1, [this, done] {
+                 hang_watch_.ended();
                  scanned_ = true;
                  done(held());
                });
@@ -225,6 +227,7 @@ void Shelf::inventory(Vault::Done<std::vector<Piece>> done) {
 
 std::vector<Piece> Shelf::held() const {
   std::vector<Piece> pieces;
+  if (hangs()) return pieces;
   for (const auto& [name, piece] : whole_) pieces.push_back(piece);
   return pieces;
 }

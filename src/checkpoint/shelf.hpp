@@ -8,6 +8,7 @@
 #include <set>
 
 #include "checkpoint/calls.hpp"
+#include "platform/hang_watch.hpp"
 
 namespace halo {
 
@@ -23,6 +24,7 @@ class Shelf {
 
   void inventory(Vault::Done<std::vector<Piece>> done);
   std::vector<Piece> held() const;
+  bool hangs() const { return hang_watch_.hangs(); }
 
   /// Removes the run's files whose names are `unwanted`.
   void remove_if(uint64_t run, std::function<bool(const std::string& name)> unwanted,
@@ -52,12 +54,14 @@ class Shelf {
   auto from_disk(Callback callback) {
     return lifetime_.guard([this, callback = std::move(callback)](auto&&... arguments) mutable {
       calls_.show_progress();
+      hang_watch_.progressed();
       callback(std::forward<decltype(arguments)>(arguments)...);
     });
   }
 
   Calls& calls_;
   Disk& disk_;
+  HangWatch hang_watch_{calls_.loop()};
 
   std::map<ArrivalKey, Arrival> arrivals_;
   uint64_t arrival_serials_ = 0;

@@ -37,6 +37,7 @@ struct Vault::Parts {
   }
 
   void serve(const Address& from, Request request, Bytes payload, Calls::Answer answer) {
+    if (shelf && shelf->hangs()) return answer(reply_of(Reply::REFUSED, "has a disk that hangs"), {});
     const std::string& name = request.piece();
     const std::optional<SaveId> id = id_in_name(name);
     switch (shelf && id ? request.order_case() : Request::ORDER_NOT_SET) {
@@ -132,6 +133,8 @@ Vault::JobPtr Vault::verify(std::vector<Piece> pieces, ModelPtr model, HoldersPt
 void Vault::inventory(Done<std::vector<Piece>> done) { parts_->shelf.value().inventory(std::move(done)); }
 
 std::vector<Piece> Vault::held() const { return parts_->shelf.value().held(); }
+
+bool Vault::disk_hangs() const { return parts_->shelf.value().hangs(); }
 
 void Vault::keep_only(KeepOrder order, std::function<void()> done) {
   const uint64_t run = order.moment.run;

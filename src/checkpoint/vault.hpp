@@ -160,6 +160,9 @@ class Vault {
   void inventory(Done<std::vector<Piece>> done);
   /// The same without waiting for the disk: the last inventory, and all changes made here since.
   std::vector<Piece> held() const;
+  /// Whether an inventory has long been waiting for a disk that ends no operation. Meanwhile this vault
+  /// holds nothing and refuses every request at once, so that copies are made elsewhere.
+  bool disk_hangs() const;
 
   /// Deletes from this node's disk what the run no longer needs.
   void keep_only(KeepOrder order, std::function<void()> done);

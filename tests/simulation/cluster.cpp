@@ -78,6 +78,7 @@ Cluster::Cluster(const Scenario& scenario, const Truth& truth, Findings& finding
   }
   world.on_send = [this](sim::Machine& from, const Address& /*to*/, Lane lane, ByteView message) {
     if (from.listens() && lane != Lane::keeper) reach(moment_of(lane, message), from);
+    if (lane == Lane::keeper && on_keepers_message) on_keepers_message(from, message);
   };
 }
 

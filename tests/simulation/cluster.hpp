@@ -31,6 +31,7 @@ class Cluster {
   void reach(Moment moment, sim::Machine& actor) const;
 
   std::function<void(Moment, sim::Machine& actor)> on_moment;
+  std::function<void(const sim::Machine& from, ByteView message)> on_keepers_message;
   sim::World world;
   keeping::SimulatedEtcd etcd{world};
   DiskAuditor auditor;

@@ -7,21 +7,6 @@ constexpr std::array<const char*, moment_count> moment_names = {
     "a step",   "a tally",          "a hand-over",    "an introduction", "a copy", "a control message",
     "a commit", "a secured record", "an announcement"};
 
-keeping::Saved witnessed_by(sim::Machine& machine) {
-  const std::shared_ptr<const Bytes> bytes = machine.drive().durable(keeping::saved_path);
-  try {
-    return bytes ? keeping::decode_saved(*bytes) : keeping::Saved();
-  } catch (const Corrupt&) {
-    return {};
-  }
-}
-
-/// With four or more, docs/faults.md promises to go on without any one of them.
-bool has_few_witnesses(sim::Machine& machine) {
-  const keeping::Record record = witnessed_by(machine).record();
-  return record.witnesses_size() <= 3 || (!record.outgoing().empty() && record.outgoing_size() <= 3);
-}
-
 }  // namespace
 
 Nemesis::Nemesis(const Scenario& scenario, Cluster& cluster, Users& users, Findings& findings)
@@ -36,6 +21,7 @@ Nemesis::Nemesis(const Scenario& scenario, Cluster& cluster, Users& users, Findi
   list_process_faults();
   list_network_faults();
   list_disk_faults();
+  for (Fault& fault : faults_) fault.keeps_nodes_away = true;
   list_other_faults();
   // Each schedule has only some kinds of fault, so that those meet more often.
   for (Fault& fault : faults_) fault.weight *= random_.chance(0.5) ? 20 : 1;
@@ -83,7 +69,7 @@ void Nemesis::strike(Machine& actor, const char* occasion) {
     findings_.count(fmt::format("fault at {}", occasion));
     if (&victim == coordinator) findings_.count("fault on the coordinator");
     --left_;
-    ++caused_;
+    others_were_away_ |= fault.keeps_nodes_away;
   }
   take_aim();
 }
@@ -106,6 +92,7 @@ void Nemesis::start(Machine& machine) {
 void Nemesis::relent() {
   spdlog::debug("FAULTS END");
   left_ = 0;
+  long_hangs_.cancel();
   take_aim();
   world_.heal();
   for (Machine* machine : cluster_.machines) {
@@ -114,25 +101,46 @@ void Nemesis::relent() {
     machine->resume();
     start(*machine);
   }
-  if (destroyed_ != nullptr) call_operator_if_asked();
+  if (destroyed_ == nullptr || rescue_) return;
+  rescue_.emplace(cluster_, *destroyed_, others_were_away_);
+  call_operator_if_due();
 }
 
-/// With one keeper gone for good and another cut off or restarted, going on may not be provably safe.
-/// Only then may the cluster wait for an operator, and it must name the machine that it is waiting for.
-void Nemesis::call_operator_if_asked() {
-  world_.after(2min, [this] {
-    const bool may_wait = destroyed_before_founding_ || caused_ > 1;
-    const bool asks = std::ranges::any_of(cluster_.keepers_waiting, [this](const auto& entry) {
-      return entry.first != destroyed_ && entry.second.find(destroyed_->address()) != std::string::npos &&
-             has_few_witnesses(*cluster_.machines[entry.first->index()]);
-    });
-    if (may_wait && asks) users_.declare_gone(*destroyed_);
-    call_operator_if_asked();
+void Nemesis::call_operator_if_due() {
+  world_.after(operators_delay, [this] {
+    if (rescue_->is_due()) users_.declare_gone(*destroyed_);
+    call_operator_if_due();
   });
 }
 
+size_t Nemesis::spare_machines() const {
+  const size_t unusable = users_.drains() + (destroyed_ != nullptr ? 1 : 0);
+  return cluster_.machines.size() - std::min(cluster_.machines.size(), machines_needed_ + unusable);
+}
+
+void Nemesis::hang_a_disk_for_good() {
+  cause_only({"disk hung for good", 1, [this](Machine& victim) {
+                if (!victim.running()) return false;
+                return victim.faults.disk_hangs = true;
+              }});
+}
+
+void Nemesis::stop_another_machine_for_good() {
+  cause_only({"power cut for good, beside a hung disk", 1, [](Machine& victim) {
+                if (!victim.running() || victim.faults.disk_hangs) return false;
+                victim.cut_power();
+                return true;
+              }});
+}
+
+void Nemesis::cause_only(Fault fault) {
+  faults_ = {std::move(fault)};
+  left_ = 1;
+  take_aim();
+}
+
 void Nemesis::cut_power_everywhere() {
-  ++caused_;
+  others_were_away_ = true;
   for (Machine* machine : cluster_.machines) machine->cut_power();
   Machine& unlucky = anyone();
   if (random_.chance(0.5)) {

@@ -5,10 +5,13 @@
 #pragma once
 
 #include "cluster.hpp"
-#include "keeper/protocol/record.hpp"
+#include "rescue.hpp"
 #include "users.hpp"
 
 namespace halo::simulation {
+
+/// From the end of the faults until an operator looks at the cluster, and between looks.
+constexpr Duration operators_delay = 1min;
 
 class Nemesis {
  public:
@@ -20,6 +23,12 @@ class Nemesis {
   /// Also after relent().
   void cut_power_everywhere();
 
+  /// How many more the run could do without.
+  size_t spare_machines() const;
+  /// After relent(). Each is aimed like any other fault, and lasts until the next relent().
+  void hang_a_disk_for_good();
+  void stop_another_machine_for_good();
+
  private:
   using Machine = sim::Machine;
   struct Fault {
@@ -27,6 +36,7 @@ class Nemesis {
     int weight;
     /// Returns false if it would go beyond the promises, or makes no sense just now.
     std::function<bool(Machine& victim)> cause;
+    bool keeps_nodes_away = false;  ///< from the witnesses, other than by destroying one
   };
 
   void list_process_faults();
@@ -43,7 +53,8 @@ class Nemesis {
   Machine& anyone();
   void later(Loop::Task undo);
   void start(Machine& machine);
-  void call_operator_if_asked();
+  void call_operator_if_due();
+  void cause_only(Fault fault);
   bool may_forget(Machine& machine);
   bool swap_disk(Machine& machine, const sim::Drive::Image& image);
   bool damage_a_file(Machine& machine, bool removes);
@@ -60,13 +71,14 @@ class Nemesis {
   bool loses_saves_;
   std::vector<Fault> faults_;
   size_t left_;
-  size_t caused_ = 0;
+  bool others_were_away_ = false;
   std::optional<Moment> aim_;
   size_t moments_to_skip_ = 0;
   Lifetime aiming_;
+  Lifetime long_hangs_;
   std::map<size_t, std::vector<sim::Drive::Image>> old_images_;  ///< by machine
   Machine* destroyed_ = nullptr;
-  bool destroyed_before_founding_ = false;
+  std::optional<Rescue> rescue_;
   Machine* behind_ = nullptr;  ///< the last witness whose disk went back
   keeping::Saved forgotten_;   ///< the most that it had known
 };

@@ -23,10 +23,6 @@ void Nemesis::list_process_faults() {
   add("power cut", 6, &Machine::cut_power, restart);
   add("pause", 6, &Machine::pause, &Machine::resume);
   add("power cut everywhere", 3, [this](Machine&) { cut_power_everywhere(); }, {});
-  add("etcd member killed", 2, [this](Machine& victim) { cluster_.etcd.kill_member(victim); }, {});
-  add(
-      "slow processor", 1, [](Machine& victim) { victim.faults.compute_slowdown = 100; },
-      [](Machine& victim) { victim.faults.compute_slowdown = 1; });
   add(
       "restart with a skewed clock", 2,
       [this](Machine& victim) {
@@ -34,13 +30,6 @@ void Nemesis::list_process_faults() {
         victim.faults.clock_rate = 0.7 + 0.7 * random_.fraction();
       },
       restart);
-  add("every absent node starts", 2,
-      [this](Machine&) {
-        world_.after({}, [this] {
-          for (Machine* machine : cluster_.machines) start(*machine);
-        });
-      },
-      {});
 }
 
 void Nemesis::list_network_faults() {
@@ -52,7 +41,6 @@ void Nemesis::list_network_faults() {
   };
   add_flag("nothing gets out", &Machine::Faults::mute);
   add_flag("nothing gets in", &Machine::Faults::deaf);
-  add_flag("cut from the store", &Machine::Faults::cut_from_store);
   add(
       "one machine cut off", 3, [this](Machine& victim) { world_.partition({&victim}); }, heal);
   add(
@@ -105,6 +93,15 @@ void Nemesis::list_disk_faults() {
   add(
       "slow disk", 2, [](Machine& victim) { victim.faults.disk_slowdown = 500; },
       [](Machine& victim) { victim.faults.disk_slowdown = 1; });
+  add("hung disk", 3,
+      [this](Machine& victim) {
+        victim.faults.disk_hangs = true;
+        world_.after(random_.within({0s, 5min}), long_hangs_.guard([&victim] {
+          spdlog::debug("FAULT ENDS: hung disk, on {}", victim.address());
+          victim.faults.disk_hangs = false;
+        }));
+      },
+      {});
   faults_.push_back({"flipped bit", 5, [this](Machine& victim) { return damage_a_file(victim, false); }});
   faults_.push_back({"missing file", 2, [this](Machine& victim) { return damage_a_file(victim, true); }});
   faults_.push_back(
@@ -113,18 +110,30 @@ void Nemesis::list_disk_faults() {
   faults_.push_back({"old disk", 4, [this](Machine& victim) {
                        return swap_disk(victim, random_.pick(old_images_[victim.index()]));
                      }});
-  faults_.push_back({"machine destroyed", 2, [this](Machine& victim) {
-                       if (destroyed_ != nullptr ||
-                           cluster_.machines.size() <= machines_needed_ + users_.drains())
-                         return false;
-                       if (!swap_disk(victim, {})) return false;
-                       destroyed_ = &victim;
-                       destroyed_before_founding_ = cluster_.etcd.foundings() == 0;
-                       return true;
-                     }});
 }
 
+/// None of these keeps a second node from the other witnesses.
 void Nemesis::list_other_faults() {
+  add("etcd member killed", 2, [this](Machine& victim) { cluster_.etcd.kill_member(victim); }, {});
+  add(
+      "slow processor", 1, [](Machine& victim) { victim.faults.compute_slowdown = 100; },
+      [](Machine& victim) { victim.faults.compute_slowdown = 1; });
+  add("every absent node starts", 2,
+      [this](Machine&) {
+        world_.after({}, [this] {
+          for (Machine* machine : cluster_.machines) start(*machine);
+        });
+      },
+      {});
+  faults_.push_back({"machine destroyed", 2, [this](Machine& victim) {
+                       if (destroyed_ != nullptr || spare_machines() == 0) return false;
+                       if (!swap_disk(victim, {})) return false;
+                       destroyed_ = &victim;
+                       return true;
+                     }});
+  add(
+      "cut from the store", 2, [](Machine& victim) { victim.faults.cut_from_store = true; },
+      [](Machine& victim) { victim.faults.cut_from_store = false; });
   add("store calls fail", 3,
       [this](Machine&) {
         sim::StoreService& store = world_.newest_store();
@@ -142,8 +151,7 @@ void Nemesis::list_other_faults() {
   add("a client restarts", 2, [this](Machine&) { users_.restart_a_client(); }, {});
   add("stop and resume", 2, [this](Machine&) { users_.stop_and_resume(); }, {});
   faults_.push_back({"drain", 2, [this](Machine& victim) {
-                       const size_t unusable = users_.drains() + (destroyed_ != nullptr ? 1 : 0);
-                       if (cluster_.machines.size() <= machines_needed_ + unusable) return false;
+                       if (spare_machines() == 0) return false;
                        users_.drain(victim);
                        return true;
                      }});

@@ -73,6 +73,7 @@ Scenario::Scenario(uint64_t chosen_seed) : seed(chosen_seed) {
   loses_saves = random.chance(0.25);
   has_forerunner = !is_large && random.chance(0.15);
   if (definition.steps() >= 100) faults *= 3;
+  if (!is_large && !loses_saves && random.chance(0.4)) encores = 4;
 }
 
 std::string Scenario::describe() const {

@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 /// Seeds from here on have 1,000 nodes, and from twice this 2,000.
 constexpr uint64_t first_large_seed = 1'000'000'000;
 
+constexpr uint64_t encore_steps = 10;
+
 struct Scenario {
   explicit Scenario(uint64_t seed);
 
@@ -25,6 +27,7 @@ struct Scenario {
   bool has_forerunner = false;  ///< a short run that goes first, and is forgotten for this one
   bool imports = false;
   uint64_t extra_steps = 0;  ///< by which the finished run is extended
+  size_t encores = 0;        ///< further extensions, which are timed, once the faults are long over
   NodeOptions node_options;
   sim::Conditions conditions;
 

@@ -3,13 +3,19 @@
 #include <spdlog/sinks/base_sink.h>
 
 #include "nemesis.hpp"
+#include "usual_pace.hpp"
 
 namespace halo::simulation {
 namespace {
 
 constexpr Duration longest_time_under_faults = 15min;
-constexpr Duration time_to_finish = 20min;
-constexpr Duration longest_gap_in_overtime = 1min;
+constexpr Duration time_to_tidy = 20min;
+/// For time-outs to pass, machines to rejoin, and an operator to come.
+constexpr Duration time_to_recover = 3min;
+/// Clients ask only every second or two whether the run has ended.
+constexpr Duration time_to_hear = 5s;
+/// The faults may have left fewer machines, and each then has more to do.
+constexpr int most_slowdown = 2;
 
 /// The nodes log whatever unusual they do, so their logs tell which rare paths were reached.
 class LogTap final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
@@ -32,37 +38,99 @@ class LogTap final : public spdlog::sinks::base_sink<spdlog::details::null_mutex
   bool narrate_;
 };
 
-void play(const Scenario& scenario, Cluster& cluster, Users& users, Nemesis& nemesis, Findings& findings) {
-  sim::World& world = cluster.world;
-  const auto run_until = [&](auto goal, Duration limit) {
-    return world.run_until([&] { return !findings.violation.empty() || goal(); }, limit);
-  };
-  run_until([&] { return nemesis.is_spent() || users.are_satisfied(); }, longest_time_under_faults);
-  run_until([&] { return users.are_satisfied(); }, world.random().within({0s, 40s}));
-  nemesis.relent();
-  const auto finished = [&] { return users.are_satisfied(); };
-  run_until(finished, time_to_finish - longest_gap_in_overtime);
-  // A few scenarios save so much on such slow disks that they need longer even with no fault.
-  for (size_t saved_before = SIZE_MAX;
-       std::exchange(saved_before, users.saved_steps()) != users.saved_steps();) {
-    run_until(finished, longest_gap_in_overtime);
-  }
-  findings.expect(finished(), "the run never finished");
-  if (scenario.loses_saves || !findings.violation.empty()) return;
+class Play {
+ public:
+  Play(const Scenario& scenario, const Truth& truth, Cluster& cluster, Users& users, Nemesis& nemesis,
+       Findings& findings)
+      : scenario_(scenario),
+        truth_(truth),
+        cluster_(cluster),
+        users_(users),
+        nemesis_(nemesis),
+        findings_(findings) {}
 
-  if (world.random().chance(0.2)) nemesis.cut_power_everywhere();
-  bool verified = false;
-  users.verify([&] { verified = true; });
-  findings.expect(run_until([&] { return verified; }, time_to_finish),
-                  "the saved steps could not be read back");
+  void through() {
+    sim::Random& random = cluster_.world.random();
+    run_until([&] { return nemesis_.is_spent() || users_.are_satisfied(); }, longest_time_under_faults);
+    run_until([&] { return users_.are_satisfied(); }, random.within({0s, 40s}));
+    nemesis_.relent();
+    expect_end("after the faults", time_to_recover, &UsualPace::run);
+    if (scenario_.loses_saves || !findings_.violation.empty()) return;
 
-  std::string untidiness = cluster.auditor.untidiness();
-  for (const Duration end = world.now() + time_to_finish; !untidiness.empty() && world.now() < end;) {
-    run_until([] { return false; }, 5s);
-    untidiness = findings.violation.empty() ? cluster.auditor.untidiness() : "";
+    if (random.chance(0.2)) nemesis_.cut_power_everywhere();
+    expect_sound_disks();
+    if (scenario_.encores != 0) give_encores();
   }
-  findings.expect(untidiness.empty(), "long after the end, {}", untidiness);
-}
+
+ private:
+  bool run_until(const auto& goal, Duration limit) {
+    return cluster_.world.run_until([&] { return !findings_.violation.empty() || goal(); }, limit);
+  }
+
+  void wait(Duration time) {
+    run_until([] { return false; }, time);
+  }
+
+  /// The usual pace costs a second run, so it is measured only if the slack is not enough.
+  void expect_end(const char* when, Duration slack, Duration UsualPace::*part) {
+    const auto finished = [&] { return users_.are_satisfied(); };
+    if (run_until(finished, slack)) return;
+    if (!usual_) usual_ = measure_usual_pace(scenario_, truth_, findings_);
+    const Duration usual = *usual_.*part;
+    findings_.expect(run_until(finished, most_slowdown * usual),
+                     "{}, the run did not finish in {:.0f} s; with no faults it takes {:.0f} s", when,
+                     seconds_of(slack + most_slowdown * usual), seconds_of(usual));
+  }
+
+  void expect_sound_disks() {
+    bool verified = false;
+    users_.verify([&] { verified = true; });
+    findings_.expect(run_until([&] { return verified; }, time_to_tidy),
+                     "the saved steps could not be read back");
+
+    std::string untidiness = cluster_.auditor.untidiness();
+    for (const Duration end = cluster_.world.now() + time_to_tidy;
+         !untidiness.empty() && cluster_.world.now() < end;) {
+      wait(5s);
+      untidiness = findings_.violation.empty() ? cluster_.auditor.untidiness() : "";
+    }
+    findings_.expect(untidiness.empty(), "long after the end, {}", untidiness);
+  }
+
+  /// Most runs are too short for a lasting slowness to stand out from a recovery. An encore shows it.
+  void give_encores() {
+    wait(time_to_recover);
+    encore("long after the faults", time_to_hear);
+    if (nemesis_.spare_machines() == 0) return;
+
+    nemesis_.hang_a_disk_for_good();
+    encore("with a hung disk", time_to_recover);
+    run_until([&] { return nemesis_.is_spent(); }, longest_time_under_faults);
+    wait(time_to_recover);
+    encore("long after a disk hung", time_to_hear);
+    if (nemesis_.spare_machines() > 1) {
+      nemesis_.stop_another_machine_for_good();
+      encore("with a hung disk and a lost machine", time_to_recover);
+    }
+    nemesis_.relent();
+    expect_sound_disks();
+  }
+
+  void encore(const char* when, Duration slack) {
+    spdlog::debug("ENCORE: {}", when);
+    findings_.count(fmt::format("an encore {}", when));
+    users_.ask_for_encore();
+    expect_end(when, slack, &UsualPace::encore);
+  }
+
+  const Scenario& scenario_;
+  const Truth& truth_;
+  Cluster& cluster_;
+  Users& users_;
+  Nemesis& nemesis_;
+  Findings& findings_;
+  std::optional<UsualPace> usual_;
+};
 
 }  // namespace
 
@@ -79,11 +147,12 @@ Findings run_schedule(uint64_t seed, bool narrate) {
   tap->world = &cluster.world;
   Users users(scenario, cluster, truth, findings);
   Nemesis nemesis(scenario, cluster, users, findings);
-  play(scenario, cluster, users, nemesis, findings);
+  Play(scenario, truth, cluster, users, nemesis, findings).through();
 
   spdlog::debug("ended after {} events", cluster.world.events());
   spdlog::set_level(spdlog::level::off);
   cluster.on_moment = nullptr;
+  cluster.on_keepers_message = nullptr;
   findings.trace = cluster.world.trace();
   return findings;
 }

@@ -32,7 +32,8 @@ Truth::Truth(const Scenario& scenario)
   Reference reference(model, scenario.definition.seed());
   reference.generate();
   first_step = scenario.definition.first_step();
-  for (uint64_t step = 0; step <= scenario.definition.steps() + scenario.extra_steps; ++step) {
+  const uint64_t steps = scenario.definition.steps() + scenario.extra_steps + scenario.encores * encore_steps;
+  for (uint64_t step = 0; step <= steps; ++step) {
     if (step > 0) reference.step();
     if (scenario.imports && step == first_step) first_parcel = pack(model->world, reference.state());
     states.push_back(state_of(reference));

@@ -13,15 +13,16 @@ Users::Users(const Scenario& scenario, Cluster& cluster, const Truth& truth, Fin
       rescuer_(cluster.world.add_client("rescuer")),
       verifier_(cluster.world.add_client("verifier")),
       steering_(make_client(cluster, cluster.world.add_client("operator").process())),
-      forerunner_is_due_(scenario.has_forerunner) {
+      forerunner_is_due_(scenario.has_forerunner),
+      last_step_(scenario.definition.steps() + scenario.extra_steps) {
   for (const char* name : {"watcher-1", "watcher-2"})
     watchers_.emplace_back(name, cluster, truth, history_, findings);
   submit();
 }
 
 bool Users::are_satisfied() const {
-  return std::ranges::all_of(
-      watchers_, [this](const Watcher& one) { return one.done_at() == truth_.states.size() - 1; });
+  return std::ranges::all_of(watchers_, [this](const Watcher& one) { return one.done_at() == last_step_; }) &&
+         history_.back() == last_step_;
 }
 
 Submission Users::submission() const {
@@ -67,11 +68,10 @@ void Users::steer() {
     findings_.expect(answer.value.runs_size() == 1, "the cluster has {} runs", answer.value.runs_size());
     if (answer.value.runs().empty()) return;
     const RunStatus& status = answer.value.runs(0);
-    const uint64_t last_step = truth_.states.size() - 1;
     if (status.phase() == RUN_STOPPED) return steering_.resume(run_, 0, again);
-    if (status.phase() == RUN_DONE && status.definition().steps() < last_step) {
+    if (status.phase() == RUN_DONE && status.definition().steps() < last_step_) {
       findings_.count("a finished run is extended");
-      return steering_.resume(run_, last_step, again);
+      return steering_.resume(run_, last_step_, again);
     }
     again(answer);
   });

@@ -15,10 +15,11 @@ class Users {
   /// A watcher goes on from where it was; the submitter, not knowing what became of it, submits again.
   void restart_a_client();
   void stop_and_resume();
+  /// Extends the finished run by `encore_steps`.
+  void ask_for_encore() { last_step_ += encore_steps; }
   void drain(const sim::Machine& machine);
   /// As `halo cluster recover` does.
   void declare_gone(const sim::Machine& machine);
-  size_t saved_steps() const { return history_.size(); }
   size_t drains() const { return drains_; }
 
   /// Reads every copy of all that is kept back through a new client, and compares the digests.
@@ -49,6 +50,7 @@ class Users {
   sim::Machine& verifier_;
   Client& steering_;
   bool forerunner_is_due_;
+  uint64_t last_step_;
   uint64_t run_ = 0;
   bool wants_stop_ = false;
   size_t drains_ = 0;

@@ -54,6 +54,9 @@ void Follower::broken(const Address& peer) {
 }
 
 void Follower::tick() {
+  const bool hangs = services_.vault.disk_hangs();
+  if (std::exchange(disk_hung_, hangs) != hangs)
+    services_.log("{}", hangs ? "its disk hangs, so its copies are made elsewhere" : "its disk works again");
   if (!in_touch()) hooks_.unheard();
   if (!tie_) return;
   const Duration interval = tie_->heard ? heartbeat_interval(tie_->nodes) : 2 * tick_period;
@@ -96,6 +99,7 @@ void Follower::beat() {
 
 void Follower::tidy(const wire::Housekeeping& housekeeping) {
   tie_->housekeeping = housekeeping.version();
+  if (services_.vault.disk_hangs()) return;  // Orders would pile up, and they are repeated anyway.
   for (const auto& keep : housekeeping.keep()) services_.vault.keep_only(decode(keep), [] {});
   for (const uint64_t run : housekeeping.forget()) services_.vault.forget(run, [] {});
 }

@@ -59,6 +59,7 @@ class Follower {
 
   wire::Heartbeat::Inventory inventory_;
   std::vector<Piece> held_;  ///< what it was made from
+  bool disk_hung_ = false;
   bool scanned_ = false;
 
   Ticker ticker_;

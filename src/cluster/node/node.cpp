@@ -188,7 +188,7 @@ class Node::Parts {
     status.set_rack(options_.rack);
     status.set_threads(static_cast<uint32_t>(options_.threads));
     status.set_memory_limit_bytes(options_.memory_limit_bytes);
-    status.set_free_disk_bytes(disk_.free_bytes());
+    status.set_free_disk_bytes(vault_.disk_hangs() ? 0 : disk_.free_bytes());
     if (participant_) participant_->describe(heartbeat);
   }
 

@@ -11,6 +11,7 @@ Witness::Witness(Context& context) : context_(context) {
   for (const auto& keeper : context.file.keepers) {
     *saved_.mutable_record()->add_witnesses() = make_seat(keeper.address, 0);
   }
+  probe_disk_later();
 }
 
 void Witness::load(std::function<void(const std::string&)> done) {
@@ -56,9 +57,11 @@ void Witness::sync(Loop::Task done) {
 
 void Witness::write() {
   writing_ = true;
+  hang_watch_.began();
   dirty_ = false;
   auto written = [this, version = record().version()](std::error_code error) {
     writing_ = false;
+    hang_watch_.ended();
     if (error && !disk_failed_) spdlog::warn("cannot write {}: {}", saved_path, error.message());
     disk_failed_ = static_cast<bool>(error);
     if (error) {
@@ -70,6 +73,20 @@ void Witness::write() {
     for (const Loop::Task& task : std::exchange(waiting_, {})) task();
   };
   context_.disk.replace(saved_path, encode_saved(saved_), lifetime_.guard(std::move(written)));
+}
+
+/// A disk that hangs while the record is at rest must be found out before another witness is lost.
+/// An error is passed over: what was synced before still stands.
+void Witness::probe_disk_later() {
+  constexpr Duration probe_period = 30s;
+  context_.loop.after(probe_period, lifetime_.guard([this] {
+    if (blank() || dirty_ || writing_) return probe_disk_later();
+    hang_watch_.began();
+    context_.disk.replace(saved_path, encode_saved(saved_), lifetime_.guard([this](std::error_code) {
+      hang_watch_.ended();
+      probe_disk_later();
+    }));
+  }));
 }
 
 }  // namespace halo::keeping

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "keeper/protocol/context.hpp"
+#include "platform/hang_watch.hpp"
 
 namespace halo::keeping {
 
@@ -20,7 +21,7 @@ class Witness {
   const Ballot& promised() const { return saved_.promised(); }
   const Version& synced() const { return synced_; }
   bool blank() const { return !record().has_version(); }
-  bool disk_failed() const { return disk_failed_; }
+  bool disk_failed() const { return disk_failed_ || hang_watch_.hangs(); }
 
   /// False if a higher ballot has been promised.
   bool promise(const Ballot& ballot);
@@ -32,8 +33,10 @@ class Witness {
 
  private:
   void write();
+  void probe_disk_later();
 
   Context& context_;
+  HangWatch hang_watch_{context_.loop};
   Saved saved_;
   Version synced_;
   bool dirty_ = false;

@@ -72,6 +72,7 @@ class Machine {
     size_t messages_to_garble = 0;  ///< a bit flips in its next ones on the lanes that may be in the clear
     double compute_slowdown = 1;
     double disk_slowdown = 1;
+    bool disk_hangs = false;  ///< no operation ends until this is unset
     /// If set, is asked whether each write, sync and replacement fails.
     std::function<bool(const std::string& path)> disk_fails;
     double clock_rate = 1;  ///< of the processes that start from now on

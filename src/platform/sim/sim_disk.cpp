@@ -63,12 +63,18 @@ void SimDisk::begin_next() {
   const Duration usual = world.random().within(world.conditions().disk) +
                          world.conditions().per_byte * static_cast<int64_t>(queue_.front().bytes);
   const Duration takes = std::chrono::floor<Duration>(usual * process_.machine().faults.disk_slowdown);
-  world.schedule(world.now() + takes, &process_, [this] {
-    const Loop::Task task = std::move(queue_.front().task);
-    queue_.pop_front();
-    if (!queue_.empty()) begin_next();
-    task();
-  });
+  world.schedule(world.now() + takes, &process_, [this] { end_first(); });
+}
+
+void SimDisk::end_first() {
+  if (process_.machine().faults.disk_hangs) {
+    World& world = process_.world();
+    return world.schedule(world.now() + std::chrono::seconds(1), &process_, [this] { end_first(); });
+  }
+  const Loop::Task task = std::move(queue_.front().task);
+  queue_.pop_front();
+  if (!queue_.empty()) begin_next();
+  task();
 }
 
 void SimDisk::enqueue_change(const std::string& path, uint64_t bytes, std::function<std::error_code()> change,

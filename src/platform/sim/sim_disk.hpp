@@ -35,6 +35,7 @@ class SimDisk final : public Disk {
 
   void enqueue(uint64_t bytes, Loop::Task task);
   void begin_next();
+  void end_first();
   void enqueue_change(const std::string& path, uint64_t bytes, std::function<std::error_code()> change,
                       Done done);
 

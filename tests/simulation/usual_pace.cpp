@@ -1,0 +1,40 @@
+#include "usual_pace.hpp"
+
+#include "users.hpp"
+
+namespace halo::simulation {
+namespace {
+
+constexpr Duration longest_run = 2h;
+
+UsualPace play_without_faults(const Scenario& scenario, const Truth& truth, Findings& findings) {
+  Cluster cluster(scenario, truth, findings);
+  Users users(scenario, cluster, truth, findings);
+  for (sim::Machine* machine : cluster.machines) machine->start();
+  const auto time_to_finish = [&] {
+    const Duration start = cluster.world.now();
+    const bool finished = cluster.world.run_until([&] { return users.are_satisfied(); }, longest_run);
+    findings.expect(finished, "the run never finished");
+    return cluster.world.now() - start;
+  };
+  UsualPace pace{.run = time_to_finish()};
+  for (size_t encore = 0; encore < scenario.encores; ++encore) {
+    users.ask_for_encore();
+    pace.encore = std::max(pace.encore, time_to_finish());
+  }
+  return pace;
+}
+
+}  // namespace
+
+UsualPace measure_usual_pace(const Scenario& scenario, const Truth& truth, Findings& findings) {
+  const spdlog::level::level_enum level = spdlog::get_level();
+  spdlog::set_level(spdlog::level::off);
+  Findings own;
+  const UsualPace pace = play_without_faults(scenario, truth, own);
+  findings.expect(own.violation.empty(), "with no faults, {}", own.violation);
+  spdlog::set_level(level);
+  return pace;
+}
+
+}  // namespace halo::simulation
