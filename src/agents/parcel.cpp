@@ -1,5 +1,7 @@
 #include "agents/parcel.hpp"
 
+#include "agents/bools.hpp"
+
 #include <algorithm>
 #include <cmath>
 
@@ -48,19 +50,6 @@ size_t packed_bytes(const World& world, const ParcelView& parcel) {
   return bytes;
 }
 
-/// Reading a bool that is neither 0 nor 1 is undefined, so a rule must never meet one.
-void check_bools(const Schema& schema, const std::byte* records, size_t count) {
-  for (const detail::Field& field : schema.fields) {
-    if (field.scalar != detail::Scalar::boolean) continue;
-    std::byte all{};
-    for (size_t index = 0; index < count; ++index) {
-      const std::byte* flags = records + index * schema.bytes + field.offset;
-      for (size_t flag = 0; flag < field.count; ++flag) all |= flags[flag];
-    }
-    if (all > std::byte{1}) throw Corrupt("a parcel has a bool that is neither true nor false");
-  }
-}
-
 AgentColumns take_agents(Reader& in, const Schema& schema, KindHeader header, const Box& box) {
   if (header.record_bytes != schema.bytes) throw Corrupt("a parcel has another model's agents");
   AgentColumns agents{.count = header.count};
@@ -73,17 +62,16 @@ AgentColumns take_agents(Reader& in, const Schema& schema, KindHeader header, co
     if (!agents.ids[index]) throw Corrupt("a parcel has an agent with no id");
     if (!box.contains(agents.position(index))) throw Corrupt("a parcel has an agent outside its box");
   }
-  check_bools(schema, agents.records, agents.count);
+  Bools::of_record(schema).check({agents.records, agents.count * schema.bytes}, schema.bytes);
   return agents;
 }
 
 ByteView take_letters(Reader& in, const World& world, const Header& header) {
   const ByteView letters = in.take(header.letters, header.letter_bytes);
+  check_letters(world, letters);
   for (size_t at = 0; at < letters.size(); at += header.letter_bytes) {
     const auto letter = load<Letter>(&letters[at]);
-    if (letter.type >= world.messages.size()) throw Corrupt("a parcel has a letter of an unknown type");
     if (!header.box.contains(letter.place)) throw Corrupt("a parcel has a letter outside its box");
-    check_bools(world.messages[letter.type], &letters[at] + sizeof(Letter), 1);
   }
   return letters;
 }

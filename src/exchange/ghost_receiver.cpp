@@ -1,11 +1,12 @@
 #include "exchange/ghost_receiver.hpp"
 
+#include "agents/bools.hpp"
 #include "exchange/delta.hpp"
 
 namespace halo {
 
-void GhostReceiver::update(const std::vector<RowFormat>& formats, std::shared_ptr<const Bytes> frame,
-                           const std::vector<Section>& sections) {
+void GhostReceiver::update(const World& world, const std::vector<RowFormat>& formats,
+                           std::shared_ptr<const Bytes> frame, const std::vector<Section>& sections) {
   Tables old = std::exchange(tables_, {});
   for (const Section& section : sections) {
     if (section.type != SectionType::raw_ghosts && section.type != SectionType::delta_ghosts) continue;
@@ -28,6 +29,8 @@ void GhostReceiver::update(const std::vector<RowFormat>& formats, std::shared_pt
       apply_delta(row_bytes, section.bytes, table.patched);
       table.rows = table.patched;
     }
+    Bools::of_visible(world.kinds[section.kind], formats[section.kind].visible_at)
+        .check(table.rows, row_bytes);
   }
   frame_ = std::move(frame);
 }

@@ -14,7 +14,7 @@ class GhostReceiver {
  public:
   /// Brings the tables up to date with the peer's frame for a step, and drops those that it does not
   /// name. No block may be reading them. Throws Corrupt.
-  void update(const std::vector<RowFormat>& formats, std::shared_ptr<const Bytes> frame,
+  void update(const World& world, const std::vector<RowFormat>& formats, std::shared_ptr<const Bytes> frame,
               const std::vector<Section>& sections);
 
   /// Adds each table to the `remote_ghosts` of the blocks that can see into it.

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <set>
 
+#include "agents/bools.hpp"
+
 namespace halo {
 namespace {
 
@@ -17,6 +19,18 @@ void add_deliveries(const std::vector<Section>& sections, std::vector<Delivery>&
     for (const auto type : {Delivery::Type::migrants, Delivery::Type::ghosts, Delivery::Type::letters}) {
       if (section.type == section_type(type)) deliveries.push_back({type, section.kind, section.bytes});
     }
+  }
+}
+
+void check_values(const World& world, const RowFormat& format, const Delivery& delivery) {
+  const Schema& schema = world.kinds[delivery.kind];
+  switch (delivery.type) {
+    case Delivery::Type::migrants:
+      return Bools::of_record(schema, RowFormat::record_at).check(delivery.rows, format.migrant_bytes);
+    case Delivery::Type::ghosts:
+      return Bools::of_visible(schema, format.visible_at).check(delivery.rows, format.ghost_bytes);
+    case Delivery::Type::letters:
+      return check_letters(world, delivery.rows);
   }
 }
 
@@ -125,7 +139,8 @@ Tally Halo::settle(Links::Arrived frames, const Links::Arrived& forwarded) {
     Opened& one = opened[index];
     one.sections = sections_of(*one.frame, formats_.size());
     const auto receiver = receivers_.find(one.sender);
-    if (receiver != receivers_.end()) receiver->second.update(formats_, one.frame, one.sections);
+    if (receiver != receivers_.end())
+      receiver->second.update(region_.model().world, formats_, one.frame, one.sections);
     codec_seconds_ += clock_seconds_() - began;
   });
 
@@ -138,6 +153,8 @@ Tally Halo::settle(Links::Arrived frames, const Links::Arrived& forwarded) {
   }
   for (const auto& [sender, frame] : forwarded)
     add_deliveries(sections_of(frame, formats_.size()), deliveries);
+  for (const Delivery& delivery : deliveries)
+    check_values(region_.model().world, formats_[delivery.kind], delivery);
   Tally tally = region_.settle(std::move(deliveries));
   for (auto& [peer, receiver] : receivers_)
     receiver.show_to(region_.blocks(), region_.model().domain.radius());

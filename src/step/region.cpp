@@ -208,7 +208,6 @@ uint64_t Region::deliver_letters(std::span<const Delivery> deliveries) {
     if (delivery.type != Delivery::Type::letters) continue;
     for_each_row(delivery.rows, letter_bytes, [&](const std::byte* row) {
       const auto letter = halo::load<Letter>(row);
-      if (letter.type >= model_->world.messages.size()) throw Corrupt("a letter is of no known type");
       // One whose recipient has left the region has been forwarded already.
       if (Block* block = blocks_.at(addresses.place_of(letter))) block->letters.append({row, letter_bytes});
     });

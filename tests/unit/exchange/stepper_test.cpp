@@ -7,6 +7,7 @@
 #include "exchange/frame.hpp"
 #include "platform/sim/world.hpp"
 #include "reference/reference.hpp"
+#include "step/rows.hpp"
 #include "support/medley_cases.hpp"
 
 namespace halo {
@@ -243,6 +244,29 @@ TEST(Stepper, RefusesADamagedFrame) {
   ASSERT_FALSE(nodes.failures.empty());
   EXPECT_EQ(nodes.failures[0].cause, Stepper::Failure::Cause::frame);
   EXPECT_FALSE(nodes.states.contains(2));
+}
+
+TEST(Stepper, RefusesAForgedBool) {
+  const ModelPtr model = medley::Case{"", {{"motion", "jump"}}}.load();
+  constexpr uint32_t tip = 1;
+  const RowFormat format(*model, tip);
+  const size_t attached = model->world.kinds[tip].fields.back().offset;
+  for (const auto& forgery : {std::pair(SectionType::raw_ghosts, sizeof(Box) + format.visible_at),
+                              std::pair(SectionType::loose_ghosts, format.visible_at),
+                              std::pair(SectionType::migrants, RowFormat::record_at)}) {
+    Nodes nodes(model, {.nodes = 2, .settings = {.codec = HaloCodec::raw}});
+    nodes.on_frame = [&](Bytes& frame) {
+      for (const Section& section : sections_of(frame, model->world.kinds.size())) {
+        if (section.type == forgery.first && section.kind == tip)
+          frame[section.bytes.data() - frame.data() + forgery.second + attached] = std::byte{4};
+      }
+      seal_frame(peek_frame(frame), frame);
+      return true;
+    };
+    nodes.run(8);
+    ASSERT_FALSE(nodes.failures.empty());
+    EXPECT_THAT(nodes.failures[0].text, HasSubstr("bool"));
+  }
 }
 
 TEST(Stepper, IgnoresAFrameOfAnotherEpoch) {

@@ -1,0 +1,52 @@
+#include "agents/bools.hpp"
+
+#include <algorithm>
+
+namespace halo {
+
+Bools Bools::of_record(const Schema& schema, size_t at) {
+  Bools bools;
+  for (const detail::Field& field : schema.fields) bools.add(field, at + field.offset);
+  return bools;
+}
+
+// That struct has the fields in the order listed, each aligned as its scalars are.
+Bools Bools::of_visible(const Schema& schema, size_t at) {
+  Bools bools;
+  size_t offset = 0;
+  for (const detail::Field& field : schema.fields) {
+    if (!field.visible) break;
+    offset = round_up(offset, std::min<size_t>(field.bytes / field.count, alignof(Id)));
+    bools.add(field, at + offset);
+    offset += field.bytes;
+  }
+  return bools;
+}
+
+void Bools::add(const detail::Field& field, size_t at) {
+  if (field.scalar != detail::Scalar::boolean) return;
+  for (size_t flag = 0; flag < field.count; ++flag) offsets_.push_back(at + flag);
+}
+
+void Bools::check(ByteView rows, size_t row_bytes) const {
+  if (offsets_.empty()) return;
+  std::byte all{};
+  for (size_t row = 0; row + row_bytes <= rows.size(); row += row_bytes) {
+    for (const size_t offset : offsets_) all |= rows[row + offset];
+  }
+  if (all > std::byte{1}) throw Corrupt("a bool is neither true nor false");
+}
+
+void check_letters(const World& world, ByteView letters) {
+  std::vector<Bools> bools;
+  for (const Schema& schema : world.messages) bools.push_back(Bools::of_record(schema, sizeof(Letter)));
+  const size_t letter_bytes = world.letter_bytes();
+  for (Reader in(letters); in.left() != 0;) {
+    const ByteView row = in.take(letter_bytes);
+    const auto type = load<Letter>(row.data()).type;
+    if (type >= bools.size()) throw Corrupt("a letter is of no known type");
+    bools[type].check(row, letter_bytes);
+  }
+}
+
+}  // namespace halo
