@@ -12,5 +12,5 @@ foreach(source ${sources})
   add_dependencies(fuzzers ${name})
 endforeach()
 
-# The engine checks a frame's structure, but not the values of a model's own fields (journal/fuzzing.md).
-target_compile_options(model_medley PRIVATE -fno-sanitize=bool,enum)
+# Coverage of a model's arithmetic would only distract the fuzzers. The sanitizers still check it.
+target_compile_options(model_medley PRIVATE -fno-sanitize=fuzzer-no-link)
