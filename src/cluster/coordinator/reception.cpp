@@ -248,8 +248,7 @@ Response::Outcome Reception::drain(const std::string& node, Response& response) 
   if (!roster_.settled()) return Response::NOT_YET;
   const Member* member = roster_.find(node) ? roster_.find(node) : roster_.at(node);
   if (!member) return say(response, Response::BAD_INPUT, fmt::format("no node {} is in the cluster", node));
-  // Until a roll call is answered, the inventories may lack the copies of the last save.
-  if (roster_.roll_answered() && is_drained(*member)) return tell_of_cluster(response);
+  if (is_drained(*member)) return tell_of_cluster(response);
   if (!member->leaving) {
     for (const RunRecord& run : registry_.record().runs()) {
       const auto is_it = [&](const std::string& name) { return name == member->name(); };
@@ -263,9 +262,10 @@ Response::Outcome Reception::drain(const std::string& node, Response& response) 
   return say(response, Response::NOT_YET, fmt::format("moving the work and the copies of node {}", node));
 }
 
+/// Until a roll call is answered, the inventories may lack the copies of the last save.
 bool Reception::is_drained(const Member& member) {
-  return member.leaving && member.name() != services_.name && !director_.needs(member.name()) &&
-         custodian_.can_spare(member.name());
+  return roster_.roll_answered() && member.leaving && member.name() != services_.name &&
+         !director_.needs(member.name()) && custodian_.can_spare(member.name());
 }
 
 Response::Outcome Reception::catalogue(const RunRecord& run, Response& response) {

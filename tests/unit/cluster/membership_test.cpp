@@ -71,6 +71,25 @@ TEST_P(Draining, ADrainedNodeCanVanishWithNoRollbackAndNoCopyShort) {
 
 INSTANTIATE_TEST_SUITE_P(IsCoordinator, Draining, testing::Bool());
 
+/// Stopping at once makes the coordinator forget who took the copies of the step that was just saved.
+TEST(Joining, ANodeIsNotCalledDrainedUntilItHasListedItsLatestCopies) {
+  SmallCluster cluster(3);
+  const Transcript& told = cluster.run_until_saved(gossips(600), 200);
+  sim::Machine& leaver = *cluster.followers()[0];
+  leaver.faults.mute = true;
+  cluster.world.after(2s, [&] { leaver.faults.mute = false; });
+  const auto stop_and_drain = [&](Client& client, Client::Done<ClusterStatus> done) {
+    client.stop(
+        0, [](const auto&) {}, true);
+    client.drain(leaver.address(), std::move(done));
+  };
+  ASSERT_FALSE(cluster.ask<ClusterStatus>(stop_and_drain).refusal);
+  leaver.crash();
+  cluster.world.run_for(1500ms);
+  ASSERT_EQ(told.saved.back().step(), 200);
+  EXPECT_EQ(cluster.status().runs(0).machines(), 2);
+}
+
 TEST(Joining, AReaderCountsTheCopiesOfANodeThatIsBeingDrained) {
   SmallCluster cluster(3);
   cluster.run_until_saved(gossips(10), 10);
