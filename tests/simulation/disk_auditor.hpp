@@ -27,6 +27,7 @@ class DiskAuditor {
 
   /// The pieces of the newest record's last saved step, and its chapters of history.
   std::vector<Piece> needed_pieces() const;
+  const std::vector<Piece>& chapters() const { return files_.chapters; }
 
   /// Whether losing this file, or without one the whole disk, leaves enough for the promises to apply.
   bool can_spare(sim::Machine& machine, const std::string& path = "") const;

@@ -113,6 +113,23 @@ void Nemesis::call_operator_if_due() {
   });
 }
 
+bool Nemesis::lose_chapters() {
+  const std::vector<Piece>& chapters = cluster_.auditor.chapters();
+  if (!loses_saves_ || chapters.empty()) return false;
+  const std::string& surely = random_.pick(chapters).name;
+  for (const Piece& chapter : chapters) {
+    if (chapter.name != surely && random_.chance(0.6)) continue;
+    for (Machine* machine : cluster_.machines) damage(*machine, chapter.name, random_.chance(0.5));
+  }
+  users_.add_watcher();
+  return true;
+}
+
+void Nemesis::strike_again() {
+  left_ = random_.below(6);
+  take_aim();
+}
+
 size_t Nemesis::spare_machines() const {
   const size_t unusable = users_.drains() + (destroyed_ != nullptr ? 1 : 0);
   return cluster_.machines.size() - std::min(cluster_.machines.size(), machines_needed_ + unusable);

@@ -23,6 +23,11 @@ class Nemesis {
   /// Also after relent().
   void cut_power_everywhere();
 
+  /// Takes every copy of some chapters of history, and sets a new watcher on. False if it may take none.
+  bool lose_chapters();
+  /// After relent(): a few more faults of every kind.
+  void strike_again();
+
   /// How many more the run could do without.
   size_t spare_machines() const;
   /// After relent(). Each is aimed like any other fault, and lasts until the next relent().

@@ -148,6 +148,7 @@ void Nemesis::list_other_faults() {
         if (!leases.empty()) store.revoke(random_.pick(leases));
       },
       {});
+  faults_.push_back({"every copy of some chapters lost", 12, [this](Machine&) { return lose_chapters(); }});
   add("a client restarts", 2, [this](Machine&) { users_.restart_a_client(); }, {});
   add("stop and resume", 2, [this](Machine&) { users_.stop_and_resume(); }, {});
   faults_.push_back({"drain", 2, [this](Machine& victim) {

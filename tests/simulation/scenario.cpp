@@ -71,6 +71,8 @@ Scenario::Scenario(uint64_t chosen_seed) : seed(chosen_seed) {
   conditions.disk.most = 1ms * one_of(random, {2, 10, 50});
   faults = is_large ? 1 + random.below(3) : random.chance(0.03) ? 0 : 1 + random.below(14);
   loses_saves = random.chance(0.25);
+  // Many observables make a history of several chapters.
+  if (loses_saves && !is_large && random.chance(0.5)) (*definition.mutable_settings())["bins"] = "600";
   has_forerunner = !is_large && random.chance(0.15);
   if (definition.steps() >= 100) faults *= 3;
   if (!is_large && !loses_saves && random.chance(0.4)) encores = 4;

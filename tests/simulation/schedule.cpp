@@ -50,14 +50,18 @@ class Play {
         findings_(findings) {}
 
   void through() {
-    sim::Random& random = cluster_.world.random();
-    run_until([&] { return nemesis_.is_spent() || users_.are_satisfied(); }, longest_time_under_faults);
-    run_until([&] { return users_.are_satisfied(); }, random.within({0s, 40s}));
-    nemesis_.relent();
-    expect_end("after the faults", time_to_recover, &UsualPace::run);
+    endure_faults("after the faults");
+    wait(10s);  // until the coordinator no longer has chapters in memory
+    if (nemesis_.lose_chapters()) {
+      findings_.count("a finished run loses history");
+      nemesis_.strike_again();
+      endure_faults("after the history was lost");
+    }
+    users_.add_watcher();
+    expect_end("for a watcher that came late", time_to_recover, &UsualPace::run);
     if (scenario_.loses_saves || !findings_.violation.empty()) return;
 
-    if (random.chance(0.2)) nemesis_.cut_power_everywhere();
+    if (cluster_.world.random().chance(0.2)) nemesis_.cut_power_everywhere();
     expect_sound_disks();
     if (scenario_.encores != 0) give_encores();
   }
@@ -69,6 +73,13 @@ class Play {
 
   void wait(Duration time) {
     run_until([] { return false; }, time);
+  }
+
+  void endure_faults(const char* afterwards) {
+    run_until([&] { return nemesis_.is_spent() || users_.are_satisfied(); }, longest_time_under_faults);
+    run_until([&] { return users_.are_satisfied(); }, cluster_.world.random().within({0s, 40s}));
+    nemesis_.relent();
+    expect_end(afterwards, time_to_recover, &UsualPace::run);
   }
 
   /// The usual pace costs a second run, so it is measured only if the slack is not enough.

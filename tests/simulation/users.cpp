@@ -15,8 +15,8 @@ Users::Users(const Scenario& scenario, Cluster& cluster, const Truth& truth, Fin
       steering_(make_client(cluster, cluster.world.add_client("operator").process())),
       forerunner_is_due_(scenario.has_forerunner),
       last_step_(scenario.definition.steps() + scenario.extra_steps) {
-  for (const char* name : {"watcher-1", "watcher-2"})
-    watchers_.emplace_back(name, cluster, truth, history_, findings);
+  add_watcher();
+  add_watcher();
   submit();
 }
 
@@ -82,6 +82,12 @@ void Users::restart_a_client() {
     sim::Random& random = cluster_.world.random();
     run_ == 0 || random.chance(0.3) ? submit() : random.pick(watchers_).restart();
   });
+}
+
+void Users::add_watcher() {
+  Watcher& watcher = watchers_.emplace_back(fmt::format("watcher-{}", watchers_.size() + 1), cluster_, truth_,
+                                            history_, findings_);
+  if (run_ != 0) cluster_.world.after({}, [&watcher] { watcher.restart(); });
 }
 
 void Users::stop_and_resume() { wants_stop_ = true; }

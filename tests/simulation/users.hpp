@@ -1,4 +1,5 @@
-// The people at the cluster: one who submits and steers the run, and two who watch it from other nodes.
+// The people at the cluster: one who submits and steers the run, and two or more who watch it from other
+// nodes.
 #pragma once
 
 #include "watcher.hpp"
@@ -9,11 +10,13 @@ class Users {
  public:
   Users(const Scenario& scenario, Cluster& cluster, const Truth& truth, Findings& findings);
 
-  /// Whether both watchers have heard that the run is done, with any extension.
+  /// Whether all watchers have heard that the run is done, with any extension.
   bool are_satisfied() const;
 
   /// A watcher goes on from where it was; the submitter, not knowing what became of it, submits again.
   void restart_a_client();
+  /// Who must be told the whole history.
+  void add_watcher();
   void stop_and_resume();
   /// Extends the finished run by `encore_steps`.
   void ask_for_encore() { last_step_ += encore_steps; }
