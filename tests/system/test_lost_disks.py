@@ -206,6 +206,20 @@ def test_disk_that_is_slow_hangs_or_fails_to_sync(make_cluster, action):
     cluster.finish()
 
 
+@needs_root
+@pytest.mark.long
+def test_disk_that_hangs_for_good_is_done_without_and_another_machine_can_then_go(make_cluster):
+    cluster = make_cluster(4).begin()
+    hung, other = cluster.role("coordinator"), cluster.role("keeper")
+    with hung.at_each_sync("delay_enter=1000s"):
+        wait_until(lambda: cluster.logged("its disk hangs"), "the node to notice")
+        cluster.goes_on(cluster.nodes)
+        other.kill()
+        cluster.goes_on(cluster.without(other))
+    wait_until(lambda: cluster.logged("its disk works again"), "the disk to be used again")
+    cluster.finish()
+
+
 def test_submitted_run_outlives_a_power_cut_and_an_empty_disk(make_cluster):
     cluster = make_cluster(3)
     start(cluster.nodes)
