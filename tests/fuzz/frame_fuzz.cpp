@@ -12,7 +12,7 @@ namespace halo {
 namespace {
 
 constexpr uint32_t nodes = 2;
-constexpr uint64_t seed = 5;  // puts agents that have a bool near the border
+constexpr uint64_t seed = 2;  // has an agent with a bool cross the border
 
 class Recording {
  public:
