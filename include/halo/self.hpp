@@ -24,8 +24,7 @@ class Agent : public Random {
         batch_(batch),
         index_(index),
         fields_(reinterpret_cast<Kind*>(batch.records)[index]),
-        position_{batch.x[index], batch.y[index], batch.z[index]},
-        target_(position_) {}
+        point_(batch.points[index]) {}
 
   /// The agent's own fields, visible and private. Neighbours see changes in the next step.
   Kind* operator->() const { return &fields_; }
@@ -33,7 +32,7 @@ class Agent : public Random {
 
   Id id() const { return batch_.ids[index_]; }
   /// Where the agent was when the step began. Moves do not change it.
-  Vec3 position() const { return position_; }
+  Vec3 position() const { return point_.vector(); }
   /// The number of the state that is being read: 0 in the first step.
   uint64_t step() const { return batch_.step; }
 
@@ -53,35 +52,30 @@ class Agent : public Random {
   /// The neighbour with this id, if it is alive, of that kind and within the radius.
   template <class Other = Kind>
   Found<Other> find(Id id) const {
-    const uint32_t kind = detail::listed_index<Other>();
-    uint16_t* guess = nullptr;
-    if (batch_.guesses != nullptr) {
-      // Links last, and agents keep their places, so the one that is sought is mostly where it was.
-      guess = &batch_.guesses[index_][finds_++ % std::tuple_size_v<detail::Guesses>];
-      const detail::Crowd& crowd = *batch_.crowds[kind];
-      const uint32_t place = *guess;
-      if (place < crowd.count && crowd.ids[place] == id) [[likely]] {
-        const size_t at = place * crowd.stride;
-        Vec3 offset = Vec3{crowd.x[at], crowd.y[at], crowd.z[at]} - position_;
-        const double distance_squared = dot(offset, offset);
-        if (distance_squared < batch_.plainly_near && distance_squared != 0) [[likely]] {
-          return {crowd, {offset, place}};
-        }
+    // Links last, and agents keep their places, so the one that is sought is mostly where it was.
+    uint16_t& guess = batch_.guesses[index_][finds_++ % std::tuple_size_v<detail::Guesses>];
+    const uint32_t place = guess;
+    const detail::Crowd& crowd = crowd_so_far<Other>();
+    if (place < crowd.count && crowd.ids[place] == id) [[likely]] {
+      const detail::Point& point = reinterpret_cast<const detail::Point*>(crowd.x)[place];
+      const Vec3 offset = point.vector() - position();
+      if (&point != &point_ && dot(offset, offset) < batch_.plainly_near) [[likely]] {
+        return {crowd, {offset, place}};
       }
     }
-    if (!id || id == this->id()) return {};
-    detail::Sighting found{.index = guess != nullptr ? *guess : 0U};
-    if (!batch_.host->find(index_, kind, id, found)) return {};
-    if (guess != nullptr) *guess = static_cast<uint16_t>(found.index);
-    return {batch_.host->crowd(kind), found};
+    const uint32_t kind = detail::listed_index<Other>();
+    detail::Sighting found{.index = place};
+    if (!search(batch_, index_, kind, id, found)) return {};
+    guess = static_cast<uint16_t>(found.index);
+    return {std::is_same_v<Other, Kind> ? crowd : batch_.host->crowd(kind), found};
   }
 
   Sum sum(PairSum which) const {
-    detail::SumTable& table = batch_.sums[checked(which.index)];
-    if (table.sums == nullptr) [[unlikely]] {
-      table = batch_.host->pair_sums(which.index);
+    const detail::ExactSum*& sums = batch_.sums[checked(which.index)];
+    if (sums == nullptr) [[unlikely]] {
+      sums = batch_.host->pair_sums(which.index);
     }
-    const detail::ExactSum& exact = table.sums[table.places[index_]];
+    const detail::ExactSum& exact = sums[index_];
     const double quantum = exact.terms < 0 ? std::numeric_limits<double>::quiet_NaN() : which.quantum;
     const Vec3 total = quantum * Vec3{static_cast<double>(exact.x), static_cast<double>(exact.y),
                                       static_cast<double>(exact.z)};
@@ -89,8 +83,11 @@ class Agent : public Random {
   }
 
   /// Moves add up, and take effect when the step ends.
-  void move_by(Vec3 offset) { target_ += offset; }
-  void move_to(Vec3 position) { target_ = position; }
+  void move_by(Vec3 offset) { move_to(target() + offset); }
+  void move_to(Vec3 position) {
+    target_ = position;
+    moved_ = true;
+  }
 
   /// The agent is gone when the step ends. What else its rule does still happens.
   void die() { dead_ = true; }
@@ -99,7 +96,7 @@ class Agent : public Random {
   template <class Child>
   Id give_birth(Child child, Vec3 offset = {}) {
     const Id child_id = next_child_id();
-    batch_.host->give_birth(index_, detail::listed_index<Child>(), child_id, position_ + offset, &child);
+    batch_.host->give_birth(index_, detail::listed_index<Child>(), child_id, position() + offset, &child);
     return child_id;
   }
 
@@ -112,16 +109,18 @@ class Agent : public Random {
 
   template <class Message>
   Inbox<Message> messages() const {
-    if (batch_.has_letters != nullptr && batch_.has_letters[index_] == 0) return {{}, 0};
+    if (batch_.has_letters[index_] == 0) return {{}, 0};
     return {batch_.host->inbox(index_), world_.letter_bytes()};
   }
 
-  double concentration(Grid grid) const { return batch_.host->concentration(checked(grid.index), position_); }
-  Vec3 gradient(Grid grid) const { return batch_.host->gradient(checked(grid.index), position_); }
+  double concentration(Grid grid) const {
+    return batch_.host->concentration(checked(grid.index), position());
+  }
+  Vec3 gradient(Grid grid) const { return batch_.host->gradient(checked(grid.index), position()); }
   /// Raises the concentration of the agent's voxel by `amount`.
-  void secrete(Grid grid, double amount) { batch_.host->deposit(checked(grid.index), position_, amount, 0); }
+  void secrete(Grid grid, double amount) { batch_.host->deposit(checked(grid.index), position(), amount, 0); }
   /// The concentration of the agent's voxel is divided by one plus the sum of these rates.
-  void take_up(Grid grid, double rate) { batch_.host->deposit(checked(grid.index), position_, 0, rate); }
+  void take_up(Grid grid, double rate) { batch_.host->deposit(checked(grid.index), position(), 0, rate); }
 
   /// Adds a value to this step's entry in a time series. A count needs none.
   void observe(Observable observable, double value = 1) {
@@ -129,7 +128,7 @@ class Agent : public Random {
   }
 
   /// For the engine: what the rule has decided so far.
-  Vec3 target() const { return target_; }
+  Vec3 target() const { return moved_ ? target_ : position(); }
   bool dead() const { return dead_; }
 
  private:
@@ -140,14 +139,29 @@ class Agent : public Random {
     return index;
   }
 
+  template <class Other>
+  const detail::Crowd& crowd_so_far() const {
+    static constexpr detail::Crowd nobody;
+    if constexpr (std::is_same_v<Other, Kind>) return batch_.own_crowd;
+    return batch_.crowds != nullptr ? *batch_.crowds[detail::listed_index<Other>()] : nobody;
+  }
+
+  [[gnu::noinline]] static bool search(detail::Batch& batch, size_t index, uint32_t kind, Id id,
+                                       detail::Sighting& found) {
+    if (!id || id == batch.ids[index] || !batch.host->find(index, kind, id, found)) return false;
+    if (kind == batch.kind) batch.own_crowd = batch.host->crowd(kind);
+    return true;
+  }
+
   const World& world_;
   detail::Batch& batch_;
   size_t index_;
   Kind& fields_;
-  Vec3 position_, target_;
+  const detail::Point& point_;
+  Vec3 target_;  ///< once it has moved: until then no register is spent on it
   uint32_t sent_ = 0;
   mutable uint32_t finds_ = 0;
-  bool dead_ = false;
+  bool moved_ = false, dead_ = false;
 };
 
 template <class Kind>

@@ -75,30 +75,29 @@ void Reference::Turn::run_rule(uint32_t kind, uint32_t agent) {
   position_ = agents.position(agent);
   answers_.clear();
 
-  Vec3 target;
-  uint8_t dead = 0;
+  const detail::Point point{position_.x, position_.y, position_.z, 0};
+  const uint8_t has_letters = 1;
+  detail::Guesses guesses{};
   detail::Batch batch{.host = this,
                       .kind = kind,
                       .count = 1,
                       .step = self_.step - 1,
                       .key = key_,
                       .ids = &self_.id,
-                      .x = &position_.x,
-                      .y = &position_.y,
-                      .z = &position_.z,
+                      .points = &point,
+                      .has_letters = &has_letters,
                       .records = agents.record(agent),
                       .visible = shown_.data(),
-                      .to_x = &target.x,
-                      .to_y = &target.y,
-                      .to_z = &target.z,
-                      .dead = &dead};
+                      .outcomes = &outcomes_,
+                      .guesses = &guesses};
   try {
     model_.rules->step(model_.world, batch, Simd::scalar);
   } catch (...) {
     throw rule_threw(model_, self_);
   }
   std::optional<Vec3>& arrival = kinds_[kind].arrival[agent];
-  if (dead == 0) arrival = end_of_move(model_, self_, position_, target);
+  if (outcomes_.dead[0] == 0)
+    arrival = end_of_move(model_, self_, position_, {outcomes_.x[0], outcomes_.y[0], outcomes_.z[0]});
   if (!arrival) ++reference_.ledger_.deaths;
 }
 
@@ -142,8 +141,7 @@ bool Reference::Turn::find(size_t /*agent*/, uint32_t kind, Id id, Sighting& fou
   return false;
 }
 
-detail::SumTable Reference::Turn::pair_sums(uint32_t sum) {
-  static constexpr uint32_t first_place = 0;
+const detail::ExactSum* Reference::Turn::pair_sums(uint32_t sum) {
   const detail::PairSumSpec& spec = model_.world.pair_sums[sum];
   sums_[sum] = {};
   for (const detail::PairTerm& term : spec.terms) {
@@ -153,7 +151,7 @@ detail::SumTable Reference::Turn::pair_sums(uint32_t sum) {
       add_terms(spec, term, term.self_kind, sums_[sum]);
     }
   }
-  return {&sums_[sum], &first_place};
+  return &sums_[sum];
 }
 
 void Reference::Turn::add_terms(const detail::PairSumSpec& spec, const detail::PairTerm& term,

@@ -22,7 +22,7 @@ class Reference::Turn final : public detail::Host {
   std::span<const detail::Sighting> neighbours(size_t agent, uint32_t kind, double range) override;
   bool find(size_t agent, uint32_t kind, Id id, detail::Sighting& found) override;
   const detail::Crowd& crowd(uint32_t kind) override { return kinds_[kind].crowd; }
-  detail::SumTable pair_sums(uint32_t sum) override;
+  const detail::ExactSum* pair_sums(uint32_t sum) override;
   std::span<const std::byte> inbox(size_t agent) override;
   void send(const Letter& letter, std::span<const std::byte> fields) override;
   void give_birth(size_t agent, uint32_t kind, Id child, Vec3 target, const void* record) override;
@@ -58,6 +58,7 @@ class Reference::Turn final : public detail::Host {
   Vec3 position_;
   std::deque<std::vector<detail::Sighting>> answers_;
   std::array<detail::ExactSum, detail::max_pair_sums> sums_;
+  detail::Outcomes outcomes_;
   Bytes shown_;  ///< takes its new visible fields, which the next step works out afresh
 };
 

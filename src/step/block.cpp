@@ -7,19 +7,6 @@ namespace halo {
 
 namespace {
 
-// No coordinate is negative, so their bits sort as they do, and integers let this loop vectorise.
-void widen_to_hold(std::span<const double> coordinates, double& low, double& high) {
-  auto least = std::bit_cast<int64_t>(low);
-  auto most = std::bit_cast<int64_t>(high);
-  for (const double& at : coordinates) {
-    const auto bits = load<int64_t>(reinterpret_cast<const std::byte*>(&at));
-    least = bits < least ? bits : least;
-    most = bits > most ? bits : most;
-  }
-  low = std::bit_cast<double>(least);
-  high = std::bit_cast<double>(most);
-}
-
 /// Spreads ten bits out to every third place, for a Morton code.
 uint64_t spread_bits(uint64_t bits) {
   bits = (bits | bits << 16) & 0x030000ff;
@@ -156,12 +143,14 @@ size_t Block::memory_bytes() const {
   return bytes;
 }
 
-Box Block::occupied(Simd simd) const {
+Box Block::occupied() const {
   Box bounds{box.high, box.low};
   for (const Kind& kind : kinds) {
     const std::array columns{&kind.agents.x, &kind.agents.y, &kind.agents.z};
-    for (size_t axis = 0; axis < 3; ++axis) {
-      detail::with_simd(simd, [&] { widen_to_hold(*columns[axis], bounds.low[axis], bounds.high[axis]); });
+    for (size_t axis = 0; axis < 3 && kind.agents.size() != 0; ++axis) {
+      const auto [least, most] = std::ranges::minmax(*columns[axis]);
+      bounds.low[axis] = std::min(bounds.low[axis], least);
+      bounds.high[axis] = std::max(bounds.high[axis], most);
     }
   }
   return bounds;

@@ -106,7 +106,7 @@ struct Block {
   size_t agents() const;
   size_t memory_bytes() const;
   /// The smallest box, faces included, that holds the agents. There must be some.
-  Box occupied(Simd simd = Simd::scalar) const;
+  Box occupied() const;
 
   /// Adds an agent to the rim of `state`, if it is in a zone that is read.
   void publish(uint32_t kind, size_t agent, uint32_t zone, uint64_t state) {

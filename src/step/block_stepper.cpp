@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
 namespace halo {
 namespace {
@@ -24,9 +23,7 @@ BlockStepper::BlockStepper(const Model& model, const Kernels& kernels, uint64_t 
       surroundings_(model, kernels),
       pair_sums_(model, kernels, surroundings_),
       zones_(model.world.kinds.size()),
-      habits_(model.world.kinds.size()) {
-  std::iota(counting_.begin(), counting_.end(), 0);
-}
+      habits_(model.world.kinds.size()) {}
 
 void BlockStepper::step(Block& block, uint64_t state, const GridSet& grids, Outbox& outbox) {
   block.clear_rim(state + 1);
@@ -76,28 +73,24 @@ void BlockStepper::run_rules(size_t count) {
   Habits& habits = habits_[kind_];
   if (habits.mostly_draws) kernels_.draw(agents.ids, count, key_, random_.data());
   lists_used_ = 0;
-  detail::Batch batch{.host = this,
-                      .kind = kind_,
-                      .count = count,
-                      .step = state_,
-                      .key = key_,
-                      .ids = agents.ids,
-                      .x = agents.x,
-                      .y = agents.y,
-                      .z = agents.z,
-                      .random = habits.mostly_draws ? random_.data() : nullptr,
-                      .records = table.record(first_),
-                      .visible = table.shown(first_),
-                      .to_x = to_x_.data(),
-                      .to_y = to_y_.data(),
-                      .to_z = to_z_.data(),
-                      .dead = dead_.data()};
-  if (Array<detail::Guesses>& guesses = block_->kinds[kind_].guesses; guesses.size() == table.size()) {
-    batch.guesses = guesses.data() + first_;
-    batch.crowds = surroundings_.crowds();
-    batch.plainly_near = plainly_near_;
-  }
-  batch.has_letters = mark_letters(count);
+  Array<detail::Guesses>& guesses = block_->kinds[kind_].guesses;
+  detail::Batch batch{
+      .host = this,
+      .kind = kind_,
+      .count = count,
+      .step = state_,
+      .key = key_,
+      .ids = agents.ids,
+      .points = surroundings_.own_points(kind_) + first_,
+      .random = habits.mostly_draws ? random_.data() : nullptr,
+      .has_letters = mark_letters(count),
+      .records = table.record(first_),
+      .visible = table.shown(first_),
+      .outcomes = &outcomes_,
+      .guesses = guesses.size() == table.size() ? guesses.data() + first_ : idle_guesses_.data(),
+      .crowds = surroundings_.crowds(),
+      .plainly_near = plainly_near_,
+      .own_crowd = *surroundings_.crowds()[kind_]};
   try {
     model_.rules->step(model_.world, batch, kernels_.simd);
   } catch (...) {
@@ -129,11 +122,11 @@ void BlockStepper::move_inside_block(size_t count, uint8_t* __restrict zones) {
   const Vec3 rounder{huge, huge, huge};
 
   alignas(64) std::array<int32_t, batch_agents> wide;  // bytes in this loop would stop it from vectorising
-  std::copy_n(dead_.begin(), count, wide.begin());
+  std::copy_n(outcomes_.dead.begin(), count, wide.begin());
   HALO_INDEPENDENT
   for (size_t i = 0; i < count; ++i) {
     const Vec3 from{x[i], y[i], z[i]};
-    const Vec3 target{to_x_[i], to_y_[i], to_z_[i]};
+    const Vec3 target{outcomes_.x[i], outcomes_.y[i], outcomes_.z[i]};
     const Vec3 placed = (target + rounder) - rounder;
     const bool plain = inside(target) & inside(placed) &
                        int{dot(placed - from, placed - from) <= longest_squared} & int{wide[i] == 0};
@@ -150,9 +143,9 @@ uint8_t BlockStepper::move_with_care(size_t agent) {
   AgentTable& table = block_->kinds[kind_].agents;
   const size_t index = first_ + agent;
   std::optional<Vec3> placed;
-  if (dead_[agent] == 0) {
+  if (outcomes_.dead[agent] == 0) {
     placed = end_of_move(model_, culprit(agent), table.position(index),
-                         {to_x_[agent], to_y_[agent], to_z_[agent]});
+                         {outcomes_.x[agent], outcomes_.y[agent], outcomes_.z[agent]});
   }
   if (!placed) {
     ++outbox_->deaths;
@@ -200,12 +193,14 @@ void BlockStepper::publish(size_t count, const uint8_t* zones) {
   const AgentColumns agents = kind.agents.columns(first_, count);
   const std::byte* const visible = kind.agents.shown(first_);
   Bytes* const rim = kind.rim[(state_ + 1) % 2].data();
-  for (const size_t agent : std::span(in_rim).first(published)) {
-    std::byte* const row = rim[zones[agent]].extend(format.ghost_bytes);
-    detail::prefetch(row, 512, format.ghost_bytes);
-    format.write_ghost(row, agents.ids[agent], agents.position(agent),
-                       visible + agent * format.visible_bytes);
-  }
+  with_copier(format.visible_bytes, [&](auto copy) {
+    for (const size_t agent : std::span(in_rim).first(published)) {
+      std::byte* const row = rim[zones[agent]].extend(format.ghost_bytes);
+      detail::prefetch(row, 512, 128);
+      format.write_ghost_head(row, agents.ids[agent], agents.position(agent));
+      copy(row + format.visible_at, visible + agent * format.visible_bytes);
+    }
+  });
 }
 
 Culprit BlockStepper::culprit(size_t agent) const {
@@ -225,9 +220,7 @@ bool BlockStepper::find(size_t agent, uint32_t kind, Id id, detail::Sighting& fo
 
 const detail::Crowd& BlockStepper::crowd(uint32_t kind) { return surroundings_.gathered(kind).crowd; }
 
-detail::SumTable BlockStepper::pair_sums(uint32_t sum) {
-  return {pair_sums_.of(sum, kind_) + first_, counting_.data()};
-}
+const detail::ExactSum* BlockStepper::pair_sums(uint32_t sum) { return pair_sums_.of(sum, kind_) + first_; }
 
 ByteView BlockStepper::inbox(size_t agent) {
   if (has_letters_[agent] == 0) return {};

@@ -21,8 +21,7 @@ class BlockStepper final : detail::Host {
   void step(Block& block, uint64_t state, const GridSet& grids, Outbox& outbox);
 
  private:
-  /// Rules run on so many agents at a time, so that their inputs and outputs stay in the nearest cache.
-  static constexpr size_t batch_agents = 256;
+  static constexpr size_t batch_agents = detail::batch_agents;
   /// In place of a zone, for an agent that has died or left.
   static constexpr uint8_t gone = 63;
 
@@ -43,7 +42,7 @@ class BlockStepper final : detail::Host {
   std::span<const detail::Sighting> neighbours(size_t agent, uint32_t kind, double range) override;
   bool find(size_t agent, uint32_t kind, Id id, detail::Sighting& found) override;
   const detail::Crowd& crowd(uint32_t kind) override;
-  detail::SumTable pair_sums(uint32_t sum) override;
+  const detail::ExactSum* pair_sums(uint32_t sum) override;
   ByteView inbox(size_t agent) override;
   void send(const Letter& letter, ByteView fields) override;
   void give_birth(size_t agent, uint32_t kind, Id child, Vec3 target, const void* record) override;
@@ -78,9 +77,8 @@ class BlockStepper final : detail::Host {
   std::array<uint8_t, batch_agents> has_letters_;
   std::array<const Block::Mailbox*, batch_agents> mailboxes_;  ///< of those that have letters
   alignas(64) std::array<detail::RandomWords, batch_agents> random_;
-  alignas(64) std::array<double, batch_agents> to_x_, to_y_, to_z_;
-  alignas(64) std::array<uint8_t, batch_agents> dead_;
-  std::array<uint32_t, batch_agents> counting_;
+  std::array<detail::Guesses, batch_agents> idle_guesses_{};  ///< until a kind is seen to follow links
+  detail::Outcomes outcomes_;
 };
 
 }  // namespace halo

@@ -13,23 +13,31 @@
 
 namespace halo {
 
-/// memcpy for a size that is small and the same from call to call, where the call would cost most.
-inline void copy_small(std::byte* to, const std::byte* from, size_t bytes) {
-  const auto ends = [&]<size_t size>() {
-    std::memcpy(to, from, size);
-    std::memcpy(to + bytes - size, from + bytes - size, size);
+/// Calls `work` with a function that copies `bytes` from its second argument to its first, with no branch
+/// if they are few.
+template <class Work>
+void with_copier(size_t bytes, const Work& work) {
+  const auto by_ends = [&]<size_t size>() {
+    work([tail = bytes - size](std::byte* to, const std::byte* from) {
+      std::memcpy(to, from, size);
+      std::memcpy(to + tail, from + tail, size);
+    });
   };
-  if (bytes >= 16) {
-    for (size_t at = 16; at + 16 < bytes; at += 16) std::memcpy(to + at, from + at, 16);
-    ends.operator()<16>();
-  } else if (bytes >= 8) {
-    ends.operator()<8>();
-  } else if (bytes >= 4) {
-    ends.operator()<4>();
-  } else {
-    for (size_t at = 0; at < bytes; ++at) to[at] = from[at];
-  }
+  if (bytes == 0) return work([](std::byte*, const std::byte*) {});
+  if (bytes < 4 || bytes > 64)
+    return work([bytes](std::byte* to, const std::byte* from) { std::memcpy(to, from, bytes); });
+  if (bytes <= 8) return by_ends.template operator()<4>();
+  if (bytes <= 16) return by_ends.template operator()<8>();
+  if (bytes <= 32) return by_ends.template operator()<16>();
+  by_ends.template operator()<32>();
 }
+
+inline void copy_small(std::byte* to, const std::byte* from, size_t bytes) {
+  with_copier(bytes, [&](auto copy) { copy(to, from); });
+}
+
+/// A Point in registers. Move it with memcpy: compilers disagree on how to say that a vector is not aligned.
+using Lanes [[gnu::vector_size(32)]] = double;
 
 /// The sizes and places of one kind's fields.
 class RowFormat {
@@ -47,14 +55,37 @@ class RowFormat {
   size_t record_bytes, visible_bytes, migrant_bytes, visible_at, ghost_bytes;
 
   void write_ghost(std::byte* row, Id id, Vec3 at, const std::byte* visible) const {
+    write_ghost_head(row, id, at);
+    copy_small(row + visible_at, visible, visible_bytes);
+  }
+
+  /// All but the visible fields. A coordinate at a time: a struct of them would go through the stack, and
+  /// stall.
+  void write_ghost_head(std::byte* row, const Id& id, Vec3 at) const {
     store(row + ghost_bytes - 8, uint64_t{0});
     store(row, id);
-    if (resolution_ != 0) {
-      store(row + sizeof(Id), Fixed{fix(at.x), fix(at.y), fix(at.z)});
-    } else {
-      store(row + sizeof(Id), at);
+    for (size_t axis = 0; axis < 3; ++axis) {
+      if (resolution_ != 0) {
+        store(row + sizeof(Id) + axis * sizeof(uint32_t), fix(at[axis]));
+      } else {
+        store(row + sizeof(Id) + axis * sizeof(double), at[axis]);
+      }
     }
-    copy_small(row + visible_at, visible, visible_bytes);
+  }
+
+  /// The same as ghost_position. The fourth lane is 0.
+  void read_ghost_position(const std::byte* row, Lanes& at) const {
+    using Words [[gnu::vector_size(16)]] = int32_t;
+    if (resolution_ != 0) {
+      // Only signed words convert in one instruction. The row's padding covers the fourth.
+      const Words shifted = load<Words>(row + sizeof(Id)) ^ INT32_MIN;
+      const Lanes whole{static_cast<double>(shifted[0]), static_cast<double>(shifted[1]),
+                        static_cast<double>(shifted[2]), static_cast<double>(shifted[3])};
+      at = (whole + 0x1p31) * Lanes{resolution_, resolution_, resolution_, 0};
+    } else {
+      const Vec3 exact = load<Vec3>(row + sizeof(Id));
+      at = Lanes{exact.x, exact.y, exact.z, 0};
+    }
   }
 
   Vec3 ghost_position(const std::byte* row) const {

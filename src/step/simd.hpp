@@ -9,12 +9,7 @@
 
 namespace halo {
 
-/// A position, padded so that one vector instruction can subtract two.
-struct alignas(32) Point {
-  double x, y, z, unused;
-
-  Vec3 vector() const { return {x, y, z}; }
-};
+using detail::Point;
 
 /// An agent's coarse position: x, y and z in ticks, modulo 256, a byte each, and then a mark.
 ///

@@ -4,6 +4,47 @@
 
 namespace halo {
 
+namespace {
+
+using Masks [[gnu::vector_size(32)]] = int64_t;
+
+/// Makes the points of a table, and widens `bounds` to hold them.
+void make_points(const AgentColumns agents, Point* points, Box& bounds) {
+  Lanes low{bounds.low.x, bounds.low.y, bounds.low.z, 0};
+  Lanes high{bounds.high.x, bounds.high.y, bounds.high.z, 0};
+  for (size_t i = 0; i < agents.count; ++i) {
+    const Lanes at{agents.x[i], agents.y[i], agents.z[i], 0};
+    std::memcpy(points + i, &at, sizeof at);
+    low = at < low ? at : low;
+    high = at > high ? at : high;
+  }
+  bounds = {{low[0], low[1], low[2]}, {high[0], high[1], high[2]}};
+}
+
+/// Window::contains, on all axes at once.
+class WindowTest {
+ public:
+  explicit WindowTest(const Window& window)
+      : centre_{window.centre.x, window.centre.y, window.centre.z, 0},
+        period_{window.period.x, window.period.y, window.period.z, 0},
+        half_{window.half.x, window.half.y, window.half.z, 0} {}
+
+  /// -1 if so, and otherwise 0.
+  int64_t contains(const Lanes& at) const {
+    const auto direct = (Lanes)((Masks)(at - centre_) & INT64_MAX);
+    const auto around = (Lanes)((Masks)(period_ - direct) & INT64_MAX);
+    Masks within = (around < direct ? around : direct) <= half_;
+    within &= __builtin_shufflevector(within, within, 2, 3, 0, 1);
+    within &= __builtin_shufflevector(within, within, 1, 0, 3, 2);
+    return within[0];
+  }
+
+ private:
+  Lanes centre_, period_, half_;
+};
+
+}  // namespace
+
 Surroundings::Surroundings(const Model& model, const Kernels& kernels)
     : domain_(model.domain), kernels_(kernels), kinds_(model.world.kinds.size()) {
   for (const Kind& kind : kinds_) crowds_.push_back(&kind.crowd);
@@ -25,7 +66,8 @@ Surroundings::Surroundings(const Model& model, const Kernels& kernels)
 void Surroundings::enter(const Block& block, uint64_t state) {
   block_ = &block;
   state_ = state;
-  const Box occupied = block.occupied(kernels_.simd);
+  Box occupied{block.box.high, block.box.low};
+  for (uint32_t k = 0; k < kinds_.size(); ++k) copy_own(k, occupied);
   occupied_.centre = occupied.centre();
   occupied_.half = 0.5 * occupied.size();
   ruler_ = {domain_.period(), false};
@@ -35,85 +77,86 @@ void Surroundings::enter(const Block& block, uint64_t state) {
                     (occupied.low[axis] < reach || occupied.high[axis] + reach > domain_.size()[axis] ||
                      occupied_.collapsed[axis]);
   }
+}
 
-  for (size_t k = 0; k < kinds_.size(); ++k) {
-    const AgentTable& table = block.kinds[k].agents;
-    Kind& kind = kinds_[k];
-    kind.own = table.size();
-    kind.has_ghosts = kind.has_table = false;
-    kind.crowd.count = 0;
-    kind.built_indices = kind.wrong_guesses = kind.scans = kind.lists_asked = 0;
-    kind.lists_state = Kind::Lists::not_tried;
-    kind.index_for_range.clear();
-    kind.visible.clear();
-    kind.visible.append(table.visible);
-    kind.points.resize(kind.own);
-    detail::with_simd(kernels_.simd, [&] {
-      Point* __restrict points = kind.points.data();
-      const AgentColumns own = table.columns(0, kind.own);
-      for (size_t i = 0; i < own.count; ++i) points[i] = {own.x[i], own.y[i], own.z[i], 0};
-    });
+// Room is made for every ghost, so that gathering moves nothing that a rule holds.
+void Surroundings::copy_own(uint32_t k, Box& occupied) {
+  const Block::Kind& own = block_->kinds[k];
+  const AgentTable& table = own.agents;
+  Kind& kind = kinds_[k];
+  kind.own = table.size();
+  kind.has_ghosts = kind.has_table = false;
+  kind.crowd.count = 0;
+  kind.built_indices = kind.wrong_guesses = kind.scans = kind.lists_asked = 0;
+  kind.lists_state = Kind::Lists::not_tried;
+  kind.index_for_range.clear();
+
+  kind.tables = own.remote_ghosts;
+  kind.tables.emplace_back(own.loose_ghosts);
+  for (const Block::Rim& rim : block_->near_rims) {
+    const Bytes& rows = rim.block->kinds[k].rim[state_ % 2][rim.zone];
+    if (!rows.empty()) kind.tables.emplace_back(rows);
   }
+  size_t bytes = 0;
+  for (const ByteView rows : kind.tables) bytes += rows.size();
+  const size_t most = kind.own + bytes / table.format.ghost_bytes + 1;
+  taken_rows_.reserve(most);
+  kind.ids.reserve(most);
+  kind.points.reserve(most);
+  kind.visible.reserve(most * table.format.visible_bytes);
+
+  kind.visible.clear();
+  kind.visible.append(table.visible);
+  kind.points.resize(kind.own);
+  detail::with_simd(kernels_.simd,
+                    [&] { make_points(table.columns(0, kind.own), kind.points.data(), occupied); });
 }
 
 // Whether a row is taken cannot be predicted, so no branch depends on it.
 void Surroundings::add_ghosts(Kind& kind, const RowFormat& row_format, ByteView rows,
                               const Window* gathered_before) {
   const RowFormat format = row_format;  // copies that the stores below cannot alias
-  const Window window = kind.window;
+  const WindowTest window(kind.window);
   Point* const points = kind.points.end();
   const std::byte** const taken = taken_rows_.data();
   size_t count = 0;
   for (const std::byte* row = rows.data(); row != rows.data() + rows.size(); row += format.ghost_bytes) {
-    detail::prefetch(row, 1024, format.ghost_bytes);
-    const Vec3 at = format.ghost_position(row);
-    points[count] = {at.x, at.y, at.z, 0};
+    detail::prefetch(row, 1024, 128);
+    Lanes at;
+    format.read_ghost_position(row, at);
+    std::memcpy(points + count, &at, sizeof at);
     taken[count] = row;
-    count += window.contains(at) ? 1 : 0;
-    if (gathered_before != nullptr && gathered_before->contains(at)) --count;
+    count -= window.contains(at);
+    if (gathered_before != nullptr) count += WindowTest(*gathered_before).contains(at);
   }
   kind.points.extend(count);
   Id* const ids = kind.ids.extend(count);
   std::byte* const visible = kind.visible.extend(count * format.visible_bytes);
-  for (size_t i = 0; i < count; ++i) {
-    ids[i] = load<Id>(taken[i]);
-    copy_small(visible + i * format.visible_bytes, taken[i] + format.visible_at, format.visible_bytes);
-  }
+  with_copier(format.visible_bytes, [&](auto copy) {
+    for (size_t i = 0; i < count; ++i) {
+      std::memcpy(ids + i, taken[i], sizeof(Id));
+      copy(visible + i * format.visible_bytes, taken[i] + format.visible_at);
+    }
+  });
 }
 
-// The first call for a block makes room for every ghost, so that later ones move nothing that a rule holds.
 void Surroundings::gather(uint32_t k, double reach) {
   Kind& kind = kinds_[k];
   if (kind.has_ghosts && reach <= kind.reach) return;
-  const Block::Kind& own = block_->kinds[k];
-  const RowFormat& format = own.agents.format;
-  tables_ = own.remote_ghosts;
-  tables_.emplace_back(own.loose_ghosts);
-  for (const Block::Rim& rim : block_->near_rims) {
-    const Bytes& rows = rim.block->kinds[k].rim[state_ % 2][rim.zone];
-    if (!rows.empty()) tables_.emplace_back(rows);
-  }
-  size_t bytes = 0;
-  for (const ByteView rows : tables_) bytes += rows.size();
-  const size_t most = kind.own + bytes / format.ghost_bytes + 1;
-  taken_rows_.resize(most);
-
+  const AgentTable& own = block_->kinds[k].agents;
   const bool first = !std::exchange(kind.has_ghosts, true);
   if (first) {
-    kind.points.reserve(most);
-    kind.visible.reserve(most * format.visible_bytes);
     kind.ids.clear();
-    kind.ids.reserve(most);
-    kind.ids.append(own.agents.ids);
+    kind.ids.append(own.ids);
   }
   const Window before = std::exchange(kind.window, occupied_.widened(reach + domain_.slack()));
   kind.reach = reach;
   kind.has_table = false;
   detail::with_simd(kernels_.simd, [&] {
-    for (size_t i = 0; i < tables_.size(); ++i) {
-      if (i + 1 < tables_.size())
-        detail::prefetch(tables_[i + 1].data(), 0, std::min<size_t>(tables_[i + 1].size(), 1024));
-      add_ghosts(kind, format, tables_[i], first ? nullptr : &before);
+    for (size_t i = 0; i < kind.tables.size(); ++i) {
+      if (i + 1 < kind.tables.size())
+        detail::prefetch(kind.tables[i + 1].data(), 0, std::min<size_t>(kind.tables[i + 1].size(), 1024));
+      add_ghosts(kind, own.format, kind.tables[i], first ? nullptr : &before);
     }
   });
   const Point* points = kind.points.data();

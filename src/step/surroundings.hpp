@@ -33,6 +33,7 @@ class Surroundings {
   void enter(const Block& block, uint64_t state);
 
   size_t own(uint32_t kind) const { return kinds_[kind].own; }
+  const Point* own_points(uint32_t kind) const { return kinds_[kind].points.data(); }
   const Gathered& gathered(uint32_t kind);
   /// For each kind, its crowd: empty until it has been gathered.
   const detail::Crowd* const* crowds() const { return crowds_.data(); }
@@ -48,9 +49,10 @@ class Surroundings {
 
  private:
   struct Kind : Gathered {
-    double usual_reach = 0;  ///< the longest range of any search for this kind so far, in any block
-    double reach = 0;        ///< out to which this block's ghosts have been gathered
-    Window window;           ///< the space within `reach` of the block's agents
+    double usual_reach = 0;        ///< the longest range of any search for this kind so far, in any block
+    double reach = 0;              ///< out to which this block's ghosts have been gathered
+    Window window;                 ///< the space within `reach` of the block's agents
+    std::vector<ByteView> tables;  ///< of all ghosts that may be in sight
     bool has_ghosts = false, has_table = false;
     size_t wrong_guesses = 0, scans = 0;
     uint32_t drift = 0;  ///< how far the last agent that was found near its guess had moved in the crowd
@@ -64,6 +66,7 @@ class Surroundings {
     size_t built_indices = 0;
   };
 
+  void copy_own(uint32_t kind, Box& occupied);
   void gather(uint32_t kind, double reach);
   void add_ghosts(Kind& kind, const RowFormat& format, ByteView rows, const Window* gathered_before);
   static const CellIndex& remember(Kind& kind, double range, const CellIndex& index);
@@ -78,7 +81,7 @@ class Surroundings {
   uint64_t state_ = 0;
   Window occupied_;  ///< just holds the block's agents
   Ruler ruler_;
-  std::vector<ByteView> tables_;
+
   Array<const std::byte*> taken_rows_;
   std::vector<Kind> kinds_;
   std::vector<const detail::Crowd*> crowds_;

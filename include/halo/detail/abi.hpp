@@ -27,10 +27,17 @@ struct World;
 namespace detail {
 
 /// Changes with any change to the headers that a plug-in and the engine share.
-inline constexpr uint32_t abi_version = 3;
+inline constexpr uint32_t abi_version = 4;
 
 /// The instructions that a kernel may use. Every level gives the same bits.
 enum class Simd : uint8_t { scalar, avx2, avx512 };
+
+/// A position, padded so that one vector instruction can subtract two.
+struct alignas(32) Point {
+  double x, y, z, unused;
+
+  Vec3 vector() const { return {x, y, z}; }
+};
 
 /// What can be seen of some agents of one kind, as the step found them.
 struct Crowd {
@@ -38,7 +45,7 @@ struct Crowd {
   const double *x = nullptr, *y = nullptr, *z = nullptr;
   const std::byte* visible = nullptr;  ///< Schema::visible_bytes for each
   size_t stride = 1;                   ///< from one agent's x, y or z to the next
-  size_t count = 0;                    ///< only guesses are checked against it
+  size_t count = 0;  ///< of those that may be guessed at; unless it is 0, the positions are Points
 };
 
 /// One neighbour of the agent that is being stepped.
@@ -67,11 +74,6 @@ struct alignas(32) ExactSum {
   int64_t x = 0, y = 0, z = 0, terms = 0;
 };
 
-/// Pair sums of a batch: that of agent i is sums[places[i]].
-struct SumTable {
-  const ExactSum* sums = nullptr;
-  const uint32_t* places = nullptr;
-};
 inline constexpr size_t max_pair_sums = 8;
 
 /// A message. World::letter_bytes() apart, each is followed by its fields. Letters are delivered in
@@ -92,8 +94,8 @@ class Host {
   /// False unless an agent of `kind` with this id is a neighbour. `found.index` comes in as a guess.
   virtual bool find(size_t agent, uint32_t kind, Id id, Sighting& found) = 0;
   virtual const Crowd& crowd(uint32_t kind) = 0;
-  /// Valid for the whole batch.
-  virtual SumTable pair_sums(uint32_t sum) = 0;
+  /// One for each agent of the batch, and valid for all of it.
+  virtual const ExactSum* pair_sums(uint32_t sum) = 0;
   /// The agent's letters, in order, World::letter_bytes() each.
   virtual std::span<const std::byte> inbox(size_t agent) = 0;
 
@@ -110,6 +112,15 @@ class Host {
   ~Host() = default;
 };
 
+/// Rules run on so many agents at a time, so that their inputs and outputs stay in the nearest cache.
+inline constexpr size_t batch_agents = 256;
+
+/// What the rules of a batch have decided.
+struct alignas(64) Outcomes {
+  std::array<double, batch_agents> x, y, z;  ///< targets, before the walls act
+  std::array<uint8_t, batch_agents> dead;    ///< 0 or 1
+};
+
 /// Agents of one kind whose rule is to run. Nothing that the rules write is read through `host`.
 struct Batch {
   Host* host = nullptr;
@@ -118,24 +129,24 @@ struct Batch {
   uint64_t step = 0;  ///< the state that is read
   uint64_t key = 0;   ///< step_key(seed, step + 1)
   const Id* ids = nullptr;
-  const double *x = nullptr, *y = nullptr, *z = nullptr;
-  const RandomWords* random = nullptr;  ///< philox(id, key) of each, or null
+  const Point* points = nullptr;
+  const RandomWords* random = nullptr;   ///< philox(id, key) of each, or null
+  const uint8_t* has_letters = nullptr;  ///< 0 for each agent whose inbox is empty
 
-  std::byte* records = nullptr;                              ///< changed in place
-  std::byte* visible = nullptr;                              ///< receives the new visible fields
-  double *to_x = nullptr, *to_y = nullptr, *to_z = nullptr;  ///< receive targets, before the walls act
-  uint8_t* dead = nullptr;                                   ///< receives 0 or 1
-  size_t current = 0;                                        ///< the agent whose rule threw, if one did
+  std::byte* records = nullptr;  ///< changed in place
+  std::byte* visible = nullptr;  ///< receives the new visible fields; their padding is left alone
+  Outcomes* outcomes = nullptr;
+  size_t current = 0;  ///< the agent whose rule threw, if one did
   size_t drawers = 0;  ///< receives how many agents drew a random number
 
-  Guesses* guesses = nullptr;            ///< one for each agent, or null
-  const Crowd* const* crowds = nullptr;  ///< with `guesses`: for each kind, its crowd or an empty one
-  /// With `guesses`: two agents whose positions differ by less, squared, are neighbours, with no wall
-  /// between.
+  Guesses* guesses = nullptr;            ///< one for each agent
+  const Crowd* const* crowds = nullptr;  ///< for each kind, its crowd or an empty one; or null
+  /// Two agents whose positions differ by less, squared, are neighbours, with no wall between.
   double plainly_near = 0;
-  const uint8_t* has_letters = nullptr;  ///< 0 for each agent whose inbox is empty; or null
 
-  SumTable sums[max_pair_sums];  ///< must start empty; filled from the host when first needed
+  // These may start empty. They are filled from the host when needed.
+  Crowd own_crowd;
+  std::array<const ExactSum*, max_pair_sums> sums{};
 };
 
 /// Takes the agents of the first state as a model makes them.

@@ -1,6 +1,7 @@
 // Turns a model into a plug-in. The loop over a batch is compiled here, with the rule inlined into it.
 #pragma once
 
+#include <algorithm>
 #include <cstring>
 #include <string>
 #include <vector>
@@ -32,7 +33,7 @@ namespace halo::detail {
 inline constexpr uint32_t abi_stamp = [] {
   uint32_t stamp = abi_version;
   for (const size_t size : {sizeof(Batch), sizeof(PairBatch), sizeof(PairTerm), sizeof(Crowd),
-                            sizeof(Sighting), sizeof(ExactSum), sizeof(SumTable), sizeof(Letter),
+                            sizeof(Sighting), sizeof(ExactSum), sizeof(Outcomes), sizeof(Letter),
                             sizeof(World), sizeof(GridSettings), sizeof(Field), sizeof(Parameter)}) {
     stamp = stamp * 1021 + static_cast<uint32_t>(size);
   }
@@ -40,11 +41,10 @@ inline constexpr uint32_t abi_stamp = [] {
 }();
 
 template <class Kind>
-void show_one(const Kind& record, std::byte* visible, size_t index) {
+void show_each(const std::byte* records, size_t count, std::byte* visible) {
   if constexpr (visible_bytes<Kind> != 0) {
-    auto* shown = reinterpret_cast<Visible<Kind>*>(visible) + index;
-    std::memset(static_cast<void*>(shown), 0, sizeof *shown);  // padding must not look like a change
-    record.halo_show(*shown);
+    for (size_t i = 0; i < count; ++i)
+      reinterpret_cast<const Kind*>(records)[i].halo_show(reinterpret_cast<Visible<Kind>*>(visible)[i]);
   }
 }
 
@@ -57,13 +57,16 @@ void step_batch(const Model& model, const World& world, Batch& batch) {
     if constexpr (sizeof(Kind) <= 512) prefetch(batch.records + i * sizeof(Kind), 3072, sizeof(Kind));
     Agent<Kind> self(world, batch, i);
     model.step(self);
-    batch.to_x[i] = self.target().x;
-    batch.to_y[i] = self.target().y;
-    batch.to_z[i] = self.target().z;
-    batch.dead[i] = self.dead() ? 1 : 0;
-    batch.drawers += self.has_drawn() ? 1 : 0;
-    show_one(*self, batch.visible, i);
+    const Vec3 target = self.target();
+    Outcomes& outcomes = *batch.outcomes;
+    outcomes.x[i] = target.x;
+    outcomes.y[i] = target.y;
+    outcomes.z[i] = target.z;
+    outcomes.dead[i] = self.dead() ? 1 : 0;
+    if (self.has_drawn()) ++batch.drawers;
   }
+  // Apart from the rules, since a wide load of what narrow stores have just written would stall.
+  show_each<Kind>(batch.records, count, batch.visible);
 }
 
 template <class Model, class... Kinds>
@@ -108,7 +111,8 @@ class PluginOf final : public Plugin {
 
   void show(uint32_t kind, const std::byte* records, size_t count, std::byte* visible) const override {
     with_kind(kind, [&]<class Kind>() {
-      for (size_t i = 0; i < count; ++i) show_one(reinterpret_cast<const Kind*>(records)[i], visible, i);
+      std::fill_n(visible, count * visible_bytes<Kind>, std::byte{0});  // padding must not look like a change
+      show_each<Kind>(records, count, visible);
     });
   }
 
