@@ -1,10 +1,17 @@
-// How a node wants its memory handed out.
+// Where arrays get their memory.
 #pragma once
+
+#include <cstddef>
 
 namespace halo {
 
-/// Gives each large array pages of its own, so that it grows without a copy and leaves no hole when it
-/// goes. Without this a node holds a third more than it uses: see journal/data-layout.md.
-void map_large_arrays();
+/// From now on, arrays of middling size lie side by side in huge pages, and larger ones are mapped one by
+/// one. It is for a process that steps agents: see journal/memory.md. Call it before starting any thread.
+void use_huge_pages();
+
+/// As realloc, keeping the first `kept_bytes`, but it throws std::bad_alloc. `bytes` is what was last asked
+/// for.
+void* reallocate_array(void* start, size_t bytes, size_t kept_bytes, size_t new_bytes, size_t alignment);
+void free_array(void* start, size_t bytes) noexcept;
 
 }  // namespace halo

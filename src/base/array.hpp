@@ -3,18 +3,20 @@
 
 #include <algorithm>
 #include <cstddef>
-#include <cstdlib>
+
 #include <cstring>
-#include <new>
+
 #include <span>
 #include <type_traits>
 #include <utility>
+
+#include "base/allocator.hpp"
 
 namespace halo {
 
 template <class T>
 class Array {
-  static_assert(std::is_trivially_copyable_v<T>);
+  static_assert(std::is_trivially_copyable_v<T> && alignof(T) <= 64);
 
  public:
   using value_type = T;
@@ -31,7 +33,7 @@ class Array {
     swap(other);
     return *this;
   }
-  ~Array() { std::free(items_); }
+  ~Array() { free_array(items_, capacity_ * sizeof(T)); }
 
   T* data() { return items_; }
   const T* data() const { return items_; }
@@ -101,15 +103,8 @@ class Array {
 
  private:
   void reallocate(size_t capacity) {
-    constexpr bool in_place = alignof(T) <= alignof(std::max_align_t);  // all that realloc promises
-    const size_t bytes = capacity * sizeof(T);
-    void* items = in_place ? std::realloc(items_, bytes) : std::aligned_alloc(alignof(T), bytes);
-    if (items == nullptr) throw std::bad_alloc();
-    if constexpr (!in_place) {
-      std::copy_n(items_, size_, static_cast<T*>(items));
-      std::free(items_);
-    }
-    items_ = static_cast<T*>(items);
+    items_ = static_cast<T*>(
+        reallocate_array(items_, capacity_ * sizeof(T), size_ * sizeof(T), capacity * sizeof(T), alignof(T)));
     capacity_ = capacity;
   }
 

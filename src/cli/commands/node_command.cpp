@@ -78,7 +78,7 @@ std::string host_to_bind(const Options& options, const Address& address) {
   const FolderLock lock(options.data_folder);
   std::signal(SIGPIPE, SIG_IGN);
 
-  map_large_arrays();
+  use_huge_pages();
   RealLoop loop;
   TcpNetwork network(loop, {.keys = keys_in(cluster.keys),
                             .listen = host + port,

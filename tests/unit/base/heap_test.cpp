@@ -1,0 +1,50 @@
+#include "base/heap.hpp"
+
+#include <gtest/gtest.h>
+
+#include <random>
+#include <vector>
+
+#include "base/allocator.hpp"
+#include "base/array.hpp"
+
+namespace halo {
+namespace {
+
+TEST(Heap, TakesTheSmallestHoleThatFitsAndJoinsThoseThatTouch) {
+  std::vector<std::byte> range(100);
+  Heap heap(range);
+  std::byte* const large = heap.take(30);
+  std::byte* const between = heap.take(10);
+  std::byte* const small = heap.take(20);
+  std::byte* const last = heap.take(40);
+  EXPECT_EQ(heap.take(1), nullptr);
+  heap.give_back(large, 30);
+  heap.give_back(small, 20);
+  EXPECT_EQ(heap.take(31), nullptr);
+  EXPECT_EQ(heap.take(15), small);
+  EXPECT_FALSE(heap.take_at(small + 15, 6));
+  EXPECT_TRUE(heap.take_at(small + 15, 5));
+  heap.give_back(small, 20);
+  heap.give_back(between, 10);
+  EXPECT_EQ(heap.taken_bytes(), 40);
+  heap.give_back(last, 40);
+  EXPECT_EQ(heap.take(100), range.data());
+}
+
+TEST(HugePages, ArraysKeepTheirItemsAsTheyGrowAndShrinkPastEveryLimit) {
+  std::vector<Array<uint32_t>> arrays(400);
+  arrays[0].assign(5000, 0);  // from before the change of allocator
+  use_huge_pages();
+  std::mt19937 random(1);
+  for (int round = 0; round < 5000; ++round) {
+    const uint32_t which = random() % arrays.size();
+    Array<uint32_t>& array = arrays[which];
+    array.resize(random() % (round % 2000 < 1500 ? 90'000 : 600), which);
+    array.trim();
+    ASSERT_EQ(std::ranges::count(array, which), array.size());
+  }
+}
+
+}  // namespace
+}  // namespace halo
