@@ -82,24 +82,45 @@ int32_t to_quanta(Real scaled, bool in_range) {
   return static_cast<int32_t>(in_range ? scaled + std::copysign(Real{0.5}, scaled) : Real{0});
 }
 
+/// One number for each pair of a batch.
+template <class Real>
+struct alignas(64) PairValues : std::array<Real, PairBatch::capacity> {};
+
+// Three loops, since in one the chain of roots and divisions is too long for a core to overlap its turns.
 template <class SelfKind, class OtherKind, class Real, class Function>
 void evaluate_pairs(const Function function, const PairBatch batch) {
+  using Given = Pair<SelfKind, OtherKind, Real>;
+  using Result = decltype(as_vector(function(std::declval<Given>())).x);
+  PairValues<Real> dx, dy, dz, distance;
+  for (size_t i = 0; i < batch.count; ++i) {
+    dx[i] = static_cast<Real>(batch.dx[i]);
+    dy[i] = static_cast<Real>(batch.dy[i]);
+    dz[i] = static_cast<Real>(batch.dz[i]);
+    distance[i] = length(Vector<Real>{dx[i], dy[i], dz[i]});
+  }
+  PairValues<Result> x, y, z;
   HALO_INDEPENDENT
   for (size_t i = 0; i < batch.count; ++i) {
     const auto self = static_cast<int32_t>(batch.self[i]);
     const auto other = static_cast<int32_t>(batch.other[i]);
-    const Vector<Real> offset{static_cast<Real>(batch.dx[i]), static_cast<Real>(batch.dy[i]),
-                              static_cast<Real>(batch.dz[i])};
-    const auto term = as_vector(function(Pair<SelfKind, OtherKind, Real>{
-        visible_in<SelfKind>(batch.selves, self), visible_in<OtherKind>(batch.others, other),
-        batch.selves.ids[self], batch.others.ids[other], offset, length(offset)}));
-    using Result = decltype(term.x);
-    const auto scaled = term * static_cast<Result>(batch.quanta_per_unit);
+    const auto term = as_vector(function(Given{visible_in<SelfKind>(batch.selves, self),
+                                               visible_in<OtherKind>(batch.others, other),
+                                               batch.selves.ids[self],
+                                               batch.others.ids[other],
+                                               {dx[i], dy[i], dz[i]},
+                                               distance[i]}));
+    x[i] = term.x;
+    y[i] = term.y;
+    z[i] = term.z;
+  }
+  HALO_INDEPENDENT
+  for (size_t i = 0; i < batch.count; ++i) {
+    const auto scaled = Vector<Result>{x[i], y[i], z[i]} * static_cast<Result>(batch.quanta_per_unit);
     constexpr auto most = Result{0x1p30};
     const bool in_range =
         int{std::abs(scaled.x) <= most} & int{std::abs(scaled.y) <= most} & int{std::abs(scaled.z) <= most};
-    const int32_t x = to_quanta(scaled.x, in_range);
-    batch.x[i] = in_range ? x : bad_term;
+    const int32_t rounded_x = to_quanta(scaled.x, in_range);
+    batch.x[i] = in_range ? rounded_x : bad_term;
     batch.y[i] = to_quanta(scaled.y, in_range);
     batch.z[i] = to_quanta(scaled.z, in_range);
   }

@@ -3,11 +3,12 @@
 #include <algorithm>
 #include <cmath>
 #include <cstring>
+#include <numbers>
 
 namespace halo {
 namespace {
 
-using code::ticks_per_cell;
+using code::ticks_per_width;
 
 double cells_along(const Window& window, size_t axis, double side) {
   return window.collapsed[axis] ? 1 : std::floor(2 * window.half[axis] / side * (1 + 1e-6)) + 1;
@@ -30,16 +31,18 @@ void sum_before(std::span<uint32_t> counts) {
   }
 }
 
-double CellIndex::cell_side(const Window& window, size_t count, double range) {
-  // Empty cells cost time to clear and to sum, while a row's first sixteen candidates come free.
-  const double most_cells = 2.0 * static_cast<double>(count) + 64;
+// Wide rows mean few visits, but coarse codes, which let more strangers through. Empty cells cost time to
+// clear and to sum.
+double CellIndex::cell_side(const Window& window, size_t count, double range, const Kernels& kernels) {
+  const double full_visit = kernels.simd == Simd::avx512 ? 10 : 5.5;
   const double longest = std::max({window.half.x, window.half.y, window.half.z});
-  double side = std::max(range * 1.001, longest * 0x1p-16);
-  while (cells_along(window, 0, side) * cells_along(window, 1, side) * cells_along(window, 2, side) >
-         most_cells) {
-    side *= 1.125;
+  for (double side = std::max(range * 1.001, longest * 0x1p-16);; side *= 1.0625) {
+    const double cubes =
+        cells_along(window, 0, side) * cells_along(window, 1, side) * cells_along(window, 2, side);
+    const double per_cube = (static_cast<double>(count) + 64) / cubes;
+    const double per_visit = per_cube * (2 * range / side + 1.0 * code::ticks_per_length / ticks_per_width);
+    if (per_cube > 1 && (per_visit > full_visit || side > 3.5 * range)) return side;
   }
-  return side;
 }
 
 void CellIndex::build(const Window& window, std::span<const Point> points, size_t own, double side,
@@ -47,15 +50,16 @@ void CellIndex::build(const Window& window, std::span<const Point> points, size_
   // A layer of empty cells all round spares the search any test of bounds.
   std::array<uint32_t, 3> counts{};
   for (size_t axis = 0; axis < 3; ++axis) {
-    const double scale = window.collapsed[axis] ? 0 : ticks_per_cell / side;
+    const double scale = window.collapsed[axis] ? 0 : ticks_per_width / side;
     const double period = window.period[axis];
-    lattice_.axes[axis] = {window.centre[axis], scale, window.half[axis] * scale + ticks_per_cell + 1e-6,
+    lattice_.axes[axis] = {window.centre[axis], scale, window.half[axis] * scale + ticks_per_width + 1e-6,
                            std::isinf(period) ? 0 : period, 1 / period};
     counts[axis] = static_cast<uint32_t>(cells_along(window, axis, side)) + 2;
   }
   locate_ = kernels.locate;
   window_ = window;
   side_ = side;
+  counts[0] <<= code::width_bits - code::length_bits;
   lattice_.row_cells = counts[0];
   lattice_.slab_cells = counts[0] * counts[1];
 
@@ -79,19 +83,21 @@ void CellIndex::build(const Window& window, std::span<const Point> points, size_
     codes_[place] = unsorted_codes_[i];
     agents_[place] = i;
   }
+  std::fill_n(cells_.end(), CellView::overrun, INT32_MAX);  // beyond every seeker's reach
 }
 
 CellView CellIndex::view(double range) const {
   // Rounding down to ticks changes each of the three differences by less than one.
-  const double ticks = range / side_ * ticks_per_cell + 1.74;
+  const double ticks = range / side_ * ticks_per_width + 0.01;
+  const auto squared = [](double length) { return static_cast<int32_t>(length * length) + 1; };
   return {.starts = starts_.data() + spare_cells_,
           .codes = codes_.data(),
           .agents = agents_.data(),
           .row_cells = lattice_.row_cells,
           .slab_cells = lattice_.slab_cells,
-          .limit = static_cast<int32_t>(ticks * ticks) + 1 + code::mark_gap * code::mark_gap,
-          .reach = static_cast<uint32_t>(ticks),
-          .wide = range > narrow_range()};
+          .limit = squared(ticks + std::numbers::sqrt3) + code::mark_gap * code::mark_gap,
+          .reach = static_cast<int32_t>(ticks) + 1,
+          .range_squared = squared(ticks)};
 }
 
 }  // namespace halo

@@ -1,7 +1,8 @@
-// Agents sorted into cubic cells no smaller than the range of a search, each with a three-byte position.
+// Agents sorted into rows of short cells, each agent with a three-byte position.
 //
-// Sixteen candidates are tested with one load, and nearly all that pass are true neighbours. The test
-// errs only towards passing: whoever searches makes the exact one.
+// A row is at least as wide and as high as the range of a search, and holds about a vector of candidates
+// within that range. They are tested with one load, and nearly all that pass are true neighbours. The
+// test errs only towards passing: whoever searches makes the exact one.
 #pragma once
 
 #include <array>
@@ -56,8 +57,8 @@ void sum_before(std::span<uint32_t> counts);
 
 class CellIndex {
  public:
-  /// The side of the cells that `build` would choose.
-  static double cell_side(const Window& window, size_t count, double range);
+  /// A good width and height for the rows.
+  static double cell_side(const Window& window, size_t count, double range, const Kernels& kernels);
 
   /// All `points` are in the window. Those from `own` on are ghosts.
   void build(const Window& window, std::span<const Point> points, size_t own, double side,
@@ -65,11 +66,15 @@ class CellIndex {
 
   double side() const { return side_; }
   const Window& window() const { return window_; }
-  /// The longest range that adjacent cells cover, and the longest that a wide search does.
+  /// The longest range that adjacent rows cover, and the longest that a wide search does.
   double narrow_range() const { return side_ / 1.0005; }
   double wide_range() const { return 1.9 * side_; }
   /// For a search within `range`, which is at most wide_range().
   CellView view(double range) const;
+  /// How many pairs a search that stops at `enough` may write.
+  size_t room_to_search(size_t enough) const {
+    return enough + CellView::seekers_at_once * agents_.size() + CellView::overrun;
+  }
   /// The indexed agents, for a search within them.
   Seekers members() const { return {cells_.data(), codes_.data(), agents_.data(), cells_.size()}; }
 

@@ -48,7 +48,7 @@ bool NeighbourLists::build(const Kernels& kernels, const CellView& view, const S
   sighted_end_ = 0;
   const size_t agents = members.count;
   const size_t enough = most_pairs_per_agent * agents;
-  seekers_.resize(enough + 16 * agents + CellView::overrun);
+  seekers_.resize(enough + CellView::seekers_at_once * agents + CellView::overrun);
   found_.resize(seekers_.size());
   Candidates pairs{seekers_.data(), found_.data()};
   if (kernels.search_within(view, members, 0, enough, pairs) < agents) return false;

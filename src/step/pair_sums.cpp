@@ -44,8 +44,8 @@ Seekers PairSums::locate(const CellIndex& index, const Surroundings::Gathered& s
     inside_.push_back(seeking.points[agent]);
     seeking_.push_back(agent);
   }
-  cells_.resize(inside_.size());
-  codes_.resize(inside_.size());
+  for (Array<uint32_t>* column : {&cells_, &codes_, &seeking_})
+    column->resize(inside_.size() + CellView::overrun);
   index.locate(inside_, seeking.own, cells_.data(), codes_.data());
   return {cells_.data(), codes_.data(), seeking_.data(), inside_.size()};
 }
@@ -61,7 +61,7 @@ void PairSums::add_term(const Job& job) {
 
   constexpr size_t batch_pairs = PairColumns::capacity;
   constexpr size_t enough = 4 * batch_pairs - 64;
-  seeker_.resize(enough + 16 * index.members().count + CellView::overrun);
+  seeker_.resize(index.room_to_search(enough));
   found_.resize(seeker_.size());
   const CellView cells = index.view(job.range + model_.domain.slack());
   const uint32_t* self = selves_seek ? seeker_.data() : found_.data();

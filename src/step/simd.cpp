@@ -1,5 +1,9 @@
 #include "step/simd.hpp"
 
+#include <algorithm>
+#include <bit>
+#include <utility>
+
 // Highway compiles this file, and so the kernels' headers, once for each instruction set.
 #define HWY_DISABLED_TARGETS (HWY_SSSE3 | HWY_SSE4 | HWY_AVX3_DL)
 #undef HWY_TARGET_INCLUDE
@@ -9,17 +13,20 @@
 
 HWY_BEFORE_NAMESPACE();
 
+// Each may use those before it.
+// clang-format off
 #include "step/kernels/vectors.hpp"
-// The others use that one.
-#include "step/kernels/draw.hpp"
 #include "step/kernels/locate.hpp"
-#include "step/kernels/pairs.hpp"
+#include "step/kernels/search_singly.hpp"
 #include "step/kernels/search.hpp"
+#include "step/kernels/pairs.hpp"
+#include "step/kernels/draw.hpp"
+// clang-format on
 
 namespace halo::HWY_NAMESPACE {
 
 inline Kernels kernels(Simd simd) {
-  return {simd, locate, search_within, search<false>, measure, accumulate, draw};
+  return {simd, locate, search<true>, search<false>, measure, accumulate, draw};
 }
 
 }  // namespace halo::HWY_NAMESPACE

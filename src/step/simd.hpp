@@ -16,7 +16,9 @@ using detail::Point;
 /// A seeker inverts its mark, and the four bytes are subtracted. The marks then differ by mark_gap, unless
 /// both are ghosts', which so seem far apart.
 namespace code {
-constexpr uint32_t ticks_per_cell = 64;
+/// A cell is 2^length_bits ticks long, in x, and 2^width_bits ticks wide and high.
+constexpr int length_bits = 4, width_bits = 6;
+constexpr int32_t ticks_per_length = 1 << length_bits, ticks_per_width = 1 << width_bits;
 constexpr uint32_t own_mark = -21U << 24, ghost_mark = 61U << 24;
 constexpr int32_t mark_gap = 41;
 constexpr uint32_t seeker_flips = 255U << 24;
@@ -38,11 +40,12 @@ struct CellView {
   const uint32_t* codes = nullptr;
   const uint32_t* agents = nullptr;  ///< indices in the crowd
   uint32_t row_cells = 0, slab_cells = 0;
-  int32_t limit = 0;   ///< two codes nearer than this, squared, may be neighbours
-  uint32_t reach = 0;  ///< nor do neighbours differ by more than this on any axis
-  bool wide = false;   ///< the range spans two cells, which only search_across can do
+  int32_t limit = 0;          ///< two codes nearer than this, squared, may be neighbours
+  int32_t reach = 0;          ///< nor do neighbours differ by more than this on any axis
+  int32_t range_squared = 0;  ///< in ticks, rounded up
 
-  static constexpr size_t overrun = 32;  ///< items that a search may read or write past any end
+  static constexpr size_t seekers_at_once = 128;  ///< between two looks at whether there are enough pairs
+  static constexpr size_t overrun = 32;           ///< items that a search may read or write past any end
 };
 
 /// Agents that look for partners in a CellView.
@@ -66,9 +69,9 @@ struct PairGeometry {
   bool oriented = false;
 };
 
-/// So many pairs as stay in the first-level cache, with all that is worked out for them.
+/// A batch of pairs, with all that is worked out for them.
 struct PairColumns {
-  static constexpr size_t capacity = 256;
+  static constexpr size_t capacity = detail::PairBatch::capacity;
   template <class T>
   struct alignas(64) Column : std::array<T, capacity> {};
 
@@ -87,11 +90,12 @@ struct Kernels {
                  uint32_t* codes) = nullptr;
 
   /// Both searches go through seekers from `first` until they have `enough` pairs, and return the next
-  /// seeker. They need room for `enough`, plus sixteen times the agents in `cells`, plus the overrun.
+  /// seeker. CellIndex::room_to_search says how much room they need.
   using Search = size_t(const CellView& cells, const Seekers& seekers, size_t first, size_t enough,
                         Candidates& out);
-  /// The seekers are the view's own agents, in its order. Finds each pair once.
+  /// The seekers are the view's own agents, in its order. Finds each pair once. The range is narrow.
   Search* search_within = nullptr;
+  /// If there are several seekers, their arrays need the overrun.
   Search* search_across = nullptr;
 
   /// Fills all but the term for `pairs.count` pairs. True if two that are to be oriented may be at one point.

@@ -180,7 +180,7 @@ const CellIndex& Surroundings::index(uint32_t k, double range, size_t seekers) {
   }
   gather(k, kind.usual_reach);
   const double safe_range = range + domain_.slack();
-  const double side = CellIndex::cell_side(kind.window, kind.points.size(), safe_range);
+  const double side = CellIndex::cell_side(kind.window, kind.points.size(), safe_range, kernels_);
   const bool few_seekers = seekers < kind.points.size() / 32;
   for (size_t i = 0; i < kind.built_indices; ++i) {
     const CellIndex& built = kind.indices[i];

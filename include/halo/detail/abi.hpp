@@ -59,6 +59,7 @@ using Guesses = std::array<uint16_t, 4>;
 
 /// Pairs of agents for one term of a pair sum, and room for the results.
 struct PairBatch {
+  static constexpr size_t capacity = 256;  ///< so that a batch stays in the first-level cache
   size_t count = 0;
   Crowd selves, others;
   const uint32_t *self = nullptr, *other = nullptr;          ///< indices in the two crowds

@@ -15,11 +15,10 @@ struct PhiloxLanes {
   }
 
   HWY_INLINE void mix(uint32_t low_key, uint32_t high_key) {
-    const auto every = [](uint32_t word) HWY_ATTR { return hn::Set(Words(), word); };
-    const auto first = hn::MulEven(hn::BitCast(Words(), a), every(PHILOX_M4x32_0));
-    const auto second = hn::MulEven(hn::BitCast(Words(), c), every(PHILOX_M4x32_1));
-    a = hn::Xor3(hn::ShiftRight<32>(second), b, hn::BitCast(Longs(), every(low_key)));
-    c = hn::Xor3(hn::ShiftRight<32>(first), d, hn::BitCast(Longs(), every(high_key)));
+    const auto first = hn::MulEven(hn::BitCast(Words(), a), every_word(PHILOX_M4x32_0));
+    const auto second = hn::MulEven(hn::BitCast(Words(), c), every_word(PHILOX_M4x32_1));
+    a = hn::Xor3(hn::ShiftRight<32>(second), b, hn::BitCast(Longs(), every_word(low_key)));
+    c = hn::Xor3(hn::ShiftRight<32>(first), d, hn::BitCast(Longs(), every_word(high_key)));
     b = second;
     d = first;
   }
@@ -33,23 +32,23 @@ struct PhiloxLanes {
   }
 };
 
-// Each round waits for the last, so three vectors take turns.
+// Each round waits for the last, so two vectors take turns.
 inline size_t draw_vectors(const Id* ids, size_t count, uint64_t key, detail::RandomWords* out) {
-  constexpr size_t at_once = 3 * double_lanes;
+  constexpr size_t at_once = 2 * double_lanes;
   if (count < at_once) return 0;
   for (size_t next = 0; next < count; next += at_once) {
     const size_t first = std::min(next, count - at_once);
-    std::array<PhiloxLanes, 3> turns;
-    HWY_UNROLL(3)
-    for (size_t i = 0; i < 3; ++i) turns[i].load(ids + first + i * double_lanes);
+    std::array<PhiloxLanes, 2> turns;
+    HWY_UNROLL(2)
+    for (size_t i = 0; i < 2; ++i) turns[i].load(ids + first + i * double_lanes);
     HWY_UNROLL(10)
     for (uint32_t round = 0; round < 10; ++round) {
-      HWY_UNROLL(3)
+      HWY_UNROLL(2)
       for (PhiloxLanes& turn : turns)
         turn.mix(key + round * PHILOX_W32_0, (key >> 32) + round * PHILOX_W32_1);
     }
-    HWY_UNROLL(3)
-    for (size_t i = 0; i < 3; ++i) turns[i].store(out + first + i * double_lanes);
+    HWY_UNROLL(2)
+    for (size_t i = 0; i < 2; ++i) turns[i].store(out + first + i * double_lanes);
   }
   return count;
 }

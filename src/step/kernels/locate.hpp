@@ -1,22 +1,19 @@
 // Kernels::locate. See vectors.hpp. No result depends on how it rounds.
 namespace halo::HWY_NAMESPACE {
 
-constexpr int tick_bits = std::countr_zero(code::ticks_per_cell);
 constexpr double to_whole = 0x1.8p52;  ///< adding and subtracting it rounds to a whole number
 
 #if HALO_VECTORS
 
 HWY_INLINE hn::Vec<HalfInts> ticks(const Lattice::Axis& axis, hn::Vec<Doubles> at) {
-  const auto every = [](double value) HWY_ATTR { return hn::Set(Doubles(), value); };
-  const auto from_centre = hn::Sub(at, every(axis.centre));
-  const auto periods = hn::Round(hn::Mul(from_centre, every(axis.per_period)));
-  const auto nearest = hn::NegMulAdd(periods, every(axis.period), from_centre);
-  return truncated(hn::MulAdd(nearest, every(axis.scale), every(axis.shift)));
+  const auto from_centre = hn::Sub(at, every_double(axis.centre));
+  const auto periods = hn::Round(hn::Mul(from_centre, every_double(axis.per_period)));
+  const auto nearest = hn::NegMulAdd(periods, every_double(axis.period), from_centre);
+  return truncated(hn::MulAdd(nearest, every_double(axis.scale), every_double(axis.shift)));
 }
 
 inline size_t locate_vectors(const Lattice lattice, std::span<const Point> points, uint32_t mark,
                              uint32_t* cells, uint32_t* codes) {
-  const auto every = [](uint32_t value) HWY_ATTR { return hn::Set(Words(), value); };
   size_t done = 0;
   for (; done + lanes <= points.size(); done += lanes) {
     const Coordinates low = transposed([&](size_t i) HWY_ATTR { return load_point(points[done + i]); });
@@ -28,12 +25,12 @@ inline size_t locate_vectors(const Lattice lattice, std::span<const Point> point
     const auto x = both(lattice.axes[0], low.x, high.x);
     const auto y = both(lattice.axes[1], low.y, high.y);
     const auto z = both(lattice.axes[2], low.z, high.z);
-    const auto row = hn::Add(hn::Mul(hn::ShiftRight<tick_bits>(y), every(lattice.row_cells)),
-                             hn::Mul(hn::ShiftRight<tick_bits>(z), every(lattice.slab_cells)));
-    hn::StoreU(hn::Add(row, hn::ShiftRight<tick_bits>(x)), Words(), cells + done);
-    auto code = hn::OrAnd(every(mark), x, every(255));
-    code = hn::OrAnd(code, hn::ShiftLeft<8>(y), every(255 << 8));
-    hn::StoreU(hn::OrAnd(code, hn::ShiftLeft<16>(z), every(255 << 16)), Words(), codes + done);
+    const auto row = hn::Add(hn::Mul(hn::ShiftRight<code::width_bits>(y), every_word(lattice.row_cells)),
+                             hn::Mul(hn::ShiftRight<code::width_bits>(z), every_word(lattice.slab_cells)));
+    hn::StoreU(hn::Add(row, hn::ShiftRight<code::length_bits>(x)), Words(), cells + done);
+    auto code = hn::OrAnd(every_word(mark), x, every_word(255));
+    code = hn::OrAnd(code, hn::ShiftLeft<8>(y), every_word(255 << 8));
+    hn::StoreU(hn::OrAnd(code, hn::ShiftLeft<16>(z), every_word(255 << 16)), Words(), codes + done);
   }
   return done;
 }
@@ -56,8 +53,8 @@ inline void locate(const Lattice& lattice, std::span<const Point> points, uint32
     const uint32_t x = ticks(lattice.axes[0], points[i].x);
     const uint32_t y = ticks(lattice.axes[1], points[i].y);
     const uint32_t z = ticks(lattice.axes[2], points[i].z);
-    cells[i] =
-        (x >> tick_bits) + (y >> tick_bits) * lattice.row_cells + (z >> tick_bits) * lattice.slab_cells;
+    cells[i] = (x >> code::length_bits) + (y >> code::width_bits) * lattice.row_cells +
+               (z >> code::width_bits) * lattice.slab_cells;
     codes[i] = (x & 255) | (y & 255) << 8 | (z & 255) << 16 | mark;
   }
 }

@@ -20,41 +20,47 @@ HWY_INLINE hn::Vec<Doubles> nearest_images(hn::Vec<Doubles> differences, double 
 template <bool oriented>
 bool measure_vectors(const PairGeometry geometry, const uint32_t* self, const uint32_t* other, size_t count,
                      PairColumns& pairs) {
-  const auto every = [](double value) HWY_ATTR { return hn::Set(Doubles(), value); };
-  const hn::Half<Words> indices;
   const Vec3 period = geometry.period;
   const double half_period = 0.5 * std::min({period.x, period.y, period.z});
-  const auto zero = every(0);
-  auto nearest = every(1);
+  const auto zero = every_double(0);
+  auto nearest = every_double(1);
   for (size_t at = 0; at < count; at += double_lanes) {
-    Coordinates offset = transposed([&](size_t i) HWY_ATTR {
+    const Coordinates offset = transposed([&](size_t i) HWY_ATTR {
       return hn::Sub(load_point(geometry.others[other[at + i]]), load_point(geometry.selves[self[at + i]]));
     });
+    hn::Store(offset.x, Doubles(), &pairs.dx[at]);
+    hn::Store(offset.y, Doubles(), &pairs.dy[at]);
+    hn::Store(offset.z, Doubles(), &pairs.dz[at]);
+  }
+  for (size_t at = 0; at < count; at += double_lanes) {
+    Coordinates offset{hn::Load(Doubles(), &pairs.dx[at]), hn::Load(Doubles(), &pairs.dy[at]),
+                       hn::Load(Doubles(), &pairs.dz[at])};
     auto squares = squared_lengths(offset);
-    if (HWY_UNLIKELY(!hn::AllFalse(Doubles(), hn::Ge(squares, every(half_period * half_period))))) {
+    if (HWY_UNLIKELY(!hn::AllFalse(Doubles(), hn::Ge(squares, every_double(half_period * half_period))))) {
       offset = {nearest_images(offset.x, period.x), nearest_images(offset.y, period.y),
                 nearest_images(offset.z, period.z)};
       squares = squared_lengths(offset);
     }
-    auto factor = every(1);
+    auto factor = every_double(1);
     if constexpr (oriented) {
       const auto flat = hn::IfThenElse(hn::Eq(offset.y, zero), offset.x, offset.y);
       factor = hn::CopySignToAbs(factor, hn::IfThenElse(hn::Eq(offset.z, zero), flat, offset.z));
       nearest = hn::Min(nearest, squares);
     }
-    factor = hn::IfThenElseZero(hn::Lt(squares, every(geometry.range * geometry.range)), factor);
+    factor = hn::IfThenElseZero(hn::Lt(squares, every_double(geometry.range * geometry.range)), factor);
     // The product is exact, and adding zero turns -0 into 0.
     hn::Store(hn::MulAdd(offset.x, factor, zero), Doubles(), &pairs.dx[at]);
     hn::Store(hn::MulAdd(offset.y, factor, zero), Doubles(), &pairs.dy[at]);
     hn::Store(hn::MulAdd(offset.z, factor, zero), Doubles(), &pairs.dz[at]);
-
-    const auto kept = truncated(factor);
-    const auto selves = hn::LoadU(indices, self + at);
-    const auto others = hn::LoadU(indices, other + at);
-    const auto swap = hn::And(hn::Xor(selves, others), hn::BitCast(indices, hn::BroadcastSignBit(kept)));
-    hn::Store(kept, HalfInts(), &pairs.kept[at]);
-    hn::Store(oriented ? hn::Xor(selves, swap) : selves, indices, &pairs.self[at]);
-    hn::Store(oriented ? hn::Xor(others, swap) : others, indices, &pairs.other[at]);
+    hn::Store(truncated(factor), HalfInts(), &pairs.kept[at]);
+  }
+  for (size_t at = 0; at < count; at += lanes) {
+    const auto selves = hn::LoadU(Words(), self + at);
+    const auto others = hn::LoadU(Words(), other + at);
+    const auto swap = hn::And(hn::Xor(selves, others),
+                              hn::BitCast(Words(), hn::BroadcastSignBit(hn::Load(Ints(), &pairs.kept[at]))));
+    hn::Store(oriented ? hn::Xor(selves, swap) : selves, Words(), &pairs.self[at]);
+    hn::Store(oriented ? hn::Xor(others, swap) : others, Words(), &pairs.other[at]);
   }
   return !hn::AllFalse(Doubles(), hn::Eq(nearest, zero));
 }
@@ -96,7 +102,7 @@ inline bool measure(const PairGeometry& geometry, const uint32_t* self, const ui
   size_t i = 0;
   bool coincident = false;
 #if HALO_VECTORS
-  i = pairs.count - pairs.count % double_lanes;
+  i = pairs.count - pairs.count % lanes;
   coincident =
       (geometry.oriented ? measure_vectors<true> : measure_vectors<false>)(geometry, self, other, i, pairs);
 #endif

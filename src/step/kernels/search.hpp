@@ -1,220 +1,173 @@
 // Kernels::search_within and Kernels::search_across. See vectors.hpp.
+//
+// Rows are wider than the range, so a seeker is near enough to only some of those round it. Seekers first
+// plan their visits, a seeker in each lane. Then all the visits are made, a candidate in each lane. Each
+// stage is a short loop of its own, with no branch that depends on where the agents are.
 namespace halo::HWY_NAMESPACE {
 
 #if HALO_VECTORS
 
-/// Which of the codes `others` may be near the seeker in the same lane, whose mark is inverted. Bytes are
-/// subtracted modulo 256, which is right for agents under two cells apart.
-HWY_INLINE hn::Mask<Words> near(hn::Vec<Words> seekers, hn::Vec<Words> others, hn::Vec<Ints> limit) {
-  const auto v = hn::Abs(hn::Sub(hn::BitCast(Chars(), seekers), hn::BitCast(Chars(), others)));
-#if HWY_TARGET == HWY_AVX3
-  const hn::Vec<Ints> squares{_mm512_madd_epi16(_mm512_maddubs_epi16(v.raw, v.raw), _mm512_set1_epi16(1))};
-#else
-  const hn::Vec<Ints> squares{_mm256_madd_epi16(_mm256_maddubs_epi16(v.raw, v.raw), _mm256_set1_epi16(1))};
-#endif
-  return hn::RebindMask(Words(), hn::Lt(squares, limit));
-}
+/// Stretches of rows that are to be scanned, each by one seeker.
+class Visits {
+ public:
+  static constexpr size_t capacity = 800;
 
-#if HWY_TARGET == HWY_AVX2
-
-/// For each mask of eight lanes, the numbers of the lanes that are set, a byte each. Highway 1.0 has such
-/// a table for its Compress, but g++ copies all of it to the stack in every call.
-inline constexpr auto lanes_set = [] {
-  std::array<uint64_t, 256> table{};
-  for (size_t mask = 0; mask < table.size(); ++mask) {
-    for (size_t lane = lanes; lane-- > 0;) {
-      if ((mask >> lane & 1) != 0) table[mask] = table[mask] << 8 | lane;
-    }
+  /// Adds one for each of the lanes `which`. The ends are cells.
+  HWY_INLINE void add(uint32_t which, hn::Vec<Words> from, hn::Vec<Words> to, hn::Vec<Words> codes,
+                      hn::Vec<Words> seekers) {
+    const size_t at = count_;
+    store_words(compressed(from, which), &from_[at]);
+    store_words(compressed(to, which), &to_[at]);
+    store_words(compressed(codes, which), &codes_[at]);
+    store_words(compressed(seekers, which), &seekers_[at]);
+    count_ = at + std::popcount(which);
   }
-  return table;
-}();
 
-HWY_INLINE uint32_t bits_of(hn::Mask<Words> mask) {
-  return _mm256_movemask_ps(_mm256_castsi256_ps(mask.raw));
-}
-
-HWY_INLINE hn::Vec<Words> compressed(hn::Vec<Words> items, size_t kept) {
-  const __m128i from = _mm_loadl_epi64(reinterpret_cast<const __m128i*>(&lanes_set[kept]));
-  return {_mm256_permutevar8x32_epi32(items.raw, _mm256_cvtepu8_epi32(from))};
-}
-
-#else
-
-HWY_INLINE uint32_t bits_of(hn::Mask<Words> mask) { return mask.raw; }
-
-HWY_INLINE hn::Vec<Words> compressed(hn::Vec<Words> items, size_t kept) {
-  return {_mm512_maskz_compress_epi32(kept, items.raw)};
-}
-
-#endif
-
-/// Appends the agents at the places from `from` to `to` that may be near `code`.
-HWY_INLINE uint32_t* scan(const CellView& cells, uint32_t code, size_t from, size_t to, uint32_t* out) {
-  const auto append = [&](size_t length) HWY_ATTR {
-    const auto hits =
-        near(hn::Set(Words(), code), hn::LoadU(Words(), cells.codes + from), hn::Set(Ints(), cells.limit));
-    const size_t kept = _bzhi_u64(bits_of(hits), length);
-    hn::StoreU(compressed(hn::LoadU(Words(), cells.agents + from), kept), Words(), out);
-    out += _mm_popcnt_u64(kept);
-  };
-  size_t length = to - from;
-  for (; HWY_UNLIKELY(length > lanes); length -= lanes, from += lanes) append(lanes);
-  append(length);  // even if there are none: a branch that skipped it could not be predicted
-  return out;
-}
-
-HWY_INLINE void fill(uint32_t* from, const uint32_t* to, uint32_t value) {
-  do {
-    hn::StoreU(hn::Set(Words(), value), Words(), from);
-    from += lanes;
-  } while (HWY_UNLIKELY(from < to));
-}
-
-#else
-
-inline uint32_t* scan(const CellView& cells, uint32_t code, size_t from, size_t to, uint32_t* out) {
-  for (size_t place = from; place < to; ++place) {
-    int32_t squares = 0;
-    for (int shift = 0; shift < 32; shift += 8) {
-      const auto difference = static_cast<int8_t>((cells.codes[place] >> shift) - (code >> shift));
-      squares += difference * difference;
+  /// Makes them all, and leaves none.
+  HWY_NOINLINE void make(const CellView cells, Candidates& out) {
+    HWY_UNROLL(4)
+    for (size_t i = 0, count = count_; i < count; ++i) {
+      from_[i] = cells.starts[static_cast<int32_t>(from_[i])];  // spare cells come before the first
+      to_[i] = cells.starts[static_cast<int32_t>(to_[i])];
     }
-    *out = cells.agents[place];
-    out += squares < cells.limit ? 1 : 0;
-  }
-  return out;
-}
-
-inline void fill(uint32_t* from, const uint32_t* to, uint32_t value) {
-  while (from < to) *from++ = value;
-}
-
-#endif
-
-/// One seeker at a time, and a row of cells at a time.
-template <bool within>
-size_t search(const CellView& view, const Seekers& all, size_t first, size_t enough, Candidates& out) {
-  const CellView cells = view;  // copies that the stores below cannot alias
-  const Seekers seekers = all;
-  const Candidates room = out;
-  const ptrdiff_t row = cells.row_cells;
-  const ptrdiff_t slab = cells.slab_cells;
-  uint32_t* found = room.found;
-  size_t seeker = first;
-  for (; seeker < seekers.count && found < room.found + enough; ++seeker) {
-    const uint32_t code = seekers.codes[seeker] ^ code::seeker_flips;
-    const uint32_t* const here = cells.starts + seekers.cells[seeker];
-    const uint32_t* const own_first = found;
-    const auto scan_row = [&](const uint32_t* middle, ptrdiff_t reach = 1) HWY_ATTR {
-      found = scan(cells, code, middle[-reach], middle[reach + 1], found);
-    };
-    const auto scan_slab = [&](const uint32_t* middle) HWY_ATTR {
-      scan_row(middle - row);
-      scan_row(middle);
-      scan_row(middle + row);
-    };
-    if constexpr (within) {
-      found = scan(cells, code, seeker + 1, here[2], found);
-      scan_row(here + row);
-      scan_slab(here + slab);
-    } else if (cells.wide) {
-      for (ptrdiff_t z = -2; z <= 2; ++z) {
-        for (ptrdiff_t y = -2; y <= 2; ++y) scan_row(here + y * row + z * slab, 2);
+    while (count_ != 0) {
+      HWY_UNROLL(4)
+      for (size_t i = 0, count = count_; i < count; ++i) {
+        hits_[i] = near(every_word(codes_[i]), cells.codes + from_[i], cells.limit);
       }
-    } else {
-      for (ptrdiff_t z = -1; z <= 1; ++z) scan_slab(here + z * slab);
+      out.count = append_finds(cells.agents, sift(), out);
     }
-    fill(room.seeker + (own_first - room.found), room.seeker + (found - room.found), seekers.agents[seeker]);
   }
-  out.count = found - room.found;
-  return seeker;
-}
 
-#if HWY_TARGET == HWY_AVX3
+ private:
+  struct alignas(64) Column : std::array<uint32_t, capacity + 16> {};
 
-/// 32 items in two registers, from which each lane can pick any.
-struct Stretch {
-  static constexpr uint32_t size = 32;
-  hn::Vec<Words> low, high;
-
-  explicit Stretch(const uint32_t* items)
-      : low(hn::LoadU(Words(), items)), high(hn::LoadU(Words(), items + lanes)) {}
-  hn::Vec<Words> operator[](hn::Vec<Words> places) const {
-    return {_mm512_permutex2var_epi32(low.raw, places.raw, high.raw)};
+  /// Lists the visits that have hit something, and returns how many. Keeps those that are not finished.
+  HWY_INLINE size_t sift() {
+    size_t finds = 0;
+    for (size_t i = 0, count = std::exchange(count_, 0); i < count; i += lanes) {
+      const auto from = load_words(&from_[i]), to = load_words(&to_[i]), seekers = load_words(&seekers_[i]);
+      const auto length = hn::Min(hn::Sub(to, from), every_word(lanes));
+      const auto hits = hn::AndNot(hn::Shl(every_word(~0U), length), load_words(&hits_[i]));
+      const uint32_t some = filled_by(count - i) & less(every_word(0), hits);
+      store_words(compressed(hits, some), &hits_[finds]);
+      store_words(compressed(from, some), &found_from_[finds]);
+      store_words(compressed(seekers, some), &finders_[finds]);
+      finds += std::popcount(some);
+      const auto next = hn::Add(from, every_word(lanes));
+      add(filled_by(count - i) & less(next, to), next, to, load_words(&codes_[i]), seekers);
+    }
+    return finds;
   }
+
+  HWY_INLINE size_t append_finds(const uint32_t* agents, size_t finds, const Candidates out) const {
+    size_t count = out.count;
+    HWY_UNROLL(2)
+    for (size_t i = 0; i < finds; ++i) {
+      const size_t hits = hits_[i];
+      store_words(compressed(load_words(agents + found_from_[i]), hits), out.found + count);
+      store_words(every_word(finders_[i]), out.seeker + count);
+      count += std::popcount(hits);
+    }
+    return count;
+  }
+
+  size_t count_ = 0;
+  Column from_, to_, codes_, seekers_;
+  Column hits_, found_from_, finders_;
 };
 
-// A row seldom has sixteen candidates for one seeker. So here each lane is a seeker, and walks its own
-// run. Sixteen seekers that follow each other have runs that lie close, and are held in registers.
-inline size_t search_within(const CellView& view, const Seekers& all, size_t first, size_t enough,
-                            Candidates& out) {
-  const Words words;
-  const CellView cells = view;
+/// The seekers from `first` on, one in each lane.
+class SeekerLanes {
+ public:
+  HWY_INLINE SeekerLanes(const CellView& cells, const Seekers& seekers, size_t first)
+      : cells_(cells),
+        seeking_(filled_by(seekers.count - first)),
+        codes_(hn::Xor(load_words(seekers.codes + first), every_word(code::seeker_flips))),
+        agents_(load_words(seekers.agents + first)) {
+    const auto x = hn::And(codes_, every_word(code::ticks_per_length - 1));
+    const auto cell_at = [&](int32_t ticks) HWY_ATTR {
+      const auto away = hn::ShiftRight<code::length_bits>(hn::BitCast(Ints(), hn::Add(x, every_word(ticks))));
+      return hn::Add(load_words(seekers.cells + first), hn::BitCast(Words(), away));
+    };
+    from_ = cell_at(-cells.reach);
+    to_ = cell_at(cells.reach + code::ticks_per_length);
+  }
+
+  /// For members of the view, which move on together, each through the agents that follow it in its row.
+  HWY_INLINE void scan_own_rows(const uint32_t* member_cells, size_t first, Candidates& out) const {
+    for (size_t next = first + 1;; ++next) {
+      const uint32_t walking = seeking_ & less(load_words(member_cells + next), to_);
+      if (walking == 0) return;
+      const uint32_t hits = walking & near(codes_, cells_.codes + next, cells_.limit);
+      store_words(compressed(agents_, hits), out.seeker + out.count);
+      store_words(compressed(load_words(cells_.agents + next), hits), out.found + out.count);
+      out.count += std::popcount(hits);
+    }
+  }
+
+  /// Adds a visit to the row that is so many on in y and z, for each seeker that is near enough to it.
+  HWY_INLINE void plan(int32_t y, int32_t z, Visits& visits) const {
+    const auto gaps = hn::Add(squared_gaps<1>(y), squared_gaps<2>(z));
+    const auto row = every_word(y * cells_.row_cells + z * cells_.slab_cells);
+    visits.add(seeking_ & less(gaps, every_word(cells_.range_squared)), hn::Add(from_, row),
+               hn::Add(to_, row), codes_, agents_);
+  }
+
+ private:
+  /// Of the whole ticks between each seeker and the row that is `rows` on along an axis.
+  template <int axis>
+  HWY_INLINE hn::Vec<Words> squared_gaps(int32_t rows) const {
+    if (rows == 0) return every_word(0);
+    const hn::ScalableTag<int16_t> shorts;
+    const auto tick = hn::And(hn::ShiftRight<8 * axis>(codes_), every_word(code::ticks_per_width - 1));
+    const auto gaps =
+        hn::BitCast(shorts, rows > 0 ? hn::Sub(every_word(rows * code::ticks_per_width - 1), tick)
+                                     : hn::Sub(tick, every_word((rows + 1) * code::ticks_per_width)));
+    return hn::BitCast(Words(), hn::Mul(gaps, gaps));
+  }
+
+  const CellView& cells_;
+  uint32_t seeking_;  ///< a bit for each lane in use
+  hn::Vec<Words> codes_, agents_;
+  hn::Vec<Words> from_, to_;  ///< the cells of its own row that each can reach
+};
+
+template <bool within>
+size_t search(const CellView& view, const Seekers& all, size_t first, size_t enough, Candidates& out) {
+  if (!within && all.count < lanes) return search_singly<within>(view, all, first, enough, out);
+  constexpr size_t at_once = within ? CellView::seekers_at_once : Visits::capacity / 25;
+  static_assert(at_once % lanes == 0 && at_once <= CellView::seekers_at_once &&
+                4 * at_once <= Visits::capacity);
+  const CellView cells = view;  // copies that the stores below cannot alias
   const Seekers seekers = all;
-  const Candidates room = out;
-  const auto every = [&](uint32_t value) HWY_ATTR { return hn::Set(words, value); };
-  size_t count = 0;
-  auto seeker = static_cast<uint32_t>(first);
-  const auto iota = hn::Iota(words, 0);
-  while (seeker < seekers.count && count < enough) {
-    const uint32_t first_cell = seekers.cells[seeker];
-    const auto cell = hn::Sub(hn::LoadU(words, seekers.cells + seeker), every(first_cell));
-    const auto seeking = hn::And(hn::FirstN(words, HWY_MIN(seekers.count - seeker, lanes)),
-                                 hn::Lt(cell, every(Stretch::size - 3)));
-    const auto group = static_cast<uint32_t>(hn::CountTrue(words, seeking));
-    const uint32_t last_cell = seekers.cells[seeker + group - 1] - first_cell;
-    const auto codes = hn::Xor(hn::LoadU(words, seekers.codes + seeker), every(code::seeker_flips));
-    const auto agents = hn::LoadU(words, seekers.agents + seeker);
-
-    // Where cells are wider than the range, most seekers are too far from some faces to look beyond them.
-    const auto within_cell = [&](int axis) HWY_ATTR {
-      return hn::And(hn::ShiftRightSame(codes, 8 * axis), every(code::ticks_per_cell - 1));
-    };
-    const auto sees_back = [&](int axis) HWY_ATTR { return hn::Lt(within_cell(axis), every(cells.reach)); };
-    const auto sees_on = [&](int axis) HWY_ATTR {
-      return hn::Gt(hn::Add(within_cell(axis), every(cells.reach)), every(code::ticks_per_cell - 1));
-    };
-    const auto run_begin = hn::IfThenElse(sees_back(0), cell, hn::Add(cell, every(1)));
-    const auto run_end = hn::Add(cell, hn::IfThenElse(sees_on(0), every(3), every(2)));
-
-    const auto walk = [&](hn::Mask<Words> walkers, hn::Vec<Words> from, hn::Vec<Words> to, uint32_t begin,
-                          uint32_t end) HWY_ATTR {
-      for (; begin < end; begin += Stretch::size) {
-        const Stretch other_codes(cells.codes + begin);
-        const Stretch other_agents(cells.agents + begin);
-        auto at = hn::Sub(hn::Max(from, every(begin)), every(begin));
-        const auto stop = hn::IfThenElseZero(
-            walkers, hn::Min(hn::Sub(hn::Max(to, every(begin)), every(begin)), every(Stretch::size)));
-        for (auto walking = hn::Lt(at, stop); !hn::AllFalse(words, walking); walking = hn::Lt(at, stop)) {
-          const auto hits = hn::And(walking, near(codes, other_codes[at], hn::Set(Ints(), cells.limit)));
-          hn::StoreU(hn::Compress(agents, hits), words, room.seeker + count);
-          hn::StoreU(hn::Compress(other_agents[at], hits), words, room.found + count);
-          count += hn::CountTrue(words, hits);
-          at = hn::Add(at, every(1));
+  const int32_t rows = (cells.reach + code::ticks_per_width - 1) / code::ticks_per_width;
+  Visits visits;
+  for (out.count = 0; first < seekers.count && out.count < enough; visits.make(cells, out)) {
+    Candidates room = out;
+    for (const size_t end = std::min(first + at_once, seekers.count); first < end; first += lanes) {
+      const SeekerLanes group(cells, seekers, first);
+      if constexpr (within) {
+        group.scan_own_rows(seekers.cells, first, room);
+        group.plan(1, 0, visits);
+        group.plan(-1, 1, visits);
+        group.plan(0, 1, visits);
+        group.plan(1, 1, visits);
+      } else {
+        for (int32_t z = -rows; z <= rows; ++z) {
+          for (int32_t y = -rows; y <= rows; ++y) group.plan(y, z, visits);
         }
       }
-    };
-    const uint32_t* const before = cells.starts + first_cell - 1;
-    const auto walk_row = [&](hn::Mask<Words> walkers, uint32_t row) HWY_ATTR {
-      const Stretch starts(before + row);
-      walk(walkers, starts[run_begin], starts[run_end], before[row], before[row + last_cell + 3]);
-    };
-    const auto above = hn::And(seeking, sees_on(2));
-    walk(seeking, hn::Add(iota, every(seeker + 1)), Stretch(before)[run_end], seeker + 1,
-         before[last_cell + 3]);
-    walk_row(hn::And(seeking, sees_on(1)), cells.row_cells);
-    walk_row(hn::And(above, sees_back(1)), cells.slab_cells - cells.row_cells);
-    walk_row(above, cells.slab_cells);
-    walk_row(hn::And(above, sees_on(1)), cells.slab_cells + cells.row_cells);
-    seeker += group;
+    }
+    out.count = room.count;
   }
-  out.count = count;
-  return seeker;
+  return std::min(first, seekers.count);
 }
 
 #else
 
-constexpr Kernels::Search* search_within = search<true>;
+template <bool within>
+constexpr Kernels::Search* search = search_singly<within>;
 
 #endif
 

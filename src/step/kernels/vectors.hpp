@@ -17,6 +17,51 @@ using PointTag = hn::FixedTag<double, 4>;
 constexpr uint32_t lanes = hn::MaxLanes(Words());
 constexpr uint32_t double_lanes = lanes / 2;
 
+HWY_INLINE hn::Vec<Words> every_word(uint32_t value) { return hn::Set(Words(), value); }
+HWY_INLINE hn::Vec<Doubles> every_double(double value) { return hn::Set(Doubles(), value); }
+HWY_INLINE hn::Vec<Words> load_words(const uint32_t* from) { return hn::LoadU(Words(), from); }
+HWY_INLINE void store_words(hn::Vec<Words> words, uint32_t* to) { hn::StoreU(words, Words(), to); }
+
+#if HWY_TARGET == HWY_AVX2
+
+/// For each mask of eight lanes, the numbers of the lanes that are set, a byte each. Highway 1.0 has such
+/// a table for its Compress, but g++ copies all of it to the stack in every call.
+inline constexpr auto lanes_set = [] {
+  std::array<uint64_t, 256> table{};
+  for (size_t mask = 0; mask < table.size(); ++mask) {
+    for (size_t lane = lanes; lane-- > 0;) {
+      if ((mask >> lane & 1) != 0) table[mask] = table[mask] << 8 | lane;
+    }
+  }
+  return table;
+}();
+
+HWY_INLINE uint32_t bits_of(hn::Mask<Ints> mask) { return _mm256_movemask_ps(_mm256_castsi256_ps(mask.raw)); }
+
+/// The items whose bits are set, moved to the front.
+HWY_INLINE hn::Vec<Words> compressed(hn::Vec<Words> items, size_t kept) {
+  const __m128i from = _mm_loadl_epi64(reinterpret_cast<const __m128i*>(&lanes_set[kept]));
+  return {_mm256_permutevar8x32_epi32(items.raw, _mm256_cvtepu8_epi32(from))};
+}
+
+#else
+
+HWY_INLINE uint32_t bits_of(hn::Mask<Ints> mask) { return mask.raw; }
+
+HWY_INLINE hn::Vec<Words> compressed(hn::Vec<Words> items, size_t kept) {
+  return {_mm512_maskz_compress_epi32(kept, items.raw)};
+}
+
+#endif
+
+/// A bit for each lane in which `a` is less than `b`, as signed numbers.
+HWY_INLINE uint32_t less(hn::Vec<Words> a, hn::Vec<Words> b) {
+  return bits_of(hn::Lt(hn::BitCast(Ints(), a), hn::BitCast(Ints(), b)));
+}
+
+/// A bit for each lane that `items` would fill.
+HWY_INLINE uint32_t filled_by(size_t items) { return _bzhi_u32(~0U, HWY_MIN(items, lanes)); }
+
 struct Coordinates {
   hn::Vec<Doubles> x, y, z;
 };
