@@ -1,6 +1,7 @@
 // A node's data folder. Paths are relative to it, with '/' between folders.
 //
-// Operations run off the loop, one after another in the order given, and call back on the loop.
+// Operations run off the loop, one after another in the order given, and call back on the loop. Only a
+// write may overtake, and only writes to other files.
 #pragma once
 
 #include <cstdint>

@@ -1,6 +1,7 @@
 #include "platform/real/files.hpp"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <memory>
@@ -12,11 +13,6 @@ namespace fs = std::filesystem;
 
 constexpr size_t page_bytes = 4096;
 constexpr size_t least_direct_bytes = 128 << 10;
-
-/// O_DIRECT needs memory aligned to a page, which Bytes is not.
-struct alignas(page_bytes) BounceBuffer {
-  std::byte bytes[2 << 20];
-};
 
 template <class Result>
 Result checked(Result result) {
@@ -50,17 +46,28 @@ class File {
   int descriptor_;
 };
 
+/// O_DIRECT needs memory aligned to a page, which Bytes is not. In one huge page, the kernel pins it at once.
+struct alignas(best_write_bytes) BounceBuffer {
+  BounceBuffer() { ::madvise(bytes, sizeof bytes, MADV_HUGEPAGE); }
+  std::byte bytes[best_write_bytes];
+};
+
+File open_to_write(const fs::path& path, int flags) {
+  try {
+    return {path, O_WRONLY | O_CREAT | flags};
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::no_such_file_or_directory) throw;
+    fs::create_directories(path.parent_path());
+    return {path, O_WRONLY | O_CREAT | flags};
+  }
+}
+
 /// Writes whole pages from the front of `bytes`. Returns how many bytes: none where that is unsupported.
 size_t write_direct(const fs::path& path, uint64_t offset, ByteView bytes) {
-  thread_local const std::unique_ptr<BounceBuffer> bounce(new BounceBuffer);
+  if (offset % page_bytes != 0 || bytes.size() < least_direct_bytes) return 0;
   const size_t whole = bytes.size() / page_bytes * page_bytes;
   try {
-    const File file(path, O_WRONLY | O_CREAT | O_DIRECT);
-    for (size_t done = 0; done < whole; done += sizeof bounce->bytes) {
-      const size_t count = std::min(whole - done, sizeof bounce->bytes);
-      std::memcpy(bounce->bytes, &bytes[done], count);
-      file.write(offset + done, {bounce->bytes, count});
-    }
+    open_to_write(path, O_DIRECT).write(offset, bytes.first(whole));
     return whole;
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::invalid_argument) throw;
@@ -68,13 +75,30 @@ size_t write_direct(const fs::path& path, uint64_t offset, ByteView bytes) {
   }
 }
 
+/// `bytes` must be aligned to a page.
+void write_aligned(const fs::path& path, uint64_t offset, ByteView bytes) {
+  const size_t done = write_direct(path, offset, bytes);
+  if (done == 0 || done < bytes.size()) open_to_write(path, 0).write(offset + done, bytes.subspan(done));
+}
+
 }  // namespace
 
-void write_at(const fs::path& path, uint64_t offset, ByteView bytes) {
-  fs::create_directories(path.parent_path());
-  const bool is_direct = offset % page_bytes == 0 && bytes.size() >= least_direct_bytes;
-  const size_t done = is_direct ? write_direct(path, offset, bytes) : 0;
-  File(path, O_WRONLY | O_CREAT).write(offset + done, bytes.subspan(done));
+void write_at(const fs::path& path, uint64_t offset, std::span<const ByteView> parts) {
+  thread_local const auto bounce = std::make_unique<BounceBuffer>();
+  size_t filled = 0;
+  for (ByteView rest : parts) {
+    while (!rest.empty()) {
+      if (filled == best_write_bytes) {
+        write_aligned(path, offset, bounce->bytes);
+        offset += std::exchange(filled, 0);
+      }
+      const size_t count = std::min(rest.size(), best_write_bytes - filled);
+      std::memcpy(bounce->bytes + filled, rest.data(), count);
+      filled += count;
+      rest = rest.subspan(count);
+    }
+  }
+  write_aligned(path, offset, {bounce->bytes, filled});
 }
 
 Bytes read_at(const fs::path& path, uint64_t offset, uint64_t count) {

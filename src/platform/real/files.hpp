@@ -15,8 +15,12 @@ constexpr mode_t as_umask_allows = 0666;
 /// Ends the name of the file that replace_file writes first. A crash may leave one behind.
 constexpr std::string_view draft_suffix = ".replacing";
 
-/// Makes the file and its folders if need be. A large, aligned write goes past the page cache.
-void write_at(const std::filesystem::path& path, uint64_t offset, ByteView bytes);
+/// A disk takes writes of this size much faster than small ones: journal/save-cost.md.
+constexpr size_t best_write_bytes = size_t{2} << 20;
+
+/// Writes the parts side by side, making the file and its folders if need be. A large write at an aligned
+/// offset goes past the page cache.
+void write_at(const std::filesystem::path& path, uint64_t offset, std::span<const ByteView> parts);
 
 /// Up to `count` bytes; fewer if the file ends.
 Bytes read_at(const std::filesystem::path& path, uint64_t offset, uint64_t count);

@@ -1,6 +1,8 @@
 #include "platform/real/real_disk.hpp"
 
 #include <algorithm>
+#include <map>
+#include <mutex>
 #include <set>
 
 #include "platform/real/files.hpp"
@@ -28,6 +30,51 @@ void make_durably(const fs::path& folder) {
   sync_path(folder.parent_path());
 }
 
+/// Writes that follow each other in one file. They are joined until the disk gets to the first.
+class Streak {
+ public:
+  explicit Streak(uint64_t offset) : end_(offset) {}
+
+  /// Returns false, and leaves `done` alone, if the write must wait for another streak.
+  bool join(uint64_t offset, const std::shared_ptr<const Bytes>& bytes, Disk::Done& done) {
+    const std::lock_guard lock(mutex_);
+    const bool fits = parts_.empty() || bytes_ + bytes->size() <= best_write_bytes;
+    if (begun_ || offset != end_ || !fits) return false;
+    end_ += bytes->size();
+    bytes_ += bytes->size();
+    parts_.push_back(bytes);
+    waiting_.push_back(std::move(done));
+    return true;
+  }
+
+  /// On the disk's thread.
+  void write_to(const fs::path& path) {
+    const std::vector<std::shared_ptr<const Bytes>> parts = begin();
+    std::vector<ByteView> views;
+    for (const auto& part : parts) views.emplace_back(*part);
+    write_at(path, end_ - bytes_, views);
+  }
+
+  /// On the loop.
+  std::vector<Disk::Done> finish() {
+    begin();
+    return std::move(waiting_);
+  }
+
+ private:
+  std::vector<std::shared_ptr<const Bytes>> begin() {
+    const std::lock_guard lock(mutex_);
+    begun_ = true;
+    return std::move(parts_);
+  }
+
+  std::mutex mutex_;
+  bool begun_ = false;
+  uint64_t end_, bytes_ = 0;
+  std::vector<std::shared_ptr<const Bytes>> parts_;
+  std::vector<Disk::Done> waiting_;
+};
+
 }  // namespace
 
 struct RealDisk::State {
@@ -35,10 +82,18 @@ struct RealDisk::State {
   fs::path root;
   /// Files with a failed write or sync. The kernel reports such a failure once, and then forgets it.
   std::set<std::string> spoilt{};
+  /// The last streak of each file, since the last operation that was not a write. Belongs to the loop.
+  std::map<std::string, std::shared_ptr<Streak>> streaks{};
   Lifetime lifetime{};
   WorkThread thread{"halo-disk"};
 
+  /// No later write overtakes the operation.
   void run(Loop::Task operation, Done done) {
+    streaks.clear();
+    enqueue(std::move(operation), std::move(done));
+  }
+
+  void enqueue(Loop::Task operation, Done done) {
     thread.push([this, operation = std::move(operation), done = lifetime.guard(std::move(done))]() mutable {
       const std::error_code error = error_of(operation);
       operation = nullptr;
@@ -85,11 +140,18 @@ RealDisk::~RealDisk() = default;
 
 void RealDisk::write(const std::string& path, uint64_t offset, std::shared_ptr<const Bytes> bytes,
                      Done done) {
-  state_->run(
-      [&disk = *state_, path, offset, bytes = std::move(bytes)] {
-        disk.spoil_on_failure(path, [&] { write_at(disk.locate(path), offset, *bytes); });
+  done = state_->lifetime.guard(std::move(done));
+  std::shared_ptr<Streak>& streak = state_->streaks[path];
+  if (streak && streak->join(offset, bytes, done)) return;
+  streak = std::make_shared<Streak>(offset);
+  streak->join(offset, bytes, done);
+  state_->enqueue(
+      [&disk = *state_, path, streak] {
+        disk.spoil_on_failure(path, [&] { streak->write_to(disk.locate(path)); });
       },
-      std::move(done));
+      [streak](std::error_code error) {
+        for (const Done& waiting : streak->finish()) waiting(error);
+      });
 }
 
 void RealDisk::sync(const std::string& path, Done done) {

@@ -58,6 +58,28 @@ TYPED_TEST(DiskContract, LargeWritesOfAnyLengthMixWithSmallOnes) {
   EXPECT_TRUE(this->read("file") == std::string(4096, 'h') + large + large);
 }
 
+TYPED_TEST(DiskContract, WritesThatQueueUpEndAsIfMadeOneByOne) {
+  std::map<std::string, std::string> expected;
+  sim::Random random(4);
+  size_t asked = 0, answered = 0;
+  for (int turn = 0; turn < 400; ++turn) {
+    const std::string path = random.bits() % 2 == 0 ? "a" : "b";
+    std::string& file = expected[path];
+    if (turn % 50 == 20) {
+      this->disk.remove(path, [](auto) {});
+      file.assign(file.size(), '\0');
+    }
+    const std::string text(turn % 40 == 39 ? 77 : 61440, static_cast<char>(turn));
+    const size_t offset = turn % 23 == 0 ? file.size() / 2 : file.size();
+    file.replace(offset, text.size(), text);
+    ++asked;
+    this->disk.write(path, offset, std::make_shared<Bytes>(bytes_of(text)),
+                     [&](std::error_code error) { answered += error ? 0 : 1; });
+  }
+  for (const auto& [path, content] : expected) EXPECT_TRUE(this->read(path) == content);
+  EXPECT_EQ(answered, asked);
+}
+
 TYPED_TEST(DiskContract, ListsReplacesAndRemovesInTheOrderGiven) {
   for (const char* path : {"a/2", "a/1/x", "ab", "b/1"})
     this->disk.replace(path, bytes_of("old"), [](auto) {});
