@@ -22,16 +22,18 @@ static_assert(sizeof(Trailer) == PieceIndex::trailer_bytes && sizeof(IndexEntry)
 
 constexpr size_t max_entries = max_blob_bytes / sizeof(IndexEntry);
 
-/// Returns no bytes unless it takes less than `share` of the room.
-Bytes compress(ByteView content, double share) {
-  Bytes out(static_cast<size_t>(share * static_cast<double>(content.size())));
+/// Returns no bytes unless it takes less than `share` of the room. Valid until this thread's next call.
+ByteView compress(ByteView content, double share) {
+  thread_local Bytes out;  // fresh pages would cost a third as much again
+  out.resize(static_cast<size_t>(share * static_cast<double>(content.size())));
   out.resize(LZ4_compress_default(text_of(content).data(), reinterpret_cast<char*>(out.data()),
                                   static_cast<int>(content.size()), static_cast<int>(out.size())));
   return out;
 }
 
-/// Compressing costs more than it spares the network unless it gets below this: journal/save-path.md.
-constexpr double paying_share = 0.5;
+/// Compressing costs more than it spares the network and two disks unless a sample gets below this:
+/// journal/save-cost.md.
+constexpr double paying_share = 0.75;
 
 /// Tries a little from the middle, where a parcel has its records.
 bool looks_compressible(ByteView content) {
@@ -52,8 +54,10 @@ void check_version(uint32_t version) {
 StoredEntry to_stored(Bytes content, const Box& box) {
   HALO_CHECK(content.size() <= max_blob_bytes);
   const auto plain_bytes = static_cast<uint32_t>(content.size());
-  if (looks_compressible(content)) {
-    if (Bytes smaller = compress(content, 0.9); !smaller.empty()) content = std::move(smaller);
+  if (const ByteView smaller = looks_compressible(content) ? compress(content, 0.9) : ByteView();
+      !smaller.empty()) {
+    content.clear();
+    content.append(smaller);
   }
   return {{static_cast<uint32_t>(content.size()), plain_bytes, checksum(content), box}, std::move(content)};
 }

@@ -95,7 +95,7 @@ Holders Save::choose_targets(Piece piece, uint32_t index) const {
   return targets;
 }
 
-/// Prepares about a chunk's worth of parcels, while the upload still has the last ones on their way.
+/// Prepares a parcel or a chunk's worth for each thread, while the upload still has the last ones.
 void Save::feed() {
   if (!done_) return;
   const size_t piece_end = cuts_[uploads_.size() - 1].end;
@@ -104,41 +104,40 @@ void Save::feed() {
     if (uploads_.size() < cuts_.size()) begin_piece();
     return;
   }
-  std::vector<Bytes> batch;
-  for (size_t bytes = 0; next_parcel_ < piece_end && bytes < calls_.settings().chunk_bytes;) {
-    bytes += batch.emplace_back(std::move(order_.parcels[next_parcel_++])).size();
+  const auto workers = hurried_ && order_.workers ? order_.workers : std::make_shared<Workers>(1);
+  std::vector<Bytes> parcels;
+  for (size_t thread = 0; thread < workers->threads(); ++thread) {
+    for (size_t bytes = 0; next_parcel_ < piece_end && bytes < calls_.settings().chunk_bytes;) {
+      bytes += parcels.emplace_back(std::move(order_.parcels[next_parcel_++])).size();
+    }
   }
   in_background(
       calls_.loop(),
-      [batch = std::move(batch), model = order_.model]() mutable {
-        return prepare(std::move(batch), model.get());
+      [parcels = std::move(parcels), model = order_.model, workers]() mutable {
+        std::vector<Prepared> batch(parcels.size());
+        workers->for_each(batch.size(), [&](size_t index, size_t) {
+          batch[index] = prepare(std::move(parcels[index]), model.get());
+        });
+        return batch;
       },
-      lifetime_.guard([this](std::optional<Prepared> prepared) {
-        prepared ? take(std::move(*prepared)) : end("a parcel was damaged in memory");
+      lifetime_.guard([this](std::optional<std::vector<Prepared>> batch) {
+        batch ? take(std::move(*batch)) : end("a parcel was damaged in memory");
       }));
 }
 
-Save::Prepared Save::prepare(std::vector<Bytes> parcels, const Model* model) {
-  Prepared prepared;
-  for (Bytes& bytes : parcels) {
-    Box box = everywhere;
-    if (model != nullptr) {
-      const ParcelView parcel = unpack(model->world, bytes);
-      prepared.agents += parcel.agents();
-      prepared.digest += digest_of(model->world, parcel);
-      box = parcel.box;
-    }
-    prepared.entries.push_back(to_stored(std::move(bytes), box));
-  }
-  return prepared;
+Save::Prepared Save::prepare(Bytes parcel, const Model* model) {
+  if (model == nullptr) return {to_stored(std::move(parcel), everywhere)};
+  const ParcelView view = unpack(model->world, parcel);
+  const Digest digest = digest_of(model->world, view);
+  return {to_stored(std::move(parcel), view.box), view.agents(), digest};
 }
 
-void Save::take(Prepared prepared) {
-  part_.agents += prepared.agents;
-  part_.digest += prepared.digest;
-  for (StoredEntry& entry : prepared.entries) {
-    const bool last = &entry == &prepared.entries.back();
-    uploads_.back()->add(std::move(entry), last ? std::function<void()>([this] { feed(); }) : nullptr);
+void Save::take(std::vector<Prepared> batch) {
+  std::function<void()> taken = [this] { feed(); };
+  for (Prepared& prepared : batch) {
+    part_.agents += prepared.agents;
+    part_.digest += prepared.digest;
+    uploads_.back()->add(std::move(prepared.entry), std::exchange(taken, nullptr));
   }
 }
 

@@ -19,18 +19,18 @@ class Save : public VaultJob {
     uint64_t bytes = 0;
   };
   struct Prepared {
-    std::vector<StoredEntry> entries;
+    StoredEntry entry;
     uint64_t agents = 0;
     Digest digest;
   };
 
   static std::vector<Cut> cut_up(const std::vector<Bytes>& parcels, uint64_t least_piece_bytes);
-  static Prepared prepare(std::vector<Bytes> parcels, const Model* model);
+  static Prepared prepare(Bytes parcel, const Model* model);
 
   void begin_piece();
   Holders choose_targets(Piece piece, uint32_t index) const;
   void feed();
-  void take(Prepared prepared);
+  void take(std::vector<Prepared> batch);
   void uploaded(size_t index, const Upload::Result& result);
   void top_up();
   void end(std::string failure);

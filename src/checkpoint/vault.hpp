@@ -19,6 +19,7 @@
 #include <string>
 #include <vector>
 
+#include "base/workers.hpp"
 #include "checkpoint/manifest.hpp"
 #include "checkpoint/piece_format.hpp"
 #include "checkpoint/placement.hpp"
@@ -65,7 +66,8 @@ struct SaveOrder {
   std::vector<Bytes> parcels;  ///< may be none; each is freed once it is on its way
   HoldersPtr holders;
   Redundancy redundancy;
-  double seconds = 0;  ///< that it may take; 0 for as little as the limit on the pace allows
+  double seconds = 0;                ///< that it may take; 0 for as little as the limit on the pace allows
+  std::shared_ptr<Workers> workers;  ///< if any, they help once the save is hurried
 };
 
 struct SaveResult {

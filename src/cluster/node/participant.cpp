@@ -29,6 +29,7 @@ Participant::Participant(const Services& services, const NodeOptions& options,
                          std::function<void()> troubled)
     : services_(services),
       options_(options),
+      workers_(std::move(workers)),
       troubled_(std::move(troubled)),
       save_id_{begin.run(), begin.step(), begin.epoch()},
       redundancy_{begin.copies(), begin.definition().share_machines()},
@@ -37,7 +38,7 @@ Participant::Participant(const Services& services, const NodeOptions& options,
       link_watch_(services) {
   try {
     join_tree(begin);
-    make_stepper(begin, std::move(workers));
+    make_stepper(begin);
     adopt(begin.plan());
     load_state(begin);
   } catch (const Corrupt& error) {
@@ -60,7 +61,7 @@ void Participant::join_tree(const wire::Begin& begin) {
   if (!children_.empty()) send_to_children(wire::seal(begin));
 }
 
-void Participant::make_stepper(const wire::Begin& begin, std::shared_ptr<Workers> workers) {
+void Participant::make_stepper(const wire::Begin& begin) {
   const RunDefinition& definition = begin.definition();
   if (services_.models.run() != begin.run()) {
     if (begin.plugin().empty()) throw Corrupt("an epoch began without its model");
@@ -89,8 +90,7 @@ void Participant::make_stepper(const wire::Begin& begin, std::shared_ptr<Workers
       .captured = [this](uint64_t step, std::vector<Bytes> parcels) { save(step, std::move(parcels)); },
       .surveyed = [this](uint64_t, const std::vector<BlockLoad>& blocks) { survey(blocks); },
       .failed = [this](const Stepper::Failure& failure) { stepper_failed(failure); }};
-  stepper_.emplace(services_.loop, std::move(workers), model_, layouts_.front().layout, settings,
-                   std::move(hooks));
+  stepper_.emplace(services_.loop, workers_, model_, layouts_.front().layout, settings, std::move(hooks));
 }
 
 void Participant::load_state(const wire::Begin& begin) {
@@ -177,7 +177,7 @@ void Participant::stepped(StepReport report) {
 void Participant::save(uint64_t step, std::vector<Bytes> parcels) {
   save_id_.step = step;
   saving_ = services_.vault.save(
-      {save_id_, self_, model_, std::move(parcels), holders_, redundancy_, save_seconds_},
+      {save_id_, self_, model_, std::move(parcels), holders_, redundancy_, save_seconds_, workers_},
       [this, step, memory_bytes = memory_bytes_](const SaveResult& result) {
         if (!result.failure.empty()) {
           return give_up(wire::Trouble::NOT_SAVED,

@@ -42,7 +42,7 @@ class Participant {
 
  private:
   void join_tree(const wire::Begin& begin);
-  void make_stepper(const wire::Begin& begin, std::shared_ptr<Workers> workers);
+  void make_stepper(const wire::Begin& begin);
   void load_state(const wire::Begin& begin);
   void adopt(const wire::Plan& plan);
   void stepped(StepReport report);
@@ -55,6 +55,7 @@ class Participant {
 
   const Services& services_;
   const NodeOptions& options_;
+  std::shared_ptr<Workers> workers_;
   std::function<void()> troubled_;
   std::optional<wire::Trouble> trouble_;
   std::optional<wire::Trouble> mistake_;  ///< ends the stepping, but not the saving of earlier steps

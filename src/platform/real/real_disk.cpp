@@ -145,13 +145,11 @@ void RealDisk::write(const std::string& path, uint64_t offset, std::shared_ptr<c
   if (streak && streak->join(offset, bytes, done)) return;
   streak = std::make_shared<Streak>(offset);
   streak->join(offset, bytes, done);
-  state_->enqueue(
-      [&disk = *state_, path, streak] {
-        disk.spoil_on_failure(path, [&] { streak->write_to(disk.locate(path)); });
-      },
-      [streak](std::error_code error) {
-        for (const Done& waiting : streak->finish()) waiting(error);
-      });
+  state_->enqueue([&disk = *state_, path,
+                   streak] { disk.spoil_on_failure(path, [&] { streak->write_to(disk.locate(path)); }); },
+                  [streak](std::error_code error) {
+                    for (const Done& waiting : streak->finish()) waiting(error);
+                  });
 }
 
 void RealDisk::sync(const std::string& path, Done done) {

@@ -82,6 +82,12 @@ TEST(PieceFormat, CompressesOnlyWhatShrinks) {
   EXPECT_LT(stored.bytes.size(), 1000);
   EXPECT_EQ(to_plain(stored.bytes, zeros.size()), zeros);
   EXPECT_THROW(to_plain(stored.bytes, zeros.size() + 1), Corrupt);
+
+  Bytes tissue = noise;  // two fifths of each record are unused
+  for (size_t at = 0; at < tissue.size(); at += 200) std::fill_n(&tissue[at], 80, std::byte{});
+  stored = to_stored(tissue, {});
+  EXPECT_LT(stored.bytes.size(), tissue.size() * 7 / 10);
+  EXPECT_EQ(to_plain(stored.bytes, tissue.size()), tissue);
 }
 
 TEST(Placement, IsEvenAndKeepsCopiesApart) {
