@@ -101,13 +101,14 @@ TEST(Vault, KeepsItsPaceUnlessHurried) {
 TEST(Vault, AHurriedSaveOnManyThreadsMakesTheSamePieces) {
   Vaults alone(2), helped(2);
   SaveOrder order = helped.save_order(0, {Vaults::run, 10, 1});
+  const SaveResult expected = alone.wait<SaveResult>([&](auto done) { return alone[0].save(order, done); });
   order.workers = std::make_shared<Workers>(3);
   const SaveResult saved = helped.wait<SaveResult>([&](auto done) {
     auto job = helped[0].save(std::move(order), done);
     job->hurry();
     return job;
   });
-  EXPECT_EQ(saved.part.pieces, alone.save(0).part.pieces);
+  EXPECT_EQ(saved.part.pieces, expected.part.pieces);
   EXPECT_EQ(saved.part.digest, sample::digest(helped.model->world, helped.parcels(0)));
 }
 
