@@ -155,11 +155,12 @@ AgentColumns AgentRows::columns() const {
   return {ids_.size(), ids_.data(), x_.data(), y_.data(), z_.data(), records_.data()};
 }
 
-Bytes pack(const World& world, const ParcelView& parcel) {
+Bytes pack(const World& world, const ParcelView& parcel, Bytes room) {
   HALO_CHECK(parcel.kinds.size() == world.kinds.size());
   std::vector<GridPart> grids = parcel.grids;
   std::erase_if(grids, [](const GridPart& part) { return part.range.count() == 0; });
-  Bytes out;
+  Bytes out = std::move(room);
+  out.clear();
   out.reserve(packed_bytes(world, parcel));
   put(out, Header{static_cast<uint32_t>(parcel.kinds.size()), static_cast<uint32_t>(grids.size()),
                   static_cast<uint32_t>(parcel.letters.size() / world.letter_bytes()),
@@ -176,6 +177,7 @@ Bytes pack(const World& world, const ParcelView& parcel) {
   }
   out.append(parcel.letters);
   for (const GridPart& part : grids) put_column(out, part.values, part.range.count());
+  out.trim();
   return out;
 }
 

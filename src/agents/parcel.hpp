@@ -72,7 +72,8 @@ struct ParcelView {
 /// Whoever makes parcels keeps them below this.
 constexpr size_t max_parcel_bytes = size_t{16} << 20;
 
-Bytes pack(const World& world, const ParcelView& parcel);
+/// Takes over the memory of `room`, whatever its size and content.
+Bytes pack(const World& world, const ParcelView& parcel, Bytes room = {});
 
 /// A parcel's box, without a look at the rest. Throws Corrupt.
 Box box_of(ByteView parcel);

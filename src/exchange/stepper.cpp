@@ -205,6 +205,9 @@ class Stepper::Rounds : public std::enable_shared_from_this<Rounds> {
         },
         [this, border] { send_and_await(std::move(border->frames), std::move(border->forwarder)); });
     run(&StepTimes::compute, [this] { region_.step_interior(); });
+    if (const auto next = captures_.lower_bound(step_); next != captures_.end()) {
+      run(&StepTimes::capture, [this, steps = *next - step_ + 1] { region_.prepare_capture(steps); });
+    }
   }
 
   void send_and_await(Frames frames, std::optional<Forwarder> forwarder) {

@@ -64,8 +64,11 @@ class Region {
   /// from every peer. Blocks' `remote_ghosts` are the caller's to set afterwards. Throws Corrupt.
   Tally settle(std::vector<Delivery> deliveries);
 
+  /// Gets an equal share of the memory that the next capture still lacks. Fresh pages cost four times as much
+  /// as the copy itself, which would make one step much slower than the rest.
+  void prepare_capture(uint64_t calls_left);
   /// The whole state, as parcels.
-  std::vector<Bytes> capture() const;
+  std::vector<Bytes> capture();
   /// Each block's mean cost since the last survey or layout.
   std::vector<BlockLoad> survey();
 
@@ -88,7 +91,8 @@ class Region {
   std::unique_ptr<GridSet> grids_;
   std::vector<std::unique_ptr<BlockStepper>> steppers_;  ///< this and the outboxes: one for each thread
   std::vector<Outbox> border_outboxes_, interior_outboxes_;
-  Bytes loaded_letters_;  ///< until the next settle()
+  Bytes loaded_letters_;               ///< until the next settle()
+  std::vector<Bytes> capture_memory_;  ///< for the first few blocks
   uint64_t state_ = 0;
   uint64_t surveyed_state_ = 0;
   double grid_seconds_ = 0;  ///< since the last survey

@@ -56,13 +56,13 @@ class RegionNursery final : public detail::Nursery {
   Outbox& outbox_;
 };
 
-/// Packs agents and letters, which lie in `box`, into parcels of bounded size.
+/// Packs agents and letters, which lie in `box`, into parcels of bounded size. The first gets `memory`.
 void pack_all(const World& world, const Box& box, const std::vector<const AgentTable*>& tables,
-              ByteView letters, std::vector<Bytes>& parcels) {
+              ByteView letters, std::vector<Bytes>& parcels, Bytes memory) {
   ParcelView parcel{box, std::vector<AgentColumns>(tables.size())};
   size_t room = parcel_payload_bytes;
   const auto flush = [&] {
-    if (room != parcel_payload_bytes) parcels.push_back(pack(world, parcel));
+    if (room != parcel_payload_bytes) parcels.push_back(pack(world, parcel, std::exchange(memory, {})));
     parcel = {box, std::vector<AgentColumns>(tables.size())};
     room = parcel_payload_bytes;
   };
@@ -86,10 +86,20 @@ void pack_all(const World& world, const Box& box, const std::vector<const AgentT
   flush();
 }
 
-void pack_block(const World& world, const Block& block, std::vector<Bytes>& parcels) {
+void pack_block(const World& world, const Block& block, std::vector<Bytes>& parcels, Bytes memory = {}) {
   std::vector<const AgentTable*> tables;
   for (const Block::Kind& kind : block.kinds) tables.push_back(&kind.agents);
-  pack_all(world, block.box, tables, block.letters, parcels);
+  pack_all(world, block.box, tables, block.letters, parcels, std::move(memory));
+}
+
+/// About as much as the block's parcel will take, with its pages already supplied by the system.
+Bytes memory_for(const Block& block) {
+  constexpr size_t page_bytes = 4096;
+  size_t bytes = block.letters.size();
+  for (const Block::Kind& kind : block.kinds) bytes += kind.agents.size() * kind.agents.format.migrant_bytes;
+  Bytes memory(std::min(bytes, parcel_payload_bytes));
+  for (size_t at = 0; at < memory.size(); at += page_bytes) memory[at] = {};
+  return memory;
 }
 
 }  // namespace
@@ -158,10 +168,21 @@ void Region::load(const ParcelView& parcel) {
   cut_overfull_blocks();
 }
 
-std::vector<Bytes> Region::capture() const {
+void Region::prepare_capture(uint64_t calls_left) {
+  const size_t blocks = blocks_.all().size();
+  const size_t ready = std::min(capture_memory_.size(), blocks);
+  capture_memory_.resize(ready + (blocks - ready) / calls_left);
+  workers_.for_each(capture_memory_.size() - ready, [&](size_t index, size_t) {
+    capture_memory_[ready + index] = memory_for(*blocks_.all()[ready + index]);
+  });
+}
+
+std::vector<Bytes> Region::capture() {
   std::vector<std::vector<Bytes>> by_block(blocks_.all().size());
+  std::vector<Bytes> memory = std::exchange(capture_memory_, {});
+  memory.resize(by_block.size());
   workers_.for_each(by_block.size(), [&](size_t index, size_t) {
-    pack_block(model_->world, *blocks_.all()[index], by_block[index]);
+    pack_block(model_->world, *blocks_.all()[index], by_block[index], std::move(memory[index]));
   });
   std::vector<Bytes> parcels = grids_->parcels();
   for (std::vector<Bytes>& some : by_block) std::ranges::move(some, std::back_inserter(parcels));
@@ -171,6 +192,7 @@ std::vector<Bytes> Region::capture() const {
 std::map<NodeIndex, std::vector<Bytes>> Region::adopt(std::shared_ptr<const Layout> layout) {
   const World& world = model_->world;
   layout_ = std::move(layout);
+  capture_memory_.clear();  // there is room for only one copy of the state
   std::map<NodeIndex, std::vector<Bytes>> given;
 
   // What leaves is gathered in one block for each new owner, which is packed whenever it is full.
