@@ -11,10 +11,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import save_cost
 import spheres
 from benchmark import HALO, ROOT, Result, check_ledger, require, simulate
 
 MEASURES = {}
+SECONDS_FOR_FIVE_SAVES = 700
 
 
 def measure(function):
@@ -89,16 +91,19 @@ def codec(seed: int) -> str:
 
 @measure
 def saves(seed: int) -> str:
-    """Two nodes of 2 million spheres, with five saves on the way and with none."""
-    without, saving = (
-        run("spheres", {"side": 150}, seed, 300, "--save-every", every, nodes=2).done for every in (0, 55)
-    )
-    require(without["digest"] == saving["digest"], "saving does not change the digest")
-    each_s = (saving["stepping_s"] - without["stepping_s"]) / (saving["saves"] - 1)
-    return (
-        f"{without['stepping_s']:.1f} s without, {saving['stepping_s']:.1f} s with: {each_s:.2f} s a save; "
-        "step with saves p50 {p50:.0f}, p99 {p99:.0f}, max {max:.0f} ms".format(**saving["step_ms"])
-    )
+    """Two nodes of 2 million spheres, pinned to a core each, for five saves at the default interval."""
+    trial = run("spheres", {"side": 150}, seed, 50, nodes=2).done
+    with scratch() as folder:
+        record = save_cost.record(seed, round(SECONDS_FOR_FIVE_SAVES / trial["mean_step_s"]["total"]), folder)
+    return save_cost.summary(record)
+
+
+@measure
+def save_often(seed: int) -> str:
+    """The same, saved every 55 steps: the slowest steps when more than one in a hundred is saved."""
+    with scratch() as folder:
+        done = save_cost.record(seed, 330, folder, "--save-every=55").done
+    return save_cost.slowest_steps(done)
 
 
 @measure
