@@ -35,3 +35,8 @@
 | `OneCallGetsPastAFrozenMember…` failed about once in a hundred runs on a busy machine | Probably the test: SIGSTOP takes effect late, so the "frozen" member could answer the first call and then be sent the write | The test waits until the member has stopped; its assertions are the same. 144 runs passed, beside 143 of 144 before |
 | A watch waited for ever, and `halo archive` failed, once a chapter of history had lost every copy (simulation, seed 13513) | Nothing recomputed it | [It is recomputed](lost-history.md) |
 | A lost chapter stayed listed, so was not recomputed (`History` in the unit tests) | A repair that failed gave fresh credit to the holders that it had failed to read from, every 5 s, and credit lasts 8 s | Only new copies get credit |
+| Beside a disk that hung for good, every save was late, for ever (simulation, in 64 of 300 schedules with the next) | Each save waited 8 s for that disk anew, and its copies still counted | After 30 s with no operation ended, the vault holds nothing and refuses at once |
+| Of four machines, one had a hung disk. Minutes later another was lost, and the run waited | The hung witness answered heartbeats, so it kept its seat, but could be part of no quorum | A write that hangs for 30 s counts as one that failed |
+| The same, if the disk had hung while the cluster was idle (2 of 600 schedules) | Nothing was written, so nothing was noticed | A witness writes its state again every 30 s |
+| `halo cluster drain` could call a node drained while a piece had only one other copy, just after `halo stop --now` | The coordinator had forgotten who took the last copies, and the node had not yet listed them | A drain waits for the roll call, and so does the state in `halo status`. `ANodeIsNotCalledDrainedUntilItHasListedItsLatestCopies` fails without that |
+| A model read a `bool` of value 4 (`frame_fuzz`) | Only parcels had their `bool`s checked | So do the ghosts, migrants and letters of a frame ([more](fuzzing.md#what-is-not-validated)) |

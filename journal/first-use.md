@@ -72,3 +72,5 @@ The two new failures had both passed in the first run, and we did not establish 
 - `EtcdStoreTest.OneCallGetsPastAFrozenMemberAndWatchesFollow` threw "bad optional access".
 - In `test_busy_node_on_one_core_is_not_taken_for_dead` the busy node was taken for dead. The test pins it to one core
   with six rivals. Here it was also niced, below whatever else the machine ran on that core.
+  We later ran it at `nice 19` with six more rivals on that core that were not niced. The node's loop got 0.2% of the core, and the
+  test had not ended after 90 s. Without `nice` it passed beside the same rivals in 18 s. So the likely cause is that the node hardly ran.

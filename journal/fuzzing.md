@@ -25,8 +25,8 @@ began empty, or with what ten seconds had found.
 | `vault` | 163,581 | 4,660 | |
 | `wire` | 252,518 | 194 | |
 
-`frame` and `keeper` run a small cluster for each input, so they manage about twenty a second, and were still
-finding new paths at the end. Their silence means little. The toml++, CLI11 and HDF5 parsers are not fuzzed.
+`frame` and `keeper` then ran a small cluster for each input, so they managed about twenty a second, and were still
+finding new paths at the end. Their silence meant little. The toml++, CLI11 and HDF5 parsers are not fuzzed.
 
 That was borne out. Ten more seconds of `frame`, from the campaign's corpus but on a later commit, read outside
 the cell index. A ghost whose position was more than a period away passed the test for being in the block's
@@ -34,15 +34,36 @@ window, because the distance round the wall came out negative. The test now take
 input is kept in [tests/fuzz/found](../tests/fuzz/found), which every run begins with. 28,000 further inputs
 found nothing.
 
+## Making `frame` and `keeper` fast
+
+Each now runs one node, and the input plays the others.
+
+- `frame` records once what a peer sends in three runs of some 14 agents, and damages that. The test model is no longer
+  instrumented for coverage.
+- `keeper` follows a script of up to eight messages from the other two keepers. Before, its one message came from a stranger, whose
+  votes and statuses counted for nothing. The harness fills in the numbers that a reply must echo.
+- libFuzzer's weighing of inputs by entropy took over a fifth of `frame`'s time, and `scripts/test` now turns it off.
+
+| Target | Inputs a second before, over one minute | Now, over ten minutes | Inputs tried | Edges reached | Found |
+| --- | ---: | ---: | ---: | ---: | --- |
+| `frame` | 38 | 704 | 423,420 | 7,154 | Nothing |
+| `keeper` | 44 | 2,088 | 1,255,422 | 6,840 | Nothing |
+
+The machine's load was about its number of cores, so the old targets were twice as fast as in the campaign above. `keeper` still weighed its
+inputs. Fewer edges are counted than before, partly because the model, the simulated network and the simulated etcd no longer take part.
+
+Does a world so small still find anything? With the fix for the far ghost taken out, `frame` found that bug within 200 inputs
+from an empty corpus. With the check of `bool`s taken out it found that within 1,000, but only after we had chosen the runs' seed: with
+the first, no agent with a `bool` crossed the border, and 50,000 inputs found nothing. So three tiny runs can miss what a larger one would reach.
+
 ## What is not validated
 
 After some 560 inputs, `frame` changed a `bool` in an agent to 4 and sealed the frame again, and the model
-read it. That is undefined behaviour in the model's code. It is **not fixed**: the fuzzers' build of the test
-model now leaves out the checks on `bool` and `enum` values, and the row above is the run after that.
+read it. That is undefined behaviour in the model's code. At first we only turned that check of the sanitizer off. Now
+every `bool` in a frame is checked, as in a parcel, and the sanitizer's checks of `bool` and `enum` are on again. A kind with no
+`bool` needs no pass over its rows; the cost for one that has, such as the segments of `cortex`, was not measured.
 
 The engine checks all that it relies on itself: sizes, counts, indices and positions. It does not check the
-values of a model's own fields in a frame. Checking `bool`s would take a pass over every ghost in every step,
-and would close only one case, since a model may as well use any of its integers as an index. Accidents are
+other values of a model's own fields: a model may use any of its integers as an index, and an `enum` is only an integer to the engine. Accidents are
 caught by the frame's checksum. A sender that forges one holds the cluster's keys, and could simply submit
-its own code ([SECURITY.md](../SECURITY.md)). Parcels come from disks and imports too, and their `bool`s are
-checked.
+its own code ([SECURITY.md](../SECURITY.md)).

@@ -22,7 +22,7 @@ record that has just been secured, and often at the node that is acting or at th
 | --- | --- |
 | Two watchers, which also restart | The same saved steps, in order, with no gap or repeat; each digest, ledger row and observable is the reference's |
 | The auditor, at every secured record | Each piece is synced on enough simulated disks, but for copies that a fault destroyed; records form one chain across coordinators and generations |
-| The schedule, once faults stop | The run finishes. Unless faults were allowed to take a save's last copy, all that is kept reads back with the reference's digest, regains its copies, and no other save is left on a disk |
+| The schedule, once faults stop | The run finishes [at its usual pace](#pace-hung-disks-and-operators). A new watcher is told the whole history. Unless faults were allowed to take a save's last copy, all that is kept reads back with the reference's digest, regains its copies, and no other save is left on a disk |
 
 Faults stay inside the promises in two ways only. They spare the last copy of what cannot be recomputed,
 and a witness's disk goes back only once the last one that did has caught up.
@@ -81,7 +81,7 @@ the same schedule only while the code is the same, so those are a memorial more 
   a keeper is destroyed and another fails. It gave a restarted client its last life's replies. It did not
   count a copy that cannot be synced as lost. It took chapters of history for something recomputable, and a
   half-made copy for a whole one. Its slow disk stayed slow for all that was queued. And two runs that were saving steadily outlasted its
-  20 minutes; overtime is now allowed, but only while every minute brings a newly saved step.
+  20 minutes. Overtime was then allowed, until [a limit from the usual pace](#pace-hung-disks-and-operators) replaced both.
 
 ## The changes to the test, reviewed
 
@@ -99,6 +99,31 @@ Someone who had written none of it read each change, and replayed the seeds behi
 **A lost chapter was never recomputed, although it could be.** In seed 13513 both copies of one were destroyed, and both
 watchers were still waiting after 200 minutes. We changed the faults, where we should have changed the system. Now the
 sparing is gone, a fault aims at chapters, and they are recomputed ([lost-history.md](lost-history.md)).
+
+## Pace, hung disks and operators
+
+The review above left three gaps. All are closed, and closing them found three bugs ([bugs.md](bugs.md)).
+
+**Pace.** Once faults stop, the run has 3 minutes plus twice what the same scenario takes with no faults. That is
+measured in a second world, and only if the 3 minutes are not enough. But most runs are so short that any lasting
+slowness would hide in those minutes. So three schedules in ten end with *encores*: the finished run is extended by ten
+steps, which may take 5 s plus twice the usual time.
+
+**Hung disks.** One kind of fault hangs a disk for up to 5 minutes, among all the others. That alone shows little, since a
+run that waits for the disk passes too. So where a machine can be spared, a disk hangs *for good* during an encore. That one must end,
+the next must have the usual pace, and a third must outlive the loss of another machine. 64 of the first 300 schedules
+failed. With the first fix 2 of 600 did, where the disk had hung while the cluster was idle.
+
+**Operators.** One is now called only in the three cases of `rescue.hpp`, judged by the newest record on any disk and by which
+witnesses have really restarted. Faults that keep no node away excuse nothing. This found no bug.
+
+**Lost history.** Half of the schedules that may lose saves now have several chapters. Faults take every copy of some while the run steps,
+and again once it is done, when up to five more faults of any kind follow. A new watcher must be told everything.
+At first half of those losses led to no recomputing, because the coordinator still had the chapter in memory.
+
+With all this, seeds 1 to 11,000 had **no violation or hang**, as the code grew, and nor had two of 1,000 nodes or 120 under the sanitizers.
+Of the last 6,000, 1,530 had a disk that hung for good, 864 recomputed history, and 57 called the operator. A schedule
+takes about twice the processor time that it did. Schedules of 1,000 nodes have no encores. etcd's own disk does not hang here.
 
 **Not simulated:** etcd's own Raft (a store works while most of its members do), TLS and TCP, threads, memory
 limits, a model that crashes, and nodes that share a machine. Other tests cover those.

@@ -136,7 +136,7 @@ size_t Nemesis::spare_machines() const {
 }
 
 void Nemesis::hang_a_disk_for_good() {
-  cause_only({"disk hung for good", 1, [this](Machine& victim) {
+  cause_only({"disk hung for good", 1, [](Machine& victim) {
                 if (!victim.running()) return false;
                 return victim.faults.disk_hangs = true;
               }});
