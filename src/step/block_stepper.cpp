@@ -22,6 +22,7 @@ BlockStepper::BlockStepper(const Model& model, const Kernels& kernels, uint64_t 
       plainly_near_(plainly_near(model.domain)),
       surroundings_(model, kernels),
       pair_sums_(model, kernels, surroundings_),
+      lists_(model.domain, kernels, surroundings_),
       zones_(model.world.kinds.size()),
       habits_(model.world.kinds.size()) {}
 
@@ -40,6 +41,7 @@ void BlockStepper::step(Block& block, uint64_t state, const GridSet& grids, Outb
   for (kind_ = 0; kind_ < block.kinds.size(); ++kind_) {
     const size_t agents = block.kinds[kind_].agents.size();
     zones_[kind_].resize(agents);
+    lists_.begin(kind_);
     if (habits_[kind_].follows_links) block.kinds[kind_].guesses.resize(agents, {});
     for (first_ = 0; first_ < agents; first_ += batch_agents) {
       const size_t count = std::min(batch_agents, agents - first_);
@@ -72,7 +74,6 @@ void BlockStepper::run_rules(size_t count) {
   const AgentColumns agents = table.columns(first_, count);
   Habits& habits = habits_[kind_];
   if (habits.mostly_draws) kernels_.draw(agents.ids, count, key_, random_.data());
-  lists_used_ = 0;
   Array<detail::Guesses>& guesses = block_->kinds[kind_].guesses;
   detail::Batch batch{
       .host = this,
@@ -208,9 +209,7 @@ Culprit BlockStepper::culprit(size_t agent) const {
 }
 
 std::span<const detail::Sighting> BlockStepper::neighbours(size_t agent, uint32_t kind, double range) {
-  if (std::exchange(lists_agent_, agent) != agent) lists_used_ = 0;
-  if (lists_used_ == lists_.size()) lists_.emplace_back();
-  return surroundings_.neighbours(kind_, first_ + agent, kind, range, lists_[lists_used_++]);
+  return lists_.of(first_ + agent, kind, range);
 }
 
 bool BlockStepper::find(size_t agent, uint32_t kind, Id id, detail::Sighting& found) {

@@ -2,11 +2,11 @@
 #pragma once
 
 #include <array>
-#include <deque>
 #include <vector>
 
 #include "agents/moves.hpp"
 #include "grid/grid_set.hpp"
+#include "step/neighbour_lists.hpp"
 #include "step/outbox.hpp"
 #include "step/pair_sums.hpp"
 
@@ -58,6 +58,7 @@ class BlockStepper final : detail::Host {
   double plainly_near_;
   Surroundings surroundings_;
   PairSums pair_sums_;
+  NeighbourLists lists_;
 
   // What is being stepped. Agent 0 of the batch is agent first_ of the block's kind_.
   Block* block_ = nullptr;
@@ -67,10 +68,6 @@ class BlockStepper final : detail::Host {
   uint32_t kind_ = 0;
   size_t first_ = 0;
   size_t next_mailbox_ = 0;
-
-  // The lists of neighbours that one agent has asked for. They last until another agent asks.
-  std::deque<Array<detail::Sighting>> lists_;
-  size_t lists_used_ = 0, lists_agent_ = 0;
 
   std::vector<Array<uint8_t>> zones_;  ///< for each kind and agent, where it is after its move
   std::vector<Habits> habits_;         ///< for each kind

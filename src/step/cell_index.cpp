@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <cstring>
 #include <numbers>
 
 namespace halo {
@@ -15,21 +14,6 @@ double cells_along(const Window& window, size_t axis, double side) {
 }
 
 }  // namespace
-
-void sum_before(std::span<uint32_t> counts) {
-  using Four [[gnu::vector_size(16)]] = uint32_t;
-  const Four none{};
-  Four total{};
-  for (size_t at = 0; at + 4 <= counts.size(); at += 4) {
-    Four four;
-    std::memcpy(&four, counts.data() + at, sizeof four);
-    Four sums = four + __builtin_shufflevector(four, none, 4, 0, 1, 2);
-    sums += __builtin_shufflevector(sums, none, 4, 4, 0, 1);
-    four = total + sums - four;
-    std::memcpy(counts.data() + at, &four, sizeof four);
-    total += __builtin_shufflevector(sums, none, 3, 3, 3, 3);
-  }
-}
 
 // Wide rows mean few visits, but coarse codes, which let more strangers through. Empty cells cost time to
 // clear and to sum.
@@ -71,12 +55,12 @@ void CellIndex::build(const Window& window, std::span<const Point> points, size_
   uint32_t* const cells = unsorted_cells_.data();
   locate(points, own, cells, unsorted_codes_.data());
 
-  // A counting sort. Spare cells let a wide search start from the outermost, should rounding fill it.
-  spare_cells_ = 2 * (lattice_.slab_cells + lattice_.row_cells + 1);
+  // A counting sort. Spare cells give a wide search one more layer.
+  spare_cells_ = lattice_.slab_cells + 2 * lattice_.row_cells;
   starts_.assign(size_t{lattice_.slab_cells} * counts[2] + 2 * size_t{spare_cells_} + CellView::overrun, 0);
   uint32_t* const next = starts_.data() + spare_cells_ + 1;
   for (size_t i = 0; i < count; ++i) ++next[cells[i]];
-  sum_before({next, starts_.end()});
+  kernels.sum_before({next, starts_.end()});
   for (uint32_t i = 0; i < count; ++i) {
     const uint32_t place = next[cells[i]]++;
     cells_[place] = cells[i];

@@ -52,9 +52,6 @@ struct Window {
 /// A periodic axis shorter than this many radii is collapsed. On a longer one, blocks span half at most.
 constexpr double fewest_radii_to_search = 4.5;
 
-/// Replaces each count by the sum of those before it, four at a time. Up to three at the end are left.
-void sum_before(std::span<uint32_t> counts);
-
 class CellIndex {
  public:
   /// A good width and height for the rows.

@@ -2,94 +2,151 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 
 namespace halo {
 namespace {
 
-constexpr size_t most_pairs_per_agent = 16;
-constexpr size_t agents_sighted_at_once = 32;
+constexpr size_t questions_remembered = 8;
+constexpr double longest_gap = 32;
+/// What an agent's search costs, alone and in a stretch, in units of what each of its entries costs.
+constexpr double cost_alone = 12, cost_in_stretch = 1;
+constexpr int id_bits = 24;
 
 }  // namespace
 
-// Ids that the engine makes are random, so their first bits all but sort them.
-void NeighbourLists::order_by_id(std::span<const Id> ids) {
-  const auto by_id = [&](uint32_t a, uint32_t b) { return ids[a] < ids[b]; };
-  const int shift = std::countl_zero(uint64_t{4 * ids.size() + 1});
-  buckets_.assign((size_t{1} << (64 - shift)) + 4, 0);
-  uint32_t fullest = 0;
-  for (const Id& id : ids) fullest = std::max(fullest, ++buckets_[id.high >> shift]);
-  sum_before(buckets_);
-  order_.resize(ids.size());
-  for (uint32_t agent = 0; agent < ids.size(); ++agent) order_[buckets_[ids[agent].high >> shift]++] = agent;
-  if (fullest > 16) std::sort(order_.begin(), order_.end(), by_id);
-  for (size_t next = 1; next < order_.size(); ++next) {
-    for (size_t at = next; at > 0 && by_id(order_[at], order_[at - 1]); --at)
-      std::swap(order_[at], order_[at - 1]);
+void NeighbourLists::begin(uint32_t kind) {
+  asking_kind_ = kind;
+  first_turn_ = std::exchange(end_turn_, end_turn_ + surroundings_.own(kind));
+}
+
+std::span<const detail::Sighting> NeighbourLists::of(size_t agent, uint32_t kind, double range) {
+  const uint64_t turn = first_turn_ + agent;
+  Answers& answers = answers_to({asking_kind_, kind, range}, turn);
+  if (const uint64_t gap = turn - std::exchange(answers.last_turn, turn); gap != 0) {
+    answers.mean_gap += (std::min(static_cast<double>(gap), longest_gap) - answers.mean_gap) / 16;
+  }
+  if (turn >= answers.end_turn) answer(answers, agent);
+  const uint32_t* const start = answers.starts.data() + (turn - answers.first_turn);
+  return {answers.sightings.data() + start[0], start[1] - start[0]};
+}
+
+NeighbourLists::Answers& NeighbourLists::answers_to(const Question& question, uint64_t turn) {
+  for (Answers& answers : answers_) {
+    if (answers.question == question) return answers;
+  }
+  const auto oldest = std::ranges::min_element(answers_, {}, &Answers::last_turn);
+  const bool reuse = answers_.size() >= questions_remembered && oldest->last_turn != turn;
+  Answers& answers = reuse ? *oldest : answers_.emplace_back();
+  answers.question = question;
+  answers.mean_gap = longest_gap;
+  answers.end_turn = 0;
+  return answers;
+}
+
+void NeighbourLists::answer(Answers& answers, size_t first) {
+  const uint64_t turn = first_turn_ + first;
+  const bool stretch =
+      answers.mean_gap * (cost_in_stretch + answers.entries_each) < cost_alone + answers.entries_each;
+  const size_t wanted = stretch ? std::min(longest_stretch, end_turn_ - turn) : 1;
+  const Surroundings::Gathered& others = surroundings_.gathered(answers.question.kind);
+  const size_t askers = search(answers.question, others.ids.data(), first, wanted);
+  if (entries_.size() > 8) count_out(askers);
+  finish_sorting(others.ids.data());
+  detail::with_simd(kernels_.simd, [&] { sight(others.points.data(), first, askers, answers); });
+  answers.entries_each = static_cast<double>(entries_.size()) / static_cast<double>(askers);
+  answers.first_turn = turn;
+  answers.end_turn = turn + askers;
+}
+
+// Makes the entries. Returns for how many agents: fewer than `count` if they would leave the cache.
+size_t NeighbourLists::search(const Question& question, const Id* ids, size_t first, size_t count) {
+  constexpr size_t enough = 640;
+  static constexpr auto counting = [] {
+    std::array<uint32_t, longest_stretch + CellView::overrun> numbers{};
+    std::iota(numbers.begin(), numbers.end(), 0);
+    return numbers;
+  }();
+  std::array<uint32_t, counting.size()> cells, codes;
+  const CellIndex& index = surroundings_.index(question.kind, question.range);
+  index.locate({surroundings_.own_points(asking_kind_) + first, count}, count, cells.data(), codes.data());
+  seeker_.resize(index.room_to_search(enough));
+  found_.resize(seeker_.size());
+  Candidates room{seeker_.data(), found_.data()};
+  const size_t askers =
+      kernels_.search_across(index.view(question.range + domain_.slack()),
+                             {cells.data(), codes.data(), counting.data(), count}, 0, enough, room);
+  entries_.resize(room.count);
+  for (size_t i = 0; i < entries_.size(); ++i) {
+    const uint32_t other = room.found[i];
+    entries_[i] = {room.seeker[i] << id_bits | static_cast<uint32_t>(ids[other].high >> (64 - id_bits)),
+                   other};
+  }
+  return askers;
+}
+
+// Two passes of a radix sort, which leave few entries out of order.
+void NeighbourLists::count_out(size_t askers) {
+  const int bucket_bits = std::min<int>(std::bit_width(4 * entries_.size()), 9);
+  const uint32_t last_bucket = (1U << bucket_bits) - 1;
+  const auto bucket = [=](Entry entry) { return entry.key >> (id_bits - bucket_bits) & last_bucket; };
+  buckets_.assign(last_bucket + 1, 0);
+  places_.assign(askers, 0);
+  uint32_t* const buckets = buckets_.data();
+  uint32_t* const places = places_.data();
+  for (const Entry entry : entries_) {
+    ++buckets[bucket(entry)];
+    ++places[entry.key >> id_bits];
+  }
+  kernels_.sum_before(buckets_);
+  kernels_.sum_before(places_);
+  by_id_.resize(entries_.size());
+  for (const Entry entry : entries_) by_id_[buckets[bucket(entry)]++] = entry;
+  for (const Entry entry : by_id_) entries_[places[entry.key >> id_bits]++] = entry;
+}
+
+// The ids that the engine makes are random, so few share a bucket. Imported ones may all do so.
+void NeighbourLists::finish_sorting(const Id* ids) {
+  const auto before = [ids](Entry a, Entry b) {
+    return a.key != b.key ? a.key < b.key : ids[a.other] < ids[b.other];
+  };
+  Entry* const entries = entries_.data();
+  const size_t count = entries_.size();
+  size_t swaps = 0;
+  for (size_t next = 1; next < count; ++next) {
+    if (entries[next - 1].key < entries[next].key) [[likely]]
+      continue;
+    for (size_t at = next; at > 0 && before(entries[at], entries[at - 1]); --at, ++swaps)
+      std::swap(entries[at], entries[at - 1]);
+    if (swaps > 4 * count) return std::sort(entries, entries + count, before);
   }
 }
 
-void NeighbourLists::keep_true_pairs(Candidates& pairs, double range) const {
-  const Agents agents = agents_;
+// Makes the exact test, and writes the lists.
+void NeighbourLists::sight(const Point* others, size_t first, size_t askers, Answers& answers) const {
+  const Point* const selves = surroundings_.own_points(asking_kind_) + first;
+  const Vec3 period = domain_.period();
+  const double half_period = 0.5 * std::min({period.x, period.y, period.z});
+  const double range = answers.question.range;
+  answers.sightings.resize(entries_.size());
+  answers.starts.assign(askers + 1, 0);
+  detail::Sighting* const sightings = answers.sightings.data();
+  uint32_t* const ends = answers.starts.data() + 1;
   size_t kept = 0;
-  for (size_t pair = 0; pair < pairs.count; ++pair) {
-    const uint32_t a = pairs.seeker[pair];
-    const uint32_t b = pairs.found[pair];
-    const Vec3 offset = agents.ruler.offset(agents.points[a], agents.points[b]);
-    pairs.seeker[kept] = a;
-    pairs.found[kept] = b;
-    kept += dot(offset, offset) < range * range ? 1 : 0;
+  for (const Entry entry : entries_) {
+    const size_t asker = entry.key >> id_bits;
+    const Point &self = selves[asker], &other = others[entry.other];
+    Vec3 offset = other.vector() - self.vector();
+    double squared = dot(offset, offset);
+    if (squared >= half_period * half_period) [[unlikely]] {
+      offset = nearest_image(offset, period);
+      squared = dot(offset, offset);
+    }
+    note(sightings[kept], offset, entry.other);
+    kept += int{squared < range * range} & int{&self != &other};
+    ends[asker] = kept;
   }
-  pairs.count = kept;
-}
-
-bool NeighbourLists::build(const Kernels& kernels, const CellView& view, const Seekers& members,
-                           const Agents& all, double range) {
-  agents_ = all;
-  sighted_end_ = 0;
-  const size_t agents = members.count;
-  const size_t enough = most_pairs_per_agent * agents;
-  seekers_.resize(enough + CellView::seekers_at_once * agents + CellView::overrun);
-  found_.resize(seekers_.size());
-  Candidates pairs{seekers_.data(), found_.data()};
-  if (kernels.search_within(view, members, 0, enough, pairs) < agents) return false;
-  keep_true_pairs(pairs, range);
-
-  starts_.assign(agents + 4, 0);
-  for (size_t pair = 0; pair < pairs.count; ++pair) {
-    ++starts_[pairs.seeker[pair]];
-    ++starts_[pairs.found[pair]];
-  }
-  order_by_id({all.ids, agents});
-  ends_.resize(agents);
-  uint32_t total = 0;
-  for (const uint32_t agent : order_) ends_[agent] = std::exchange(total, total + starts_[agent]);
-
-  by_id_.resize(total);
-  for (size_t pair = 0; pair < pairs.count; ++pair) {
-    const uint32_t a = pairs.seeker[pair];
-    const uint32_t b = pairs.found[pair];
-    by_id_[ends_[b]++] = {a, b};
-    by_id_[ends_[a]++] = {b, a};
-  }
-  sum_before(starts_);
-  std::copy_n(starts_.begin(), agents, ends_.begin());
-  lists_.resize(total);
-  for (const Entry entry : by_id_) lists_[ends_[entry.agent]++] = entry;
-  return true;
-}
-
-// One loop over many lists, whose ends no branch has to predict.
-void NeighbourLists::sight_from(size_t agent) {
-  const Agents agents = agents_;
-  sighted_begin_ = agent;
-  sighted_end_ = std::min(agent + agents_sighted_at_once, agents.own);
-  sightings_.resize(starts_[sighted_end_] - starts_[agent]);
-  const Entry* entry = lists_.data() + starts_[agent];
-  for (detail::Sighting& sighting : sightings_) {
-    note(sighting, agents.ruler.offset(agents.points[entry->agent], agents.points[entry->partner]),
-         entry->partner);
-    ++entry;
-  }
+  for (size_t asker = 1; asker < askers; ++asker) ends[asker] = std::max(ends[asker], ends[asker - 1]);
 }
 
 }  // namespace halo

@@ -1,62 +1,72 @@
-// The neighbours of all of a block's agents at once, within their own kind, each list in order of id.
+// Answers the rules that ask for their neighbours, with lists in order of id.
 //
-// Each pair is found and tested once, and no list is sorted. Instead the agents are, and then in that
-// order each adds itself to the lists of its partners.
+// When many agents ask the same question, it is answered for a stretch of them at once, in loops whose
+// ends no branch has to predict. No list is sorted alone: all the pairs of the stretch are counted out by
+// the first bits of the neighbour's id, and then by who asks.
 #pragma once
 
 #include <span>
+#include <vector>
 
-#include "step/cell_index.hpp"
+#include "step/surroundings.hpp"
 
 namespace halo {
 
-// Field by field: a whole Sighting would be put together on the stack, and reading it back stalls.
-inline void note(detail::Sighting& sighting, Vec3 offset, uint32_t index) {
-  sighting.offset.x = offset.x;
-  sighting.offset.y = offset.y;
-  sighting.offset.z = offset.z;
-  sighting.index = index;
-}
-
 class NeighbourLists {
  public:
-  /// The agents in an index, and maybe more. Their memory must last as long as the lists are used.
-  struct Agents {
-    const Id* ids = nullptr;
-    const Point* points = nullptr;
-    size_t own = 0;
-    Ruler ruler;
-  };
+  NeighbourLists(const Domain& domain, const Kernels& kernels, Surroundings& surroundings)
+      : domain_(domain), kernels_(kernels), surroundings_(surroundings) {}
 
-  /// `view` reaches a little farther than `range`. Gives up, and returns false, if the lists would be so
-  /// long that they left the cache.
-  bool build(const Kernels& kernels, const CellView& view, const Seekers& members, const Agents& agents,
-             double range);
+  /// The block's agents of `kind` are about to ask, in order.
+  void begin(uint32_t kind);
 
-  /// Of one of the block's own agents, which ask in order. Valid until another one asks.
-  std::span<const detail::Sighting> of(size_t agent) {
-    if (agent >= sighted_end_) sight_from(agent);
-    return {sightings_.data() + (starts_[agent] - starts_[sighted_begin_]),
-            starts_[agent + 1] - starts_[agent]};
-  }
+  /// The agents of `kind` within `range` of `agent`. Valid until another agent asks.
+  std::span<const detail::Sighting> of(size_t agent, uint32_t kind, double range);
 
  private:
-  struct Entry {
-    uint32_t agent, partner;
+  static constexpr size_t longest_stretch = 256;
+
+  struct Question {
+    uint32_t asking_kind = 0, kind = 0;
+    double range = 0;
+
+    bool operator==(const Question&) const = default;
   };
 
-  void keep_true_pairs(Candidates& pairs, double range) const;
-  void order_by_id(std::span<const Id> ids);
-  void sight_from(size_t agent);
+  /// Every agent that is stepped has a turn, and turns are counted through all blocks and steps.
+  struct Answers {
+    Question question;
+    uint64_t last_turn = 0;                 ///< in which it was asked
+    double mean_gap = 0;                    ///< between such turns, of late
+    double entries_each = 0;                ///< in the last stretch
+    uint64_t first_turn = 0, end_turn = 0;  ///< of the stretch that is answered
+    Array<uint32_t> starts;                 ///< of each list, and the end of the last
+    Array<detail::Sighting> sightings;
+  };
 
-  Agents agents_;
-  Array<uint32_t> seekers_, found_;  ///< the pairs
-  Array<uint32_t> starts_, ends_;    ///< of each agent's list
-  Array<uint32_t> buckets_, order_;  ///< the latter has the agents in order of id
-  Array<Entry> by_id_;               ///< each pair both ways round, in order of the partner's id
-  Array<Entry> lists_;
-  Array<detail::Sighting> sightings_;  ///< the lists of the agents from sighted_begin_ to sighted_end_
-  size_t sighted_begin_ = 0, sighted_end_ = 0;
+  /// One who asks, and one who may be its neighbour.
+  struct Entry {
+    uint32_t key;  ///< the asker's place in the stretch, a byte, and then the start of the neighbour's id
+    uint32_t other;
+  };
+
+  Answers& answers_to(const Question& question, uint64_t turn);
+  void answer(Answers& answers, size_t first);
+  size_t search(const Question& question, const Id* ids, size_t first, size_t count);
+  void count_out(size_t askers);
+  void finish_sorting(const Id* ids);
+  void sight(const Point* others, size_t first, size_t askers, Answers& answers) const;
+
+  const Domain& domain_;
+  Kernels kernels_;
+  Surroundings& surroundings_;
+  uint32_t asking_kind_ = 0;
+  uint64_t first_turn_ = 0, end_turn_ = 1;  ///< of the agents that are asking
+  std::vector<Answers> answers_;
+
+  Array<uint32_t> seeker_, found_;
+  Array<Entry> entries_, by_id_;
+  Array<uint32_t> buckets_, places_;
 };
 
 }  // namespace halo

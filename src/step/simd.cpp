@@ -26,7 +26,7 @@ HWY_BEFORE_NAMESPACE();
 namespace halo::HWY_NAMESPACE {
 
 inline Kernels kernels(Simd simd) {
-  return {simd, locate, search<true>, search<false>, measure, accumulate, draw};
+  return {simd, locate, sum_before, search<true>, search<false>, measure, accumulate, draw};
 }
 
 }  // namespace halo::HWY_NAMESPACE

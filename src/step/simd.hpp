@@ -89,6 +89,9 @@ struct Kernels {
   void (*locate)(const Lattice& lattice, std::span<const Point> points, uint32_t mark, uint32_t* cells,
                  uint32_t* codes) = nullptr;
 
+  /// Replaces each count by the sum of those before it.
+  void (*sum_before)(std::span<uint32_t> counts) = nullptr;
+
   /// Both searches go through seekers from `first` until they have `enough` pairs, and return the next
   /// seeker. CellIndex::room_to_search says how much room they need.
   using Search = size_t(const CellView& cells, const Seekers& seekers, size_t first, size_t enough,

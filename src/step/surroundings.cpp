@@ -87,8 +87,7 @@ void Surroundings::copy_own(uint32_t k, Box& occupied) {
   kind.own = table.size();
   kind.has_ghosts = kind.has_table = false;
   kind.crowd.count = 0;
-  kind.built_indices = kind.wrong_guesses = kind.scans = kind.lists_asked = 0;
-  kind.lists_state = Kind::Lists::not_tried;
+  kind.built_indices = kind.wrong_guesses = kind.scans = 0;
   kind.index_for_range.clear();
 
   kind.tables = own.remote_ghosts;
@@ -212,60 +211,6 @@ std::span<const uint32_t> Surroundings::candidates(const CellIndex& cells, const
   Candidates room{seekers_.data(), found_.data()};
   kernels_.search_across(cells.view(range), {&cell, &code, &code, 1}, 0, 1, room);
   return {room.found, room.count};
-}
-
-// Making every list at once pays if most agents want theirs, which the first few of a block show.
-bool Surroundings::has_lists(uint32_t k, size_t self, double range) {
-  Kind& kind = kinds_[k];
-  if (kind.lists_asked == 0) kind.lists_range = range;
-  if (range != kind.lists_range) return false;
-  if (kind.lists_state == Kind::Lists::not_tried && ++kind.lists_asked >= 16 && 2 * kind.lists_asked > self) {
-    const CellIndex& cells = index(k, range);
-    const bool built = kind.lists.build(kernels_, cells.view(range + domain_.slack()), cells.members(),
-                                        {kind.ids.data(), kind.points.data(), kind.own, ruler_}, range);
-    kind.lists_state = built ? Kind::Lists::built : Kind::Lists::too_long;
-  }
-  return kind.lists_state == Kind::Lists::built;
-}
-
-std::span<const detail::Sighting> Surroundings::neighbours(uint32_t self_kind, size_t self, uint32_t k,
-                                                           double range, Array<detail::Sighting>& room) {
-  Kind& kind = kinds_[k];
-  if (self_kind == k && has_lists(k, self, range)) return kind.lists.of(self);
-  const Point here = kinds_[self_kind].points[self];
-  const std::span<const uint32_t> others = candidates(index(k, range), here, range + domain_.slack());
-  const size_t itself = self_kind == k ? self : IdTable::absent;
-  unsorted_.resize(others.size());
-  size_t count = 0;
-  for (const uint32_t other : others) {
-    const Vec3 offset = ruler_.offset(here, kind.points[other]);
-    note(unsorted_[count], offset, other);
-    count += int{dot(offset, offset) < range * range} & int{other != itself};
-  }
-  unsorted_.resize(count);
-  sort_by_id(kind.ids.data(), room);
-  return room;
-}
-
-// A short list is sorted without a branch, by counting for each id those before it.
-void Surroundings::sort_by_id(const Id* ids, Array<detail::Sighting>& out) {
-  constexpr size_t longest_short_list = 64;
-  const size_t count = unsorted_.size();
-  out.resize(count);
-  if (count <= longest_short_list) {
-    std::array<uint64_t, longest_short_list> keys;
-    for (size_t i = 0; i < count; ++i) keys[i] = ids[unsorted_[i].index].high;
-    size_t places = 0;
-    for (size_t i = 0; i < count; ++i) {
-      size_t place = 0;
-      for (size_t j = 0; j < count; ++j) place += keys[j] < keys[i] ? 1 : 0;
-      out[place] = unsorted_[i];
-      places += place;
-    }
-    if (2 * places + count == count * count) return;  // no two keys were equal
-  }
-  std::ranges::copy(unsorted_, out.begin());
-  std::ranges::sort(out, {}, [&](const detail::Sighting& sighting) { return ids[sighting.index]; });
 }
 
 // A table of all ids is the last resort: for the few guesses that go wrong in a step, it costs too much.

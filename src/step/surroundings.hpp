@@ -12,9 +12,16 @@
 #include "step/block.hpp"
 #include "step/cell_index.hpp"
 #include "step/id_table.hpp"
-#include "step/neighbour_lists.hpp"
 
 namespace halo {
+
+// Field by field: a whole Sighting would be put together on the stack, and reading it back stalls.
+inline void note(detail::Sighting& sighting, Vec3 offset, uint32_t index) {
+  sighting.offset.x = offset.x;
+  sighting.offset.y = offset.y;
+  sighting.offset.z = offset.z;
+  sighting.index = index;
+}
 
 class Surroundings {
  public:
@@ -40,10 +47,6 @@ class Surroundings {
   /// `seekers` says about how many will search it. For a few, one with smaller cells will do.
   const CellIndex& index(uint32_t kind, double range, size_t seekers = SIZE_MAX);
 
-  /// The agents of `kind` within `range` of the block's agent `self` of `self_kind`, in order of id.
-  /// They are put in `room`, or somewhere that lasts until another agent asks.
-  std::span<const detail::Sighting> neighbours(uint32_t self_kind, size_t self, uint32_t kind, double range,
-                                               Array<detail::Sighting>& room);
   /// `found.index` comes in as a guess, which may be anything.
   bool find(uint32_t self_kind, size_t self, uint32_t kind, Id id, detail::Sighting& found);
 
@@ -57,10 +60,6 @@ class Surroundings {
     size_t wrong_guesses = 0, scans = 0;
     uint32_t drift = 0;  ///< how far the last agent that was found near its guess had moved in the crowd
     IdTable table;
-    NeighbourLists lists;
-    double lists_range = 0;  ///< the first that an agent of this block asked for within its own kind
-    size_t lists_asked = 0;  ///< how often that was
-    enum class Lists : uint8_t { not_tried, built, too_long } lists_state = Lists::not_tried;
     std::deque<CellIndex> indices;
     std::vector<std::pair<double, const CellIndex*>> index_for_range;
     size_t built_indices = 0;
@@ -72,8 +71,6 @@ class Surroundings {
   static const CellIndex& remember(Kind& kind, double range, const CellIndex& index);
   std::span<const uint32_t> candidates(const CellIndex& cells, const Point& here, double range);
   uint32_t place_of(uint32_t kind, Id id, uint32_t guess, const Point& here);
-  bool has_lists(uint32_t kind, size_t self, double range);
-  void sort_by_id(const Id* ids, Array<detail::Sighting>& out);
 
   const Domain& domain_;
   Kernels kernels_;
@@ -86,7 +83,6 @@ class Surroundings {
   std::vector<Kind> kinds_;
   std::vector<const detail::Crowd*> crowds_;
   Array<uint32_t> seekers_, found_;
-  Array<detail::Sighting> unsorted_;
 };
 
 }  // namespace halo

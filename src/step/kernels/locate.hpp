@@ -1,4 +1,6 @@
-// Kernels::locate. See vectors.hpp. No result depends on how it rounds.
+// Kernels::locate and Kernels::sum_before, which sort agents into cells. See vectors.hpp.
+//
+// No result depends on how a position is rounded here.
 namespace halo::HWY_NAMESPACE {
 
 constexpr double to_whole = 0x1.8p52;  ///< adding and subtracting it rounds to a whole number
@@ -57,6 +59,26 @@ inline void locate(const Lattice& lattice, std::span<const Point> points, uint32
                (z >> code::width_bits) * lattice.slab_cells;
     codes[i] = (x & 255) | (y & 255) << 8 | (z & 255) << 16 | mark;
   }
+}
+
+inline void sum_before(std::span<uint32_t> counts) {
+  size_t i = 0;
+  uint32_t total = 0;
+#if HALO_VECTORS
+  const hn::FixedTag<uint32_t, 8> eight;
+  auto totals = hn::Zero(eight);
+  for (; i + 8 <= counts.size(); i += 8) {
+    const auto own = hn::LoadU(eight, &counts[i]);
+    auto sums = hn::Add(own, hn::ShiftLeftLanes<1>(eight, own));  // within each half
+    sums = hn::Add(sums, hn::ShiftLeftLanes<2>(eight, sums));
+    const auto halves = hn::Broadcast<3>(sums);
+    sums = hn::Add(sums, hn::ConcatLowerLower(eight, halves, hn::Zero(eight)));
+    hn::StoreU(hn::Add(totals, hn::Sub(sums, own)), eight, &counts[i]);
+    totals = hn::Add(totals, hn::Add(halves, hn::SwapAdjacentBlocks(halves)));
+  }
+  total = hn::GetLane(totals);
+#endif
+  for (; i < counts.size(); ++i) total += std::exchange(counts[i], total);
 }
 
 }  // namespace halo::HWY_NAMESPACE
