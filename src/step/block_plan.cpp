@@ -1,6 +1,7 @@
 #include "step/block_plan.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <optional>
 
 #include "step/cell_index.hpp"
@@ -9,6 +10,12 @@ namespace halo {
 namespace {
 
 constexpr double tolerated_growth = 1.5;
+constexpr double least_likeness = 0.6;  // what two boxes share, of the larger
+// An old cut is kept if the side that it cuts is this much of the longest, and no part is thinner than this.
+constexpr double shortest_cut_side = 0.6;
+constexpr double thinnest_part = 0.25;
+
+double volume(const Box& box) { return box.empty() ? 0 : box.size().x * box.size().y * box.size().z; }
 
 /// The share of a clump that lies in `box`.
 double share_in(const Clump& clump, const Box& box) {
@@ -27,8 +34,8 @@ double share_in(const Clump& clump, const Box& box) {
 
 class Planner {
  public:
-  Planner(const Domain& domain, const Layout& layout, const BlockPlanSettings& settings)
-      : domain_(domain), layout_(layout), settings_(settings), tree_(layout.tree) {}
+  Planner(const Domain& domain, const Layout& layout, const BlockPlanSettings& settings, const BoxTree& last)
+      : domain_(domain), layout_(layout), settings_(settings), last_(last), tree_(layout.tree) {}
 
   BoxTree plan(const std::vector<const Clump*>& clumps) && {
     for (BoxTree::Index index = 0; index < layout_.tree.branches().size(); ++index) {
@@ -75,6 +82,18 @@ class Planner {
     return std::nullopt;
   }
 
+  /// The first cut of the last plan that would divide `box` about as well as one across `axis`, or null.
+  const BoxTree::Branch* old_cut(const Box& box, size_t axis) const {
+    const Vec3 size = box.size(), centre = box.centre();
+    for (const BoxTree::Branch* old = &last_[BoxTree::root]; !old->leaf();) {
+      const double off_centre = old->cut - centre[old->axis], side = size[old->axis];
+      if (side >= shortest_cut_side * size[axis] && std::abs(off_centre) < (0.5 - thinnest_part) * side)
+        return old;
+      old = &last_[old->lower + (off_centre > 0 ? 0 : 1)];
+    }
+    return nullptr;
+  }
+
   void halve(BoxTree::Index leaf, const std::vector<const Clump*>& clumps) {
     const Box box = tree_[leaf].box;
     std::vector<const Clump*> inside;
@@ -85,11 +104,13 @@ class Planner {
       if (share == 0) continue;
       inside.push_back(clump);
       agents += share * clump->agents;
-      if (clump->block == box) limit *= tolerated_growth;
+      if (alike(clump->block, box)) limit *= tolerated_growth;
     }
     const std::optional<size_t> axis = axis_to_cut(box, agents > limit);
     if (!axis) return;
-    const BoxTree::Index lower = tree_.split(leaf, *axis, box.centre()[*axis]);
+    const BoxTree::Branch* old = old_cut(box, *axis);
+    const BoxTree::Index lower = old != nullptr ? tree_.split(leaf, old->axis, old->cut)
+                                                : tree_.split(leaf, *axis, box.centre()[*axis]);
     halve(lower, inside);
     halve(lower + 1, inside);
   }
@@ -97,17 +118,22 @@ class Planner {
   const Domain& domain_;
   const Layout& layout_;
   BlockPlanSettings settings_;
+  const BoxTree& last_;
   BoxTree tree_;
 };
 
 }  // namespace
 
+bool alike(const Box& before, const Box& after) {
+  return volume(intersection(before, after)) > least_likeness * std::max(volume(before), volume(after));
+}
+
 BoxTree plan_blocks(const Domain& domain, const Layout& layout, const BlockPlanSettings& settings,
-                    const std::vector<Clump>& clumps) {
+                    const std::vector<Clump>& clumps, const BoxTree& last) {
   std::vector<const Clump*> all;
   all.reserve(clumps.size());
   for (const Clump& clump : clumps) all.push_back(&clump);
-  return Planner(domain, layout, settings).plan(all);
+  return Planner(domain, layout, settings, last).plan(all);
 }
 
 }  // namespace halo

@@ -20,11 +20,15 @@ struct BlockPlanSettings {
   double block_agents = 0;
 };
 
+/// Whether a block that was `before` can serve as `after`, with most of its agents left in place.
+bool alike(const Box& before, const Box& after);
+
 /// The layout's tree, with this node's leaves cut further. Every leaf's value is still its owner.
 /// Where the region meets others it gets a thin shell of blocks, so that little work comes before the
 /// halo is sent. The rest is halved until each part holds few enough agents. A block that exists is
-/// left as it is until it holds well over that.
+/// left as it is until it holds well over that. The cuts of the `last` plan are kept wherever they still
+/// serve, so when a face of the region moves, only the blocks near it change.
 BoxTree plan_blocks(const Domain& domain, const Layout& layout, const BlockPlanSettings& settings,
-                    const std::vector<Clump>& clumps);
+                    const std::vector<Clump>& clumps, const BoxTree& last);
 
 }  // namespace halo

@@ -1,6 +1,7 @@
 #include "step/block_set.hpp"
 
 #include <algorithm>
+#include <map>
 
 #include "grid/grid_set.hpp"
 
@@ -61,7 +62,7 @@ bool BlockSet::replan(const Layout& layout, const Evict& evict) {
     if (agents > 0)
       clumps.push_back({block->box, agents > 2 * target ? block->occupied() : block->box, agents});
   }
-  BoxTree tree = plan_blocks(model_.domain, layout, {self_, reach(model_), target}, clumps);
+  BoxTree tree = plan_blocks(model_.domain, layout, {self_, reach(model_), target}, clumps, tree_);
 
   std::vector<std::unique_ptr<Block>> blocks;
   const uint64_t first_new_serial = next_serial_;
@@ -76,45 +77,71 @@ bool BlockSet::replan(const Layout& layout, const Evict& evict) {
       tree.set(index, foreign);
     } else {
       tree.set(index, static_cast<uint32_t>(blocks.size()));
-      const BoxTree::Branch& old = tree_.leaf_at(branch.box.low);
-      const bool stays = old.value != foreign && old.box == branch.box;
-      blocks.push_back(stays ? std::move(blocks_[old.value])
-                             : std::make_unique<Block>(model_, branch.box, next_serial_++));
+      blocks.push_back(block_for(branch.box));
     }
   }
   tree_ = std::move(tree);
   blocks_.swap(blocks);
   const bool changed = next_serial_ != first_new_serial || blocks_.size() != blocks.size();
+  for (const auto& block : blocks_) {
+    if (block->serial >= first_new_serial) evict_strays(*block, evict);
+  }
   for (auto& old : blocks) {
-    if (old) dissolve(std::move(old), evict);
+    if (old) rehouse(*std::exchange(old, nullptr), evict);
   }
   if (changed) ++version_;
   return changed;
 }
 
-void BlockSet::dissolve(std::unique_ptr<Block> block, const Evict& evict) {
-  const double seconds_each = block->seconds / static_cast<double>(std::max<size_t>(block->agents(), 1));
-  std::vector<Block*> homes;
-  std::vector<size_t> incoming(blocks_.size());
-  for (uint32_t kind = 0; kind < block->kinds.size(); ++kind) {
-    AgentTable& table = block->kinds[kind].agents;
-    homes.resize(table.size());
-    for (size_t i = 0; i < table.size(); ++i) {
-      const uint32_t home = tree_.leaf_at(table.position(i)).value;
-      homes[i] = home == foreign ? nullptr : blocks_[home].get();
-      if (home != foreign) ++incoming[home];
+/// Takes the old block that is like `box` out of blocks_, if there is one. Some agents may lie outside.
+std::unique_ptr<Block> BlockSet::block_for(const Box& box) {
+  const BoxTree::Branch& leaf = tree_.leaf_at(box.centre());
+  const bool inherits = leaf.value != foreign && (leaf.box == box || alike(leaf.box, box));
+  std::unique_ptr<Block> old = inherits ? std::move(blocks_[leaf.value]) : nullptr;
+  if (old && old->box == box) return old;
+  auto block = std::make_unique<Block>(model_, box, next_serial_++);
+  if (old) {
+    block->kinds = std::move(old->kinds);
+    block->seconds = old->seconds;
+  }
+  return block;
+}
+
+void BlockSet::evict_strays(Block& block, const Evict& evict) {
+  rehouse(block, evict);
+  for (Block::Kind& kind : block.kinds) {
+    for (size_t i = kind.agents.size(); i-- > 0;) {
+      if (block.box.contains(kind.agents.position(i))) continue;
+      kind.agents.remove(i);
+      ++kind.unsorted;
     }
-    for (size_t home = 0; home < blocks_.size(); ++home) {
-      if (incoming[home] == 0) continue;
-      AgentTable& taker = blocks_[home]->kinds[kind].agents;
-      blocks_[home]->seconds += seconds_each * static_cast<double>(incoming[home]);
-      blocks_[home]->kinds[kind].unsorted += block->kinds[kind].unsorted * incoming[home] / table.size();
-      taker.reserve(taker.size() + std::exchange(incoming[home], 0));
+  }
+}
+
+/// Copies the agents that belong elsewhere to their new homes.
+void BlockSet::rehouse(Block& block, const Evict& evict) {
+  const double seconds_each = block.seconds / static_cast<double>(std::max<size_t>(block.agents(), 1));
+  std::vector<Block*> homes;
+  std::map<Block*, size_t> incoming;
+  for (uint32_t kind = 0; kind < block.kinds.size(); ++kind) {
+    AgentTable& table = block.kinds[kind].agents;
+    homes.resize(table.size());
+    incoming.clear();
+    for (size_t i = 0; i < table.size(); ++i) {
+      homes[i] = at(table.position(i));
+      if (homes[i] != nullptr && homes[i] != &block) ++incoming[homes[i]];
+    }
+    for (const auto& [home, count] : incoming) {
+      Block::Kind& taker = home->kinds[kind];
+      home->seconds += seconds_each * static_cast<double>(count);
+      block.seconds = std::max(0.0, block.seconds - seconds_each * static_cast<double>(count));
+      taker.unsorted += block.kinds[kind].unsorted * count / table.size();
+      taker.agents.reserve(taker.agents.size() + count);
     }
     for (size_t i = 0; i < table.size(); ++i) {
       if (homes[i] == nullptr) {
         evict(kind, table.ids[i], table.position(i), table.record(i));
-      } else {
+      } else if (homes[i] != &block) {
         homes[i]->kinds[kind].agents.append(model_, kind, table.ids[i], table.position(i), table.record(i));
       }
     }

@@ -43,9 +43,12 @@ class BlockSet {
   bool overfull() const;
 
   /// Cuts the region anew and moves agents, but not letters, to their new blocks. Blocks whose boxes
-  /// stay are untouched. Returns whether anything changed; if so, call link() before the next step.
+  /// stay are untouched, and those whose boxes change little keep most of their agents. Returns whether
+  /// anything changed; if so, call link() before the next step.
   bool replan(const Layout& layout, const Evict& evict = {});
 
+  /// Says that agents were added to blocks but not to their rims, so that link() must make them all.
+  void distrust_rims() { linked_serials_ = 0; }
   /// Sets each block's `border`, `near_rims` and `read_zones`, and makes the rims of `state` that need it.
   void link(const Layout& layout, uint64_t state, Workers& workers);
 
@@ -53,7 +56,9 @@ class BlockSet {
   static constexpr uint32_t foreign = ~uint32_t{0};
 
   double target_agents() const;
-  void dissolve(std::unique_ptr<Block> block, const Evict& evict);
+  std::unique_ptr<Block> block_for(const Box& box);
+  void evict_strays(Block& block, const Evict& evict);
+  void rehouse(Block& block, const Evict& evict);
 
   const Model& model_;
   NodeIndex self_;

@@ -46,12 +46,9 @@ void Region::begin_at(uint64_t state) {
   state_ = surveyed_state_ = state;
   grid_seconds_ = 0;
   blocks_.replan(*layout_);
+  blocks_.distrust_rims();
   blocks_.link(*layout_, state_, workers_);
-  workers_.for_each(blocks_.all().size(), [&](size_t index, size_t) {
-    Block& block = *blocks_.all()[index];
-    block.seconds = 0;
-    block.publish_all(state_);
-  });
+  for (const auto& block : blocks_.all()) block->seconds = 0;
 }
 
 void Region::step_border(const AfterBlock& after_block) {
