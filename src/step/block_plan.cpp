@@ -15,8 +15,6 @@ constexpr double least_likeness = 0.6;  // what two boxes share, of the larger
 constexpr double shortest_cut_side = 0.6;
 constexpr double thinnest_part = 0.25;
 
-double volume(const Box& box) { return box.empty() ? 0 : box.size().x * box.size().y * box.size().z; }
-
 /// The share of a clump that lies in `box`.
 double share_in(const Clump& clump, const Box& box) {
   double share = 1;

@@ -20,6 +20,8 @@ struct BlockPlanSettings {
   double block_agents = 0;
 };
 
+inline double volume(const Box& box) { return box.empty() ? 0 : box.size().x * box.size().y * box.size().z; }
+
 /// Whether a block that was `before` can serve as `after`, with most of its agents left in place.
 bool alike(const Box& before, const Box& after);
 

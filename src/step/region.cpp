@@ -16,6 +16,23 @@ void for_each_row(ByteView rows, size_t row_bytes, const auto& visit) {
   for (size_t at = 0; at < rows.size(); at += row_bytes) visit(rows.data() + at);
 }
 
+/// From a sample of the agents, of which there must be some.
+std::array<float, BlockLoad::slices> spread_along(const Block& block, size_t axis) {
+  constexpr size_t fewest_sampled = 512;
+  const size_t stride = std::max<size_t>(block.agents() / fewest_sampled, 1);
+  const double low = block.box.low[axis];
+  const double scale = BlockLoad::slices * (1 - 1e-9) / block.box.size()[axis];
+  std::array<float, BlockLoad::slices> shares{};
+  float sampled = 0;
+  for (const Block::Kind& kind : block.kinds) {
+    const Array<double>& places = axis == 0 ? kind.agents.x : axis == 1 ? kind.agents.y : kind.agents.z;
+    for (size_t i = 0; i < places.size(); i += stride, ++sampled)
+      ++shares[static_cast<int32_t>((places[i] - low) * scale)];
+  }
+  for (float& share : shares) share /= sampled;
+  return shares;
+}
+
 }  // namespace
 
 Region::Region(ModelPtr model, std::shared_ptr<const Layout> layout, Workers& workers,
@@ -219,7 +236,6 @@ uint64_t Region::deliver_letters(std::span<const Delivery> deliveries) {
 std::vector<BlockLoad> Region::survey() {
   const auto steps =
       static_cast<double>(std::max<uint64_t>(state_ - std::exchange(surveyed_state_, state_), 1));
-  const auto volume = [](const Box& box) { return box.size().x * box.size().y * box.size().z; };
   double region_volume = 0;
   for (const auto& block : blocks_.all()) region_volume += volume(block->box);
   const double grid_seconds = std::exchange(grid_seconds_, 0) * static_cast<double>(workers_.threads());
@@ -233,19 +249,7 @@ std::vector<BlockLoad> Region::survey() {
             block.memory_bytes() +
                 static_cast<uint64_t>(grid_share * static_cast<double>(grids_->memory_bytes())),
             (std::exchange(block.seconds, 0) + grid_share * grid_seconds) / steps};
-    for (size_t axis = 0; axis < 3 && load.agents != 0; ++axis) {
-      std::array<uint32_t, BlockLoad::slices> counts{};
-      const double low = block.box.low[axis];
-      const double scale = BlockLoad::slices * (1 - 1e-9) / block.box.size()[axis];
-      for (const Block::Kind& kind : block.kinds) {
-        for (const double at : axis == 0 ? kind.agents.x : axis == 1 ? kind.agents.y : kind.agents.z) {
-          ++counts[static_cast<int32_t>((at - low) * scale)];
-        }
-      }
-      std::ranges::transform(counts, load.spread[axis].begin(), [&](uint32_t count) {
-        return static_cast<float>(count) / static_cast<float>(load.agents);
-      });
-    }
+    for (size_t axis = 0; axis < 3 && load.agents != 0; ++axis) load.spread[axis] = spread_along(block, axis);
   });
   return loads;
 }

@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "balance/first_layout.hpp"
 #include "exchange/frame.hpp"
 #include "platform/sim/world.hpp"
@@ -38,6 +40,7 @@ struct Shape {
   StepperSettings settings;
   uint64_t layout_seed = 0;  ///< 0 for equal boxes
   uint64_t steps_per_layout = 0;
+  double unevenness = 0;  ///< of the equal boxes, and different in each layout
 };
 
 class Nodes {
@@ -88,9 +91,13 @@ class Nodes {
  private:
   std::shared_ptr<const Layout> layout_at(uint64_t step) const {
     const Domain& domain = model_->domain;
-    return std::make_shared<Layout>(shape_.layout_seed == 0
-                                        ? equal_boxes(domain, shape_.nodes)
-                                        : random_layout(domain, shape_.nodes, shape_.layout_seed + step));
+    if (shape_.layout_seed != 0) {
+      return std::make_shared<Layout>(random_layout(domain, shape_.nodes, shape_.layout_seed + step));
+    }
+    std::mt19937 random(step);
+    std::vector<Capacity> nodes(shape_.nodes);
+    for (Capacity& node : nodes) node.speed = 1 + shape_.unevenness * random() * 0x1p-32;
+    return std::make_shared<Layout>(first_layout(domain, {{}, domain.size()}, nodes));
   }
 
   Stepper::Hooks hooks_for(sim::Process& process) {
@@ -178,6 +185,11 @@ TEST_P(AwkwardStates, EqualTheReferenceWhileRandomLayoutsChange) {
               {.nodes = 13, .settings = {.block_agents = 30}, .layout_seed = 200, .steps_per_layout = 3});
 }
 
+TEST_P(AwkwardStates, EqualTheReferenceWhileFacesMoveALittle) {
+  expect_same(model, expected,
+              {.nodes = 4, .settings = {.block_agents = 40}, .steps_per_layout = 2, .unevenness = 0.3});
+}
+
 TEST_P(AwkwardStates, GoOnFromACaptureOnOtherNodes) {
   const uint64_t last = expected.size() - 1;
   Nodes before(model, {.nodes = 4, .layout_seed = 300});
@@ -204,7 +216,10 @@ ModelPtr small_spheres() {
 
 TEST(Stepper, RegionsWithAShellAndAnInteriorEqualTheReference) {
   const ModelPtr model = small_spheres();
-  expect_same(model, reference_states(model, 18), {.nodes = 8, .settings = {.block_agents = 1000}});
+  const std::vector<State> expected = reference_states(model, 18);
+  expect_same(model, expected, {.nodes = 8, .settings = {.block_agents = 1000}});
+  expect_same(model, expected,
+              {.nodes = 8, .settings = {.block_agents = 500}, .steps_per_layout = 5, .unevenness = 0.1});
 }
 
 TEST(Stepper, DeltasShrinkTheHaloAndChangeNothing) {
