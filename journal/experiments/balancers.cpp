@@ -1,7 +1,7 @@
 // Runs each planner, and all together, on the toy cluster of the unit tests. See ../balancing.md.
 //
 //   g++ -std=c++20 -O2 -Iinclude -Isrc -Itests journal/experiments/balancers.cpp
-//       tests/unit/balance/toy_cluster.cpp src/{balance,space}/*.cpp src/base/error.cpp -lfmt -lspdlog
+//       tests/unit/balance/toy_cluster.cpp src/{balance,space}/*.cpp build/src/libhalo_base.a -lfmt -lspdlog
 //   ./a.out [PART OF A SCENARIO'S NAME]
 #include <fmt/core.h>
 

@@ -20,7 +20,7 @@ constexpr double box_seconds = 200e-6;  // for the frames and blocks of one more
 constexpr double least_gain = 0.02;     // of a step
 constexpr double lasting_steps = 1000;  // how long a first move, or a better shape, is trusted to pay
 constexpr uint64_t review_steps = 200;  // a balanced layout's shape is questioned this often
-constexpr double longest_life = 120;    // no forecast looks more steps ahead
+constexpr double longest_life = 80;     // no forecast looks more steps ahead
 constexpr double most_patience = 256;
 
 // Shares of a node's memory.
@@ -87,7 +87,7 @@ Advice Balancer::advise(const Layout& layout, const Survey& survey) {
                         forecast_.loads_after(std::min<double>(lead + life, survey.steps_left))};
   // The slowest of many nodes is slow by this many standard errors through chance alone. While the agents
   // change, a move will be needed anyway, and one that is too early costs little.
-  const double doubts = std::sqrt(2 * std::log(layout.nodes)) * (forecast_.changing() ? 0.3 : 1);
+  const double doubts = std::sqrt(2 * std::log(layout.nodes)) * (forecast_.changing() ? 0.7 : 1);
   const Outlook now = outlook(layout, horizon, doubts);
   std::optional<Proposal> best = choose(layout, now, horizon, survey);
   advice.bytes_needed = bytes_needed(survey, !best && now.fill > 1);
@@ -153,7 +153,7 @@ double Balancer::hand_over_seconds(const Outlook& next) const {
 double Balancer::profit(const Outlook& now, const Outlook& next, const Survey& survey) const {
   const auto left = static_cast<double>(survey.steps_left - survey.lead_steps);
   const double lasting = std::min(left, lasting_steps);
-  const double lately = steps_since_move(survey) / std::min(patience_, 4.0);
+  const double lately = steps_since_move(survey) / std::min(patience_, 2.0);
   const double paying = std::min(
       left, forecast_.changing() && moves_ > 0 ? lately : std::max(lately, lasting_steps / patience_));
   const double balance_gain = now.slowest_seconds - next.slowest_seconds;

@@ -47,7 +47,7 @@ class Balancer {
   /// `layout` is the one under which the survey was taken.
   Advice advise(const Layout& layout, const Survey& survey);
 
-  /// Tells what adopting the last advised layout cost: the largest StepTimes::hand_over of any node.
+  /// Tells what adopting the last advised layout cost: the longest that any node was kept from stepping.
   void handed_over(double seconds);
 
  private:

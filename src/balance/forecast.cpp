@@ -7,13 +7,15 @@
 namespace halo {
 namespace {
 
-constexpr double first_noise = 0.12;   // of one survey's times, until it has been measured
+constexpr double first_noise = 0.08;   // of one survey's times, until it has been measured
 constexpr double noise_steps = 60;     // surveys closer together than this largely repeat each other's noise
 constexpr double first_spread = 0.15;  // of the cost of an agent from node to node, before any is known
 constexpr double least_noise = 0.005;
-constexpr double drift_variance = 2e-6;   // of a node's time in one step, with no cause that counts show
-constexpr double moved_error = 0.15;      // of the expected cost of space that changed hands
-constexpr double passing_trust = 0.35;    // in the work's trend, if the population as a whole has none
+constexpr double drift_variance = 4e-6;   // of a node's time in one step, with no cause that counts show
+constexpr double moved_error = 0.1;       // of the expected cost of space that changed hands
+constexpr double change_error = 0.7;      // of the expected cost of agents that came or went
+constexpr double great_surprise = 8;      // in standard deviations
+constexpr double passing_trust = 0.5;     // in the work's trend, if the population as a whole has none
 constexpr uint64_t settling_steps = 150;  // without change, after which the agents count as settled
 constexpr double quiet_noise = 0.03;      // of a machine with its core to itself
 constexpr double margin_steps = 1500;     // in which a margin fades
@@ -149,14 +151,14 @@ double Forecast::weigh(NodeIndex node, const Comparison& comparison, double surp
   Belief& belief = beliefs_[node];
   const double new_share = comparison.new_work / comparison.expected;
   const double unrelated_variance = belief.time_variance + drift_variance * steps +
-                                    square(1.5 * comparison.change / comparison.expected) +
+                                    square(change_error * comparison.change / comparison.expected) +
                                     square((changing() ? 3 : 1) * moved_error * new_share);
   const double repetition = 1 + noise_steps / steps;
   const double noise = repetition * noise_variance_;
   double variance = unrelated_variance + square(new_share) * belief.speed_variance;
 
   // Amid change, what moves is often not what was measured, and that must not be blamed on the machine.
-  const double speed_gain = (changing() ? 0.2 : 1) * belief.speed_variance * new_share / (variance + noise);
+  const double speed_gain = (changing() ? 0.35 : 1) * belief.speed_variance * new_share / (variance + noise);
   const double old_speed = nodes_[node].speed;
   nodes_[node].speed *= std::exp(std::clamp(-speed_gain * surprise, -0.5, 0.5));
   belief.speed_variance *= 1 - speed_gain * new_share;
@@ -165,7 +167,7 @@ double Forecast::weigh(NodeIndex node, const Comparison& comparison, double surp
 
   // One great surprise may be a hiccup, but two in a row are a change.
   const double deviations = surprise / std::sqrt(variance + noise_variance_);
-  if (std::abs(deviations) > 3 && deviations * belief.last_surprise > 9)
+  if (std::abs(deviations) > great_surprise && deviations * belief.last_surprise > square(great_surprise))
     variance += repetition * square(surprise);
   if (loads_.empty()) variance += square(std::max(0.0, std::abs(surprise) - 3 * first_spread));
   belief.last_surprise = deviations;
@@ -175,7 +177,7 @@ double Forecast::weigh(NodeIndex node, const Comparison& comparison, double surp
   belief.residual = (1 - gain) * surprise;
   // A node with too much holds up all, and one with too little wastes only itself: trust recovery slowly.
   const double recovery =
-      noise_samples_ < 4 || changing() ? 0 : -gain * surprise * (1 - std::min(1.0, 10 * new_share));
+      noise_samples_ < 2 || changing() ? 0 : -gain * surprise * (1 - std::min(1.0, 10 * new_share));
   belief.margin = std::clamp(belief.margin * std::exp(-steps / margin_steps) + recovery, 0.0, widest_margin);
   dependable_nodes_[node].speed = nodes_[node].speed * std::exp(-belief.margin);
   return std::exp(-belief.residual) * nodes_[node].speed / old_speed;

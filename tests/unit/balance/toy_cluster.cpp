@@ -53,6 +53,7 @@ class ToyRun {
 
  private:
   double true_speed(NodeIndex node) const {
+    if (cluster_.slowness) return 1 / cluster_.slowness(node, result_.seconds);
     const double speed = cluster_.true_speeds.empty() ? 1 : cluster_.true_speeds[node];
     const double phase = result_.imbalances.size() / (30.0 + 7 * node) + 2 * node;
     return node < cluster_.wanderers ? speed / (1.4 + 0.4 * std::sin(phase)) : speed;

@@ -29,10 +29,12 @@ struct ToyCluster {
   uint64_t steps = 2000;
   uint64_t lead_steps = 4;
   std::vector<double> true_speeds;  ///< hidden from the balancer; all 1 if empty
-  double noise = 0.03;              ///< of each node's time
-  double noise_steps = 10;          ///< for how long the noise is correlated
-  size_t wanderers = 0;             ///< the first nodes, which also slow by up to 1.8 times, and recover
-  double seconds_per_byte = 2e-9;   ///< sent or received in a hand-over
+  /// If given, a factor on each node's time, by the run's clock.
+  std::function<double(NodeIndex, double seconds)> slowness;
+  double noise = 0.03;             ///< of each node's time
+  double noise_steps = 10;         ///< for how long the noise is correlated
+  size_t wanderers = 0;            ///< the first nodes, which also slow by up to 1.8 times, and recover
+  double seconds_per_byte = 2e-9;  ///< sent or received in a hand-over
   std::vector<Planner> planners = {shift_cuts, cut_afresh, hand_out_boxes};
 
   struct Result {
