@@ -18,6 +18,11 @@ constexpr Duration heartbeat_interval(size_t nodes) {
 /// A node that has not been heard for this long is dropped.
 constexpr Duration longest_silence(size_t nodes) { return heartbeat_interval(nodes) + 3500ms; }
 
+/// A node reports its steps this often. A parent in the tree steps too, and each message takes its time.
+constexpr Duration report_period(size_t nodes) {
+  return std::clamp<Duration>(static_cast<int64_t>(nodes) * 5ms, 40ms, 160ms);
+}
+
 /// How often time-outs are looked at.
 constexpr Duration tick_period = 250ms;
 

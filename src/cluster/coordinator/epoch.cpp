@@ -169,7 +169,8 @@ wire::Plan Epoch::next_plan() {
   if (halting_) final_step_ = std::min(final_step_, from_step + (save_ && save_->step == from_step ? 0 : 1));
   const double seconds_left = static_cast<double>(final_step_ - from_step) * lead_.step_seconds();
   const bool save_now = halting_ || ledger_.is_full() || schedule_.is_due(services_.loop.now(), seconds_left);
-  const uint64_t wanted_step = std::min(final_step_, reached_step_.value_or(first_step_) + lead_.steps());
+  const uint64_t wanted_step =
+      std::min(final_step_, lead_.through_step(reached_step_.value_or(first_step_), from_step));
   while (planned_step_ < std::max(wanted_step, halting_ ? final_step_ : 0)) {
     const uint64_t next_save = save_now && !save_ ? planned_step_ + 1 : schedule_.next_after(planned_step_);
     const uint64_t step = std::min(next_save, halting_ ? final_step_ : wanted_step);

@@ -9,6 +9,7 @@
 #include <cstdint>
 
 #include "cluster/memory.hpp"
+#include "cluster/timing.hpp"
 #include "cluster/wire.pb.h"
 
 namespace halo {
@@ -32,16 +33,23 @@ class Lead {
   /// Lately, on the mean node. 0 until known.
   double step_seconds() const { return step_seconds_; }
 
+  /// How far the plans should go. They are extended by a good stride or not at all, which spares messages.
+  uint64_t through_step(uint64_t reached_step, uint64_t planned_step) const {
+    const uint64_t lead = steps();
+    return reached_step + lead >= planned_step + lead / 4 ? reached_step + lead : planned_step;
+  }
+
+ private:
   uint64_t steps() const {
     // In a larger cluster, nodes that are far apart drift further.
     const auto least = static_cast<double>(3 + std::bit_width(nodes_));
+    const double lead_seconds = lead_periods * seconds_of(report_period(nodes_));
     double steps = busy_seconds_ > 0 ? std::clamp(lead_seconds / busy_seconds_, least, most_steps) : least;
     if (growth_ > 0) steps = std::clamp((fullness_to_stop - fullness_) / growth_ / 4, 2.0, steps);
     return static_cast<uint64_t>(steps);
   }
 
- private:
-  static constexpr double lead_seconds = 0.2;
+  static constexpr double lead_periods = 5;
   static constexpr double most_steps = 256;
   static constexpr double weight = 0.2;
 

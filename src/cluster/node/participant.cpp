@@ -69,9 +69,10 @@ void Participant::make_stepper(const wire::Begin& begin) {
   }
   model_ = services_.models.model();
   services_.vault.set_model(begin.run(), model_);
-  reporter_.emplace(services_, model_->world,
-                    Reporter::Place{begin.epoch(), begin.step(), self_, children_, tree_peers_.front(),
-                                    memory_budget(options_.memory_limit_bytes)});
+  reporter_.emplace(
+      services_, model_->world,
+      Reporter::Place{begin.epoch(), begin.step(), self_, layouts_.front().layout->nodes, children_,
+                      tree_peers_.front(), memory_budget(options_.memory_limit_bytes)});
   const StepperSettings settings{.run = begin.run(),
                                  .epoch = begin.epoch(),
                                  .seed = definition.seed(),

@@ -7,7 +7,6 @@
 namespace halo {
 namespace {
 
-constexpr Duration batch_period = 40ms;
 /// The weight of the latest step in a node's recent times.
 constexpr double recent_weight = 0.1;
 
@@ -72,7 +71,8 @@ wire::StepSum Reporter::sum_of(const StepReport& report) {
   sum.set_memory_bytes(report.memory_bytes);
   sum.set_fullest(static_cast<double>(report.memory_bytes) / static_cast<double>(place_.memory_budget));
   *sum.mutable_seconds() = split_of(report.times);
-  sum.set_longest_hand_over(report.times.hand_over);
+  // On a slow network, most of a hand-over is spent waiting for parcels.
+  sum.set_longest_hand_over(report.times.hand_over + report.times.waiting);
 
   // Halo bytes are counted at the sockets, where hand-overs pass too, and frames may still be queued.
   halo_bytes_counted_ += report.hand_over_bytes_sent;
@@ -125,7 +125,7 @@ void Reporter::send_soon() {
 }
 
 void Reporter::send() {
-  next_batch_ = services_.loop.now() + batch_period;
+  next_batch_ = services_.loop.now() + report_period(place_.nodes);
   batch_.set_epoch(place_.epoch);
   batch_.set_sender(place_.self);
   for (StepTotal& step : merger_.take_complete()) {

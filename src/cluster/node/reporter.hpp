@@ -13,6 +13,7 @@ class Reporter {
     uint64_t epoch = 0;
     uint64_t first_step = 0;
     NodeIndex self = 0;
+    uint32_t nodes = 1;
     std::vector<NodeIndex> children;
     Address parent;
     uint64_t memory_budget = 0;
