@@ -12,6 +12,19 @@ double plainly_near(const Domain& domain) {
   return distance * distance;
 }
 
+/// Targets from `low` to `high`, both included, are rounded to places in the box and meet no wall.
+Box plain_targets(const Domain& domain, const Box& box) {
+  const double lattice = domain.resolution();
+  Box targets = box;
+  for (size_t axis = 0; axis < 3; ++axis) {
+    double& high = targets.high[axis] = std::min(std::nextafter(box.high[axis], 0.0), domain.size()[axis]);
+    if (lattice == 0) continue;
+    targets.low[axis] = std::ceil(box.low[axis] / lattice) * lattice;
+    high = std::floor(high / lattice) * lattice;
+  }
+  return targets;
+}
+
 }  // namespace
 
 BlockStepper::BlockStepper(const Model& model, const Kernels& kernels, uint64_t seed)
@@ -35,6 +48,7 @@ void BlockStepper::step(Block& block, uint64_t state, const GridSet& grids, Outb
   state_ = state;
   key_ = detail::step_key(seed_, state + 1);
   next_mailbox_ = 0;
+  plain_targets_ = plain_targets(model_.domain, block.box);
   surroundings_.enter(block, state);
   pair_sums_.reset();
 
@@ -75,6 +89,7 @@ void BlockStepper::run_rules(size_t count) {
   Habits& habits = habits_[kind_];
   if (habits.mostly_draws) kernels_.draw(agents.ids, count, key_, random_.data());
   Array<detail::Guesses>& guesses = block_->kinds[kind_].guesses;
+  if (!guesses.empty()) detail::prefetch(guesses.data(), sizeof(detail::Guesses) * (first_ + count), sizeof idle_guesses_);
   detail::Batch batch{
       .host = this,
       .kind = kind_,
@@ -101,43 +116,45 @@ void BlockStepper::run_rules(size_t count) {
 }
 
 // What end_of_move would do for an agent that meets no wall, breaks no rule and stays in the block.
-// Every other agent is left where it was, and marked as gone.
+// Every other agent is marked as gone, and left where it was unless it is dead. So are the last few.
 void BlockStepper::move_inside_block(size_t count, uint8_t* __restrict zones) {
   AgentTable& table = block_->kinds[kind_].agents;
-  double* __restrict x = table.x.data() + first_;
-  double* __restrict y = table.y.data() + first_;
-  double* __restrict z = table.z.data() + first_;
-  const Domain& domain = model_.domain;
-  const Zones block_zones = block_->zones;
-  const Vec3 low = block_->box.low;
-  Vec3 top;
-  for (size_t axis = 0; axis < 3; ++axis) {
-    top[axis] = std::min(std::nextafter(block_->box.high[axis], 0.0), domain.size()[axis]);
-  }
-  const auto inside = [low, top](Vec3 p) {
-    return int{p.x >= low.x} & int{p.x <= top.x} & int{p.y >= low.y} & int{p.y <= top.y} & int{p.z >= low.z} &
-           int{p.z <= top.z};
-  };
-  const double longest_squared = domain.longest_move() * domain.longest_move();
-  const double huge = domain.resolution() * 0x1p52;  // adding it rounds to the fixed-point lattice
-  const Vec3 rounder{huge, huge, huge};
+  const std::array places{table.x.data() + first_, table.y.data() + first_, table.z.data() + first_};
+  const std::array targets{outcomes_.x.data(), outcomes_.y.data(), outcomes_.z.data()};
+  const Box inner = block_->zones.inner;
+  const Box allowed = plain_targets_;
+  const double longest_squared = model_.domain.longest_move() * model_.domain.longest_move();
+  const double huge = model_.domain.resolution() * 0x1p52;  // adding it rounds to the fixed-point lattice
 
-  alignas(64) std::array<int32_t, batch_agents> wide;  // bytes in this loop would stop it from vectorising
-  std::copy_n(outcomes_.dead.begin(), count, wide.begin());
-  HALO_INDEPENDENT
-  for (size_t i = 0; i < count; ++i) {
-    const Vec3 from{x[i], y[i], z[i]};
-    const Vec3 target{outcomes_.x[i], outcomes_.y[i], outcomes_.z[i]};
-    const Vec3 placed = (target + rounder) - rounder;
-    const bool plain = inside(target) & inside(placed) &
-                       int{dot(placed - from, placed - from) <= longest_squared} & int{wide[i] == 0};
-    x[i] = plain ? placed.x : from.x;
-    y[i] = plain ? placed.y : from.y;
-    z[i] = plain ? placed.z : from.z;
-    const auto zone = static_cast<int32_t>(block_zones.at(placed));
-    wide[i] = plain ? zone : gone;
+  constexpr size_t lanes = sizeof(Lanes) / sizeof(double);
+  alignas(64) std::array<int64_t, batch_agents> wide;
+  size_t done = 0;
+  for (; done + lanes <= count; done += lanes) {
+    Lanes x, y, z, squared{};
+    Masks plain = ~Masks{}, zone{};
+    const auto aim = [&](size_t axis, Lanes& to) {
+      Lanes from;
+      std::memcpy(&from, places[axis] + done, sizeof from);
+      std::memcpy(&to, targets[axis] + done, sizeof to);
+      plain &= (to >= allowed.low[axis]) & (to <= allowed.high[axis]);
+      to = (to + huge) - huge;
+      squared += (to - from) * (to - from);
+    };
+    const auto move = [&](size_t axis, const Lanes& to) {
+      Lanes at;
+      std::memcpy(&at, places[axis] + done, sizeof at);
+      at = plain < 0 ? to : at;
+      std::memcpy(places[axis] + done, &at, sizeof at);
+      zone += zone + zone - (to >= inner.low[axis]) - (to >= inner.high[axis]);
+    };
+    aim(0, x), aim(1, y), aim(2, z);
+    plain &= squared <= longest_squared;
+    move(2, z), move(1, y), move(0, x);
+    zone |= ~plain & gone;
+    std::memcpy(&wide[done], &zone, sizeof zone);
   }
-  std::copy_n(wide.begin(), count, zones);
+  std::fill(wide.begin() + done, wide.begin() + count, gone);
+  for (size_t i = 0; i < count; ++i) zones[i] = static_cast<uint8_t>(wide[i]) | (-outcomes_.dead[i] & gone);
 }
 
 uint8_t BlockStepper::move_with_care(size_t agent) {

@@ -22,7 +22,7 @@ class BlockStepper final : detail::Host {
 
  private:
   static constexpr size_t batch_agents = detail::batch_agents;
-  /// In place of a zone, for an agent that has died or left.
+  /// In place of a zone, for an agent that has died or left. It has all the bits that any zone has.
   static constexpr uint8_t gone = 63;
 
   /// What a kind's rule has been seen to do. No result depends on it.
@@ -68,6 +68,7 @@ class BlockStepper final : detail::Host {
   uint32_t kind_ = 0;
   size_t first_ = 0;
   size_t next_mailbox_ = 0;
+  Box plain_targets_;
 
   std::vector<Array<uint8_t>> zones_;  ///< for each kind and agent, where it is after its move
   std::vector<Habits> habits_;         ///< for each kind

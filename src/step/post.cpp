@@ -17,22 +17,26 @@ Vec3 AddressBook::place_of(const Letter& letter) const {
 uint64_t fill_mailboxes(Block& block, size_t letter_bytes) {
   block.mailboxes.clear();
   if (block.letters.empty()) return 0;
-  const Bytes unsorted = std::exchange(block.letters, {});
-  std::vector<const Letter*> letters;
+  thread_local Bytes unsorted;
+  thread_local std::vector<const Letter*> letters;
+  thread_local IdTable firsts;
+  unsorted.clear();
+  unsorted.append(block.letters);
+  block.letters.clear();
+  letters.clear();
   for (size_t at = 0; at < unsorted.size(); at += letter_bytes) {
     letters.push_back(reinterpret_cast<const Letter*>(unsorted.data() + at));
   }
   std::ranges::sort(
       letters, {}, [](const Letter* letter) { return std::tie(letter->to, letter->from, letter->sequence); });
   const auto recipient = [&](uint32_t place) { return letters[place]->to; };
-  IdTable firsts;
   firsts.build(letters.size(), recipient);
 
   // Most agents get nothing, and one bit each tells so without a probe of the table.
   std::bitset<4096> may_have_letters;
   for (const Letter* letter : letters) may_have_letters.set(letter->to.low % may_have_letters.size());
 
-  block.letters.reserve(unsorted.size());
+  
   uint32_t delivered = 0;
   for (uint32_t kind = 0; kind < block.kinds.size(); ++kind) {
     const AgentTable& table = block.kinds[kind].agents;

@@ -38,6 +38,7 @@ inline void copy_small(std::byte* to, const std::byte* from, size_t bytes) {
 
 /// A Point in registers. Move it with memcpy: compilers disagree on how to say that a vector is not aligned.
 using Lanes [[gnu::vector_size(32)]] = double;
+using Masks [[gnu::vector_size(32)]] = int64_t;  ///< of comparing them: -1 where it holds
 
 /// The sizes and places of one kind's fields.
 class RowFormat {

@@ -6,7 +6,7 @@ namespace halo {
 
 namespace {
 
-using Masks [[gnu::vector_size(32)]] = int64_t;
+
 
 /// Makes the points of a table, and widens `bounds` to hold them.
 void make_points(const AgentColumns agents, Point* points, Box& bounds) {
