@@ -169,11 +169,13 @@ void Block::publish_all(uint64_t state) {
     const AgentTable& table = kinds[kind].agents;
     std::array<size_t, Zones::count> rows{};
     zone_of.resize(table.size());
-    for (size_t agent = 0; agent < table.size(); ++agent) ++rows[zone_of[agent] = zones.at(table.position(agent))];
+    for (size_t agent = 0; agent < table.size(); ++agent)
+      ++rows[zone_of[agent] = zones.at(table.position(agent))];
     // Growing fifty small tables from nothing would cost more than filling them.
     for (size_t zone = 0; zone < Zones::count; ++zone) {
       if (!read_zones[zone]) continue;
-      for (auto& rim : kinds[kind].rim) rim[zone].reserve((rows[zone] + rows[zone] / 16) * table.format.ghost_bytes);
+      for (auto& rim : kinds[kind].rim)
+        rim[zone].reserve((rows[zone] + rows[zone] / 16) * table.format.ghost_bytes);
     }
     for (size_t agent = 0; agent < table.size(); ++agent) publish(kind, agent, zone_of[agent], state);
   }

@@ -89,7 +89,8 @@ void BlockStepper::run_rules(size_t count) {
   Habits& habits = habits_[kind_];
   if (habits.mostly_draws) kernels_.draw(agents.ids, count, key_, random_.data());
   Array<detail::Guesses>& guesses = block_->kinds[kind_].guesses;
-  if (!guesses.empty()) detail::prefetch(guesses.data(), sizeof(detail::Guesses) * (first_ + count), sizeof idle_guesses_);
+  if (!guesses.empty())
+    detail::prefetch(guesses.data(), sizeof(detail::Guesses) * (first_ + count), sizeof idle_guesses_);
   detail::Batch batch{
       .host = this,
       .kind = kind_,

@@ -36,7 +36,6 @@ uint64_t fill_mailboxes(Block& block, size_t letter_bytes) {
   std::bitset<4096> may_have_letters;
   for (const Letter* letter : letters) may_have_letters.set(letter->to.low % may_have_letters.size());
 
-  
   uint32_t delivered = 0;
   for (uint32_t kind = 0; kind < block.kinds.size(); ++kind) {
     const AgentTable& table = block.kinds[kind].agents;

@@ -6,8 +6,6 @@ namespace halo {
 
 namespace {
 
-
-
 /// Makes the points of a table, and widens `bounds` to hold them.
 void make_points(const AgentColumns agents, Point* points, Box& bounds) {
   Lanes low{bounds.low.x, bounds.low.y, bounds.low.z, 0};
