@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 #include <numeric>
 
 namespace halo {
@@ -10,8 +11,9 @@ namespace {
 constexpr size_t questions_remembered = 8;
 constexpr double longest_gap = 32;
 /// What an agent's search costs, alone and in a stretch, in units of what each of its entries costs.
-constexpr double cost_alone = 12, cost_in_stretch = 1;
+constexpr double cost_alone = 13, cost_in_stretch = 2;
 constexpr int id_bits = 24;
+static_assert(sizeof(detail::Sighting) == sizeof(Lanes));
 
 }  // namespace
 
@@ -61,7 +63,7 @@ void NeighbourLists::answer(Answers& answers, size_t first) {
 
 // Makes the entries. Returns for how many agents: fewer than `count` if they would leave the cache.
 size_t NeighbourLists::search(const Question& question, const Id* ids, size_t first, size_t count) {
-  constexpr size_t enough = 640;
+  constexpr size_t enough = 2048;
   static constexpr auto counting = [] {
     std::array<uint32_t, longest_stretch + CellView::overrun> numbers{};
     std::iota(numbers.begin(), numbers.end(), 0);
@@ -77,11 +79,15 @@ size_t NeighbourLists::search(const Question& question, const Id* ids, size_t fi
       kernels_.search_across(index.view(question.range + domain_.slack()),
                              {cells.data(), codes.data(), counting.data(), count}, 0, enough, room);
   entries_.resize(room.count);
-  for (size_t i = 0; i < entries_.size(); ++i) {
-    const uint32_t other = room.found[i];
-    entries_[i] = {room.seeker[i] << id_bits | static_cast<uint32_t>(ids[other].high >> (64 - id_bits)),
-                   other};
+  Entry* entry = entries_.data();
+  const size_t first_itself = question.kind == asking_kind_ ? first : UINT32_MAX;
+  for (size_t i = 0, pairs = room.count; i < pairs; ++i) {
+    const uint32_t asker = room.seeker[i], other = room.found[i];
+    entry->key = asker << id_bits | ids[other].high >> (64 - id_bits);
+    entry->other = other;
+    entry += other != first_itself + asker ? 1 : 0;
   }
+  entries_.resize(entry - entries_.data());
   return askers;
 }
 
@@ -135,15 +141,20 @@ void NeighbourLists::sight(const Point* others, size_t first, size_t askers, Ans
   size_t kept = 0;
   for (const Entry entry : entries_) {
     const size_t asker = entry.key >> id_bits;
-    const Point &self = selves[asker], &other = others[entry.other];
-    Vec3 offset = other.vector() - self.vector();
-    double squared = dot(offset, offset);
+    Lanes from, offset;
+    std::memcpy(&from, selves + asker, sizeof from);
+    std::memcpy(&offset, others + entry.other, sizeof offset);
+    offset -= from;
+    const Lanes squares = offset * offset;
+    double squared = squares[0] + squares[1] + squares[2];
+    std::memcpy(static_cast<void*>(sightings + kept), &offset, sizeof offset);
     if (squared >= half_period * half_period) [[unlikely]] {
-      offset = nearest_image(offset, period);
-      squared = dot(offset, offset);
+      const Vec3 nearest = nearest_image(sightings[kept].offset, period);
+      note(sightings[kept], nearest, entry.other);
+      squared = dot(nearest, nearest);
     }
-    note(sightings[kept], offset, entry.other);
-    kept += int{squared < range * range} & int{&self != &other};
+    sightings[kept].index = entry.other;
+    kept += squared < range * range ? 1 : 0;
     ends[asker] = kept;
   }
   for (size_t asker = 1; asker < askers; ++asker) ends[asker] = std::max(ends[asker], ends[asker - 1]);
