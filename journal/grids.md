@@ -76,3 +76,14 @@ The reference and the engine share the constants of a grid, and none of the code
 agreed to the bit on 10,000 random worlds and layouts (`HALO_LONG=1 build/bin/grid_test`): flat axes, boxes
 thinner than a voxel, empty regions, margins wider than the world, and a change of layout half way. Frames go
 only to nodes within `GridSet::reach`, so a reach that is too short fails the test.
+
+## Deposits were summed on one thread
+
+Each deposit was listed, and all were put into the table after the threads had finished. For `clustering`, where every
+agent deposits, that was 40 of 218 ns an update, and more threads did not shorten it. Now each thread has a table, and
+only a sum for each voxel is merged. The sums are exact, so who made which does not matter. At scale 8 on four threads,
+an update took 124 and 105 ns of wall time before, and 77 and 83 after, on a busy machine.
+
+On one thread that gained nothing (275, 235, 277 before; 276, 239, 279 after), and neither did comparing a voxel as one word. We had
+blamed stalls, but half of the time went on one load: the slot, at a random place in half a megabyte. Hashing tiles
+of 64 voxels to one place took 321, 279, 364 to 311, 269, 353.

@@ -18,39 +18,59 @@ double add_with_error(double& sum, double term) {
 
 }  // namespace
 
-uint32_t& DepositTable::slot_for(const VoxelDeposit& deposit) {
-  const auto [x, y, z] = deposit.voxel;
-  const uint64_t key = uint64_t{deposit.grid} << 60 ^ static_cast<uint64_t>(z) << 40 ^
-                       static_cast<uint64_t>(y) << 20 ^ static_cast<uint64_t>(x);
-  size_t at = key * 0x9e3779b97f4a7c15 >> (64 - std::countr_zero(slots_.size()));
-  for (; slots_[at] != 0; at = (at + 1) & (slots_.size() - 1)) {
-    const VoxelDeposit& there = entries_[slots_[at] - 1].high;
-    if (there.voxel[0] == x && there.voxel[1] == y && there.voxel[2] == z && there.grid == deposit.grid)
-      break;
-  }
+DepositTable::Place DepositTable::place_of(uint32_t grid, const Voxel& voxel) {
+  const auto& [x, y, z] = voxel;
+  return {static_cast<uint64_t>(z) << 40 | static_cast<uint64_t>(y) << 20 | static_cast<uint64_t>(x), grid};
+}
+
+// Tiles of four voxels cubed are hashed whole, so that a block's deposits find their slots in the cache.
+uint32_t& DepositTable::slot_for(Place place) {
+  constexpr uint64_t in_tile = uint64_t{3} << 40 | 3 << 20 | 3;
+  constexpr size_t past_tile = 65;
+  const uint64_t low = place.voxel & in_tile;
+  const uint64_t hash = (place.voxel ^ low ^ place.grid << 60) * 0x9e3779b97f4a7c15;
+  size_t at = (hash >> (64 - std::countr_zero(slots_.size()))) ^ ((low | low >> 18 | low >> 36) & 63);
+  while (slots_[at] != 0 && entries_[slots_[at] - 1].place != place)
+    at = (at + past_tile) & (slots_.size() - 1);
   return slots_[at];
 }
 
 void DepositTable::grow() {
   slots_.assign(std::max<size_t>(64, 2 * slots_.size()), 0);
-  for (uint32_t index = 0; index < entries_.size(); ++index) slot_for(entries_[index].high) = index + 1;
+  for (uint32_t index = 0; index < entries_.size(); ++index) slot_for(entries_[index].place) = index + 1;
 }
 
-void DepositTable::add(const VoxelDeposit& deposit, bool shared) {
-  if (2 * entries_.size() >= slots_.size()) grow();
-  uint32_t& slot = slot_for(deposit);
+void DepositTable::add(uint32_t grid, const Voxel& voxel, double amount, double uptake, bool shared) {
+  if (4 * entries_.size() >= slots_.size()) grow();
+  const Place place = place_of(grid, voxel);
+  uint32_t& slot = slot_for(place);
   if (slot == 0) {
     if (shared) shared_.push_back(static_cast<uint32_t>(entries_.size()));
-    entries_.push_back({deposit});
+    entries_.push_back({place, {grid, voxel, amount, uptake}});
     slot = static_cast<uint32_t>(entries_.size());
     return;
   }
   Entry& entry = entries_[slot - 1];
-  const double amount = add_with_error(entry.low_amount, add_with_error(entry.high.amount, deposit.amount));
-  const double uptake = add_with_error(entry.low_uptake, add_with_error(entry.high.uptake, deposit.uptake));
-  if (amount != 0 || uptake != 0) {
-    leftovers_.emplace(slot - 1, VoxelDeposit{deposit.grid, deposit.voxel, amount, uptake});
+  amount = add_with_error(entry.low_amount, add_with_error(entry.high.amount, amount));
+  uptake = add_with_error(entry.low_uptake, add_with_error(entry.high.uptake, uptake));
+  if (amount != 0 || uptake != 0) leftovers_.emplace(slot - 1, VoxelDeposit{grid, voxel, amount, uptake});
+}
+
+void DepositTable::take_all(DepositTable& other) {
+  if (entries_.empty()) {
+    std::swap(*this, other);
+  } else {
+    other.for_each_shared([this](const VoxelDeposit& part) { add(part, true); });
+    auto shared = other.shared_.begin();
+    for (uint32_t index = 0; index < other.entries_.size(); ++index) {
+      if (shared != other.shared_.end() && *shared == index) {
+        ++shared;
+      } else {
+        other.for_each_part(index, [this](const VoxelDeposit& part) { add(part, false); });
+      }
+    }
   }
+  other.clear();
 }
 
 VoxelDeposit DepositTable::total(size_t index) const {
@@ -71,7 +91,8 @@ VoxelDeposit DepositTable::total(size_t index) const {
 }
 
 void DepositTable::clear() {
-  slots_.assign(std::min(slots_.size(), std::bit_ceil(8 * entries_.size() + 64)), 0);
+  if (entries_.empty()) return;
+  slots_.assign(std::min(slots_.size(), std::bit_ceil(16 * entries_.size() + 64)), 0);
   entries_.clear();
   shared_.clear();
   leftovers_.clear();

@@ -22,21 +22,18 @@ struct VoxelDeposit {
 class DepositTable {
  public:
   /// `shared` says that another node may hold the voxel.
-  void add(const VoxelDeposit& deposit, bool shared);
+  void add(uint32_t grid, const Voxel& voxel, double amount, double uptake, bool shared);
+  void add(const VoxelDeposit& deposit, bool shared) {
+    add(deposit.grid, deposit.voxel, deposit.amount, deposit.uptake, shared);
+  }
+  /// Leaves `other` empty.
+  void take_all(DepositTable& other);
   void clear();
 
   /// Calls visit(deposit) with a few deposits for each shared voxel, which add up to its sums exactly.
   template <class Visit>
   void for_each_shared(Visit visit) const {
-    for (const uint32_t index : shared_) {
-      const Entry& entry = entries_[index];
-      visit(entry.high);
-      if (entry.low_amount != 0 || entry.low_uptake != 0) {
-        visit(VoxelDeposit{entry.high.grid, entry.high.voxel, entry.low_amount, entry.low_uptake});
-      }
-      const auto [first, end] = leftovers_.equal_range(index);
-      for (auto leftover = first; leftover != end; ++leftover) visit(leftover->second);
-    }
+    for (const uint32_t index : shared_) for_each_part(index, visit);
   }
 
   /// The number of voxels with deposits, and the rounded sums of each.
@@ -44,12 +41,30 @@ class DepositTable {
   VoxelDeposit total(size_t index) const;
 
  private:
+  /// In two words, which are compared without a branch for each coordinate.
+  struct Place {
+    uint64_t voxel = 0, grid = 0;
+    bool operator==(const Place&) const = default;
+  };
   struct Entry {
+    Place place;
     VoxelDeposit high;
     double low_amount = 0, low_uptake = 0;
   };
 
-  uint32_t& slot_for(const VoxelDeposit& deposit);
+  template <class Visit>
+  void for_each_part(uint32_t index, Visit visit) const {
+    const Entry& entry = entries_[index];
+    visit(entry.high);
+    if (entry.low_amount != 0 || entry.low_uptake != 0) {
+      visit(VoxelDeposit{entry.high.grid, entry.high.voxel, entry.low_amount, entry.low_uptake});
+    }
+    const auto [first, end] = leftovers_.equal_range(index);
+    for (auto leftover = first; leftover != end; ++leftover) visit(leftover->second);
+  }
+
+  static Place place_of(uint32_t grid, const Voxel& voxel);
+  uint32_t& slot_for(Place place);
   void grow();
 
   std::vector<Entry> entries_;

@@ -129,8 +129,6 @@ void GridSet::Grids::check_received(const VoxelDeposit& deposit) const {
   }
 }
 
-void check_deposit(const Deposit& deposit) { check_deposit(deposit.amount, deposit.uptake); }
-
 GridSet::GridSet(ModelPtr model, const Layout& layout, NodeIndex self) : grids_(std::make_unique<Grids>()) {
   Grids& all = *grids_;
   all.model = std::move(model);
@@ -212,11 +210,11 @@ uint64_t GridSet::memory_bytes() const {
   return bytes;
 }
 
-double GridSet::concentration(uint32_t grid, Vec3 position) const {
+double GridSet::concentration(uint32_t grid, const Vec3& position) const {
   return grids_->patch_at(grid, position).concentration(position);
 }
 
-Vec3 GridSet::gradient(uint32_t grid, Vec3 position) const {
+Vec3 GridSet::gradient(uint32_t grid, const Vec3& position) const {
   return grids_->patch_at(grid, position).gradient(position);
 }
 
@@ -226,14 +224,15 @@ void GridSet::diffuse(Workers& workers) {
   }
 }
 
-void GridSet::deposit(std::span<const Deposit> deposits) {
-  for (const Deposit& deposit : deposits) {
-    const Voxel voxel = Spot(grids_->rules[deposit.grid], deposit.position).voxel;
-    const bool shared = !grids_->peers.empty() &&
-                        !contains(grids_->patch_at(deposit.grid, deposit.position).extent().core, voxel);
-    grids_->deposits.add({deposit.grid, voxel, deposit.amount, deposit.uptake}, shared);
-  }
+void GridSet::note(const Deposit& deposit, DepositTable& table) const {
+  check_deposit(deposit.amount, deposit.uptake);
+  const Spot spot(grids_->rules[deposit.grid], deposit.position);
+  const bool shared = !grids_->peers.empty() &&
+                      !contains(grids_->patch_at(deposit.grid, deposit.position).extent().core, spot.voxel);
+  table.add(deposit.grid, spot.voxel, deposit.amount, deposit.uptake, shared);
 }
+
+void GridSet::deposit(DepositTable& table) { grids_->deposits.take_all(table); }
 
 void GridSet::write_for(NodeIndex peer, Bytes& out) const {
   const auto found = grids_->peers.find(peer);

@@ -15,6 +15,7 @@
 
 #include "agents/parcel.hpp"
 #include "base/workers.hpp"
+#include "grid/deposit_table.hpp"
 #include "space/layout.hpp"
 
 namespace halo {
@@ -24,9 +25,6 @@ struct Deposit {
   Vec3 position;
   double amount = 0, uptake = 0;
 };
-
-/// Throws std::out_of_range unless the exact sums can hold it. Called inside the agent's rule.
-void check_deposit(const Deposit& deposit);
 
 class GridSet {
  public:
@@ -47,11 +45,14 @@ class GridSet {
   uint64_t memory_bytes() const;
 
   /// For a position in our region. Safe from many threads, also during diffuse().
-  double concentration(uint32_t grid, Vec3 position) const;
-  Vec3 gradient(uint32_t grid, Vec3 position) const;
+  double concentration(uint32_t grid, const Vec3& position) const;
+  Vec3 gradient(uint32_t grid, const Vec3& position) const;
+  /// Adds it to a thread's own table. Throws std::out_of_range unless the exact sums can hold it.
+  void note(const Deposit& deposit, DepositTable& table) const;
 
   void diffuse(Workers& workers);
-  void deposit(std::span<const Deposit> deposits);
+  /// Empties the table.
+  void deposit(DepositTable& table);
   /// Appends nothing for a node that needs nothing. Safe from many threads, for different peers.
   void write_for(NodeIndex peer, Bytes& out) const;
   /// Takes exactly what the peer's write_for appended. Throws Corrupt.

@@ -33,8 +33,9 @@ struct Lean {
   ptrdiff_t step;
   double weight;
 
+  // No branch: the side cannot be predicted.
   Lean(double fraction, ptrdiff_t stride)
-      : step(fraction < 0.5 ? -stride : stride), weight(std::abs(fraction - 0.5)) {}
+      : step(stride - 2 * stride * ptrdiff_t{fraction < 0.5}), weight(std::abs(fraction - 0.5)) {}
 };
 
 double mix(double own, double other, double weight) { return own + weight * (other - own); }
@@ -74,7 +75,7 @@ uint64_t GridPatch::memory_bytes() const {
   return sizeof(double) * (present_.size() + next_.size() + between_.size() + sources_.size());
 }
 
-double GridPatch::concentration(Vec3 position) const {
+double GridPatch::concentration(const Vec3& position) const {
   const Spot spot(rule_, position);
   const double* at = &present_[index(spot.voxel)];
   const Lean x(spot.fraction[0], 1), y(spot.fraction[1], strides_[1]), z(spot.fraction[2], strides_[2]);
@@ -82,7 +83,7 @@ double GridPatch::concentration(Vec3 position) const {
   return mix(bilinear(at, x, y, value), bilinear(at + z.step, x, y, value), z.weight);
 }
 
-Vec3 GridPatch::gradient(Vec3 position) const {
+Vec3 GridPatch::gradient(const Vec3& position) const {
   const Spot spot(rule_, position);
   const double* at = &present_[index(spot.voxel)];
   const Lean x(spot.fraction[0], 1), y(spot.fraction[1], strides_[1]), z(spot.fraction[2], strides_[2]);

@@ -17,8 +17,8 @@ class GridPatch {
   const Extent& extent() const { return extent_; }
   uint64_t memory_bytes() const;
 
-  double concentration(Vec3 position) const;
-  Vec3 gradient(Vec3 position) const;
+  double concentration(const Vec3& position) const;
+  Vec3 gradient(const Vec3& position) const;
 
   /// Starts the next state, with the owned voxels only. The margin shrinks by one with each sub-step.
   void diffuse(Workers& workers, Simd simd);

@@ -265,9 +265,7 @@ double BlockStepper::concentration(uint32_t grid, Vec3 position) {
 Vec3 BlockStepper::gradient(uint32_t grid, Vec3 position) { return grids_->gradient(grid, position); }
 
 void BlockStepper::deposit(uint32_t grid, Vec3 position, double amount, double uptake) {
-  const Deposit made{grid, position, amount, uptake};
-  check_deposit(made);
-  outbox_->deposits.push_back(made);
+  grids_->note({grid, position, amount, uptake}, outbox_->deposits);
 }
 
 void BlockStepper::observe(uint32_t observable, double value) {

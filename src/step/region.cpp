@@ -100,7 +100,7 @@ void Region::step_blocks(bool border, std::vector<Outbox>& outboxes, const After
     after_block(block);
     block.seconds += modelled + settings_.clock_seconds() - began;
   });
-  for (const Outbox& outbox : outboxes) grids_->deposit(outbox.deposits);
+  for (Outbox& outbox : outboxes) grids_->deposit(outbox.deposits);
 }
 
 void Region::for_each_outbox(const std::function<void(Outbox&)>& visit) {

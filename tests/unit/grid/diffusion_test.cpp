@@ -37,7 +37,9 @@ class OneGrid {
 
   void step(const std::vector<Deposit>& deposits = {}) {
     set_.diffuse(workers_);
-    set_.deposit(deposits);
+    std::array<DepositTable, 3> threads;
+    for (size_t i = 0; i < deposits.size(); ++i) set_.note(deposits[i], threads[i % threads.size()]);
+    for (DepositTable& table : threads) set_.deposit(table);
     set_.finish_step();
   }
 

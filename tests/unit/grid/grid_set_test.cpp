@@ -13,6 +13,12 @@
 namespace halo {
 namespace {
 
+void make(GridSet& set, const Deposit& deposit) {
+  DepositTable table;
+  set.note(deposit, table);
+  set.deposit(table);
+}
+
 class Dice {
  public:
   explicit Dice(uint64_t seed) : bits_(seed) {}
@@ -107,7 +113,7 @@ class Nodes {
   void deposit(const std::vector<Deposit>& deposits, bool on_border) {
     for (const Deposit& one : deposits) {
       if ((near({{one.position, one.position}}).size() > 1) != on_border) continue;
-      sets[layout_.owner(one.position)].deposit({&one, 1});
+      make(sets[layout_.owner(one.position)], one);
     }
   }
 
@@ -194,7 +200,7 @@ TEST(GridSet, RefusesDamagedFrames) {
   layout.tree.set(layout.tree.split(BoxTree::root, 0, 4), 1);
   GridSet sender(model, layout, 1), receiver(model, layout, 0);
   const Deposit deposit{0, {3.9, 1, 1}, 1, 0};
-  sender.deposit({&deposit, 1});
+  make(sender, deposit);
   Bytes frame;
   sender.write_for(0, frame);
 
