@@ -7,6 +7,8 @@ constexpr Duration look_period = 1s;
 constexpr Duration time_for_holders = 10s;
 /// A client that is waiting asks again well within this, even across a change of its connection.
 constexpr Duration time_of_urgency = 20s;
+/// For an epoch to begin. It outlasts the pauses between attempts.
+constexpr Duration longest_wait = 10s;
 constexpr Duration pause_after_obstacle = 30s;
 
 }  // namespace
@@ -76,6 +78,7 @@ void Historian::look_for_losses() {
           known.try_emplace(listed.blob(), Loss{now + time_for_holders}).first->second;
       if (draft_ || loss.hopeless || now < loss.due || !may_work_on(run.id())) continue;
       draft_.emplace(run, chapter);
+      unhindered_ = now;
       const bool leads_there = waypoint_ && waypoint_->manifest.id.run == run.id() &&
                                draft_->can_follow(waypoint_->manifest.id.step);
       if (!leads_there) set_waypoint(std::nullopt);
@@ -94,7 +97,9 @@ void Historian::launch(const RunRecord& run) {
   RunRecord replay = draft_->as_run(run);
   Launcher::Verdict verdict = launcher_.consider(replay, waypoint_ ? &*waypoint_ : nullptr, true);
   if (!verdict.fatal.empty()) return put_off(verdict.fatal, false);
-  if (!verdict.waiting.empty()) return put_off(verdict.waiting, false);
+  const Duration now = services_.loop.now();
+  if (verdict.waiting.empty()) unhindered_ = now;
+  if (now - unhindered_ > longest_wait) return put_off(verdict.waiting, false);
   if (!verdict.launch) return;
   nodes_ = std::move(verdict.nodes);
   custodian_.hold_for_replay(run.id(), waypoint_ ? std::optional(waypoint_->manifest.id) : std::nullopt);
@@ -203,6 +208,7 @@ void Historian::put_off(const std::string& obstacle, bool hopeless) {
 void Historian::end_epoch() {
   roster_.end_epoch(epoch_number_);
   epoch_.reset();
+  unhindered_ = services_.loop.now();
   changed_();
 }
 

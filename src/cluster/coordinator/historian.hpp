@@ -79,6 +79,7 @@ class Historian {
   uint64_t epoch_number_ = 0;
   Enrolments nodes_;
   std::string fatal_;
+  Duration unhindered_{};  ///< when the draft last had nothing to wait for
   StallWatch stall_watch_;
   Vault::JobPtr storing_;
   std::optional<SaveResult> stored_;
