@@ -44,6 +44,8 @@ told us nothing.)
 
 ## The allocator mattered more than the layout
 
+(Smaller arrays have since moved to huge pages: [memory.md](memory.md).)
+
 `spheres` with 2 million agents needs 272 bytes each, plus rims. Peak resident memory was:
 
 | Allocator | Bytes an agent |

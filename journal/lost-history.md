@@ -27,5 +27,8 @@ client is told that in place of waiting.
 **When.** A run does not need its history, so it carries on. The replay takes an idle cluster, or the moment after an
 announcement if a client is waiting for the chapter. It is dropped if the chapter turns up.
 
+**The price** is that the text of every recovery stays in the record, which holds 1 MB after compression. A run with many
+tens of thousands of recoveries could fill it, and would then stop with its last saved step intact. We have not tested that.
+
 **What the tests found.** A failed repair renewed the coordinator's belief in the copies that it had just failed to read,
 so the loss was never seen ([bugs.md](bugs.md)). That applied to pieces of saves too.
