@@ -41,6 +41,32 @@ class WindowTest {
   Lanes centre_, period_, half_;
 };
 
+/// Prefetches tables of rows a fixed way ahead of their reader, from one table on to the next.
+class Scout {
+ public:
+  explicit Scout(std::span<const ByteView> tables) : tables_(tables) {
+    
+    for (size_t done = 0; done < lead_bytes; done += 64) advance(64);
+  }
+
+  void advance(size_t bytes) {
+    if (at_ >= end_) [[unlikely]] {
+      if (tables_.empty()) return;
+      at_ = reinterpret_cast<uintptr_t>(tables_.front().data());
+      end_ = at_ + tables_.front().size();
+      tables_ = tables_.subspan(1);
+    }
+    detail::prefetch(nullptr, at_, 128);
+    at_ += bytes;
+  }
+
+ private:
+ static constexpr size_t lead_bytes = 8192;
+
+ std::span<const ByteView> tables_;
+  uintptr_t at_ = 0, end_ = 0;
+};
+
 }  // namespace
 
 Surroundings::Surroundings(const Model& model, const Kernels& kernels)
@@ -110,15 +136,16 @@ void Surroundings::copy_own(uint32_t k, Box& occupied) {
 }
 
 // Whether a row is taken cannot be predicted, so no branch depends on it.
-void Surroundings::add_ghosts(Kind& kind, const RowFormat& row_format, ByteView rows,
-                              const Window* gathered_before) {
+void Surroundings::add_ghosts(Kind& kind, const RowFormat& row_format, const Window* gathered_before) {
   const RowFormat format = row_format;  // copies that the stores below cannot alias
   const WindowTest window(kind.window);
-  Point* const points = kind.points.end();
   const std::byte** const taken = taken_rows_.data();
+  Scout scout(kind.tables);
+  for (const ByteView rows : kind.tables) {
+  Point* const points = kind.points.end();
   size_t count = 0;
   for (const std::byte* row = rows.data(); row != rows.data() + rows.size(); row += format.ghost_bytes) {
-    detail::prefetch(row, 1024, 128);
+    scout.advance(format.ghost_bytes);
     Lanes at;
     format.read_ghost_position(row, at);
     std::memcpy(points + count, &at, sizeof at);
@@ -135,6 +162,7 @@ void Surroundings::add_ghosts(Kind& kind, const RowFormat& row_format, ByteView 
       copy(visible + i * format.visible_bytes, taken[i] + format.visible_at);
     }
   });
+  }
 }
 
 void Surroundings::gather(uint32_t k, double reach) {
@@ -149,13 +177,7 @@ void Surroundings::gather(uint32_t k, double reach) {
   const Window before = std::exchange(kind.window, occupied_.widened(reach + domain_.slack()));
   kind.reach = reach;
   kind.has_table = false;
-  detail::with_simd(kernels_.simd, [&] {
-    for (size_t i = 0; i < kind.tables.size(); ++i) {
-      if (i + 1 < kind.tables.size())
-        detail::prefetch(kind.tables[i + 1].data(), 0, std::min<size_t>(kind.tables[i + 1].size(), 1024));
-      add_ghosts(kind, own.format, kind.tables[i], first ? nullptr : &before);
-    }
-  });
+  detail::with_simd(kernels_.simd, [&] { add_ghosts(kind, own.format, first ? nullptr : &before); });
   const Point* points = kind.points.data();
   kind.crowd = {kind.ids.data(),   &points->x,          &points->y,
                 &points->z,        kind.visible.data(), sizeof(Point) / sizeof(double),

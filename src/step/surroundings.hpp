@@ -67,7 +67,7 @@ class Surroundings {
 
   void copy_own(uint32_t kind, Box& occupied);
   void gather(uint32_t kind, double reach);
-  void add_ghosts(Kind& kind, const RowFormat& format, ByteView rows, const Window* gathered_before);
+  void add_ghosts(Kind& kind, const RowFormat& format, const Window* gathered_before);
   static const CellIndex& remember(Kind& kind, double range, const CellIndex& index);
   std::span<const uint32_t> candidates(const CellIndex& cells, const Point& here, double range);
   uint32_t place_of(uint32_t kind, Id id, uint32_t guess, const Point& here);
