@@ -27,8 +27,9 @@ class Caller:
         patience = [] if "--timeout" in argv else ["--timeout", GIVE_UP_S]
         return self.call(client, run, [*argv, *connection, *patience], self._place(client, via), **limits)
 
-    def call(self, client, run, argv, prefix=(), seconds=LONGEST_CALL_S, until=None):
-        """The command is killed after `seconds`, or when the threading.Event `until` is set."""
+    def call(self, client, run, argv, prefix=(), seconds=LONGEST_CALL_S, until=None, enough=None):
+        """The command is killed after `seconds`, when the threading.Event `until` is set, or when it has
+        printed an event for which `enough` is true."""
         call = Call(next(self._ids), client, run, [str(word) for word in argv])
         self.writer.add("call", id=call.id, client=client, run=run, argv=call.argv)
         with tempfile.TemporaryFile("w+", errors="replace") as errors:
@@ -40,6 +41,8 @@ class Caller:
             deadline = time.monotonic() + seconds
             while reader.is_alive() and time.monotonic() < deadline and not (until and until.is_set()):
                 reader.join(0.1)
+                if enough and any(enough(event) for _, event in call.lines):
+                    break
             cut_short = reader.is_alive()
             if cut_short:
                 process.kill()

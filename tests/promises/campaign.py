@@ -18,7 +18,8 @@ from clients import Stalled
 from driver import Driver
 from record import Writer
 from recorder import Recorder
-from workloads import OWN_MODELS, workloads
+from storage_driver import StorageDriver
+from workloads import OWN_MODELS, long_histories, workloads
 
 MACHINES = 5
 DYING_WITH_US = ["setpriv", "--pdeathsig", "KILL"]
@@ -43,17 +44,18 @@ def strike_cluster(options):
         return cluster[addresses.index(via)].inside if client in CLIENTS_ON_MACHINES else []
 
     caller = Caller(options.halo, folder / "cluster.toml", Writer(folder / "record.jsonl"), place)
-    load = workloads(options.seed, options.size, options.out)
+    load = (long_histories if options.storage else workloads)(options.seed, options.size, options.out)
     turn = options.seed % len(load)
     recorder = Recorder(caller, addresses, load[turn:] + load[:turn], scratch, options.patience)
     enough = threading.Event()
     clients = threading.Thread(target=recorder.record, args=(f"seed-{options.seed}", enough), daemon=True)
     clients.start()
-    driver = Driver(cluster, recorder, Random(options.seed))
+    driver = (StorageDriver if options.storage else Driver)(cluster, recorder, Random(options.seed))
     try:
         driver.strike(options.faults)
     except Stalled as stall:
         caller.writer.add("stall", waited_for=str(stall))
+    finally:
         driver.mend()
     enough.set()
     clients.join()
@@ -88,6 +90,7 @@ def main():
     )
     parser.add_argument("--size", type=float, default=0.5, help="about this many ten thousand agents")
     parser.add_argument("--patience", type=float, default=120, help="seconds without a saved step: a stall")
+    parser.add_argument("--storage", action="store_true", help="also hang disks, and destroy histories")
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
     return strike_cluster(options) if options.inside else strike_clusters(options)

@@ -23,6 +23,7 @@ class Run:
         self.first_steps = workload.steps - self.random.choice([0, 100])  # the rest is an extension
         self.number = None
         self.over = threading.Event()
+        self.is_wanted = threading.Lock()  # held by whoever needs the run not to be forgotten
 
     def conduct(self):
         """Submits the run, brings it to its end, and reads it back."""

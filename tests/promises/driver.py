@@ -34,10 +34,13 @@ class Driver:
             for machine in self.machines:
                 if not machine.disk.backup.exists() or self.random.random() < 0.3:
                     self.back_up(machine)
-            twice = [self.one, self.one, self.several, self.blackout, self.stutter]
-            self.draw(*twice, *twice, self.split, self.outvote)()
+            self.draw(*self.episodes())()
             self.mend()
             self.await_health()
+
+    def episodes(self):
+        twice = [self.one, self.one, self.several, self.blackout, self.stutter]
+        return [*twice, *twice, self.split, self.outvote]
 
     def draw(self, *choices):
         """As from a shuffled deck, so that a short campaign meets many of them."""
@@ -148,7 +151,7 @@ class Driver:
     def hit(self, fault, aim, victims, victim=None):
         drawn, prefers_coordinator = self.random.choice(self.machines), self.random.random() < 0.3
         if prefers_coordinator:
-            drawn = next((m for m in self.machines if m.address == self.lookout.status["coordinator"]), drawn)
+            drawn = self.coordinator() or drawn
         if fault is faults.kill_etcd and not drawn.children():
             drawn = next((machine for machine in self.machines if machine.children()), drawn)
         victim = victim or drawn
@@ -194,6 +197,7 @@ class Driver:
         self.caller.writer.add("mended")
         for machine in self.machines:
             machine.reconnect()
+            machine.disk.thaw()
             machine.disk.make_room()
             machine.send(signal.SIGCONT)
         self.note_crashes()
@@ -233,6 +237,9 @@ class Driver:
 
     def submitted_runs(self):
         return [run for run in self.recorder.runs if run.number]
+
+    def coordinator(self):
+        return next((m for m in self.machines if m.address == self.lookout.status["coordinator"]), None)
 
     def others(self, victim):
         return [machine for machine in self.machines if machine is not victim]

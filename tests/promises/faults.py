@@ -57,6 +57,10 @@ def full_disk(victim, others, random):
     victim.disk.fill()
 
 
+def hung_disk(victim, others, random):
+    victim.disk.freeze()
+
+
 def empty_disk(victim, others, random):
     victim.kill()
     victim.disk.wipe()

@@ -27,6 +27,11 @@ class Lookout:
                 self._counts[event["event"]] += 1
             self._changed.notify_all()
 
+    def latest(self, run):
+        """The last saved step that any client has heard of."""
+        with self._changed:
+            return self._latest[run]
+
     def wait_for(self, news, seconds, times=1):
         """`news` is saved, recovery or submitted. Returns whether it came."""
         with self._changed:

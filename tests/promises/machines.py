@@ -32,6 +32,7 @@ def make_switch(scratch):
 class Disk:
     def __init__(self, folder):
         self.folder, self.image, self.backup = folder, folder.with_suffix(".ext4"), folder.with_suffix(".old")
+        self._is_frozen = False
         folder.mkdir()
         self._format()
 
@@ -53,6 +54,16 @@ class Disk:
     def restore_power(self):
         run("umount", self.folder)
         self._mount()
+
+    def freeze(self):
+        """Whoever writes to it then blocks, and cannot even be killed, until thaw()."""
+        run("fsfreeze", "--freeze", self.folder)
+        self._is_frozen = True
+
+    def thaw(self):
+        if self._is_frozen:
+            run("fsfreeze", "--unfreeze", self.folder)
+            self._is_frozen = False
 
     def wipe(self):
         run("umount", self.folder)

@@ -3,6 +3,7 @@
 docs/promises.md lists them beside the promises.
 """
 
+import re
 from collections import defaultdict
 
 import parade
@@ -124,6 +125,35 @@ def in_order_without_gap_or_repeat(history):
             previous = max((step for step in sequence if step < event["step"]), default=0)
             if [row["step"] for row in event["ledger"]] != list(range(previous + 1, event["step"] + 1)):
                 yield f"{call}: the ledger of step {event['step']} does not run on from step {previous}"
+
+
+@check
+def history_is_told_as_before(history):
+    """Also what the reference cannot know: each step's copies and machines, and the recoveries between."""
+    told = {}
+    for call, event in history.saves:
+        if event != (first := told.setdefault((call.run, event["step"]), event)):
+            changed = [key for key in first | event if first.get(key) != event.get(key)]
+            yield f"{call}: step {event['step']} differs in {changed} from what another was told"
+    tellings = defaultdict(list)
+    for call in history.watches:
+        if call.option("--from") is None:
+            events = call.events("saved", "recovery")
+            tellings[call.run, "watch"].append([e["step"] if e["event"] == "saved" else e for e in events])
+    for export in history.record.entries["observables"]:
+        tellings[export["run"], "export"].append(export["rows"])
+    for (run, verb), stories in tellings.items():
+        longest = max(stories, key=len)
+        for story in stories:
+            if differences := [pair for pair in zip(story, longest, strict=False) if pair[0] != pair[1]]:
+                yield f"{run}: one {verb} has {differences[0][0]} where another has {differences[0][1]}"
+
+
+@check
+def lost_history_is_waited_for(history):
+    for call in history.record.calls_of("watch", "export", "archive"):
+        if call.code and re.search(r"no sound copy.*-[1-9]\d*-\w+\.blob", call.stderr):
+            yield f"{call}: gave up, saying {call.stderr}"
 
 
 @check

@@ -8,6 +8,7 @@
     fault    what the fault driver did         disks    what the disks held after a power cut
     mended   it ended all faults               crash    a node ended by itself
     whole    it found the cluster repaired
+    observables  a checksum of each row of such an export
     stall    something was waited for in vain  end      the recording is complete
 
 A call is written before it starts and a line after it is read, so if one entry comes before a call, it

@@ -2,7 +2,7 @@
 """Loads a running cluster with runs and clients, and records all that they send and get back.
 
 Faults may be injected by any other means meanwhile. Then give the record to checker.py. Only Python's
-standard library is needed, and the two models of models/, built with `halo compile`.
+standard library is needed, and the models of models/, built with `halo compile`.
 """
 
 import argparse
@@ -17,7 +17,7 @@ from caller import Caller
 from clients import Run, Stalled
 from record import Writer
 from stranger import Stranger
-from workloads import workloads
+from workloads import long_histories, workloads
 
 RUNS_KEPT = 2  # an older one is read back once more, and forgotten
 
@@ -57,8 +57,9 @@ class Recorder:
         run.conduct()
         intruder.join()
         if len(self.runs) > RUNS_KEPT:
-            self.runs[0].read_back()
-            self.runs.pop(0).forget()
+            with self.runs[0].is_wanted:
+                self.runs[0].read_back()
+                self.runs.pop(0).forget()
 
     def compute_references(self):
         for workload in self.load:
@@ -77,7 +78,7 @@ def main():
     parser.add_argument("nodes", nargs="+", metavar="HOST:PORT", help="the nodes through which clients go")
     parser.add_argument("--halo", required=True, help="the program")
     parser.add_argument("--cluster", required=True, type=Path, help="the cluster file")
-    parser.add_argument("--plugins", required=True, type=Path, help="holds opinions.so and parade.so")
+    parser.add_argument("--plugins", required=True, type=Path, help="holds a plug-in for each of models/")
     parser.add_argument("--out", required=True, type=Path, help="a new folder, for record.jsonl")
     parser.add_argument("--seconds", required=True, type=float, help="the run that is then going is the last")
     parser.add_argument("--seed", type=int, default=1)
@@ -89,6 +90,7 @@ def main():
     options.out.mkdir(parents=True)
     caller = Caller(options.halo, options.cluster, Writer(options.out / "record.jsonl"))
     load = workloads(options.seed, options.size, options.plugins)
+    load += long_histories(options.seed, options.size, options.plugins)
     enough = threading.Event()
     drains = (caller, options.nodes, options.drains, options.seconds, Random(options.seed))
     for thread in (

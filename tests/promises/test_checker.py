@@ -31,7 +31,7 @@ def verified(step):
 
 
 def sound_story():
-    """Calls are [client, argv, events, exit code], one after another. The rest are entries."""
+    """Calls are [client, argv, events, exit code], and perhaps stderr. The rest are entries."""
     submitted = {"event": "submitted", "run": 7}
     done = state("done", 6, updates=6 * AGENTS)
     listed = {"definition": {"name": RUN}, "saved_step": "6", "agents": AGENTS, "digest": done["digest"]}
@@ -45,6 +45,9 @@ def sound_story():
         "submit": ["operator", ["submit"], [submitted], 0],
         "fault": {"victims": 1},
         "watch": ["auditor", ["watch", "--json"], [saved(2), progress, recovery, saved(4)], None],
+        "retold": ["archivist", ["watch"], [saved(2), dict(recovery)], None],
+        "observables": {"run": RUN, "rows": [11, 12]},
+        "observables again": {"kind": "observables", "run": RUN, "rows": [11, 12, 13]},
         "whole": {},
         "repeat": ["repeater", ["submit"], [submitted], 0],
         "rewatch": ["steady watcher", ["watch", "--from", "5"], [saved(6), done], 0],
@@ -65,16 +68,18 @@ def broken_checks(story):
         if isinstance(part, dict):
             entries.append({"kind": name, **part})
             continue
-        client, argv, events, code = part
+        client, argv, events, code, *said = part
         run = "parade" if client == "reference" else RUN
         entries.append({"kind": "call", "id": name, "client": client, "run": run, "argv": argv})
         entries += [{"kind": "line", "id": name, "event": event} for event in events]
-        entries.append({"kind": "exit", "id": name, "code": code, "stderr": "why" if code else ""})
+        stderr = said[0] if said else "why" if code else ""
+        entries.append({"kind": "exit", "id": name, "code": code, "stderr": stderr})
     return set(violations(History(Record({"t": time, **entry} for time, entry in enumerate(entries)))))
 
 
 REMOVE = object()
 EVENTS, CODE = 2, 3
+NO_CHAPTER = "no sound copy is left of vault/7/4-1-c0ffee.blob"
 STALE = {"definition": {"name": RUN}, "saved_step": "4", "agents": AGENTS, "digest": saved(4)["digest"]}
 
 # The check that must fail, where in the story to write, and what.
@@ -98,6 +103,11 @@ DOCTORINGS = [
     ("in_order_without_gap_or_repeat", ("rewatch", 1, 2), "3"),
     ("in_order_without_gap_or_repeat", ("rewatch", 1, 2), "7"),
     ("in_order_without_gap_or_repeat", ("watch", EVENTS, 3), state("saved", 4, 3, copies=2, machines=2)),
+    ("history_is_told_as_before", ("retold", EVENTS, 0, "copies"), 3),
+    ("history_is_told_as_before", ("retold", EVENTS, 1), saved(4)),
+    ("history_is_told_as_before", ("retold", EVENTS, 1, "reason"), "another"),
+    ("history_is_told_as_before", ("observables", "rows", 1), 21),
+    ("lost_history_is_waited_for", ("archive",), ["archivist", ["archive"], [], 1, NO_CHAPTER]),
     ("every_due_step_is_announced", ("watch", EVENTS, 3), REMOVE),
     ("progress_carries_no_results", ("watch", EVENTS, 1, "agents"), AGENTS),
     ("no_answer_is_stale", ("status", EVENTS, 0, "runs", 0), STALE),

@@ -37,6 +37,10 @@ def workloads(seed, size, plugins):
     ]
 
 
+def long_histories(seed, size, plugins):
+    return [Workload("chronicle", {"side": round(20 * size ** (1 / 3))}, 600, seed, plugins)]
+
+
 def draw_options(workload, random):
     """Options of `halo submit` that must not change the result."""
     options = {

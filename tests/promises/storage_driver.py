@@ -1,0 +1,132 @@
+"""Adds two episodes to the driver's: a disk that hangs, and a history that loses every copy.
+
+It is meant for runs whose histories have many chapters.
+"""
+
+import tempfile
+import time
+import zlib
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+
+import faults
+from driver import AIMS, Driver
+from machines import flip_a_bit
+
+COPIES_OF_A_CHAPTER = 3
+HANG_IS_NOTICED_S = 40
+LOSS_IS_NOTICED_S = 10
+
+
+class StorageDriver(Driver):
+    def episodes(self):
+        usual = [self.one, self.several, self.blackout]
+        return [*usual, self.hang_a_disk, self.lose_history, self.lose_history, self.lose_history]
+
+    def hang_a_disk(self):
+        """Every write to it blocks, etcd's too. The run must go on meanwhile, and then without it."""
+        victim = self.hit(faults.hung_disk, self.draw(*AIMS), 1)
+        if self.draw(True, False):
+            time.sleep(self.random.uniform(0, HANG_IS_NOTICED_S))
+        else:
+            self.await_progress(f"while the disk of {victim.name} hangs")
+
+    def lose_history(self):
+        """Of the newest run that has chapters, or of the one before, which has ended."""
+        if not (runs := [run for run in self.submitted_runs()[-2:] if self.chapters(run)]):
+            return
+        run = self.random.choice(runs)
+        with run.is_wanted:
+            if run not in self.recorder.runs:
+                return
+            lost = self.choose_chapters(run)
+            self.await_copies(run, lost, "before any was lost")
+            last_step = self.lookout.latest(run.name)
+            self.read_history(run, last_step, "watch")
+            self.read_history(run, last_step, "export")
+            self.destroy(run, lost)
+            with ThreadPoolExecutor() as pool:
+                reading = pool.submit(self.read_history, run, last_step, self.draw(*READERS))
+                self.disturb_the_recomputing()
+                reading.result()
+            self.mend()
+            self.read_history(run, last_step, "watch")
+            self.read_history(run, last_step, "export")
+            self.await_copies(run, lost, "after every copy was lost")
+
+    def chapters(self, run):
+        """For the hash in each chapter's name, its files on each machine. Epoch 0 holds the model."""
+        found = defaultdict(lambda: defaultdict(list))
+        for machine in self.machines:
+            for path in machine.disk.files(f"vault/{run.number:016x}"):
+                if path.suffix == ".blob" and path.stem.split("-")[1] != "0":
+                    found[path.stem.split("-")[2]][machine].append(path)
+        return found
+
+    def choose_chapters(self, run):
+        """Among those of announced steps: a later one may belong to a save that never counts."""
+        announced = self.lookout.latest(run.name)
+        names = [
+            name
+            for name, holders in sorted(self.chapters(run).items())
+            if all(int(path.stem.split("-")[0]) <= announced for paths in holders.values() for path in paths)
+        ]
+        return self.random.sample(names, min(len(names), self.draw(1, 2, len(names))))
+
+    def await_copies(self, run, names, when):
+        self.insist(
+            lambda: all(len(self.chapters(run)[name]) >= COPIES_OF_A_CHAPTER for name in names),
+            f"three copies of the chapters {names} of {run.name}, {when}",
+        )
+
+    def destroy(self, run, names):
+        self.note("lost_history", "any time", self.machines, 1)
+        chapters, harm = self.chapters(run), self.draw("delete", "delete", "damage", "either")
+        for path in [path for name in names for paths in chapters[name].values() for path in paths]:
+            if harm == "delete" or (harm == "either" and self.random.random() < 0.5):
+                path.unlink(missing_ok=True)
+            else:
+                flip_a_bit(path, self.random)
+
+    def disturb_the_recomputing(self):
+        """A coordinator that is replaced also forgets the chapters that it had in memory."""
+        disturbance = self.draw("none", "the coordinator", "any machine", "a power cut")
+        if disturbance == "the coordinator":
+            self.hit(faults.kill, "the same moment", 1, self.coordinator())
+            return
+        self.lookout.wait_for("recovery", self.random.uniform(0, LOSS_IS_NOTICED_S))
+        if disturbance == "any machine":
+            self.hit(self.draw(faults.kill, faults.pause, faults.cut_off), "the same moment", 1)
+        elif disturbance == "a power cut":
+            self.cut_power_everywhere("any time")
+            self.mend()
+
+    def read_history(self, run, last_step, how):
+        self.insist(lambda: READERS[how](run, last_step), f"the history of {run.name}, by `halo {how}`")
+
+
+def watch_up_to(run, last_step):
+    call = run.ask("archivist", "watch", "--json", enough=lambda event: has_reached(event, last_step))
+    return any(has_reached(event, last_step) for _, event in call.lines)
+
+
+def has_reached(event, step):
+    return event.get("event") == "saved" and event["step"] >= step
+
+
+def export_observables(run, _):
+    path = run.folder / "observables.csv"
+    call = run.ask("archivist", "export", "--format", "observables", "--out", path)
+    if call.code == 0:
+        rows = [zlib.crc32(row) for row in path.read_bytes().splitlines()]
+        run.caller.writer.add("observables", run=run.name, rows=rows)
+    path.unlink(missing_ok=True)
+    return call.code == 0
+
+
+def archive(run, _):
+    with tempfile.TemporaryDirectory(dir=run.folder) as folder:
+        return run.ask("archivist", "archive", "--out", f"{folder}/archive").code == 0
+
+
+READERS = {"watch": watch_up_to, "export": export_observables, "archive": archive}
