@@ -16,6 +16,9 @@ constexpr Duration time_to_recover = 3min;
 constexpr Duration time_to_hear = 5s;
 /// The faults may have left fewer machines, and each then has more to do.
 constexpr int most_slowdown = 2;
+/// However slow its usual pace, a run that takes longer than this must save a step in every minute.
+constexpr Duration time_before_overtime = 20min;
+constexpr Duration longest_gap_in_overtime = 1min;
 
 /// The nodes log whatever unusual they do, so their logs tell which rare paths were reached.
 class LogTap final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
@@ -85,12 +88,25 @@ class Play {
   /// The usual pace costs a second run, so it is measured only if the slack is not enough.
   void expect_end(const char* when, Duration slack, Duration UsualPace::*part) {
     const auto finished = [&] { return users_.are_satisfied(); };
+    const Duration start = cluster_.world.now();
     if (run_until(finished, slack)) return;
     if (!usual_) usual_ = measure_usual_pace(scenario_, truth_, findings_);
     const Duration usual = *usual_.*part;
-    findings_.expect(run_until(finished, most_slowdown * usual),
-                     "{}, the run did not finish in {:.0f} s; with no faults it takes {:.0f} s", when,
-                     seconds_of(slack + most_slowdown * usual), seconds_of(usual));
+    const Duration limit = slack + most_slowdown * usual;
+    const auto elapsed = [&] { return cluster_.world.now() - start; };
+    while (!finished() && findings_.violation.empty() && elapsed() < limit) {
+      const size_t saved_before = users_.saved_steps();
+      run_until(finished, std::min(longest_gap_in_overtime, limit - elapsed()));
+      if (finished() || elapsed() < time_before_overtime || may_be_recomputing_history()) continue;
+      findings_.count("a run goes into overtime");
+      findings_.expect(users_.saved_steps() > saved_before, "{}, the run stalled in overtime", when);
+    }
+    findings_.expect(finished(), "{}, the run did not finish in {:.0f} s; with no faults it takes {:.0f} s",
+                     when, seconds_of(limit), seconds_of(usual));
+  }
+
+  bool may_be_recomputing_history() const {
+    return scenario_.loses_saves && !cluster_.auditor.chapters().empty();
   }
 
   void expect_sound_disks() {

@@ -23,6 +23,7 @@ class Users {
   void drain(const sim::Machine& machine);
   /// As `halo cluster recover` does.
   void declare_gone(const sim::Machine& machine);
+  size_t saved_steps() const { return history_.size(); }
   size_t drains() const { return drains_; }
 
   /// Reads every copy of all that is kept back through a new client, and compares the digests.
