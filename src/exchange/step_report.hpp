@@ -1,6 +1,7 @@
 // What a node tells of each step: its counts for the ledger, and where its time and bytes went.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "agents/observations.hpp"
@@ -17,6 +18,13 @@ struct StepTimes {
   double total = 0;      ///< since the last report
   /// The part of the first two in which the compute thread was off its core: with one core, the network's.
   double interrupted = 0;
+
+  /// Sets the total, and counts as waiting what nothing else explains.
+  void close(double elapsed_seconds) {
+    const double busy = compute + codec + hand_over + capture;
+    total = std::max(busy, elapsed_seconds);
+    waiting = total - busy;
+  }
 };
 
 /// One node's account of reaching one state. The first state of an epoch has one too, with only `agents`.

@@ -3,31 +3,11 @@
 #include <algorithm>
 #include <atomic>
 #include <cmath>
-#include <set>
 
 #include "exchange/arrivals.hpp"
 #include "exchange/halo.hpp"
 
 namespace halo {
-namespace {
-
-/// Call it in a catch block.
-Stepper::Failure current_failure() {
-  using Cause = Stepper::Failure::Cause;
-  try {
-    throw;
-  } catch (const Corrupt& error) {
-    return {Cause::frame, error.what()};
-  } catch (const std::bad_alloc&) {
-    return {Cause::memory, "a node ran out of memory"};
-  } catch (const std::exception& error) {
-    return {Cause::model, error.what()};
-  } catch (...) {
-    return {Cause::model, "the model threw something that is not a std::exception"};
-  }
-}
-
-}  // namespace
 
 // The region and its halo are touched only by jobs on the compute thread, which run in the order given.
 // All else belongs to the loop. Jobs keep this alive, so the Stepper can go at any time.
@@ -85,10 +65,7 @@ class Stepper::Rounds : public std::enable_shared_from_this<Rounds> {
   }
 
   void follow(const Plan& plan) {
-    through_step_ = std::max(through_step_, plan.through_step);
-    captures_.insert(plan.captures.begin(), plan.captures.end());
-    surveys_.insert(plan.surveys.begin(), plan.surveys.end());
-    for (const Plan::LayoutChange& change : plan.layouts) layouts_[change.step] = change.layout;
+    agenda_.add(plan);
     loop_.after({}, [self = shared_from_this()] { self->guarded([&] { self->advance(); }); });
   }
 
@@ -99,7 +76,7 @@ class Stepper::Rounds : public std::enable_shared_from_this<Rounds> {
     });
   }
 
-  uint64_t working_on() const { return step_; }
+  uint64_t working_on() const { return step_ + (stepping_ahead_ ? 1 : 0); }
 
   std::vector<NodeIndex> waiting_for() {
     return arrivals_ ? arrivals_->waiting_for(links_) : std::vector<NodeIndex>();
@@ -113,7 +90,7 @@ class Stepper::Rounds : public std::enable_shared_from_this<Rounds> {
     try {
       if (!stopped_) action();
     } catch (const Corrupt&) {
-      fail(current_failure());
+      fail(Failure::current());
     }
   }
 
@@ -138,7 +115,7 @@ class Stepper::Rounds : public std::enable_shared_from_this<Rounds> {
         job();
       } catch (...) {
         region_.abandon();
-        outcome->failure = current_failure();
+        outcome->failure = Failure::current();
       }
       outcome->processor_seconds = seconds_of(loop_.thread_time() - used);
       outcome->seconds = settings_.clock_seconds() - began;
@@ -156,7 +133,7 @@ class Stepper::Rounds : public std::enable_shared_from_this<Rounds> {
   }
 
   void advance() {
-    if (resting_ && step_ < through_step_) take_step();
+    if (resting_ && step_ < agenda_.through_step) take_step();
     if (!arrivals_) return;
     if (round_ == Round::hand_over) {
       for (Bytes& piece : links_.take_pieces(step_)) load(std::move(piece), sizeof(FrameHeader), {});
@@ -164,6 +141,7 @@ class Stepper::Rounds : public std::enable_shared_from_this<Rounds> {
     report_.halo_bytes_sent += arrivals_->advance(links_);
     if (!arrivals_->complete(links_)) return;
     arrivals_.reset();
+    frames_are_in_ = true;
     if (round_ == Round::hand_over) {
       links_.take(round_, step_);
       introduce(Round::reintroduce);
@@ -189,6 +167,7 @@ class Stepper::Rounds : public std::enable_shared_from_this<Rounds> {
   void take_step() {
     resting_ = false;
     round_ = Round::step;
+    frames_are_in_ = false;
     ++step_;
     struct Border {
       Frames frames;
@@ -204,10 +183,19 @@ class Stepper::Rounds : public std::enable_shared_from_this<Rounds> {
           }
         },
         [this, border] { send_and_await(std::move(border->frames), std::move(border->forwarder)); });
-    run(&StepTimes::compute, [this] { region_.step_interior(); });
-    if (const auto next = captures_.lower_bound(step_); next != captures_.end()) {
+    run(&StepTimes::compute,
+        [this, ahead = !peers_.empty() && !agenda_.needs_whole_state(step_)] { step_interior(ahead); });
+    if (const auto next = agenda_.captures.lower_bound(step_); next != agenda_.captures.end()) {
       run(&StepTimes::capture, [this, steps = *next - step_ + 1] { region_.prepare_capture(steps); });
     }
+  }
+
+  /// On the compute thread.
+  void step_interior(bool and_ahead) {
+    region_.step_interior();
+    stepping_ahead_ = and_ahead;
+    if (and_ahead) region_.step_ahead([this] { return frames_are_in_.load(); });
+    stepping_ahead_ = false;
   }
 
   void send_and_await(Frames frames, std::optional<Forwarder> forwarder) {
@@ -238,7 +226,7 @@ class Stepper::Rounds : public std::enable_shared_from_this<Rounds> {
         round_ == Round::step ? &StepTimes::compute : &StepTimes::hand_over,
         [this, held] {
           held->tally = halo_->settle(std::move(held->frames), held->forwarded);
-          held->agents = region_.blocks().agents();
+          held->agents = region_.agents();
           held->memory_bytes = region_.memory_bytes();
           held->ghosts_sent = halo_->take_ghosts_sent();
         },
@@ -252,12 +240,9 @@ class Stepper::Rounds : public std::enable_shared_from_this<Rounds> {
   void report(uint64_t agents, uint64_t memory_bytes, Tally tally) {
     StepReport made = std::exchange(report_, {});
     const double now = settings_.clock_seconds();
-    StepTimes& times = made.times;
-    times.compute += settings_.modelled_seconds_per_agent * static_cast<double>(agents) /
-                     static_cast<double>(workers_->threads());
-    const double busy = times.compute + times.codec + times.hand_over + times.capture;
-    times.total = std::max(busy, now - std::exchange(reported_at_, now));
-    times.waiting = times.total - busy;
+    made.times.compute += settings_.modelled_seconds_per_agent * static_cast<double>(agents) /
+                          static_cast<double>(workers_->threads());
+    made.times.close(now - std::exchange(reported_at_, now));
     if (round_ == Round::introduce) made = {};
     made.step = step_;
     made.agents = agents;
@@ -273,19 +258,19 @@ class Stepper::Rounds : public std::enable_shared_from_this<Rounds> {
   /// Does what the plans ask of the state that has been reached.
   void finish_state() {
     const uint64_t step = step_;
-    if (captures_.erase(step) != 0) {
+    if (agenda_.captures.erase(step) != 0) {
       auto parcels = std::make_shared<std::vector<Bytes>>();
       run(
           &StepTimes::capture, [this, parcels] { *parcels = region_.capture(); },
           [this, parcels, step] { hooks_.captured(step, std::move(*parcels)); });
     }
-    if (surveys_.erase(step) != 0) {
+    if (agenda_.surveys.erase(step) != 0) {
       auto loads = std::make_shared<std::vector<BlockLoad>>();
       run(
           &StepTimes::hand_over, [this, loads] { *loads = region_.survey(); },
           [this, loads, step] { hooks_.surveyed(step, std::move(*loads)); });
     }
-    if (auto change = layouts_.extract(step)) return hand_over(std::move(change.mapped()));
+    if (auto change = agenda_.layouts.extract(step)) return hand_over(std::move(change.mapped()));
     resting_ = true;
     advance();
   }
@@ -335,13 +320,11 @@ class Stepper::Rounds : public std::enable_shared_from_this<Rounds> {
   Region region_;
   std::optional<Halo> halo_;
 
-  uint64_t through_step_ = 0;
-  std::set<uint64_t> captures_, surveys_;
-  std::map<uint64_t, std::shared_ptr<const Layout>> layouts_;
-
+  Agenda agenda_;
   bool stopped_ = false;
   bool resting_ = false;  ///< state step_ is whole, and nothing more is to be done with it
   std::atomic<uint64_t> step_ = 0;
+  std::atomic<bool> frames_are_in_ = false, stepping_ahead_ = false;
   Round round_ = Round::introduce;
   std::vector<NodeIndex> peers_;
   std::optional<Arrivals> arrivals_;

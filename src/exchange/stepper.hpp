@@ -2,42 +2,32 @@
 //
 // State s + 1 is reached in these rounds. A round ends when every expected frame has arrived whole.
 //   step        Blocks near other regions are stepped first. Then one frame goes to each peer, even if
-//               empty, with ghosts, migrants, letters and voxels. The other blocks are stepped meanwhile.
+//               empty, with ghosts, migrants, letters and voxels. The other blocks are stepped meanwhile,
+//               and if frames are still missing then, they begin on the step after.
 //   tally       Only if the model declares no longest move. Migrants go straight to their new owners,
 //               and counts go up and down a tree to tell each node how many far senders to wait for.
 //   forward     Only if the model has messages, and only where migrants went: their letters follow them.
 //   hand_over   Only if a new layout starts here. Parcels go from old owners to new.
 //   introduce   Only at the start, and as `reintroduce` after a hand-over. Peers swap their first ghosts.
-// No node can be more than one step ahead of a peer, which bounds every queue. No block is stepped
-// before all frames of the last state are in, so a lost frame can stall a run but not falsify it.
+// No node can be more than one step ahead of a peer, which bounds every queue. No block that a frame can
+// concern is stepped before all frames of the last state are in, so a lost one can stall a run but not
+// falsify it.
 #pragma once
 
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <string>
 #include <vector>
 
 #include "base/workers.hpp"
+#include "exchange/agenda.hpp"
 #include "exchange/codec_choice.hpp"
+#include "exchange/step_failure.hpp"
 #include "exchange/step_report.hpp"
 #include "platform/loop.hpp"
 #include "space/layout.hpp"
 
 namespace halo {
-
-/// How far a node may go, and what it must do on the way. Every node gets the same plans in the same
-/// order. What is to happen at a step is in the first plan that reaches that step.
-struct Plan {
-  struct LayoutChange {
-    uint64_t step = 0;
-    std::shared_ptr<const Layout> layout;  ///< for the same nodes
-  };
-  uint64_t through_step = 0;
-  std::vector<uint64_t> captures;     ///< states to copy out for a save
-  std::vector<LayoutChange> layouts;  ///< adopted after that state has been captured and reported
-  std::vector<uint64_t> surveys;      ///< states at which to tell the blocks' loads
-};
 
 struct StepperSettings {
   uint64_t run = 0;
@@ -53,15 +43,7 @@ struct StepperSettings {
 
 class Stepper {
  public:
-  struct Failure {
-    enum class Cause : uint8_t {
-      model,   ///< would happen again: the run has failed
-      frame,   ///< a peer's frame was damaged or missing: a new epoch will do
-      memory,  ///< an allocation failed
-    };
-    Cause cause = Cause::model;
-    std::string text;
-  };
+  using Failure = StepFailure;
 
   /// All are called on the loop. They may call the stepper, or destroy it.
   struct Hooks {

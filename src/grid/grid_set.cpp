@@ -73,6 +73,7 @@ struct GridSet::Grids {
   void plan_transfers(Peer& peer, uint32_t grid) const;
   void meet_peers(const Layout& layout, NodeIndex self);
   void check_received(const VoxelDeposit& deposit) const;
+  void complete_values(const auto& before_change);
 };
 
 void GridSet::Grids::plan_local_copies(uint32_t grid) {
@@ -260,29 +261,42 @@ void GridSet::read_from(NodeIndex peer, ByteView bytes) {
   }
 }
 
-void GridSet::finish_step() {
-  Grids& all = *grids_;
-  for (const LocalCopy& copy : all.local_copies) {
-    all.scratch.clear();
-    all.patches[copy.grid][copy.owner].write(copy.overlap.owned, all.scratch);
-    all.patches[copy.grid][copy.holder].read(copy.overlap.held, all.scratch.data());
+/// Calls before_change(value) for each voxel that a deposit changes.
+void GridSet::Grids::complete_values(const auto& before_change) {
+  for (const LocalCopy& copy : local_copies) {
+    scratch.clear();
+    patches[copy.grid][copy.owner].write(copy.overlap.owned, scratch);
+    patches[copy.grid][copy.holder].read(copy.overlap.held, scratch.data());
   }
-  // Every holder of a voxel has all of its deposits, and so comes to the same value as its owner.
-  for (const VoxelDeposit& deposit : all.received) all.deposits.add(deposit, false);
-  for (size_t i = 0; i < all.deposits.size(); ++i) {
-    const VoxelDeposit total = all.deposits.total(i);
-    for (GridPatch& patch : all.patches[total.grid]) {
+  for (size_t i = 0; i < deposits.size(); ++i) {
+    const VoxelDeposit total = deposits.total(i);
+    for (GridPatch& patch : patches[total.grid]) {
       if (const std::optional<Voxel> voxel = patch.extent().find(total.voxel)) {
         double& value = patch.newest(*voxel);
+        before_change(value);
         value = (value + total.amount) / (1 + total.uptake);
       }
     }
   }
+  for (std::vector<GridPatch>& some : patches) {
+    for (GridPatch& patch : some) patch.publish();
+  }
+}
+
+void GridSet::preview(const std::function<void()>& read) {
+  std::vector<std::pair<double*, double>> originals;
+  grids_->complete_values([&](double& value) { originals.emplace_back(&value, value); });
+  read();
+  for (const auto& [value, original] : originals) *value = original;
+}
+
+void GridSet::finish_step() {
+  Grids& all = *grids_;
+  // Every holder of a voxel has all of its deposits, and so comes to the same value as its owner.
+  for (const VoxelDeposit& deposit : all.received) all.deposits.add(deposit, false);
+  all.complete_values([](double) {});
   all.received.clear();
   all.deposits.clear();
-  for (std::vector<GridPatch>& patches : all.patches) {
-    for (GridPatch& patch : patches) patch.publish();
-  }
 }
 
 }  // namespace halo

@@ -10,6 +10,7 @@
 // When the set is new, or has been loaded, margins are filled by 3, 4 and 5 with no diffuse().
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -57,6 +58,9 @@ class GridSet {
   void write_for(NodeIndex peer, Bytes& out) const;
   /// Takes exactly what the peer's write_for appended. Throws Corrupt.
   void read_from(NodeIndex peer, ByteView bytes);
+  /// Between this node's last deposit() and its first read_from(). While `read` runs, agents that are farther
+  /// than reach() from all other regions get the values that finish_step() will give. Others get nonsense.
+  void preview(const std::function<void()>& read);
   void finish_step();
 
  private:

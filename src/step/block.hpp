@@ -99,6 +99,7 @@ struct Block {
   std::vector<Mailbox> mailboxes;  ///< sorted by kind and agent
 
   bool border = false;                   ///< what happens here can concern another node
+  bool ahead = false;                    ///< it holds the state after the region's
   std::vector<Rim> near_rims;            ///< of other blocks, within a radius
   std::bitset<Zones::count> read_zones;  ///< those that are in some block's near_rims
   double seconds = 0;                    ///< spent on it since the last survey

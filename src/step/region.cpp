@@ -2,8 +2,7 @@
 #include "step/region.hpp"
 
 #include <algorithm>
-
-#include "step/post.hpp"
+#include <iterator>
 
 namespace halo {
 namespace {
@@ -47,8 +46,8 @@ Region::Region(ModelPtr model, std::shared_ptr<const Layout> layout, Workers& wo
   const Kernels kernels = kernels_for(settings_.simd);
   for (size_t thread = 0; thread < workers.threads(); ++thread) {
     steppers_.push_back(std::make_unique<BlockStepper>(*model_, kernels, settings_.seed));
-    border_outboxes_.emplace_back(*model_, settings_.self);
-    interior_outboxes_.emplace_back(*model_, settings_.self);
+    for (auto* outboxes : {&border_outboxes_, &interior_outboxes_, &ahead_outboxes_})
+      outboxes->emplace_back(*model_, settings_.self);
   }
   blocks_.replan(*layout_);
 }
@@ -66,6 +65,7 @@ void Region::begin_at(uint64_t state) {
   blocks_.distrust_rims();
   blocks_.link(*layout_, state_, workers_);
   for (const auto& block : blocks_.all()) block->seconds = 0;
+  settle_interior();
 }
 
 void Region::step_border(const AfterBlock& after_block) {
@@ -73,18 +73,45 @@ void Region::step_border(const AfterBlock& after_block) {
   grids_->diffuse(workers_);
   grid_seconds_ += settings_.clock_seconds() - began;
   for (Outbox& outbox : border_outboxes_) outbox.route_by(layout_.get());
-  step_blocks(true, border_outboxes_, after_block);
+  for_each_due(true, [&](Block& block, size_t thread) {
+    step_block(block, thread, border_outboxes_[thread], after_block);
+  });
+  for (Outbox& outbox : border_outboxes_) grids_->deposit(outbox.deposits);
 }
 
 void Region::step_interior() {
-  step_blocks(false, interior_outboxes_, [](const Block&) {});
+  if (failure_ahead_) std::rethrow_exception(failure_ahead_);
+  interior_outboxes_.swap(ahead_outboxes_);
+  for_each_due(false,
+               [&](Block& block, size_t thread) { step_block(block, thread, interior_outboxes_[thread]); });
+  if (abandoned_) return;
+  for (Outbox& outbox : interior_outboxes_) grids_->deposit(outbox.deposits);
+  for (const auto& block : blocks_.all()) block->ahead = false;
+  left_ahead_ = 0;
   ++state_;
+  settle_interior();
 }
 
-void Region::step_blocks(bool border, std::vector<Outbox>& outboxes, const AfterBlock& after_block) {
+void Region::step_ahead(const std::function<bool()>& enough) {
+  if (enough() || replan_is_due() || std::ranges::all_of(blocks_.all(), &Block::border)) return;
+  const uint64_t agents = blocks_.agents();
+  grids_->preview([&] {
+    try {
+      for_each_due(false, [&](Block& block, size_t thread) {
+        block.ahead = !enough();
+        if (block.ahead) step_block(block, thread, ahead_outboxes_[thread]);
+      });
+    } catch (...) {
+      failure_ahead_ = std::current_exception();
+    }
+  });
+  left_ahead_ = agents - blocks_.agents();
+}
+
+void Region::for_each_due(bool border, const std::function<void(Block&, size_t)>& step) {
   std::vector<Block*> chosen;
   for (const auto& block : blocks_.all()) {
-    if (block->border == border) chosen.push_back(block.get());
+    if (block->border == border && !block->ahead) chosen.push_back(block.get());
   }
   // The last blocks to start decide how long the other threads idle, so those should be the small ones.
   if (workers_.threads() > 1) {
@@ -92,15 +119,16 @@ void Region::step_blocks(bool border, std::vector<Outbox>& outboxes, const After
                              [](const Block* block) { return std::bit_width(block->agents()); });
   }
   workers_.for_each(chosen.size(), [&](size_t index, size_t thread) {
-    if (abandoned_) return;
-    Block& block = *chosen[index];
-    const double modelled = settings_.modelled_seconds_per_agent * static_cast<double>(block.agents());
-    const double began = settings_.clock_seconds();
-    steppers_[thread]->step(block, state_, *grids_, outboxes[thread]);
-    after_block(block);
-    block.seconds += modelled + settings_.clock_seconds() - began;
+    if (!abandoned_) step(*chosen[index], thread);
   });
-  for (Outbox& outbox : outboxes) grids_->deposit(outbox.deposits);
+}
+
+void Region::step_block(Block& block, size_t thread, Outbox& outbox, const AfterBlock& after_block) {
+  const double modelled = settings_.modelled_seconds_per_agent * static_cast<double>(block.agents());
+  const double began = settings_.clock_seconds();
+  steppers_[thread]->step(block, state_, *grids_, outbox);
+  if (after_block) after_block(block);
+  block.seconds += modelled + settings_.clock_seconds() - began;
 }
 
 void Region::for_each_outbox(const std::function<void(Outbox&)>& visit) {
@@ -108,21 +136,39 @@ void Region::for_each_outbox(const std::function<void(Outbox&)>& visit) {
   std::ranges::for_each(interior_outboxes_, visit);
 }
 
-Tally Region::settle(std::vector<Delivery> deliveries) {
+std::vector<Delivery> Region::own_deliveries() {
+  std::vector<Delivery> deliveries;
   for_each_outbox([&](Outbox& outbox) {
     for_each_delivery(outbox.shipments[settings_.self],
                       [&](const Delivery& own) { deliveries.push_back(own); });
   });
-  deliveries.push_back({Delivery::Type::letters, 0, loaded_letters_});
+  return deliveries;
+}
 
+/// Also gives the border all that it gets from this node.
+void Region::settle_interior() {
+  std::vector<Delivery> deliveries = own_deliveries();
+  deliveries.push_back({Delivery::Type::letters, 0, loaded_letters_});
   take_in_migrants(deliveries);
-  sort_some_blocks();
-  Tally tally{.observations = Observations(model_->world)};
-  tally.letters_dropped = deliver_letters(deliveries);
-  if (state_ % steps_between_replans == 0 || blocks_.overfull()) replan();
+  Array<Departure> departures;
+  for_each_outbox([&](const Outbox& outbox) { departures.append(outbox.departures); });
+  addresses_ = AddressBook(std::move(departures));
+  for (const auto& block : blocks_.all()) block->letters.clear();
+  post_letters(deliveries);
+  loaded_letters_ = {};
+  make_ready(false);
+}
+
+Tally Region::settle(std::vector<Delivery> deliveries) {
+  take_in_migrants(deliveries);
+  post_letters(deliveries);
+  make_ready(true);
+  if (replan_is_due() && std::ranges::none_of(blocks_.all(), &Block::ahead)) replan();
+  std::ranges::copy(own_deliveries(), std::back_inserter(deliveries));
   spread_ghosts(deliveries);
   grids_->finish_step();
 
+  Tally tally{.letters_dropped = letters_dropped_.exchange(0), .observations = Observations(model_->world)};
   for_each_outbox([&](Outbox& outbox) {
     tally.births += outbox.births;
     tally.deaths += outbox.deaths;
@@ -130,24 +176,27 @@ Tally Region::settle(std::vector<Delivery> deliveries) {
     tally.observations.merge(outbox.observations);
     outbox.clear();
   });
-  loaded_letters_ = {};
   return tally;
 }
 
-// Blocks take turns, so that no step is much slower than the rest.
-void Region::sort_some_blocks() {
-  const auto& blocks = blocks_.all();
-  const size_t first = state_ % steps_between_sorts;
-  workers_.for_each((blocks.size() + steps_between_sorts - 1 - first) / steps_between_sorts,
-                    [&](size_t turn, size_t) {
-                      Block& block = *blocks[first + turn * steps_between_sorts];
-                      for (Block::Kind& kind : block.kinds) {
-                        if (4 * kind.unsorted <= kind.agents.size()) continue;
-                        kind.agents.sort_by_place(block.box);
-                        kind.unsorted = 0;
-                      }
-                    });
+/// For the border or the interior, once it has all its migrants and letters. Blocks take turns to be sorted,
+/// so that no step is much slower than the rest.
+void Region::make_ready(bool border) {
+  workers_.for_each(blocks_.all().size(), [&](size_t index, size_t) {
+    Block& block = *blocks_.all()[index];
+    if (block.border != border) return;
+    for (Block::Kind& kind : block.kinds) {
+      if (index % steps_between_sorts != state_ % steps_between_sorts ||
+          4 * kind.unsorted <= kind.agents.size())
+        continue;
+      kind.agents.sort_by_place(block.box);
+      kind.unsorted = 0;
+    }
+    letters_dropped_ += fill_mailboxes(block, model_->world.letter_bytes());
+  });
 }
+
+bool Region::replan_is_due() const { return state_ % steps_between_replans == 0 || blocks_.overfull(); }
 
 // Letters must have been delivered: until then each knows only its recipient's block, which may be cut here.
 void Region::replan() {
@@ -155,7 +204,9 @@ void Region::replan() {
   for (const auto& block : blocks_.all()) letters.append(block->letters);
   if (!blocks_.replan(*layout_)) return;
   blocks_.link(*layout_, state_, workers_);
-  deliver_letters(std::array{Delivery{Delivery::Type::letters, 0, letters}});
+  for (const auto& block : blocks_.all()) block->letters.clear();
+  post_letters(std::array{Delivery{Delivery::Type::letters, 0, letters}});
+  for (const bool border : {false, true}) make_ready(border);
 }
 
 void Region::take_in_migrants(std::span<const Delivery> deliveries) {
@@ -211,26 +262,16 @@ void Region::spread_ghosts(std::span<const Delivery> deliveries) {
   }
 }
 
-uint64_t Region::deliver_letters(std::span<const Delivery> deliveries) {
-  if (model_->world.messages.empty()) return 0;
-  Array<Departure> departures;
-  for_each_outbox([&](const Outbox& outbox) { departures.append(outbox.departures); });
-  const AddressBook addresses(std::move(departures));
+void Region::post_letters(std::span<const Delivery> deliveries) {
   const size_t letter_bytes = model_->world.letter_bytes();
-  for (const auto& block : blocks_.all()) block->letters.clear();
   for (const Delivery& delivery : deliveries) {
     if (delivery.type != Delivery::Type::letters) continue;
     for_each_row(delivery.rows, letter_bytes, [&](const std::byte* row) {
       const auto letter = halo::load<Letter>(row);
       // One whose recipient has left the region has been forwarded already.
-      if (Block* block = blocks_.at(addresses.place_of(letter))) block->letters.append({row, letter_bytes});
+      if (Block* block = blocks_.at(addresses_.place_of(letter))) block->letters.append({row, letter_bytes});
     });
   }
-  std::atomic<uint64_t> dropped = 0;
-  workers_.for_each(blocks_.all().size(), [&](size_t index, size_t) {
-    dropped += fill_mailboxes(*blocks_.all()[index], letter_bytes);
-  });
-  return dropped;
 }
 
 std::vector<BlockLoad> Region::survey() {

@@ -1,15 +1,18 @@
 // All of one node's state, and the parts of a step that need no other node.
 //
 // A step is step_border(), step_interior() and settle(). After settle() the region holds one whole state.
+// Nothing from another node ever reaches an interior block, so its next step can begin before settle().
 #pragma once
 
 #include <atomic>
+#include <exception>
 #include <functional>
 #include <memory>
 #include <vector>
 
 #include "step/block_set.hpp"
 #include "step/block_stepper.hpp"
+#include "step/post.hpp"
 
 namespace halo {
 
@@ -41,6 +44,7 @@ class Region {
   GridSet& grids() { return *grids_; }
   const GridSet& grids() const { return *grids_; }
   uint64_t state() const { return state_; }
+  uint64_t agents() const { return blocks_.agents() + left_ahead_; }
   uint64_t memory_bytes() const;
 
   /// Makes work that is under way end soon, leaving the state in ruins. Any thread may call it.
@@ -60,7 +64,10 @@ class Region {
   void step_border(const AfterBlock& after_block);
   const std::vector<Outbox>& border_outboxes() const { return border_outboxes_; }
   void step_interior();
-  /// Takes in migrants, loose ghosts and letters, this node's own among them. The grids must have read
+  /// May come before settle(), unless that state is to be captured, surveyed or handed over. Takes interior
+  /// blocks one step further, until `enough` says so. What a rule throws is kept for step_interior().
+  void step_ahead(const std::function<bool()>& enough);
+  /// Takes in other nodes' migrants, loose ghosts and letters. The grids must have read
   /// from every peer. Blocks' `remote_ghosts` are the caller's to set afterwards. Throws Corrupt.
   Tally settle(std::vector<Delivery> deliveries);
 
@@ -73,11 +80,16 @@ class Region {
   std::vector<BlockLoad> survey();
 
  private:
-  void step_blocks(bool border, std::vector<Outbox>& outboxes, const AfterBlock& after_block);
+  /// Calls step(block, thread) for the border or the interior, but for blocks that are ahead.
+  void for_each_due(bool border, const std::function<void(Block&, size_t)>& step);
+  void step_block(Block& block, size_t thread, Outbox& outbox, const AfterBlock& after_block = {});
+  std::vector<Delivery> own_deliveries();
+  void settle_interior();
+  void make_ready(bool border);
+  bool replan_is_due() const;
   void take_in_migrants(std::span<const Delivery> deliveries);
   void spread_ghosts(std::span<const Delivery> deliveries);
-  uint64_t deliver_letters(std::span<const Delivery> deliveries);
-  void sort_some_blocks();
+  void post_letters(std::span<const Delivery> deliveries);
   void replan();
   void cut_overfull_blocks();
   void for_each_outbox(const std::function<void(Outbox&)>& visit);
@@ -90,8 +102,12 @@ class Region {
   BlockSet blocks_;
   std::unique_ptr<GridSet> grids_;
   std::vector<std::unique_ptr<BlockStepper>> steppers_;  ///< this and the outboxes: one for each thread
-  std::vector<Outbox> border_outboxes_, interior_outboxes_;
-  Bytes loaded_letters_;               ///< until the next settle()
+  std::vector<Outbox> border_outboxes_, interior_outboxes_, ahead_outboxes_;
+  AddressBook addresses_;  ///< of the step that is being settled
+  std::atomic<uint64_t> letters_dropped_ = 0;
+  uint64_t left_ahead_ = 0;  ///< agents that are gone from the blocks that are ahead
+  std::exception_ptr failure_ahead_;
+  Bytes loaded_letters_;               ///< until begin_at()
   std::vector<Bytes> capture_memory_;  ///< for the first few blocks
   uint64_t state_ = 0;
   uint64_t surveyed_state_ = 0;

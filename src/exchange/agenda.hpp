@@ -1,0 +1,46 @@
+// What the coordinator's plans ask of one node, step by step.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "space/layout.hpp"
+
+namespace halo {
+
+/// How far a node may go, and what it must do on the way. Every node gets the same plans in the same
+/// order. What is to happen at a step is in the first plan that reaches that step.
+struct Plan {
+  struct LayoutChange {
+    uint64_t step = 0;
+    std::shared_ptr<const Layout> layout;  ///< for the same nodes
+  };
+  uint64_t through_step = 0;
+  std::vector<uint64_t> captures;     ///< states to copy out for a save
+  std::vector<LayoutChange> layouts;  ///< adopted after that state has been captured and reported
+  std::vector<uint64_t> surveys;      ///< states at which to tell the blocks' loads
+};
+
+/// All plans so far. What has been done is taken out.
+struct Agenda {
+  uint64_t through_step = 0;
+  std::set<uint64_t> captures, surveys;
+  std::map<uint64_t, std::shared_ptr<const Layout>> layouts;
+
+  void add(const Plan& plan) {
+    through_step = std::max(through_step, plan.through_step);
+    captures.insert(plan.captures.begin(), plan.captures.end());
+    surveys.insert(plan.surveys.begin(), plan.surveys.end());
+    for (const Plan::LayoutChange& change : plan.layouts) layouts[change.step] = change.layout;
+  }
+
+  bool needs_whole_state(uint64_t step) const {
+    return captures.contains(step) || surveys.contains(step) || layouts.contains(step);
+  }
+};
+
+}  // namespace halo

@@ -1,0 +1,37 @@
+// Why a node cannot go on stepping.
+#pragma once
+
+#include <cstdint>
+#include <new>
+#include <string>
+
+#include "base/error.hpp"
+
+namespace halo {
+
+struct StepFailure {
+  enum class Cause : uint8_t {
+    model,   ///< would happen again: the run has failed
+    frame,   ///< a peer's frame was damaged or missing: a new epoch will do
+    memory,  ///< an allocation failed
+  };
+  Cause cause = Cause::model;
+  std::string text;
+
+  /// Call it in a catch block.
+  static StepFailure current() {
+    try {
+      throw;
+    } catch (const Corrupt& error) {
+      return {Cause::frame, error.what()};
+    } catch (const std::bad_alloc&) {
+      return {Cause::memory, "a node ran out of memory"};
+    } catch (const std::exception& error) {
+      return {Cause::model, error.what()};
+    } catch (...) {
+      return {Cause::model, "the model threw something that is not a std::exception"};
+    }
+  }
+};
+
+}  // namespace halo
