@@ -109,8 +109,17 @@ def best(case, policy, *choices):
     return min((policy(Cluster(*case), *choice), choice) for choice in product(*choices))
 
 
-print("| Nodes, steps, size, steps to move a region | Off | Batches | Nudges | Every 10 steps | Clairvoyant |")
-for case in (8, 400, 1, 65), (64, 400, 1, 65), (64, 2000, 1, 65), (216, 400, 1, 65), (64, 2400, 1 / 8, 65), (8, 1000, 0.6, 10):
+print(
+    "| Nodes, steps, size, steps to move a region | Off | Batches | Nudges | Every 10 steps | Clairvoyant |"
+)
+for case in (
+    (8, 400, 1, 65),
+    (64, 400, 1, 65),
+    (64, 2000, 1, 65),
+    (216, 400, 1, 65),
+    (64, 2400, 1 / 8, 65),
+    (8, 1000, 0.6, 10),
+):
     batches, _ = best(case, in_batches, (5, 30), (30, 200, 1000), (50, 75, 100))
     nudges, choice = best(case, by_nudges, (3, 20), (30, 200, 1000), (0.3, 1))
     tenth = by_nudges(Cluster(*case), *choice, every=10, fixed_steps=1)
