@@ -16,28 +16,29 @@ class IdTable {
 
   /// If an id is listed twice, its first place is found.
   void build(size_t count, const auto& id_at) {
-    const size_t size = std::bit_ceil(4 * count + 4);
+    const size_t size = std::bit_ceil(count + 2);
     shift_ = 64 - std::countr_zero(size);
-    places_.assign(size, absent);
-    for (uint32_t place = 0; place < count; ++place) {
-      size_t slot = home(id_at(place));
-      while (places_[slot] != absent) slot = (slot + 1) & (size - 1);
-      places_[slot] = place;
-    }
+    firsts_.assign(size, absent);
+    nexts_.resize(count);
+    // Chains, since they are made without a branch: most tables are built for only a few lookups.
+    uint32_t* const firsts = firsts_.data();
+    uint32_t* const nexts = nexts_.data();
+    const int shift = shift_;
+    for (auto place = static_cast<uint32_t>(count); place-- > 0;)
+      nexts[place] = std::exchange(firsts[home(id_at(place), shift)], place);
   }
 
   uint32_t find(Id id, const auto& id_at) const {
-    for (size_t slot = home(id);; slot = (slot + 1) & (places_.size() - 1)) {
-      const uint32_t place = places_[slot];
-      if (place == absent || id_at(place) == id) return place;
-    }
+    uint32_t place = firsts_[home(id, shift_)];
+    while (place != absent && id_at(place) != id) place = nexts_[place];
+    return place;
   }
 
  private:
   // Ids that the engine makes are random, but imported ones may just count up.
-  size_t home(Id id) const { return ((id.high + id.low) * 0x9e3779b97f4a7c15U) >> shift_; }
+  static size_t home(Id id, int shift) { return ((id.high + id.low) * 0x9e3779b97f4a7c15U) >> shift; }
 
-  Array<uint32_t> places_;
+  Array<uint32_t> firsts_, nexts_;
   int shift_ = 0;
 };
 

@@ -45,7 +45,6 @@ class WindowTest {
 class Scout {
  public:
   explicit Scout(std::span<const ByteView> tables) : tables_(tables) {
-    
     for (size_t done = 0; done < lead_bytes; done += 64) advance(64);
   }
 
@@ -61,9 +60,9 @@ class Scout {
   }
 
  private:
- static constexpr size_t lead_bytes = 8192;
+  static constexpr size_t lead_bytes = 8192;
 
- std::span<const ByteView> tables_;
+  std::span<const ByteView> tables_;
   uintptr_t at_ = 0, end_ = 0;
 };
 
@@ -111,7 +110,7 @@ void Surroundings::copy_own(uint32_t k, Box& occupied) {
   kind.own = table.size();
   kind.has_ghosts = kind.has_table = false;
   kind.crowd.count = 0;
-  kind.built_indices = kind.wrong_guesses = kind.scans = 0;
+  kind.built_indices = 0;
   kind.index_for_range.clear();
 
   kind.tables = own.remote_ghosts;
@@ -142,26 +141,26 @@ void Surroundings::add_ghosts(Kind& kind, const RowFormat& row_format, const Win
   const std::byte** const taken = taken_rows_.data();
   Scout scout(kind.tables);
   for (const ByteView rows : kind.tables) {
-  Point* const points = kind.points.end();
-  size_t count = 0;
-  for (const std::byte* row = rows.data(); row != rows.data() + rows.size(); row += format.ghost_bytes) {
-    scout.advance(format.ghost_bytes);
-    Lanes at;
-    format.read_ghost_position(row, at);
-    std::memcpy(points + count, &at, sizeof at);
-    taken[count] = row;
-    count -= window.contains(at);
-    if (gathered_before != nullptr) count += WindowTest(*gathered_before).contains(at);
-  }
-  kind.points.extend(count);
-  Id* const ids = kind.ids.extend(count);
-  std::byte* const visible = kind.visible.extend(count * format.visible_bytes);
-  with_copier(format.visible_bytes, [&](auto copy) {
-    for (size_t i = 0; i < count; ++i) {
-      std::memcpy(ids + i, taken[i], sizeof(Id));
-      copy(visible + i * format.visible_bytes, taken[i] + format.visible_at);
+    Point* const points = kind.points.end();
+    size_t count = 0;
+    for (const std::byte* row = rows.data(); row != rows.data() + rows.size(); row += format.ghost_bytes) {
+      scout.advance(format.ghost_bytes);
+      Lanes at;
+      format.read_ghost_position(row, at);
+      std::memcpy(points + count, &at, sizeof at);
+      taken[count] = row;
+      count -= window.contains(at);
+      if (gathered_before != nullptr) count += WindowTest(*gathered_before).contains(at);
     }
-  });
+    kind.points.extend(count);
+    Id* const ids = kind.ids.extend(count);
+    std::byte* const visible = kind.visible.extend(count * format.visible_bytes);
+    with_copier(format.visible_bytes, [&](auto copy) {
+      for (size_t i = 0; i < count; ++i) {
+        std::memcpy(ids + i, taken[i], sizeof(Id));
+        copy(visible + i * format.visible_bytes, taken[i] + format.visible_at);
+      }
+    });
   }
 }
 
@@ -222,45 +221,9 @@ const CellIndex& Surroundings::remember(Kind& kind, double range, const CellInde
   return index;
 }
 
-std::span<const uint32_t> Surroundings::candidates(const CellIndex& cells, const Point& here, double range) {
-  uint32_t cell = 0;
-  uint32_t code = 0;
-  cells.locate({&here, 1}, 1, &cell, &code);
-  seekers_.resize(cells.members().count + CellView::overrun);
-  found_.resize(seekers_.size());
-  Candidates room{seekers_.data(), found_.data()};
-  kernels_.search_across(cells.view(range), {&cell, &code, &code, 1}, 0, 1, room);
-  return {room.found, room.count};
-}
-
-// A table of all ids is the last resort: for the few guesses that go wrong in a step, it costs too much.
-uint32_t Surroundings::place_of(uint32_t k, Id id, uint32_t guess, const Point& here) {
+uint32_t Surroundings::place_of(uint32_t k, Id id) {
   Kind& kind = kinds_[k];
-  const size_t count = gathered(k).ids.size();
-  const auto id_at = [&](uint32_t place) { return kind.ids[place]; };
-  if (!kind.has_table && ++kind.wrong_guesses < count / 8 + 16) {
-    // Ghosts keep their order, but all shift when one comes or goes before them.
-    for (const uint32_t shift :
-         {kind.drift, 0U, kind.drift + 1, kind.drift - 1, kind.drift + 2, kind.drift - 2}) {
-      if (guess + shift >= count || id_at(guess + shift) != id) continue;
-      if (shift != 0) kind.drift = shift;
-      return guess + shift;
-    }
-    for (size_t tries = 0; tries < 2 && kind.built_indices != 0; ++tries) {
-      const CellIndex& cells = kind.indices.front();
-      for (const uint32_t other :
-           candidates(cells, here, tries == 0 ? cells.narrow_range() : cells.wide_range())) {
-        if (id_at(other) != id) continue;
-        if (other >= kind.own && guess >= kind.own) kind.drift = other - guess;
-        return other;
-      }
-    }
-  }
-  for (; !kind.has_table && kind.scans < 4; gather(k, domain_.radius())) {
-    ++kind.scans;
-    const Id* const found = std::find(kind.ids.begin(), kind.ids.end(), id);
-    if (found != kind.ids.end()) return static_cast<uint32_t>(found - kind.ids.begin());
-  }
+  const auto id_at = [ids = gathered(k).ids.data()](uint32_t place) { return ids[place]; };
   while (true) {
     if (!std::exchange(kind.has_table, true)) kind.table.build(kind.ids.size(), id_at);
     const uint32_t place = kind.table.find(id, id_at);
@@ -272,7 +235,7 @@ uint32_t Surroundings::place_of(uint32_t k, Id id, uint32_t guess, const Point& 
 bool Surroundings::find(uint32_t self_kind, size_t self, uint32_t k, Id id, detail::Sighting& found) {
   const Kind& kind = kinds_[k];
   const Point here = kinds_[self_kind].points[self];
-  const uint32_t other = place_of(k, id, found.index, here);
+  const uint32_t other = place_of(k, id);
   if (other == IdTable::absent || (self_kind == k && other == self)) return false;
   const Vec3 offset = ruler_.offset(here, kind.points[other]);
   note(found, offset, other);

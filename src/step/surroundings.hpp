@@ -47,7 +47,6 @@ class Surroundings {
   /// `seekers` says about how many will search it. For a few, one with smaller cells will do.
   const CellIndex& index(uint32_t kind, double range, size_t seekers = SIZE_MAX);
 
-  /// `found.index` comes in as a guess, which may be anything.
   bool find(uint32_t self_kind, size_t self, uint32_t kind, Id id, detail::Sighting& found);
 
  private:
@@ -57,8 +56,6 @@ class Surroundings {
     Window window;                 ///< the space within `reach` of the block's agents
     std::vector<ByteView> tables;  ///< of all ghosts that may be in sight
     bool has_ghosts = false, has_table = false;
-    size_t wrong_guesses = 0, scans = 0;
-    uint32_t drift = 0;  ///< how far the last agent that was found near its guess had moved in the crowd
     IdTable table;
     std::deque<CellIndex> indices;
     std::vector<std::pair<double, const CellIndex*>> index_for_range;
@@ -69,8 +66,7 @@ class Surroundings {
   void gather(uint32_t kind, double reach);
   void add_ghosts(Kind& kind, const RowFormat& format, const Window* gathered_before);
   static const CellIndex& remember(Kind& kind, double range, const CellIndex& index);
-  std::span<const uint32_t> candidates(const CellIndex& cells, const Point& here, double range);
-  uint32_t place_of(uint32_t kind, Id id, uint32_t guess, const Point& here);
+  uint32_t place_of(uint32_t kind, Id id);
 
   const Domain& domain_;
   Kernels kernels_;
@@ -82,7 +78,6 @@ class Surroundings {
   Array<const std::byte*> taken_rows_;
   std::vector<Kind> kinds_;
   std::vector<const detail::Crowd*> crowds_;
-  Array<uint32_t> seekers_, found_;
 };
 
 }  // namespace halo
