@@ -8,7 +8,7 @@
 
 #include <optional>
 
-#include "cluster/coordinator/chronicle.hpp"
+#include "cluster/coordinator/announcer.hpp"
 #include "cluster/coordinator/historian.hpp"
 
 namespace halo {

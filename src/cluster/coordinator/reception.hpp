@@ -6,6 +6,7 @@
 
 #include <list>
 
+#include "cluster/coordinator/chronicle.hpp"
 #include "cluster/coordinator/director.hpp"
 
 namespace halo {

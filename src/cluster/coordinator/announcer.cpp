@@ -1,0 +1,75 @@
+#include "cluster/coordinator/announcer.hpp"
+
+#include "cluster/coordinator/outline.hpp"
+#include "cluster/costs.hpp"
+
+namespace halo {
+namespace {
+
+constexpr size_t most_recent_bytes = size_t{64} << 10;
+/// Recoveries with no save between them are not listed for ever.
+constexpr int most_rollbacks_in_a_row = 100;
+
+}  // namespace
+
+Announcer::Announcer(const Services& services, Custodian& custodian, const RunRecord& run, StoredState state,
+                     HoldersPtr holders, Redundancy redundancy, std::function<void()> changed)
+    : state_(std::move(state)) {
+  // A state with nothing in it has no pieces, and is as safe as the record.
+  const CopyCount of_nothing{redundancy.copies, redundancy.share_machines ? 1 : redundancy.copies};
+  const CopyCount copies = state_.manifest.pieces.empty() ? of_nothing : state_.copies;
+  SavedStep& saved = *announcement_.mutable_saved() = std::move(state_.pages.told);
+  saved.set_step(step());
+  saved.set_agents(state_.agents);
+  saved.set_digest(state_.manifest.digest.hex());
+  saved.set_copies(copies.copies);
+  saved.set_machines(copies.machines);
+
+  Announcements chapter;
+  *chapter.mutable_entries() = run.history().recent();
+  *chapter.add_entries() = announcement_;
+  if (chapter.ByteSizeLong() <= most_recent_bytes) return;
+  storing_ =
+      services.vault.store_blob(state_.manifest.id, bytes_of(chapter.SerializeAsString()), std::move(holders),
+                                redundancy, [this, &custodian, changed](SaveResult result) {
+                                  failure_ = result.failure;
+                                  custodian.credit(result.part.pieces);
+                                  if (failure_.empty()) chapter_ = result.part.pieces.front();
+                                  changed();
+                                  storing_.reset();
+                                });
+}
+
+void Announcer::apply(RunRecord& run) const {
+  if (run.has_last_saved() && !keeps(run.definition(), run.last_saved().step()))
+    run.mutable_saves()->RemoveLast();
+  run.add_saves(string_of(state_.manifest.serialise()));
+
+  History& history = *run.mutable_history();
+  *history.add_recent() = announcement_;
+  if (chapter_) {
+    const uint64_t end = announcements_in(history);
+    History::Chapter& chapter = *history.add_chapters();
+    chapter.set_blob(string_of(serialise(*chapter_)));
+    chapter.set_end(end);
+    chapter.set_latest_step(step());
+    write_outline(chapter, step_before_chapter(run, history.chapters_size() - 1), history.recent());
+    history.clear_recent();
+  }
+  *run.mutable_last_saved() = announcement_.saved();
+  run.mutable_last_saved()->clear_ledger();
+  *run.mutable_ownership() = state_.ownership;
+  add_costs(*run.mutable_costs(), state_.pages.costs);
+  if (step() >= run.crash_step()) run.clear_crash_step();
+}
+
+void announce_rollback(RunRecord& run, uint64_t from_step, const std::string& reason) {
+  const auto& recent = run.history().recent();
+  const auto last_saved = std::find_if(recent.rbegin(), recent.rend(), std::mem_fn(&Announcement::has_saved));
+  if (last_saved - recent.rbegin() >= most_rollbacks_in_a_row) return;
+  Rollback& rollback = *run.mutable_history()->add_recent()->mutable_recovery();
+  rollback.set_from_step(from_step);
+  rollback.set_reason(reason);
+}
+
+}  // namespace halo

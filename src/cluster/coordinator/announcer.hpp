@@ -1,0 +1,35 @@
+// Writes a run's history: the saved steps with their ledgers, and the recoveries between them.
+#pragma once
+
+#include <functional>
+
+#include "cluster/coordinator/launch.hpp"
+
+namespace halo {
+
+/// Makes one stored state a saved step. Dropping it before it has begun to commit changes nothing.
+class Announcer {
+ public:
+  /// If the history has grown too long for the record, starts to store it as a chapter, on `holders`.
+  Announcer(const Services& services, Custodian& custodian, const RunRecord& run, StoredState state,
+            HoldersPtr holders, Redundancy redundancy, std::function<void()> changed);
+
+  uint64_t step() const { return state_.manifest.id.step; }
+  bool ready() const { return !storing_; }
+  /// Once ready: why the step cannot be announced, if that is so.
+  const std::string& failure() const { return failure_; }
+
+  /// Adds the step to the run as it was given to the constructor, and takes off the save that it supersedes.
+  void apply(RunRecord& run) const;
+
+ private:
+  StoredState state_;
+  Announcement announcement_;
+  std::optional<Piece> chapter_;
+  std::string failure_;
+  Vault::JobPtr storing_;
+};
+
+void announce_rollback(RunRecord& run, uint64_t from_step, const std::string& reason);
+
+}  // namespace halo
