@@ -16,6 +16,13 @@ from halosim.options import Options, Parameters, PathLike, flags, option_flags, 
 from halosim.runs import Run, SavedStep, saved_step_of, start_local
 
 
+class StartOptions(Options, total=False):
+    """All of `start`'s arguments that may be left out."""
+
+    parameters: Parameters | None
+    first_state: FirstState | PathLike | None
+
+
 def import_flags(first_state: FirstState | PathLike | None, keep: contextlib.ExitStack) -> list[str]:
     """Arrays go into a file, which lasts until `keep` is closed."""
     if isinstance(first_state, FirstState):
@@ -47,20 +54,12 @@ def start(
         return Run(dir, process=start_local("run", *arguments, keep=keep.pop_all()))
 
 
-def run(
-    model: PathLike,
-    *,
-    seed: int,
-    steps: int,
-    dir: PathLike,
-    parameters: Parameters | None = None,
-    first_state: FirstState | PathLike | None = None,
-    **options: Unpack[Options],
-) -> Run:
-    """Runs a model on this machine, in the folder `dir`, to its end."""
-    with start(
-        model, seed=seed, steps=steps, dir=dir, parameters=parameters, first_state=first_state, **options
-    ) as going:
+def run(model: PathLike, *, seed: int, steps: int, dir: PathLike, **others: Unpack[StartOptions]) -> Run:
+    """Runs a model on this machine, in the folder `dir`, to its end.
+
+    Like `start`, it also takes `parameters`, `first_state` and the options.
+    """
+    with start(model, seed=seed, steps=steps, dir=dir, **others) as going:
         return going.wait()
 
 
