@@ -1,7 +1,10 @@
 """What neither the compiler nor the linker would notice."""
 
 import re
+import subprocess
 from collections import defaultdict
+
+import pytest
 
 from harness import ROOT
 
@@ -30,3 +33,11 @@ def test_no_two_types_share_a_name():
                     places[name].add(file)
     assert "halo::Layout" in places
     assert {name: files for name, files in places.items() if len(files) > 1} == {}
+
+
+@pytest.mark.parametrize(
+    "patch", sorted((ROOT / "tests/planted").glob("*.patch")), ids=lambda path: path.stem
+)
+def test_a_planted_bug_still_applies(patch):
+    """They are seldom tried, so one that had gone stale would be found late."""
+    subprocess.run(["patch", "--dry-run", "--forward", "--batch", "-p1", "-d", ROOT, "-i", patch], check=True)
