@@ -1,9 +1,9 @@
 #include "agents/parcel.hpp"
 
-#include "agents/bools.hpp"
-
 #include <algorithm>
 #include <cmath>
+
+#include "agents/bools.hpp"
 
 namespace halo {
 namespace {

@@ -3,9 +3,7 @@
 
 #include <algorithm>
 #include <cstddef>
-
 #include <cstring>
-
 #include <span>
 #include <type_traits>
 #include <utility>

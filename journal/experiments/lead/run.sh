@@ -1,5 +1,6 @@
 #!/bin/sh
-# Run from the root of a built checkout. Builds the trial against a copy of epoch.cpp whose lead can be set.
+# Run from the root of a built checkout of 72463a1. Builds the trial against a copy of epoch.cpp whose lead
+# can be set.
 set -e
 out=build/lead_trial
 mkdir -p $out
