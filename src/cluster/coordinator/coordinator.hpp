@@ -1,10 +1,17 @@
 // The role that one node at a time plays. It has no state that its successor would need.
 //
-//   Registry    changes the record, by compare-and-swap and then on the keepers' disks
-//   Roster      hears the nodes
-//   Custodian   looks after the copies
-//   Director    takes the run from epoch to epoch
-//   Reception   answers clients
+// Each part uses only those above it:
+//
+//   facts/     Registry    changes the record, by compare-and-swap and then on the keepers' disks
+//              Roster      hears the nodes
+//              Custodian   looks after the copies
+//   epochs/    Launcher    decides when an epoch can begin, and how
+//              Epoch       takes in reports, and sends out plans
+//   history/   Announcer   adds a saved step to a run's history
+//              Chronicle   reads the history for clients
+//              Historian   recomputes what is lost of it
+//   here       Director    takes the run from epoch to epoch
+//              Reception   answers clients
 #pragma once
 
 #include "cluster/coordinator/reception.hpp"

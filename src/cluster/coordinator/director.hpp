@@ -8,8 +8,8 @@
 
 #include <optional>
 
-#include "cluster/coordinator/announcer.hpp"
-#include "cluster/coordinator/historian.hpp"
+#include "cluster/coordinator/history/announcer.hpp"
+#include "cluster/coordinator/history/historian.hpp"
 
 namespace halo {
 

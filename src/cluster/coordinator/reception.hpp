@@ -6,8 +6,8 @@
 
 #include <list>
 
-#include "cluster/coordinator/chronicle.hpp"
 #include "cluster/coordinator/director.hpp"
+#include "cluster/coordinator/history/chronicle.hpp"
 
 namespace halo {
 

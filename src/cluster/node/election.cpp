@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/checksum.hpp"
-#include "cluster/coordinator/registry.hpp"
+#include "cluster/coordinator/facts/registry.hpp"
 
 namespace halo {
 namespace {

@@ -1,5 +1,5 @@
 // A history whose chapters have lost every copy is recomputed, and is then told exactly as before.
-#include "cluster/coordinator/outline.hpp"
+#include "cluster/coordinator/history/outline.hpp"
 #include "small_cluster.hpp"
 
 namespace halo {

@@ -1,7 +1,7 @@
 // The checks that a healthy run never trips.
 #include <gmock/gmock.h>
 
-#include "cluster/coordinator/ledger.hpp"
+#include "cluster/coordinator/epochs/ledger.hpp"
 #include "cluster/coordinator/save_schedule.hpp"
 #include "cluster/costs.hpp"
 #include "cluster/record.hpp"

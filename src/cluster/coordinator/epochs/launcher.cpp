@@ -1,4 +1,4 @@
-#include "cluster/coordinator/launcher.hpp"
+#include "cluster/coordinator/epochs/launcher.hpp"
 
 #include <fmt/ranges.h>
 

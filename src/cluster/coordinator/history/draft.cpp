@@ -1,6 +1,6 @@
-#include "cluster/coordinator/draft.hpp"
+#include "cluster/coordinator/history/draft.hpp"
 
-#include "cluster/coordinator/outline.hpp"
+#include "cluster/coordinator/history/outline.hpp"
 
 namespace halo {
 

@@ -1,4 +1,4 @@
-#include "cluster/coordinator/quarrels.hpp"
+#include "cluster/coordinator/epochs/quarrels.hpp"
 
 #include "cluster/timing.hpp"
 

@@ -9,10 +9,10 @@
 
 #include <map>
 
-#include "cluster/coordinator/draft.hpp"
-#include "cluster/coordinator/epoch.hpp"
-#include "cluster/coordinator/launcher.hpp"
-#include "cluster/coordinator/stall_watch.hpp"
+#include "cluster/coordinator/epochs/epoch.hpp"
+#include "cluster/coordinator/epochs/launcher.hpp"
+#include "cluster/coordinator/epochs/stall_watch.hpp"
+#include "cluster/coordinator/history/draft.hpp"
 
 namespace halo {
 

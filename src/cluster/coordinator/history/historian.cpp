@@ -1,4 +1,4 @@
-#include "cluster/coordinator/historian.hpp"
+#include "cluster/coordinator/history/historian.hpp"
 
 namespace halo {
 namespace {

@@ -7,8 +7,8 @@
 #include <map>
 #include <unordered_map>
 
-#include "cluster/coordinator/registry.hpp"
-#include "cluster/coordinator/roster.hpp"
+#include "cluster/coordinator/facts/registry.hpp"
+#include "cluster/coordinator/facts/roster.hpp"
 
 namespace halo {
 

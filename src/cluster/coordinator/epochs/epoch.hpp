@@ -7,10 +7,10 @@
 #include <functional>
 #include <optional>
 
-#include "cluster/coordinator/launch.hpp"
-#include "cluster/coordinator/lead.hpp"
+#include "cluster/coordinator/epochs/launch.hpp"
+#include "cluster/coordinator/epochs/lead.hpp"
+#include "cluster/coordinator/epochs/steering.hpp"
 #include "cluster/coordinator/save_schedule.hpp"
-#include "cluster/coordinator/steering.hpp"
 
 namespace halo {
 

@@ -1,4 +1,4 @@
-#include "cluster/coordinator/roster.hpp"
+#include "cluster/coordinator/facts/roster.hpp"
 
 namespace halo {
 namespace {

@@ -1,4 +1,4 @@
-#include "cluster/coordinator/steering.hpp"
+#include "cluster/coordinator/epochs/steering.hpp"
 
 #include <cmath>
 

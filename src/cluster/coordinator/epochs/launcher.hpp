@@ -7,8 +7,8 @@
 
 #include <optional>
 
-#include "cluster/coordinator/launch.hpp"
-#include "cluster/coordinator/quarrels.hpp"
+#include "cluster/coordinator/epochs/launch.hpp"
+#include "cluster/coordinator/epochs/quarrels.hpp"
 
 namespace halo {
 

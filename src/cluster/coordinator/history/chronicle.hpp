@@ -4,7 +4,7 @@
 #include <functional>
 #include <map>
 
-#include "cluster/coordinator/custodian.hpp"
+#include "cluster/coordinator/facts/custodian.hpp"
 
 namespace halo {
 

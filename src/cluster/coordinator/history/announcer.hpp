@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "cluster/coordinator/launch.hpp"
+#include "cluster/coordinator/epochs/launch.hpp"
 
 namespace halo {
 

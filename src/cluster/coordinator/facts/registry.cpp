@@ -1,4 +1,4 @@
-#include "cluster/coordinator/registry.hpp"
+#include "cluster/coordinator/facts/registry.hpp"
 
 #include "cluster/timing.hpp"
 

@@ -5,8 +5,8 @@
 #include <string>
 
 #include "balance/capacity.hpp"
-#include "cluster/coordinator/custodian.hpp"
-#include "cluster/coordinator/ledger.hpp"
+#include "cluster/coordinator/epochs/ledger.hpp"
+#include "cluster/coordinator/facts/custodian.hpp"
 
 namespace halo {
 

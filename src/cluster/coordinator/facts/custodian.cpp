@@ -1,4 +1,4 @@
-#include "cluster/coordinator/custodian.hpp"
+#include "cluster/coordinator/facts/custodian.hpp"
 
 #include <set>
 

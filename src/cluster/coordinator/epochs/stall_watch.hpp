@@ -1,7 +1,7 @@
 // Notices when every node of an epoch is waiting for another. It catches what no other time-out does.
 #pragma once
 
-#include "cluster/coordinator/epoch.hpp"
+#include "cluster/coordinator/epochs/epoch.hpp"
 
 namespace halo {
 

@@ -1,4 +1,4 @@
-#include "cluster/coordinator/outline.hpp"
+#include "cluster/coordinator/history/outline.hpp"
 
 namespace halo {
 

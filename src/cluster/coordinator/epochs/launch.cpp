@@ -1,4 +1,4 @@
-#include "cluster/coordinator/launch.hpp"
+#include "cluster/coordinator/epochs/launch.hpp"
 
 #include <map>
 #include <set>

@@ -1,4 +1,4 @@
-#include "cluster/coordinator/epoch.hpp"
+#include "cluster/coordinator/epochs/epoch.hpp"
 
 namespace halo {
 namespace {

@@ -1,6 +1,6 @@
-#include "cluster/coordinator/announcer.hpp"
+#include "cluster/coordinator/history/announcer.hpp"
 
-#include "cluster/coordinator/outline.hpp"
+#include "cluster/coordinator/history/outline.hpp"
 #include "cluster/costs.hpp"
 
 namespace halo {

@@ -1,4 +1,4 @@
-#include "cluster/coordinator/chronicle.hpp"
+#include "cluster/coordinator/history/chronicle.hpp"
 
 namespace halo {
 namespace {

@@ -1,4 +1,4 @@
-#include "cluster/coordinator/ledger.hpp"
+#include "cluster/coordinator/epochs/ledger.hpp"
 
 #include <fmt/format.h>
 

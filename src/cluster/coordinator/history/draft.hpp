@@ -1,7 +1,7 @@
 // A lost chapter of history, as far as it has been recomputed.
 #pragma once
 
-#include "cluster/coordinator/launch.hpp"
+#include "cluster/coordinator/epochs/launch.hpp"
 
 namespace halo {
 
