@@ -55,6 +55,8 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | --- | --- |
 | [first-use.md](first-use.md) | A new user's trial on a bare Debian, and each stumble |
 | [local-runs.md](local-runs.md) | `halo run` is a real cluster on one machine |
+| [export-formats.md](export-formats.md) | Every format from one view of a state, and what each costs |
+| [python-package.md](python-package.md) | Driving the command, in place of binding the engine |
 | [live-page.md](live-page.md) | Looking at a run without slowing it, and planning one |
 | [cortex-model.md](cortex-model.md) | The design of the main model |
 | [clustering.md](clustering.md) | Whether the published figures of `clustering` make clusters |
