@@ -58,8 +58,9 @@ void BlockStepper::step(Block& block, uint64_t state, const GridSet& grids, Outb
   for (kind_ = 0; kind_ < block.kinds.size(); ++kind_) {
     const size_t agents = block.kinds[kind_].agents.size();
     zones_[kind_].resize(agents);
- 
- for (const Bytes& rows : block.kinds[kind_].rim[(state + 1) % 2]) detail::prefetch(rows.data(), 0, std::min(rows.capacity(), rim_lead_bytes));
+
+    for (const Bytes& rows : block.kinds[kind_].rim[(state + 1) % 2])
+      detail::prefetch(rows.data(), 0, std::min(rows.capacity(), rim_lead_bytes));
     lists_.begin(kind_);
     if (habits_[kind_].follows_links) block.kinds[kind_].guesses.resize(agents, {});
     for (first_ = 0; first_ < agents; first_ += batch_agents) {
@@ -213,15 +214,15 @@ void BlockStepper::publish(size_t count, const uint8_t* zones) {
     published += read_zones >> zones[agent] & 1;
   }
   Block::Kind& kind = block_->kinds[kind_];
-   const RowFormat format = kind.agents.format;  // copies that the stores below cannot alias
+  const RowFormat format = kind.agents.format;  // copies that the stores below cannot alias
   const AgentColumns agents = kind.agents.columns(first_, count);
   const std::byte* const visible = kind.agents.shown(first_);
   Bytes* const rim = kind.rim[(state_ + 1) % 2].data();
   with_copier(format.visible_bytes, [&](auto copy) {
     for (const size_t agent : std::span(in_rim).first(published)) {
       Bytes& rows = rim[zones[agent]];
-    std::byte* const row = rows.extend(format.ghost_bytes);
-    detail::prefetch(rows.data(), std::min(rows.size() + rim_lead_bytes, rows.capacity()) - 128, 128);
+      std::byte* const row = rows.extend(format.ghost_bytes);
+      detail::prefetch(rows.data(), std::min(rows.size() + rim_lead_bytes, rows.capacity()) - 128, 128);
       format.write_ghost_head(row, agents.ids[agent], agents.position(agent));
       copy(row + format.visible_at, visible + agent * format.visible_bytes);
     }
