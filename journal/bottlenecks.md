@@ -45,6 +45,36 @@ Blocks of 4,096 beat 8,192 once ghosts were cheaper: 178 to 173, and 228 to 214.
 more now get the smaller ones, at 6% more memory for rims. Blocks of 20,000 were a third slower, even with
 agents stored in the order of the search.
 
+## 7. What lies round the rule
+
+From here on, each set of figures is for steps 250 to 700 at a scale of 0.12 to 0.3, on three cores, held to AVX2.
+
+About 190 of the 430 instructions in a segment's turn were the engine's. Now a rule reads its position where the search
+has it, finds links through its own kind's crowd with no pointer between, and its visible fields are copied in a loop of
+their own. And half of the time for writing a rim was one stall: g++ built three coordinates on the stack and read them back
+as one word. With that gone, and a vector test for ghosts: 231, 216, 168 to 219, 210, 161. We had expected three
+times that, which led to the next.
+
+## 8. Pages, not instructions
+
+The copying waited for memory, and mostly for finding pages ([memory.md](memory.md)). Huge pages gave 4 to 6%. Then we saw
+that our prefetching ran a kilobyte past the end of each of a hundred small tables. One cursor that goes on from table to
+table gave 135, 109, 108 to 132, 106, 105, and the like for writing gave 1% more.
+
+## 9. The search again
+
+It was then rewritten, with the stages round a pair term: see [search.md](search.md).
+
+## 10. Moves, and wrong guesses again
+
+g++ vectorised the end of a move badly, narrowing every mask. Explicit vectors: 127, 171, 148 to 126, 169, 145. Our first two
+rewrites were no faster and 6% slower: in the second, a `std::array` of vectors went through the stack in halves.
+
+Step 4's three ways round building a table of ids still cost 4%, since 5.6% of agents link to a ghost, and every ghost
+shifts. A chained table is built without a branch, and so cheaply that they could all go: 104.9, 105.2, 136.2 to 104.5, 104.8,
+135.7, with 40 lines fewer. [Renewing those guesses before the rules run](experiments/renew_guesses.patch) then gave 103.6, 104.1, 135.3,
+which we thought too little for another list in every block.
+
 ## The plain loop over neighbours
 
 Each agent searched nine rows and sorted its own list, which was 62% of `plain_spheres`. Now, when most of a block asks,
@@ -64,6 +94,9 @@ are thus born sorted: 250 to 209. Moving the exact test out of each agent's loop
 | Three cells for each agent, or one, in place of two | 174.9 | 180.5, 179.1 |
 | Storing agents in the order of the search, not along a Morton curve | 113.9 | 111.4 |
 | Sorting every block afresh | 189.8 | 191.0 |
+| Records prefetched 8 KiB ahead in place of 3; or past the cache | 120.0, 126.1 | 121.8, 128.8; 121.7, 127.3 |
+| `-fschedule-insns -fsched-pressure` for the plug-in | 111.0, 111.3 | 110.7, 111.2 |
+| Blocks of 8,192 again, after the new search | 135.0, 109.4 | 141.0, 113.0 |
 | `MADV_POPULATE_WRITE` for a save's copy (seconds for a million agents; too noisy to tell) | 0.14, 0.24, 0.20 | 0.21, 0.21, 0.25 |
 
 ## What is left

@@ -40,3 +40,4 @@
 | The same, if the disk had hung while the cluster was idle (2 of 600 schedules) | Nothing was written, so nothing was noticed | A witness writes its state again every 30 s |
 | `halo cluster drain` could call a node drained while a piece had only one other copy, just after `halo stop --now` | The coordinator had forgotten who took the last copies, and the node had not yet listed them | A drain waits for the roll call, and so does the state in `halo status`. `ANodeIsNotCalledDrainedUntilItHasListedItsLatestCopies` fails without that |
 | A model read a `bool` of value 4 (`frame_fuzz`) | Only parcels had their `bool`s checked | So do the ghosts, migrants and letters of a frame ([more](fuzzing.md#what-is-not-validated)) |
+| `halo archive` and the export of observables failed on a cluster whose history was lost, where they should have waited (the independent check, seed 502) | The coordinator did not yet know of the loss: nodes learn of one by reading | Both first have every chapter read, and ask again until all can be |

@@ -25,7 +25,7 @@ each step, and two or three probes for each segment. An annotated profile showed
 stalls on reading back a struct that had just been written field by field, and a third to be cache misses.
 Now each agent remembers, in 8 bytes, where its first four finds succeeded. Agents keep their places, so
 the guess is nearly always right, and it is checked against the id in the rule itself with no call. That
-left 5%. A guess is only a hint: it is not saved, moved or digested.
+left 5%. (The table for wrong guesses is in [bottlenecks.md](bottlenecks.md), steps 4 and 10.) A guess is only a hint: it is not saved, moved or digested.
 
 Imported ids may simply count up, so the table multiplies before it takes bits, and the short sort, which
 compares upper halves, falls back when two are equal.

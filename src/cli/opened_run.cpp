@@ -2,12 +2,16 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "cli/commands/commands.hpp"
 #include "cli/local/run_folder.hpp"
 #include "output/archive.hpp"
 
 namespace halo::cli {
 namespace {
+
+constexpr std::chrono::seconds time_for_news_of_a_loss{1};
 
 /// A run that goes on may delete its last save between the reading of its record and that of its files.
 SavedRun open_folder(const RunFolder& folder) {
@@ -29,6 +33,25 @@ struct Link {
   Connection connection;
 };
 
+/// Nodes learn that a copy is lost only by reading it. So all of the history is read first, and if a part is
+/// lost, the next catalogue waits until it has been recomputed.
+std::shared_ptr<SavedRun> open_on_cluster(const SourceOptions& options, bool with_history) {
+  const auto link = std::make_shared<Link>(options.place);
+  Connection& connection = link->connection;
+  for (uint64_t id = options.run;; std::this_thread::sleep_for(time_for_news_of_a_loss)) {
+    const auto catalogue = connection.ask<RunCatalogue>(
+        [&](Client& client, auto done) { client.catalogue(id, done, with_history); });
+    id = catalogue.run.id();
+    const auto open = [&] {
+      return std::make_shared<SavedRun>(
+          SavedRun::Access{link, &connection.loop(), &connection.client().vault(), catalogue.holders},
+          catalogue.run);
+    };
+    const std::vector<Piece> chapters = RunFiles::of(catalogue.run).chapters;
+    if (!with_history || chapters.empty() || open()->verify(chapters).unreadable.empty()) return open();
+  }
+}
+
 }  // namespace
 
 void SourceOptions::add_to(CLI::App& command) {
@@ -47,13 +70,7 @@ OpenedRun::OpenedRun(const SourceOptions& options, bool with_history) {
     saved_ = std::make_shared<SavedRun>(open_folder(RunFolder::existing(path)));
   } else {
     on_cluster_ = true;
-    const auto link = std::make_shared<Link>(options.place);
-    Connection& connection = link->connection;
-    auto catalogue = connection.ask<RunCatalogue>(
-        [&](Client& client, auto done) { client.catalogue(options.run, done, with_history); });
-    saved_ = std::make_shared<SavedRun>(
-        SavedRun::Access{link, &connection.loop(), &connection.client().vault(), catalogue.holders},
-        std::move(catalogue.run));
+    saved_ = open_on_cluster(options, with_history);
   }
 }
 
