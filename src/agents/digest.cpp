@@ -9,6 +9,8 @@
 #include <cmath>
 #include <limits>
 
+#include "agents/grid_rule.hpp"
+
 namespace halo {
 namespace {
 
@@ -138,21 +140,17 @@ Digest digest_of_letters(const World& world, ByteView letters) {
 }
 
 Digest digest_of_voxels(const GridPart& part) {
-  struct Voxel {
-    int32_t x, y, z, unused;
+  struct Hashed {
+    Voxel voxel;
+    int32_t unused;
     double value;
   };
   Digest sum;
   const double* value = part.values;
-  const auto [low, high] = part.range;
-  for (int32_t z = low[2]; z < high[2]; ++z) {
-    for (int32_t y = low[1]; y < high[1]; ++y) {
-      for (int32_t x = low[0]; x < high[0]; ++x) {
-        const Voxel voxel{x, y, z, 0, one_nan(*value++)};
-        sum += hash(&voxel, sizeof voxel, seed_of(Thing::voxel, part.grid));
-      }
-    }
-  }
+  for_each_voxel(part.range, [&](Voxel voxel) {
+    const Hashed hashed{voxel, 0, one_nan(*value++)};
+    sum += hash(&hashed, sizeof hashed, seed_of(Thing::voxel, part.grid));
+  });
   return sum;
 }
 

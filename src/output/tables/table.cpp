@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "agents/grid_rule.hpp"
+
 namespace halo {
 namespace {
 
@@ -37,17 +39,12 @@ void for_each_agent(const AgentColumns& agents, size_t row_bytes,
   }
 }
 
-void for_each_voxel(const GridPart& part, const std::function<void(const std::byte*)>& visit) {
+void for_each_voxel_row(const GridPart& part, const std::function<void(const std::byte*)>& visit) {
   const double* value = part.values;
-  const auto [low, high] = part.range;
-  for (int32_t z = low[2]; z < high[2]; ++z) {
-    for (int32_t y = low[1]; y < high[1]; ++y) {
-      for (int32_t x = low[0]; x < high[0]; ++x) {
-        const VoxelRow row{.voxel = {x, y, z}, .value = *value++};
-        visit(reinterpret_cast<const std::byte*>(&row));
-      }
-    }
-  }
+  for_each_voxel(part.range, [&](Voxel voxel) {
+    const VoxelRow row{.voxel = voxel, .value = *value++};
+    visit(reinterpret_cast<const std::byte*>(&row));
+  });
 }
 
 bool same_fields(const Table& a, const Table& b) {
@@ -103,7 +100,7 @@ void for_each_row(const World& world, const ParcelView& parcel, const Table& tab
     }
   } else {
     for (const GridPart& part : parcel.grids) {
-      if (part.grid == table.index) for_each_voxel(part, visit);
+      if (part.grid == table.index) for_each_voxel_row(part, visit);
     }
   }
 }

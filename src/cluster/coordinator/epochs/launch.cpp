@@ -12,13 +12,8 @@ namespace {
 
 Box bounds_of(const Manifest& manifest, const Box& otherwise) {
   if (manifest.pieces.empty()) return otherwise;
-  Box bounds = manifest.pieces.front().box;
-  for (const Piece& piece : manifest.pieces) {
-    for (size_t axis = 0; axis < 3; ++axis) {
-      bounds.low[axis] = std::min(bounds.low[axis], piece.box.low[axis]);
-      bounds.high[axis] = std::max(bounds.high[axis], piece.box.high[axis]);
-    }
-  }
+  Box bounds;
+  for (const Piece& piece : manifest.pieces) bounds = hull(bounds, piece.box);
   return bounds;
 }
 
