@@ -131,10 +131,10 @@ void BlockStepper::move_inside_block(size_t count, uint8_t* __restrict zones) {
   const Box inner = block_->zones.inner;
   const Box allowed = plain_targets_;
   const double longest_squared = model_.domain.longest_move() * model_.domain.longest_move();
-  const double huge = model_.domain.resolution() * 0x1p52;  // adding it rounds to the fixed-point lattice
+  const double rounder = model_.domain.resolution() * 0x1p52;  // adding it rounds to the fixed-point lattice
 
   constexpr size_t lanes = sizeof(Lanes) / sizeof(double);
-  alignas(64) std::array<int64_t, batch_agents> wide;
+  alignas(64) std::array<int64_t, batch_agents> wide_zones;
   size_t done = 0;
   for (; done + lanes <= count; done += lanes) {
     Lanes x, y, z, squared{};
@@ -144,7 +144,7 @@ void BlockStepper::move_inside_block(size_t count, uint8_t* __restrict zones) {
       std::memcpy(&from, places[axis] + done, sizeof from);
       std::memcpy(&to, targets[axis] + done, sizeof to);
       plain &= (to >= allowed.low[axis]) & (to <= allowed.high[axis]);
-      to = (to + huge) - huge;
+      to = (to + rounder) - rounder;
       squared += (to - from) * (to - from);
     };
     const auto move = [&](size_t axis, const Lanes& to) {
@@ -158,10 +158,11 @@ void BlockStepper::move_inside_block(size_t count, uint8_t* __restrict zones) {
     plain &= squared <= longest_squared;
     move(2, z), move(1, y), move(0, x);
     zone |= ~plain & gone;
-    std::memcpy(&wide[done], &zone, sizeof zone);
+    std::memcpy(&wide_zones[done], &zone, sizeof zone);
   }
-  std::fill(wide.begin() + done, wide.begin() + count, gone);
-  for (size_t i = 0; i < count; ++i) zones[i] = static_cast<uint8_t>(wide[i]) | (-outcomes_.dead[i] & gone);
+  std::fill(wide_zones.begin() + done, wide_zones.begin() + count, gone);
+  for (size_t i = 0; i < count; ++i)
+    zones[i] = static_cast<uint8_t>(wide_zones[i]) | (-outcomes_.dead[i] & gone);
 }
 
 uint8_t BlockStepper::move_with_care(size_t agent) {
