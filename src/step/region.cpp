@@ -73,7 +73,7 @@ void Region::step_border(const AfterBlock& after_block) {
   grids_->diffuse(workers_);
   grid_seconds_ += settings_.clock_seconds() - began;
   for (Outbox& outbox : border_outboxes_) outbox.route_by(layout_.get());
-  for_each_due(true, [&](Block& block, size_t thread) {
+  for_each_due(Part::border, [&](Block& block, size_t thread) {
     step_block(block, thread, border_outboxes_[thread], after_block);
   });
   for (Outbox& outbox : border_outboxes_) grids_->deposit(outbox.deposits);
@@ -82,7 +82,7 @@ void Region::step_border(const AfterBlock& after_block) {
 void Region::step_interior() {
   if (failure_ahead_) std::rethrow_exception(failure_ahead_);
   interior_outboxes_.swap(ahead_outboxes_);
-  for_each_due(false,
+  for_each_due(Part::interior,
                [&](Block& block, size_t thread) { step_block(block, thread, interior_outboxes_[thread]); });
   if (abandoned_) return;
   for (Outbox& outbox : interior_outboxes_) grids_->deposit(outbox.deposits);
@@ -97,7 +97,7 @@ void Region::step_ahead(const std::function<bool()>& enough) {
   const uint64_t agents = blocks_.agents();
   grids_->preview([&] {
     try {
-      for_each_due(false, [&](Block& block, size_t thread) {
+      for_each_due(Part::interior, [&](Block& block, size_t thread) {
         block.ahead = !enough();
         if (block.ahead) step_block(block, thread, ahead_outboxes_[thread]);
       });
@@ -108,10 +108,10 @@ void Region::step_ahead(const std::function<bool()>& enough) {
   left_ahead_ = agents - blocks_.agents();
 }
 
-void Region::for_each_due(bool border, const std::function<void(Block&, size_t)>& step) {
+void Region::for_each_due(Part part, const std::function<void(Block&, size_t)>& step) {
   std::vector<Block*> chosen;
   for (const auto& block : blocks_.all()) {
-    if (block->border == border && !block->ahead) chosen.push_back(block.get());
+    if (part_of(*block) == part && !block->ahead) chosen.push_back(block.get());
   }
   // The last blocks to start decide how long the other threads idle, so those should be the small ones.
   if (workers_.threads() > 1) {
@@ -156,13 +156,13 @@ void Region::settle_interior() {
   for (const auto& block : blocks_.all()) block->letters.clear();
   post_letters(deliveries);
   loaded_letters_ = {};
-  make_ready(false);
+  make_ready(Part::interior);
 }
 
 Tally Region::settle(std::vector<Delivery> deliveries) {
   take_in_migrants(deliveries);
   post_letters(deliveries);
-  make_ready(true);
+  make_ready(Part::border);
   if (replan_is_due() && std::ranges::none_of(blocks_.all(), &Block::ahead)) replan();
   std::ranges::copy(own_deliveries(), std::back_inserter(deliveries));
   spread_ghosts(deliveries);
@@ -179,12 +179,12 @@ Tally Region::settle(std::vector<Delivery> deliveries) {
   return tally;
 }
 
-/// For the border or the interior, once it has all its migrants and letters. Blocks take turns to be sorted,
+/// Once the part has all its migrants and letters. Blocks take turns to be sorted,
 /// so that no step is much slower than the rest.
-void Region::make_ready(bool border) {
+void Region::make_ready(Part part) {
   workers_.for_each(blocks_.all().size(), [&](size_t index, size_t) {
     Block& block = *blocks_.all()[index];
-    if (block.border != border) return;
+    if (part_of(block) != part) return;
     for (Block::Kind& kind : block.kinds) {
       if (index % steps_between_sorts != state_ % steps_between_sorts ||
           4 * kind.unsorted <= kind.agents.size())
@@ -206,7 +206,7 @@ void Region::replan() {
   blocks_.link(*layout_, state_, workers_);
   for (const auto& block : blocks_.all()) block->letters.clear();
   post_letters(std::array{Delivery{Delivery::Type::letters, 0, letters}});
-  for (const bool border : {false, true}) make_ready(border);
+  for (const Part part : {Part::interior, Part::border}) make_ready(part);
 }
 
 void Region::take_in_migrants(std::span<const Delivery> deliveries) {

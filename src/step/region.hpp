@@ -80,12 +80,15 @@ class Region {
   std::vector<BlockLoad> survey();
 
  private:
-  /// Calls step(block, thread) for the border or the interior, but for blocks that are ahead.
-  void for_each_due(bool border, const std::function<void(Block&, size_t)>& step);
+  enum class Part : uint8_t { border, interior };
+  static Part part_of(const Block& block) { return block.border ? Part::border : Part::interior; }
+
+  /// Calls step(block, thread) for the part's blocks that are not ahead.
+  void for_each_due(Part part, const std::function<void(Block&, size_t)>& step);
   void step_block(Block& block, size_t thread, Outbox& outbox, const AfterBlock& after_block = {});
   std::vector<Delivery> own_deliveries();
   void settle_interior();
-  void make_ready(bool border);
+  void make_ready(Part part);
   bool replan_is_due() const;
   void take_in_migrants(std::span<const Delivery> deliveries);
   void spread_ghosts(std::span<const Delivery> deliveries);
