@@ -48,7 +48,7 @@ void copy_history(SavedRun& run, uint64_t step, ArchiveWriter& writer, History& 
   Announcements chapter;
   size_t bytes = 0;
   uint64_t count = 0;
-  run.for_each_announced([&](const SavedStep& saved) {
+  run.for_each_saved_step([&](const SavedStep& saved) {
     if (saved.step() > step) return;
     *chapter.add_entries()->mutable_saved() = saved;
     ++count;

@@ -79,7 +79,7 @@ void SavedRun::for_each_announcement(const std::function<void(const Announcement
   std::ranges::for_each(record_.history().recent(), visit);
 }
 
-void SavedRun::for_each_announced(const std::function<void(const SavedStep&)>& visit) {
+void SavedRun::for_each_saved_step(const std::function<void(const SavedStep&)>& visit) {
   for_each_announcement([&](const Announcement& announcement) {
     if (announcement.has_saved()) visit(announcement.saved());
   });

@@ -45,7 +45,7 @@ class SavedRun {
   /// The whole history, in order.
   void for_each_announcement(const std::function<void(const Announcement&)>& visit);
   /// Calls `visit` for every step that was ever announced as saved, in order.
-  void for_each_announced(const std::function<void(const SavedStep&)>& visit);
+  void for_each_saved_step(const std::function<void(const SavedStep&)>& visit);
   /// Has every copy read. The pieces are of one state, or all blobs.
   CheckResult verify(const std::vector<Piece>& pieces);
 

@@ -60,7 +60,7 @@ void watch(const RunOptions& options) {
     watch_cluster(options, reporter, next_step);
   } catch (const RunAtRest&) {
     const std::shared_ptr<SavedRun> run = OpenedRun({.place = options.cluster}).saved();
-    run->for_each_announced([&](const SavedStep& saved) {
+    run->for_each_saved_step([&](const SavedStep& saved) {
       if (saved.step() >= next_step) reporter.saved(saved);
     });
     reporter.ended(status_of(run->record()));

@@ -105,7 +105,7 @@ Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers) {
 Written export_observables(SavedRun& run, const ExportOrder& order, Workers&) {
   OutputFile file(order.out);
   bool begun = false;
-  run.for_each_announced([&](const SavedStep& saved) {
+  run.for_each_saved_step([&](const SavedStep& saved) {
     for (const LedgerRow& row : saved.ledger()) {
       if (row.step() > order.states.at(0)->id.step) return;
       if (!std::exchange(begun, true)) file.write(header_of(saved));
