@@ -71,17 +71,22 @@ void Upload::fill_chunk() {
   }
 }
 
+/// Chunks go in bursts of half a window. One alone would cost twice as much, in waking threads and the disk.
 bool Upload::must_wait_for_pace() {
   if (bytes_per_second_ == 0) return false;
+  const auto time_for = [&](size_t bytes) {
+    return std::chrono::duration_cast<Duration>(
+        std::chrono::duration<double>(static_cast<double>(bytes) / bytes_per_second_));
+  };
   const Duration now = calls_.loop().now();
+  const Duration pause = time_for((calls_.settings().window_chunks - 1) / 2 * calls_.settings().chunk_bytes);
   if (now >= next_send_) {
-    const auto takes = std::chrono::duration_cast<Duration>(
-        std::chrono::duration<double>(static_cast<double>(chunk_.size()) / bytes_per_second_));
-    next_send_ = std::max(next_send_ + takes, now);  // makes up for a late wake-up, by one chunk at most
+    // Makes up for the pause, and for a late wake-up by one chunk at most.
+    next_send_ = std::max(next_send_ + time_for(chunk_.size()), now - pause);
     return false;
   }
   if (!std::exchange(sleeping_, true)) {
-    calls_.loop().after(next_send_ - now, lifetime_.guard([this] {
+    calls_.loop().after(next_send_ - now + pause, lifetime_.guard([this] {
       sleeping_ = false;
       pump();
     }));
