@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/coordinator/epochs/ledger.hpp"
-#include "cluster/coordinator/save_schedule.hpp"
+#include "cluster/coordinator/epochs/save_schedule.hpp"
 #include "cluster/costs.hpp"
 #include "cluster/record.hpp"
 

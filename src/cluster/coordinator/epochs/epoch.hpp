@@ -9,8 +9,8 @@
 
 #include "cluster/coordinator/epochs/launch.hpp"
 #include "cluster/coordinator/epochs/lead.hpp"
+#include "cluster/coordinator/epochs/save_schedule.hpp"
 #include "cluster/coordinator/epochs/steering.hpp"
-#include "cluster/coordinator/save_schedule.hpp"
 
 namespace halo {
 

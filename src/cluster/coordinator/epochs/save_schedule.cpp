@@ -1,4 +1,4 @@
-#include "cluster/coordinator/save_schedule.hpp"
+#include "cluster/coordinator/epochs/save_schedule.hpp"
 
 #include <algorithm>
 
