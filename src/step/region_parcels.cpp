@@ -96,7 +96,8 @@ void pack_block(const World& world, const Block& block, std::vector<Bytes>& parc
 Bytes memory_for(const Block& block) {
   constexpr size_t page_bytes = 4096;
   size_t bytes = block.letters.size();
-  for (const Block::Kind& kind : block.kinds) bytes += kind.agents.size() * kind.agents.format.migrant_bytes;
+  for (const Block::Kind& kind : block.kinds)
+    bytes += kind.agents.size() * (sizeof(Id) + sizeof(Vec3)) + kind.agents.records.size();
   Bytes memory(std::min(bytes, parcel_payload_bytes));
   for (size_t at = 0; at < memory.size(); at += page_bytes) memory[at] = {};
   return memory;
