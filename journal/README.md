@@ -45,6 +45,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [lost-history.md](lost-history.md) | Recomputing a history that has lost every copy |
 | [save-path.md](save-path.md) | From memory to two disks, without holding up the steps |
 | [save-interval.md](save-interval.md) | How often to save, and how fast |
+| [save-cost.md](save-cost.md) | What a save costs, stage by stage, and what made it cheaper |
 | [placement-of-copies.md](placement-of-copies.md) | The size of a piece, and where its copies go |
 | [failure-detection.md](failure-detection.md) | Telling a lost node from a busy one |
 | [etcd-old-disks.md](etcd-old-disks.md) | What etcd does with an old disk, and the witnesses that make up for it |

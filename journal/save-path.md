@@ -37,6 +37,7 @@ with its neighbours, which are what LZ4 finds.
 
 So a parcel is compressed only if 8 KB from its middle shrink below half, as grids of zeros and fields left
 at their defaults do. By that test the saves of `cortex` and `spheres` keep their size, to within 1%.
+This was [later changed](save-cost.md): `cortex` is compressed after all.
 
 ## Page faults cost more than hashing
 
@@ -83,7 +84,8 @@ One run each, on the same busy machine, with `spheres` at side 150 (3.9 million 
 | `halo archive` | 1.1 | 49 MiB |
 | `halo export` on 8 threads, as HDF5, VTKHDF and CSV | 1.9, 1.8, 6.4 | 270 MiB |
 
-The copy in memory takes as long as a step (0.22 s), so it doubles that one step.
+The copy in memory takes as long as a step (0.22 s), so it doubles that one step. [save-cost.md](save-cost.md)
+tells how that was mended.
 
 ## Not tried
 
