@@ -33,9 +33,8 @@ class StorageDriver(Driver):
 
     def lose_history(self):
         """Of the newest run that has chapters, or of the one before, which has ended."""
-        if not (runs := [run for run in self.submitted_runs()[-2:] if self.chapters(run)]):
-            return
-        run = self.random.choice(runs)
+        self.insist(self.runs_with_chapters, "a chapter of history")
+        run = self.random.choice(self.runs_with_chapters())
         with run.is_wanted:
             if run not in self.recorder.runs:
                 return
@@ -53,6 +52,9 @@ class StorageDriver(Driver):
             self.read_history(run, last_step, "watch")
             self.read_history(run, last_step, "export")
             self.await_copies(run, lost, "after every copy was lost")
+
+    def runs_with_chapters(self):
+        return [run for run in self.submitted_runs()[-2:] if self.chapters(run)]
 
     def chapters(self, run):
         """For the hash in each chapter's name, its files on each machine. Epoch 0 holds the model."""

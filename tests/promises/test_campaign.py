@@ -31,7 +31,13 @@ def test_a_few_faults_break_no_promise(tmp_path):
     campaign(tmp_path / "campaign", "--faults", "10", "--clusters", "2", "--size", "0.2")
 
 
+def test_a_lost_history_breaks_no_promise(tmp_path):
+    campaign(tmp_path / "campaign", "--storage", "--seed=502", "--faults=2", "--clusters=1", "--size=0.2")
+    assert '"lost_history"' in (tmp_path / "campaign/seed-502/record.jsonl").read_text()
+
+
 @pytest.mark.skipif(not os.environ.get("HALO_LONG"), reason="runs only with scripts/test --long")
 @pytest.mark.timeout(3600)
-def test_hundreds_of_faults_break_no_promise(tmp_path):
-    campaign(tmp_path / "campaign")
+@pytest.mark.parametrize("options", [[], ["--storage", "--faults=150"]], ids=["usual", "storage"])
+def test_hundreds_of_faults_break_no_promise(tmp_path, options):
+    campaign(tmp_path / "campaign", *options)
