@@ -96,6 +96,11 @@ Trial runs found these. All are fixed, and the first two are in [bugs.md](bugs.m
    `a_whole_cluster_can_read_its_saves` was added for it, too late for the first campaign.
 3. The `model_hash` of `submitted` was the end of a file's name, and not the hash.
 
+The campaign with `--storage` found a fourth in its first minutes, on the day's new code. `halo archive` and the export of
+observables are meant to wait for a lost history. If nobody had noticed the loss yet, they failed at once, and each new try
+uncovered only the next chapter: 39 commands failed in three records. They now read the whole history first. The same
+campaign stalls on 72463a1, which does not recompute history, so it can fail in that way too.
+
 The documents left these out, and now say them:
 
 - Absent machines are waited for, for 30 s, before their pieces are recomputed.
@@ -137,5 +142,7 @@ Each was read by someone who had not written the change.
 | The simulation's audit counts a copy as harmed when an operation on it was made to fail | Yes. Only the new fault does that, and never to the last copy |
 | The simulation calls the operator when a cluster waits for a destroyed machine | **No.** Any second fault excused the wait, even with the four or five witnesses that must go on. It now also needs three witnesses or fewer. 4,000 schedules pass with that, and 31 of them call the operator |
 | The etcd rig waits until a member that it froze has stopped | Yes. The fault is surer to have struck, and one assertion was added |
+| `frame_fuzz` and `keeper_fuzz` run one node, and not a cluster | Not comparable: they try 18 and 47 times as many inputs, in a smaller world. Their author showed that `frame` [finds both of its old bugs](fuzzing.md) again |
+| The stepper's tests get their equal boxes from `first_layout` | Yes. The assertions are the same, and cases were added |
 
 The simulation's later changes are reviewed in [its own entry](simulation.md#the-changes-to-the-test-reviewed).

@@ -125,5 +125,16 @@ With all this, seeds 1 to 11,000 had **no violation or hang**, as the code grew,
 Of the last 6,000, 1,530 had a disk that hung for good, 864 recomputed history, and 57 called the operator. A schedule
 takes about twice the processor time that it did. Schedules of 1,000 nodes have no encores. etcd's own disk does not hang here.
 
+### These replacements, reviewed
+
+Again by someone who had written none of it.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| A limit from the usual pace, in place of 20 minutes and overtime | Too lenient: a run that faults had left slow for good passed | Stricter where the usual pace is under 8.5 minutes. **Above that it was looser**: a run that usually takes 28 minutes could stand still for most of an hour. Now both rules hold, unless history may be being recomputed. Seed 18128 goes into overtime, and fails if the gap is cut to 1 s |
+| The operator comes only in the cases of `rescue.hpp` | Too lenient, in the two ways named above | Stricter: each case needs three witnesses or fewer and a fault that kept a node away, or an unfounded cluster. The operator now comes after one minute and not two, but only in those cases. One case was added to [faults.md](../docs/faults.md) with the test; it follows from the table of power cuts there |
+| Faults no longer spare a chapter's last copy | Yes, it hid a broken promise | Stricter. The fault that takes a whole piece now sometimes takes a chapter instead |
+| Hung disks, encores and late watchers | | Additions. No fault was removed, and none lost weight |
+
 **Not simulated:** etcd's own Raft (a store works while most of its members do), TLS and TCP, threads, memory
 limits, a model that crashes, and nodes that share a machine. Other tests cover those.
