@@ -1,9 +1,9 @@
-// What would pair lists that are kept across steps save? See ../search.md.
+// What would pair lists that are kept across steps save? See ../../search.md.
 //
 // One block of `spheres` in a closed box, which is the best case for lists: no ghosts, no arrivals, and
 // everything in the cache. Only finding the candidates is timed. All ways must count the same neighbours.
 //
-//   g++ -O3 -std=c++20 -mavx2 -mbmi2 -Isrc -Iinclude journal/experiments/kept_pairs.cpp
+//   g++ -O3 -std=c++20 -mavx2 -mbmi2 -Isrc -Iinclude journal/experiments/search/kept_pairs.cpp
 //       build/src/libhalo_{step,base}.a -lhwy -lsleef
 #include <immintrin.h>
 
