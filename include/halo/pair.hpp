@@ -50,6 +50,8 @@ struct PairTerm {
   uint32_t self_kind = 0, other_kind = 0;
   double range = 0;  ///< 0 for the radius
   std::function<void(const PairBatch&, Simd)> evaluate;
+
+  double range_or(double radius) const { return range > 0 ? range : radius; }
 };
 
 struct PairSumSpec {

@@ -26,9 +26,9 @@ const detail::ExactSum* PairSums::of(uint32_t index, uint32_t kind) {
     for (const bool one_kind : {true, false}) {
       for (const detail::PairTerm& term : sum.terms) {
         if ((term.self_kind == term.other_kind) != one_kind) continue;
-        add_term({sum, term, term.range > 0 ? term.range : model_.domain.radius(),
-                  surroundings_.gathered(term.self_kind), surroundings_.gathered(term.other_kind),
-                  sums[term.self_kind].data(), sums[term.other_kind].data()});
+        add_term({sum, term, term.range_or(model_.domain.radius()), surroundings_.gathered(term.self_kind),
+                  surroundings_.gathered(term.other_kind), sums[term.self_kind].data(),
+                  sums[term.other_kind].data()});
       }
     }
   }
@@ -41,7 +41,7 @@ Seekers PairSums::locate(const CellIndex& index, const Surroundings::Gathered& s
   seeking_.clear();
   for (uint32_t agent = 0; agent < seeking.points.size(); ++agent) {
     if (agent >= seeking.own && !index.window().contains(seeking.points[agent].vector())) continue;
-    inside_.push_back(seeking.points[agent]);
+    *inside_.extend(1) = seeking.points[agent];
     seeking_.push_back(agent);
   }
   for (Array<uint32_t>* column : {&cells_, &codes_, &seeking_})

@@ -79,8 +79,7 @@ Surroundings::Surroundings(const Model& model, const Kernels& kernels)
   for (const detail::PairSumSpec& sum : model.world.pair_sums) {
     for (const detail::PairTerm& term : sum.terms) {
       for (const uint32_t k : {term.self_kind, term.other_kind}) {
-        kinds_[k].usual_reach =
-            std::max(kinds_[k].usual_reach, term.range > 0 ? term.range : domain_.radius());
+        kinds_[k].usual_reach = std::max(kinds_[k].usual_reach, term.range_or(domain_.radius()));
       }
     }
   }
@@ -111,7 +110,6 @@ void Surroundings::copy_own(uint32_t k, Box& occupied) {
   kind.has_ghosts = kind.has_table = false;
   kind.crowd.count = 0;
   kind.built_indices = 0;
-  kind.index_for_range.clear();
 
   kind.tables = own.remote_ghosts;
   kind.tables.emplace_back(own.loose_ghosts);
@@ -190,35 +188,31 @@ const Surroundings::Gathered& Surroundings::gathered(uint32_t k) {
 
 const CellIndex& Surroundings::index(uint32_t k, double range, size_t seekers) {
   Kind& kind = kinds_[k];
-  for (const auto& [known_range, known] : kind.index_for_range) {
-    if (known_range == range) return *known;
-  }
   if (range > kind.usual_reach) {
     kind.usual_reach = std::min(std::max(range, 1.25 * kind.usual_reach), domain_.radius());
   }
   gather(k, kind.usual_reach);
   const double safe_range = range + domain_.slack();
-  const double side = CellIndex::cell_side(kind.window, kind.points.size(), safe_range, kernels_);
+  const auto best_side = [&] {
+    return CellIndex::cell_side(kind.window, kind.points.size(), safe_range, kernels_);
+  };
   const bool few_seekers = seekers < kind.points.size() / 32;
   for (size_t i = 0; i < kind.built_indices; ++i) {
-    const CellIndex& built = kind.indices[i];
+    auto& [built, shortest_range] = kind.indices[i];
     if (!built.window().holds(occupied_.widened(safe_range))) continue;
     if (safe_range > built.narrow_range()) {
       if (few_seekers && safe_range <= built.wide_range()) return built;
-    } else if (built.side() <= 1.5 * side) {  // somewhat larger cells cost less than another sort
-      return remember(kind, range, built);
+    } else if (range >= shortest_range || built.side() <= 1.5 * best_side()) {  // cheaper than another sort
+      shortest_range = std::min(shortest_range, range);
+      return built;
     }
   }
   if (kind.built_indices == kind.indices.size()) kind.indices.emplace_back();
-  CellIndex& made = kind.indices[kind.built_indices++];
+  auto& [made, shortest_range] = kind.indices[kind.built_indices++];
   // A rule may ask for a new range with every agent; then each index must serve a band of them.
-  made.build(kind.window, kind.points, kind.own, kind.built_indices > 2 ? 1.25 * side : side, kernels_);
-  return remember(kind, range, made);
-}
-
-const CellIndex& Surroundings::remember(Kind& kind, double range, const CellIndex& index) {
-  if (kind.index_for_range.size() < 4) kind.index_for_range.emplace_back(range, &index);
-  return index;
+  made.build(kind.window, kind.points, kind.own, (kind.built_indices > 2 ? 1.25 : 1) * best_side(), kernels_);
+  shortest_range = range;
+  return made;
 }
 
 uint32_t Surroundings::place_of(uint32_t k, Id id) {

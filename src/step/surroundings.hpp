@@ -50,6 +50,11 @@ class Surroundings {
   bool find(uint32_t self_kind, size_t self, uint32_t kind, Id id, detail::Sighting& found);
 
  private:
+  struct Index {
+    CellIndex cells;
+    double shortest_range = 0;  ///< for which its rows have been found not too wide
+  };
+
   struct Kind : Gathered {
     double usual_reach = 0;        ///< the longest range of any search for this kind so far, in any block
     double reach = 0;              ///< out to which this block's ghosts have been gathered
@@ -57,15 +62,13 @@ class Surroundings {
     std::vector<ByteView> tables;  ///< of all ghosts that may be in sight
     bool has_ghosts = false, has_table = false;
     IdTable table;
-    std::deque<CellIndex> indices;
-    std::vector<std::pair<double, const CellIndex*>> index_for_range;
+    std::deque<Index> indices;
     size_t built_indices = 0;
   };
 
   void copy_own(uint32_t kind, Box& occupied);
   void gather(uint32_t kind, double reach);
   void add_ghosts(Kind& kind, const RowFormat& format, const Window* gathered_before);
-  static const CellIndex& remember(Kind& kind, double range, const CellIndex& index);
   uint32_t place_of(uint32_t kind, Id id);
 
   const Domain& domain_;
