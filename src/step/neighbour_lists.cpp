@@ -13,6 +13,7 @@ constexpr double longest_gap = 32;
 /// What an agent's search costs, alone and in a stretch, in units of what each of its entries costs.
 constexpr double cost_alone = 13, cost_in_stretch = 2;
 constexpr int id_bits = 24;
+constexpr size_t shortest_ranked_list = 7, longest_ranked_list = 32;
 static_assert(sizeof(detail::Sighting) == sizeof(Lanes));
 
 }  // namespace
@@ -53,7 +54,10 @@ void NeighbourLists::answer(Answers& answers, size_t first) {
   const size_t wanted = stretch ? std::min(longest_stretch, end_turn_ - turn) : 1;
   const Surroundings::Gathered& others = surroundings_.gathered(answers.question.kind);
   const size_t askers = search(answers.question, others.ids.data(), first, wanted);
-  if (entries_.size() > 8) count_out(askers);
+  if (entries_.size() >= shortest_ranked_list) {
+    const bool ranked = askers == 1 && entries_.size() <= longest_ranked_list;
+    ranked ? detail::with_simd(kernels_.simd, [&] { rank(); }) : count_out(askers);
+  }
   finish_sorting(others.ids.data());
   detail::with_simd(kernels_.simd, [&] { sight(others.points.data(), first, askers, answers); });
   answers.entries_each = static_cast<double>(entries_.size()) / static_cast<double>(askers);
@@ -89,6 +93,21 @@ size_t NeighbourLists::search(const Question& question, const Id* ids, size_t fi
   }
   entries_.resize(entry - entries_.data());
   return askers;
+}
+
+// One short list is sorted without a branch, by counting for each entry those before it.
+void NeighbourLists::rank() {
+  const size_t count = entries_.size();
+  std::array<Entry, longest_ranked_list> unsorted;
+  std::array<int32_t, longest_ranked_list> keys{}, places{};
+  for (size_t i = 0; i < count; ++i) {
+    unsorted[i] = entries_[i];
+    keys[i] = static_cast<int32_t>(entries_[i].key * longest_ranked_list + i);  // no two are equal
+  }
+  for (size_t i = 0; i < count; ++i) {
+    for (size_t other = 0; other < keys.size(); ++other) places[other] += keys[i] < keys[other] ? 1 : 0;
+  }
+  for (size_t i = 0; i < count; ++i) entries_[places[i]] = unsorted[i];
 }
 
 // Two passes of a radix sort, which leave few entries out of order.

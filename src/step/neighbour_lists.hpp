@@ -1,8 +1,8 @@
 // Answers the rules that ask for their neighbours, with lists in order of id.
 //
 // When many agents ask the same question, it is answered for a stretch of them at once, in loops whose
-// ends no branch has to predict. No list is sorted alone: all the pairs of the stretch are counted out by
-// the first bits of the neighbour's id, and then by who asks.
+// ends no branch has to predict. Its lists are not sorted one by one: all the pairs of the stretch are
+// counted out by the first bits of the neighbour's id, and then by who asks.
 #pragma once
 
 #include <span>
@@ -53,6 +53,7 @@ class NeighbourLists {
   Answers& answers_to(const Question& question, uint64_t turn);
   void answer(Answers& answers, size_t first);
   size_t search(const Question& question, const Id* ids, size_t first, size_t count);
+  void rank();
   void count_out(size_t askers);
   void finish_sorting(const Id* ids);
   void sight(const Point* others, size_t first, size_t askers, Answers& answers) const;
