@@ -129,14 +129,4 @@ Box PieceIndex::box() const {
   return all;
 }
 
-Box hull(const Box& a, const Box& b) {
-  if (a.empty() || b.empty()) return a.empty() ? b : a;
-  Box both;
-  for (size_t axis = 0; axis < 3; ++axis) {
-    both.low[axis] = std::min(a.low[axis], b.low[axis]);
-    both.high[axis] = std::max(a.high[axis], b.high[axis]);
-  }
-  return both;
-}
-
 }  // namespace halo

@@ -58,7 +58,4 @@ struct PieceIndex {
   Box box() const;
 };
 
-/// The least box that holds both. An empty box counts as nothing.
-Box hull(const Box& a, const Box& b);
-
 }  // namespace halo

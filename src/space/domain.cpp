@@ -15,6 +15,16 @@ Box intersection(const Box& a, const Box& b) {
   return both;
 }
 
+Box hull(const Box& a, const Box& b) {
+  if (a.empty() || b.empty()) return a.empty() ? b : a;
+  Box both;
+  for (size_t axis = 0; axis < 3; ++axis) {
+    both.low[axis] = std::min(a.low[axis], b.low[axis]);
+    both.high[axis] = std::max(a.high[axis], b.high[axis]);
+  }
+  return both;
+}
+
 Domain::Domain(const World& world)
     : size_(world.size),
       walls_(world.walls),

@@ -9,6 +9,8 @@ namespace halo {
 
 /// The common part of two boxes, which may be empty.
 Box intersection(const Box& a, const Box& b);
+/// The least box that holds both. An empty box counts as nothing.
+Box hull(const Box& a, const Box& b);
 
 class Domain {
  public:

@@ -7,7 +7,6 @@
 #include <limits>
 
 #include "agents/moves.hpp"
-#include "checkpoint/piece_format.hpp"
 
 namespace halo {
 namespace {
