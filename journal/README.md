@@ -23,6 +23,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [data-layout.md](data-layout.md) | Records that stay put, and blocks that only their node knows of |
 | [memory.md](memory.md) | What a cache line costs, huge pages, and prefetching that did not pay |
 | [search.md](search.md) | A search cheap enough to do anew in every step |
+| [wide-rows.md](wide-rows.md) | The second search, and what pair lists kept across steps would save |
 | [bottlenecks.md](bottlenecks.md) | What held the main job back, in turn, and what did not help |
 | [grids.md](grids.md) | Diffusion with margins, in place of an exchange for each sub-step |
 

@@ -1,5 +1,7 @@
 # The search: no lists kept, three-byte codes, and a seeker in each lane
 
+The codes are still as told here. The loops have since been [replaced](wide-rows.md).
+
 **The problem.** LAMMPS keeps neighbour lists across steps, which suits slow agents and nothing else. Our
 models are born, die and jump, and memory is capped at 350 bytes an agent. We wanted a search so cheap that
 it could be done anew in every step.
