@@ -37,6 +37,8 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [plans-and-reports.md](plans-and-reports.md) | Plans go down a tree and reports up, and how far nodes may run ahead |
 | [balancing.md](balancing.md) | Moving the regions' boundaries only when the gain repays the move |
 | [scaling.md](scaling.md) | What limited each size of real cluster, and the wrong guess about jitter |
+| [nudges.md](nudges.md) | Why small, frequent moves were not built, and the bound on any balancer |
+| [waiting.md](waiting.md) | What nodes lose against running alone, and stepping ahead while frames are late |
 
 ## Saves and faults
 
