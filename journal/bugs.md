@@ -41,3 +41,4 @@
 | `halo cluster drain` could call a node drained while a piece had only one other copy, just after `halo stop --now` | The coordinator had forgotten who took the last copies, and the node had not yet listed them | A drain waits for the roll call, and so does the state in `halo status`. `ANodeIsNotCalledDrainedUntilItHasListedItsLatestCopies` fails without that |
 | A model read a `bool` of value 4 (`frame_fuzz`) | Only parcels had their `bool`s checked | So do the ghosts, migrants and letters of a frame ([more](fuzzing.md#what-is-not-validated)) |
 | `halo archive` and the export of observables failed on a cluster whose history was lost, where they should have waited (the independent check, seed 502) | The coordinator did not yet know of the loss: nodes learn of one by reading | Both first have every chapter read, and ask again until all can be |
+| A toy cluster of 17 nodes was declared too small at 70% of its memory (a unit test, when built with clang++) | The forecast overfilled the whole cluster, so no layout looked better, and none was made for 20 steps. The test drew its numbers in an order that depended on the compiler | The balancer looks less far ahead while that is so, and a hand-over leaves 5% of memory free. 600 such trials pass, of which one in 200 failed |

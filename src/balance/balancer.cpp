@@ -81,13 +81,10 @@ Advice Balancer::advise(const Layout& layout, const Survey& survey) {
   Advice advice{.steps_to_next_survey = steps_to_next_survey(survey)};
   if (survey.steps_left <= survey.lead_steps) return advice;
 
-  const auto lead = static_cast<double>(survey.lead_steps);
-  const double life = std::max(expected_life(survey), lead + advice.steps_to_next_survey);
-  const Horizon horizon{forecast_.loads_after(lead),
-                        forecast_.loads_after(std::min<double>(lead + life, survey.steps_left))};
+  const Horizon horizon = look_ahead(survey, advice.steps_to_next_survey);
   // The slowest of many nodes is slow by this many standard errors through chance alone. While the agents
   // change, a move will be needed anyway, and one that is too early costs little.
-  const double doubts = std::sqrt(2 * std::log(layout.nodes)) * (forecast_.changing() ? 0.7 : 1);
+  const double doubts = std::sqrt(2 * std::log(layout.nodes)) * (forecast_.changing() ? 0.3 : 1);
   const Outlook now = outlook(layout, horizon, doubts);
   std::optional<Proposal> best = choose(layout, now, horizon, survey);
   advice.bytes_needed = bytes_needed(survey, !best && now.fill > 1);
@@ -97,6 +94,20 @@ Advice Balancer::advise(const Layout& layout, const Survey& survey) {
     advice.steps_to_next_survey = steps_to_next_survey(survey);
   }
   return advice;
+}
+
+/// No layout fits a load that overfills the whole cluster, so it looks less far ahead than that if it can.
+Balancer::Horizon Balancer::look_ahead(const Survey& survey, uint64_t steps_to_survey) const {
+  const auto lead = static_cast<double>(survey.lead_steps);
+  const double shortest_life = lead + static_cast<double>(steps_to_survey);
+  double room = 0;
+  for (const Capacity& node : forecast_.nodes()) room += Situation::planned_fill * memory_of(node);
+  for (double life = expected_life(survey);; life /= 2) {
+    Loads later =
+        forecast_.loads_after(std::min<double>(lead + std::max(life, shortest_life), survey.steps_left));
+    if (life <= shortest_life || total(later, &Load::bytes) <= room)
+      return {forecast_.loads_after(lead), std::move(later)};
+  }
 }
 
 void Balancer::handed_over(double seconds) {
@@ -129,7 +140,7 @@ Balancer::Outlook Balancer::outlook(const Layout& layout, const Horizon& horizon
   return outlook;
 }
 
-/// Only those whose hand-over fits in memory.
+/// Only those whose hand-over fits in memory, with some room for error.
 std::vector<Balancer::Proposal> Balancer::proposals(const Layout& layout, const Horizon& horizon) const {
   const std::vector<Burden> held = burdens(layout, horizon.later, 0);
   const std::vector<Capacity> nodes = usable(layout, horizon.later, held, forecast_.nodes());
@@ -138,7 +149,7 @@ std::vector<Balancer::Proposal> Balancer::proposals(const Layout& layout, const 
     for (const double stride : {1.0, 0.4, 0.15}) {
       Layout next = planner({layout, horizon.later, part_way(held, nodes, stride)});
       const Outlook next_outlook = outlook(next, horizon);
-      if (next_outlook.hand_over_fill > 1) continue;
+      if (next_outlook.hand_over_fill > hopeless_fill) continue;
       found.push_back({std::move(next), next_outlook});
       break;
     }

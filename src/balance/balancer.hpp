@@ -67,6 +67,7 @@ class Balancer {
 
   struct Horizon;
 
+  Horizon look_ahead(const Survey& survey, uint64_t steps_to_survey) const;
   Outlook outlook(const Layout& layout, const Horizon& horizon, double doubts = 0) const;
   std::vector<Proposal> proposals(const Layout& layout, const Horizon& horizon) const;
   double hand_over_seconds(const Outlook& next) const;

@@ -117,9 +117,10 @@ TEST(Balancer, ActsBeforeMemoryIsFullEvenIfTimeIsEven) {
 TEST(Balancer, UsesMostOfTheClustersMemoryWhereverGrowthIs) {
   std::mt19937 random(3);
   const auto uniform = [&](double low, double high) { return std::lerp(low, high, random() * 0x1p-32); };
-  for (int trial = 0; trial < 20; ++trial) {
+  for (int trial = 0; trial < 40; ++trial) {
     const size_t nodes = 2 + random() % 20;
-    const Box box = cube_at({uniform(25, 95), uniform(25, 95), uniform(25, 95)}, uniform(10, 50));
+    const Vec3 centre{uniform(25, 95), uniform(25, 95), uniform(25, 95)};
+    const Box box = cube_at(centre, uniform(10, 50));
     const double cost = std::pow(10, uniform(-2, 1)), growth_steps = uniform(200, 1000);
     ToyCluster cluster = with_memory(even(nodes), 3000e6 / nodes);
     cluster.steps = 1200;
@@ -129,6 +130,22 @@ TEST(Balancer, UsesMostOfTheClustersMemoryWhereverGrowthIs) {
     const ToyCluster::Result run = cluster.run();
     EXPECT_EQ(run.bytes_needed, 0U) << trial;
     EXPECT_LT(run.fill, 1) << trial;
+  }
+}
+
+TEST(Balancer, GoesOnSheddingWhenTheTrendWouldOverfillTheWholeCluster) {
+  for (const size_t nodes : {9, 13, 17, 21}) {
+    for (const double growth_steps : {150, 180, 220}) {
+      ToyCluster cluster = with_memory(even(nodes), 3000e6 / nodes);
+      cluster.steps = 400;
+      cluster.crowds = [=](double step) {
+        const double agents = 5e4 * std::pow(105, std::min(step / growth_steps, 1.0));
+        return Loads{spheres(120), crowd(cube_at({50, 60, 70}, 30), agents, 0.05)};
+      };
+      const ToyCluster::Result run = cluster.run();
+      EXPECT_EQ(run.bytes_needed, 0U) << nodes << " nodes, " << growth_steps;
+      EXPECT_LT(run.fill, 1) << nodes << " nodes, " << growth_steps;
+    }
   }
 }
 
