@@ -125,8 +125,8 @@ A penalty for moving uncertain space changed nothing that could be measured (2.2
 
 ## Limits
 
-- On a network of 20 ns a byte, hand-overs take far more than 5% of a fast-growing run. They stop the step; sending
-  agents ahead in the background would be the cure.
+- On a network of 20 ns a byte, hand-overs take far more than 5% of a fast-growing run. They stop the step, but
+  spreading them out [would gain little](nudges.md).
 - Growth is extrapolated box by box, so a front that is about to enter a region is not foreseen.
 - A lost region is shared out by volume, as if evenly filled. The next survey corrects that.
 - Only memory is balanced against, not disk. A new epoch forgets the speeds that were learnt.

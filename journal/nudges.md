@@ -36,8 +36,7 @@ no proof, but the aims of 90% and 85% are out of reach on such machines.
 
 **The balancer was fitted to the traces.** [speed_traces.cpp](experiments/speed_traces.cpp) plays them to the real balancer,
 in the toy cluster. A random search over 26 constants, on twelve loads with new seeds in each round, gained 1%, so the rule
-was already near what its form allows. We kept eleven changes, rounded. Most say the same: believe a lasting
-difference sooner, and a passing one less. Six seeds that the search had not seen:
+was already near what its form allows. We kept ten changes, rounded. Six seeds that the search had not seen:
 
 | Nodes, steps | Off, ms a step | Before | After | Moves, before and after |
 | --- | ---: | ---: | ---: | --- |
@@ -46,13 +45,14 @@ difference sooner, and a passing one less. Six seeds that the search had not see
 | 64, 2,000 | 207.3 | 178.0 | 174.0 | 7.5, 8.3 |
 | 216, 400 | 232.8 | 210.5 | 206.9 | 3.3, 3.3 |
 | 64 of an eighth the size, 2,400 | 26.6 | 19.8 | 19.7 | 7.2, 8.8 |
-| 27 with a tumour, 2,000 | | 221.7 | 219.7 | 25.0, 19.2 |
+| 27 with a tumour, 2,000 | | 221.7 | 220.3 | 25.0, 22.3 |
 | 8 on a quick network, 1,000 | 96.1 | 83.1 | 84.3 | 3.0, 3.0 |
 | 64 on a quick network, 1,000 | 206.7 | 161.0 | 162.8 | 8.8, 8.7 |
 
 The last two got 1% worse. Of the 20 loads of [balancing.md](balancing.md), the worst lost 1.2%, and the five of growth or
-movement on 1,000 and 2,000 nodes gained 1 to 7%. On a load like the main job's, the moves fell from 12 to 6. Surveying more
-often, and a smaller threshold for a move, gained nothing.
+movement on 1,000 and 2,000 nodes gained 1 to 7%. Surveying more often, and a smaller threshold for a move, gained
+nothing. More doubt while agents change halved the moves at no cost in the toy, but the real main job then moved twice and stayed at an
+imbalance of 1.09, where it had had 1.06, so that was taken back.
 
 **Blocks survive a new layout.** Blocks were halves of halves of the region, so when one face moved, all were made anew and
 every agent was copied: 277 ms of processor time on a node that gave away a twelfth of its agents, or two steps. Now the

@@ -7,7 +7,8 @@ step. Steps take from 0.2 ms to seconds.
 **The design.** A node may step as far as its plans allow. What is to happen at a step is in the first plan
 that reaches it, so no node can have passed it: agreeing on a step needs no round trip. Reports are added up
 in a tree of fan-out 32, and the coordinator keeps the plans a *lead* ahead of the last step that all have
-reported. A node sends its reports every 40 ms, or sooner once it is half-way through its plan.
+reported. A node sends its reports every 40 ms, or sooner once it is half-way through its plan. (Later: 5 ms for
+each node, from 40 to 160, with a lead of five such periods; see [waiting.md](waiting.md#fewer-messages).)
 
 The same tree carries the model and the layout at the start of an epoch, and surveys and manifests on the
 way up. Plans and reports are numbered, so a message that a broken connection has lost ends the epoch.

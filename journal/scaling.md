@@ -67,7 +67,8 @@ for has no idle time, and it saves too.
 
 ## Reasoned about, and not built
 
-Nothing below was measured.
+Nothing below was measured then. Since, one step ahead [has been built](waiting.md#stepping-ahead), and a
+model has shown that the last would [gain little](nudges.md).
 
 - **Stepping the interior several steps ahead.** A block that is k blocks from the border could be k steps ahead, and
   work on while a neighbour is late. But each step ahead leaves a smaller core to work on, so the work in hand is bounded:
