@@ -110,4 +110,4 @@ a fresh index of the segments in every step anyway, and ghosts have no lasting p
 towards blocks that have not yet been stepped might save 6%, but makes threads depend on each other's order.
 
 Now that the step is shorter, waiting is 13% of the main job, and eight nodes reach only 84% of eight separate runs.
-Half of that gap is waiting. We suspect the thin blocks at a region's faces for the rest, and did not confirm it.
+Half of that gap is waiting. We suspected the thin blocks at a region's faces for the rest, [wrongly](waiting.md).

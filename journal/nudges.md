@@ -50,7 +50,7 @@ was already near what its form allows. We kept ten changes, rounded. Six seeds t
 | 64 on a quick network, 1,000 | 206.7 | 161.0 | 162.8 | 8.8, 8.7 |
 
 The last two got 1% worse. Of the 20 loads of [balancing.md](balancing.md), the worst lost 1.2%, and the five of growth or
-movement on 1,000 and 2,000 nodes gained 1 to 7%. Surveying more often, and a smaller threshold for a move, gained
+movement on 1,000 and 2,000 nodes gained 1 to 6%. Surveying more often, and a smaller threshold for a move, gained
 nothing. More doubt while agents change halved the moves at no cost in the toy, but the real main job then moved twice and stayed at an
 imbalance of 1.09, where it had had 1.06, so that was taken back.
 
