@@ -97,7 +97,7 @@ Each is one run of five saves. So on one machine the aim had been met all along,
 step became faster between the rows too, from 169 ms to 112 at the median.
 
 With a save every 55 steps (`bench/costs.py save_often`), p99 was 3.82 times the median before, and is now
-1.90, 2.18, 2.32. That is still at the limit. Getting the pages adds 60 ms or so to each of five steps, and such a
+1.90, 2.18, 2.32. Two of three still miss the aim. Getting the pages adds 60 ms or so to each of five steps, and such a
 save needs about 1.5 s of the core within 2 to 3 s. Both nearly double a step of 100 ms, so mending one would not do.
 
 ## What did not help
