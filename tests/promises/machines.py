@@ -12,6 +12,8 @@ import subprocess
 from contextlib import suppress
 from pathlib import Path
 
+from lookout import wait_until
+
 DISK_BYTES = 512 << 20
 SHUT_DOWN_FILE_SYSTEM = 0x8004587D  # FS_IOC_SHUTDOWN
 WITHOUT_FLUSHING = 2
@@ -45,6 +47,11 @@ class Disk:
     def _mount(self):
         run("mount", "-o", "loop,discard,commit=600", self.image, self.folder)
 
+    def _unmount(self):
+        """It can stay busy for a moment after its node was killed."""
+        if not wait_until(lambda: subprocess.call(["umount", "--quiet", self.folder]) == 0, 5, 0.02):
+            raise OSError(f"something still uses {self.folder}")
+
     def cut_power(self):
         """Nothing that is not synced by now will ever be written. Call restore_power() next."""
         handle = os.open(self.folder, os.O_RDONLY)
@@ -52,7 +59,7 @@ class Disk:
         os.close(handle)
 
     def restore_power(self):
-        run("umount", self.folder)
+        self._unmount()
         self._mount()
 
     def freeze(self):
@@ -66,7 +73,7 @@ class Disk:
             self._is_frozen = False
 
     def wipe(self):
-        run("umount", self.folder)
+        self._unmount()
         self._format()
 
     def back_up(self):
