@@ -12,6 +12,7 @@ BENCH = Path(__file__).resolve().parent
 PICTURE = BENCH.parent / "docs/images/scaling.png"
 WEAK = ["spheres-8", "spheres-27", "spheres-64", "spheres-216"]  # 2 million agents a machine
 STRONG = ["spheres-8", "strong-64", "strong-215"]  # 16 million agents in all
+LATER = "spheres-214"  # a faster step, on more unequal machines
 FITTED = ["spheres-8-tls", *WEAK[:4], *STRONG[1:]]
 AGENTS_PER_VOLUME = 2e6 / 120**3  # of spheres, whose radius is the unit of length
 SETTLED_STEP = 100  # by which the first new layout was in place
@@ -151,7 +152,7 @@ def print_measurements() -> None:
 
 def print_model(model: CostModel) -> None:
     print(f"{1e9 * model.ghost_s:.0f} ns a ghost, spread {model.spread:.3f}, {1e3 * model.fixed_s:.1f} ms")
-    for name in dict.fromkeys([*FITTED, *WEAK, "spheres-8-small-packets"]):
+    for name in dict.fromkeys([*FITTED, *WEAK, "spheres-8-small-packets", LATER]):
         run = RUNS[name]
         ms = 1e3 * model.step_s(*share(run), run["machines"])
         print(
@@ -165,16 +166,17 @@ def print_model(model: CostModel) -> None:
         print(f"  {machines} servers of 8 cores, with {ghosts(20e6):.0f} ghosts each: {ms:.0f} ms")
 
 
-def draw_weak(axes, runs: list[Run]) -> None:
+def draw_weak(axes, runs: list[Run], later: Run) -> None:
     machines = [run["machines"] for run in runs]
     axes.loglog(
         machines, [lone_rate(run) / 1e9 for run in runs], "--", color="grey", label="sum of lone rates"
     )
     axes.loglog(machines, [rates(run)[0] / 1e9 for run in runs], "o-", label="measured, stepping only")
-    for run in runs:
+    axes.loglog(later["machines"], rates(later)[0] / 1e9, "x", color="C3", label="a later commit, on 214")
+    for run, offset in [*((run, (7, -2)) for run in runs), (later, (2, -16))]:
         rate = rates(run)[0]
         label = f"{rate / lone_rate(run):.0%}"
-        axes.annotate(label, (run["machines"], rate / 1e9), xytext=(2, -14), textcoords="offset points")
+        axes.annotate(label, (run["machines"], rate / 1e9), xytext=offset, textcoords="offset points")
     axes.set(title="2 million agents a machine", ylabel="billion agent-updates a second")
 
 
@@ -200,9 +202,9 @@ def draw_split(axes, runs: list[Run]) -> None:
 def draw() -> None:
     figure, panels = plt.subplots(1, 3, figsize=(13, 4), layout="constrained")
     weak, strong = [RUNS[name] for name in WEAK], [RUNS[name] for name in STRONG]
-    draw_weak(panels[0], weak)
+    draw_weak(panels[0], weak, RUNS[LATER])
     draw_strong(panels[1], strong)
-    draw_split(panels[2], weak)
+    draw_split(panels[2], [*weak, RUNS[LATER]])
     for axes, runs in zip(panels[:2], (weak, strong), strict=True):
         axes.set_xticks([run["machines"] for run in runs], [f"{run['machines']:,.0f}" for run in runs])
         axes.yaxis.set_major_formatter("{x:g}")

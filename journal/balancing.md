@@ -130,3 +130,5 @@ A penalty for moving uncertain space changed nothing that could be measured (2.2
 - Growth is extrapolated box by box, so a front that is about to enter a region is not foreseen.
 - A lost region is shared out by volume, as if evenly filled. The next survey corrects that.
 - Only memory is balanced against, not disk. A new epoch forgets the speeds that were learnt.
+- On 214 real machines it made no move in 300 steps of `spheres`, at an imbalance of 1.70 that lasted. The cause is
+  [suspected, but not confirmed](scaling.md#again-on-214-machines-with-a-faster-step).

@@ -1,7 +1,7 @@
 # What limited each size
 
 **The problem.** The design was meant to keep 85 to 90% of the machines' lone rates. It keeps 72% on 8 machines and 49%
-on 216. The figures, the machines and the checks are in [docs/scaling.md](../docs/scaling.md). Every figure here is from
+on 216, and a later commit 39% on 214. The figures, the machines and the checks are in [docs/scaling.md](../docs/scaling.md). Every figure here is from
 one run on rented one-core virtual machines, unless it is called computed.
 
 | Machines | What limited it | Seen in | What was done |
@@ -12,7 +12,7 @@ one run on rented one-core virtual machines, unless it is called computed.
 | 216 | Machines that are slower for a while | Imbalance 1.54; waiting 42% | Not cured |
 | 215, small regions | A fixed cost in each step | 4.8 ms of compute in a step of 18.7 | Nothing |
 
-The next size, 1,000 machines, was not run: they could not be started when we asked for them.
+The next size, 1,000 machines, was not run. We asked for them twice, and then for 512; each request failed after 15 to 20 minutes.
 
 What we had feared did not limit it. On 216 machines start-up took 4.4 s, the coordinator's loop at most 5.5% of a core,
 and etcd 2.3%. The codec stayed under 2.1% of a step.
@@ -64,6 +64,40 @@ with TLS and 41.7 without. But a last save on 8 other machines still took 8.9 s,
 **Pacing saves**, so that they would use the time in which nodes wait. That was a second wrong guess
 ([save-interval.md](save-interval.md)): p99 fell from 670 to 415 ms, but the cost did not fall. The machine that all wait
 for has no idle time, and it saves too.
+
+## Again on 214 machines, with a faster step
+
+We expected c213c92 to do better: it has a faster search, steps ahead while it waits, and has a refitted balancer. It did worse,
+on other machines and with another seed. There was no time to run both commits on the same machines, so **the commit and the
+machines cannot be told apart**.
+
+| `spheres`, 432 million agents | 7409caa on 216 | c213c92 on 214 |
+| --- | ---: | ---: |
+| A lone step, ms: 5%, median, 95% | 92, 108, 131 | 80, 96, 151 |
+| Compute, codec and network in the cluster, ms | 129 | 147 |
+| Imbalance with `--balance off`, and with it on | 1.80, 1.54 | 1.68, 1.70 |
+| Moves in 300 steps | 1 | 0 |
+| A step, ms | 223 | 252 |
+| Share of the lone rates | 49% | 39% |
+
+**The balancer never moved, and it should have.** The differences lasted: the machines' processor times in the two halves of the
+run, 38 s each, correlate at 0.89, and a step took about 250 ms from start to end. We suspect its caution. Before it weighs a move, it
+lowers each node's time by 3.3 standard errors at this size, and by more where the usual node is restless. While agents multiply it
+uses less than a third of that, and a `tumour` run on the same machines did choose a move at step 26, from 311 ms to a
+forecast 160. That run was then stopped, for lack of time. The cause is not confirmed and **not fixed**; the balancer logs only the moves
+that it makes. The [toy cluster](nudges.md) has 3.3 moves in 400 steps on 216, so its traces, from 64 machines, miss something.
+
+**A machine was busy for 1.48 times its lone step**, where it had been 1.2. The hosts explain a part: three minutes after the run, the median
+lone step was 107 ms. Of the 23 machines that took over 130 ms before, only 11 did afterwards, when 51 did in all. The rest is not explained.
+
+What was not the limit: the coordinator's loop (3.6% of a core at the median) and etcd (3.0% at most). The host withheld 2% of the mean machine's time, and TCP
+sent 0.025% of its segments again. No node was wrongly taken for lost.
+
+**A trap in the measure.** A node now gets the memory for a save in the steps before it, and every run ends in a save. In a lone run of 100
+steps that is 14.5 ms of a mean step of 111. Left in, it would have made the efficiency 45%.
+
+Two of the 216 machines never got the program, and `--nodes 216` duly waited for them. That used up the time meant for a long run with saves,
+the tumour, and the smaller sizes.
 
 ## Reasoned about, and not built
 
