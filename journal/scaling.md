@@ -88,8 +88,8 @@ forecast 160. That run was then stopped, for lack of time. The cause is not conf
 that it makes. The [toy cluster](nudges.md) has 3.3 moves in 400 steps on 216, so its traces, from 64 machines, miss something.
 
 What they miss may be noise. With 12% added, lasting 15 steps, the toy's balancer also never moves in 300 steps on 216 nodes, before
-and after it was fitted. [A bound on that caution](experiments/restless_doubt.patch) makes it move once: 248 ms a step become 239, and on 64
-nodes 213 become 202 (six seeds). Quieter clusters and pure noise are unchanged. It came too late for the final checks, and is not applied.
+and after it was fitted. A bound on that cautionmakes it move once: 248 ms a step become 239, and on 64
+nodes 213 become 202 (six seeds). Quieter clusters and pure noise are unchanged. It is now applied.
 
 **A machine was busy for 1.48 times its lone step**, where it had been 1.2. The hosts explain a part: three minutes after the run, the median
 lone step was 107 ms. Of the 23 machines that took over 130 ms before, only 11 did afterwards, when 51 did in all. The rest is not explained.

@@ -11,14 +11,15 @@ constexpr double first_noise = 0.08;   // of one survey's times, until it has be
 constexpr double noise_steps = 60;     // surveys closer together than this largely repeat each other's noise
 constexpr double first_spread = 0.15;  // of the cost of an agent from node to node, before any is known
 constexpr double least_noise = 0.005;
-constexpr double drift_variance = 4e-6;   // of a node's time in one step, with no cause that counts show
-constexpr double moved_error = 0.1;       // of the expected cost of space that changed hands
-constexpr double change_error = 0.7;      // of the expected cost of agents that came or went
-constexpr double great_surprise = 8;      // in standard deviations
-constexpr double passing_trust = 0.5;     // in the work's trend, if the population as a whole has none
-constexpr uint64_t settling_steps = 150;  // without change, after which the agents count as settled
-constexpr double quiet_noise = 0.03;      // of a machine with its core to itself
-constexpr double margin_steps = 1500;     // in which a margin fades
+constexpr double drift_variance = 4e-6;       // of a node's time in one step, with no cause that counts show
+constexpr double moved_error = 0.1;           // of the expected cost of space that changed hands
+constexpr double change_error = 0.7;          // of the expected cost of agents that came or went
+constexpr double great_surprise = 8;          // in standard deviations
+constexpr double passing_trust = 0.5;         // in the work's trend, if the population as a whole has none
+constexpr uint64_t settling_steps = 150;      // without change, after which the agents count as settled
+constexpr double quiet_noise = 0.03;          // of a machine with its core to itself
+constexpr double margin_steps = 1500;         // in which a margin fades
+constexpr double most_restless_doubt = 0.08;  // more would hide a node that takes twice as long
 constexpr double widest_margin = 0.7;
 constexpr double few_agents = 50;    // fewer say little about growth
 constexpr double most_growth = 1.4;  // no forecast multiplies agents by more than e to this
@@ -199,7 +200,8 @@ Loads Forecast::loads_after(double steps) const {
 double Forecast::doubt(NodeIndex node) const {
   // Where even the usual node is restless, a difference can last a long time and still be chance.
   const double restlessness = changing() ? 1 : std::max(1.0, std::sqrt(noise_variance_) / quiet_noise);
-  return restlessness * std::sqrt(beliefs_[node].time_variance);
+  const double error = std::sqrt(beliefs_[node].time_variance);
+  return std::max(error, std::min(restlessness * error, most_restless_doubt));
 }
 
 }  // namespace halo
