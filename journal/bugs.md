@@ -42,3 +42,4 @@
 | A model read a `bool` of value 4 (`frame_fuzz`) | Only parcels had their `bool`s checked | So do the ghosts, migrants and letters of a frame ([more](fuzzing.md#what-is-not-validated)) |
 | `halo archive` and the export of observables failed on a cluster whose history was lost, where they should have waited (the independent check, seed 502) | The coordinator did not yet know of the loss: nodes learn of one by reading | Both first have every chapter read, and ask again until all can be |
 | A toy cluster of 17 nodes was declared too small at 70% of its memory (a unit test, when built with clang++) | The forecast overfilled the whole cluster, so no layout looked better, and none was made for 20 steps. The test drew its numbers in an order that depended on the compiler | The balancer looks less far ahead while that is so, and a hand-over leaves 5% of memory free. 600 such trials pass, of which one in 200 failed |
+| A kept step, or a finished run's last, that had lost every copy of a piece stayed lost (simulation, seed 313669) | Only the step that a run must go on from was recomputed | [The historian recomputes them](lost-history.md) |

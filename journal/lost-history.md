@@ -27,6 +27,9 @@ client is told that in place of waiting.
 **When.** A run does not need its history, so it carries on. The replay takes an idle cluster, or the moment after an
 announcement if a client is waiting for the chapter. It is dropped if the chapter turns up.
 
+**Saved steps too.** The final check then showed the same gap for a *kept* step (seed 313669): only the step from which a run
+had to go on was recomputed. Such a step is now a draft with one entry, and its old digest is the check.
+
 **The price** is that the text of every recovery stays in the record, which holds 1 MB after compression. A run with many
 tens of thousands of recoveries could fill it, and would then stop with its last saved step intact. We have not tested that.
 

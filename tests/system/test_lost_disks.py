@@ -169,6 +169,16 @@ def test_history_whose_copies_are_all_gone_is_computed_again(tmp_path):
     halo("verify", folder)
 
 
+def test_kept_step_whose_copies_are_all_gone_is_computed_again_by_resume(tmp_path):
+    folder = tmp_path / "run"
+    run(Scenario("epidemic", 30, "scale=0.1"), folder, "--nodes", 2, "--keep", 10)
+    for file in list(folder.rglob("10-*.piece")):
+        file.unlink()
+    halo("verify", folder, "--step", 10, code=1)
+    halo("resume", folder)
+    halo("verify", folder, "--step", 10)
+
+
 def on(node, script):
     subprocess.run([*node.prefix, "sh", "-c", script], capture_output=True)
 

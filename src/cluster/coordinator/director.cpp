@@ -76,7 +76,7 @@ bool Director::gives_way_to_history(const RunRecord& run) {
   if (historian_.has_work()) waiting_ = mending_history;
   if (last_saved_step(run) != run.definition().steps() || !roster_.roll_answered())
     return historian_.has_work();
-  const auto prospect = historian_.ask_for_all(run);
+  const auto prospect = historian_.ask_for_all(run, /*with_saves=*/true);
   if (prospect) waiting_ = prospect->text;
   return historian_.has_work() || (prospect && !prospect->hopeless);
 }

@@ -143,7 +143,8 @@ Response::Outcome Reception::attempt_on_run(Held& held, const RunRecord& run, Re
       return forget(run, response);
     case Request::kCatalogue:
       if (held.request.catalogue().with_history()) {
-        if (const auto prospect = historian_.ask_for_all(run)) return hold_out(*prospect, response);
+        if (const auto prospect = historian_.ask_for_all(run, /*with_saves=*/false))
+          return hold_out(*prospect, response);
       }
       return catalogue(run, response);
     default:

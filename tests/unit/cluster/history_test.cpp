@@ -107,6 +107,35 @@ TEST(History, AnIdleClusterRecomputesWhatItKnowsToBeLostUnasked) {
     EXPECT_EQ(chapter.holders.size(), 3);
 }
 
+TEST(History, KeptStepsAndTheLastThatLoseEveryCopyAreRecomputedAndNotAnnouncedAgain) {
+  SmallCluster cluster(nodes);
+  RunDefinition definition = gossips(60);
+  for (const uint64_t step : {0, 20, 40}) definition.add_keep_steps(step);
+  const Transcript& told = cluster.run_until_saved(definition, 60);
+  cluster.expect_right_ending(told);
+  const size_t files = files_on_disks(cluster);
+  const std::vector<Manifest> before = RunFiles::of(catalogue(cluster).run).saves;
+  for (size_t node = 0; node < nodes; ++node) {
+    for (const size_t save : {0, 2, 3})
+      cluster.machine(node).process().disk().remove(before.at(save).pieces.at(0).name, [](auto) {});
+  }
+  cluster.world.run_for(10min);
+
+  const std::vector<Manifest> after = RunFiles::of(catalogue(cluster).run).saves;
+  const size_t pinned_by_this_client = 3 * (nodes - 1) * 2;  // what is left of the three old saves
+  EXPECT_EQ(files_on_disks(cluster), files + pinned_by_this_client);
+  ASSERT_EQ(after.size(), before.size());
+  for (size_t save = 0; save < after.size(); ++save) {
+    EXPECT_EQ(after[save].id.step, before[save].id.step);
+    EXPECT_EQ(after[save].digest, before[save].digest);
+    EXPECT_EQ(after[save].id == before[save].id, save == 1);
+    for (const Piece& piece : after[save].pieces) EXPECT_EQ(piece.holders.size(), 2);
+  }
+  const Transcript& again = cluster.watch();
+  cluster.expect_right_ending(again);
+  expect_same(told, again);
+}
+
 TEST(History, AnOutlineOfRegularSavesIsShort) {
   Announcements content;
   for (uint64_t step = 15; step <= 5000; step += 5) {

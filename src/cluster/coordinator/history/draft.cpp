@@ -4,12 +4,13 @@
 
 namespace halo {
 
-Draft::Draft(const RunRecord& run, int chapter)
-    : run_(run.id()),
-      chapter_(chapter),
-      blob_(parse_piece(view_of(run.history().chapters(chapter).blob()))),
-      step_(step_before_chapter(run, chapter)),
-      content_(read_outline(run.history().chapters(chapter), step_)) {
+Draft::Draft(const RunRecord& run, Gap gap) : run_(run.id()), gap_(std::move(gap)), step_(gap_.step) {
+  if (gap_.chapter) {
+    step_ = step_before_chapter(run, *gap_.chapter);
+    content_ = read_outline(run.history().chapters(*gap_.chapter), step_);
+  } else {
+    content_.add_entries()->mutable_saved()->set_step(step_);
+  }
   skip_recoveries();
 }
 
@@ -31,7 +32,7 @@ RunRecord Draft::as_run(const RunRecord& run) const {
     if (can_follow(Manifest::parse(view_of(save)).id.step)) replay.add_saves(save);
   }
   RunDefinition& definition = *replay.mutable_definition() = run.definition();
-  definition.set_steps(run.history().chapters(chapter_).latest_step());
+  definition.set_steps(gap_.step);
   definition.set_save_every(0);
   definition.clear_keep_every();
   definition.clear_keep_steps();
@@ -62,7 +63,8 @@ void Draft::take(StoredState& state) {
 
 std::optional<Bytes> Draft::bytes() const {
   Bytes bytes = bytes_of(content_.SerializeAsString());
-  if (blob_name(id_in_name(blob_.name).value_or(SaveId{}), bytes) != blob_.name) return std::nullopt;
+  const std::string name = parse_piece(view_of(gap_.listing)).name;
+  if (blob_name(id_in_name(name).value_or(SaveId{}), bytes) != name) return std::nullopt;
   return bytes;
 }
 

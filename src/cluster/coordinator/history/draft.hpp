@@ -1,22 +1,27 @@
-// A lost chapter of history, as far as it has been recomputed.
+// A lost chapter of history, or a lost saved step, as far as it has been recomputed.
 #pragma once
 
 #include "cluster/coordinator/epochs/launch.hpp"
 
 namespace halo {
 
+/// Something that a run lists, and that lacks every copy of some piece.
+struct Gap {
+  std::string listing;         ///< the chapter's blob or the save's manifest, as the record has it
+  std::optional<int> chapter;  ///< nothing for a save
+  uint64_t step = 0;           ///< the save's, or the chapter's last
+};
+
 class Draft {
  public:
-  Draft(const RunRecord& run, int chapter);
+  Draft(const RunRecord& run, Gap gap);
 
   uint64_t run() const { return run_; }
-  int chapter() const { return chapter_; }
-  /// The lost chapter's.
-  const Piece& blob() const { return blob_; }
+  const Gap& gap() const { return gap_; }
 
-  /// Whether the rest of the chapter can be computed from the state at this step.
+  /// Whether the rest can be computed from the state at this step.
   bool can_follow(uint64_t step) const;
-  /// A run that starts from one of `run`'s states, and saves just the steps that the chapter still lacks.
+  /// A run that starts from one of `run`'s states, and saves just the steps that are still lacking.
   RunRecord as_run(const RunRecord& run) const;
   /// Takes the pages off a state of such a run. Those of steps that it has already are dropped.
   void take(StoredState& state);
@@ -29,11 +34,10 @@ class Draft {
   void skip_recoveries();
 
   uint64_t run_;
-  int chapter_;
-  Piece blob_;
-  uint64_t step_;  ///< the ledger is whole up to this one
-  Announcements content_;
-  int next_ = 0;  ///< the first entry that is not filled in
+  Gap gap_;
+  uint64_t step_;          ///< the ledger is whole up to this one
+  Announcements content_;  ///< for a save, just its step
+  int next_ = 0;           ///< the first entry that is not filled in
 };
 
 }  // namespace halo

@@ -4,12 +4,23 @@ namespace halo {
 namespace {
 
 constexpr Duration look_period = 1s;
-constexpr Duration time_for_holders = 10s;
+constexpr Duration time_for_holders_of_chapters = 10s;
+constexpr Duration time_for_holders_of_saves = 30s;
 /// A client that is waiting asks again well within this, even across a change of its connection.
 constexpr Duration time_of_urgency = 20s;
 /// For an epoch to begin. It outlasts the pauses between attempts.
 constexpr Duration longest_wait = 10s;
 constexpr Duration pause_after_obstacle = 30s;
+constexpr const char* impure = "the model does not give the same results again";
+
+Gap chapter_gap(const RunRecord& run, int chapter) {
+  const History::Chapter& listed = run.history().chapters(chapter);
+  return {listed.blob(), chapter, listed.latest_step()};
+}
+
+std::string words_for(const Gap& gap) {
+  return fmt::format("{} step {}", gap.chapter ? "the history up to" : "part of saved", gap.step);
+}
 
 }  // namespace
 
@@ -23,11 +34,13 @@ Historian::Historian(const Services& services, Registry& registry, Roster& roste
       launcher_(services, registry, roster, custodian, changed) {}
 
 Historian::Prospect Historian::ask_for(const RunRecord& run, int chapter) {
+  return ask_for(run, chapter_gap(run, chapter));
+}
+
+Historian::Prospect Historian::ask_for(const RunRecord& run, const Gap& gap) {
   asked_[run.id()] = services_.loop.now();
-  const History::Chapter& listed = run.history().chapters(chapter);
-  Prospect prospect{
-      fmt::format("the history up to step {} is on no machine that is here", listed.latest_step())};
-  const auto loss = losses_.find(listed.blob());
+  Prospect prospect{words_for(gap) + " is on no machine that is here"};
+  const auto loss = losses_.find(gap.listing);
   if (loss == losses_.end() || loss->second.obstacle.empty()) {
     prospect.text += ", and is being recomputed";
   } else {
@@ -37,16 +50,24 @@ Historian::Prospect Historian::ask_for(const RunRecord& run, int chapter) {
   return prospect;
 }
 
-std::optional<Historian::Prospect> Historian::ask_for_all(const RunRecord& run) {
-  for (int chapter = 0; chapter < run.history().chapters_size(); ++chapter) {
-    if (is_lost(run.history().chapters(chapter))) return ask_for(run, chapter);
-  }
-  return std::nullopt;
+std::optional<Historian::Prospect> Historian::ask_for_all(const RunRecord& run, bool with_saves) {
+  const std::vector<Gap> gaps = gaps_in(run);
+  if (gaps.empty() || !(gaps.front().chapter || with_saves)) return std::nullopt;
+  return ask_for(run, gaps.front());
 }
 
-bool Historian::is_lost(const History::Chapter& chapter) {
-  Piece blob = parse_piece(view_of(chapter.blob()));
-  return !custodian_.locate(blob);
+/// Chapters come first.
+std::vector<Gap> Historian::gaps_in(const RunRecord& run) {
+  std::vector<Gap> gaps;
+  RunFiles files = RunFiles::of(run);
+  for (int chapter = 0; chapter < run.history().chapters_size(); ++chapter) {
+    if (!custodian_.locate(files.chapters[chapter])) gaps.push_back(chapter_gap(run, chapter));
+  }
+  for (int save = 0; save < run.saves_size() - (run.phase() == RUN_ACTIVE ? 1 : 0); ++save) {
+    if (!custodian_.locate(files.saves[save]))
+      gaps.push_back({run.saves(save), std::nullopt, files.saves[save].id.step});
+  }
+  return gaps;
 }
 
 bool Historian::may_work_on(uint64_t run) const {
@@ -58,12 +79,12 @@ bool Historian::may_work_on(uint64_t run) const {
 void Historian::review() {
   if (draft_) {
     const RunRecord* run = find_run(registry_.record(), draft_->run());
-    if (run && may_work_on(run->id()) && is_lost(run->history().chapters(draft_->chapter()))) return;
-    drop_draft();
+    if (!run || !may_work_on(run->id())) drop_draft();
   }
   if (services_.loop.now() < next_look_ || !roster_.settled() || !roster_.roll_answered()) return;
   next_look_ = services_.loop.now() + look_period;
   look_for_losses();
+  if (draft_ && !losses_.contains(draft_->gap().listing)) drop_draft();
   if (!draft_) set_waypoint(std::nullopt);
 }
 
@@ -71,13 +92,11 @@ void Historian::look_for_losses() {
   const Duration now = services_.loop.now();
   auto known = std::exchange(losses_, {});
   for (const RunRecord& run : registry_.record().runs()) {
-    for (int chapter = 0; chapter < run.history().chapters_size(); ++chapter) {
-      const History::Chapter& listed = run.history().chapters(chapter);
-      if (!is_lost(listed)) continue;
-      const Loss& loss = losses_[listed.blob()] =
-          known.try_emplace(listed.blob(), Loss{now + time_for_holders}).first->second;
+    for (const Gap& gap : gaps_in(run)) {
+      const Duration due = now + (gap.chapter ? time_for_holders_of_chapters : time_for_holders_of_saves);
+      const Loss& loss = losses_[gap.listing] = known.try_emplace(gap.listing, Loss{due}).first->second;
       if (draft_ || loss.hopeless || now < loss.due || !may_work_on(run.id())) continue;
-      draft_.emplace(run, chapter);
+      draft_.emplace(run, gap);
       unhindered_ = now;
       const bool leads_there = waypoint_ && waypoint_->manifest.id.run == run.id() &&
                                draft_->can_follow(waypoint_->manifest.id.step);
@@ -89,7 +108,7 @@ void Historian::look_for_losses() {
 void Historian::advance() {
   if (!fatal_.empty()) return put_off(std::exchange(fatal_, {}), false);
   const RunRecord& run = *find_run(registry_.record(), draft_->run());
-  if (draft_->is_complete()) return store(run);
+  if (draft_->is_complete()) return draft_->gap().chapter ? store_chapter(run) : replace_save(run);
   epoch_ ? supervise() : launch(run);
 }
 
@@ -106,9 +125,8 @@ void Historian::launch(const RunRecord& run) {
   registry_.change([&](Record& record) { begin_epoch(record, nodes_); },
                    [this, replay = std::move(replay), launch = std::move(*verdict.launch)]() mutable {
                      epoch_number_ = registry_.record().epoch();
-                     services_.log("epoch {} recomputes the history of run {} from step {} to step {}",
-                                   epoch_number_, replay.id(), launch.opening.step,
-                                   replay.definition().steps());
+                     services_.log("epoch {} recomputes run {} from step {} to step {}", epoch_number_,
+                                   replay.id(), launch.opening.step, replay.definition().steps());
                      epoch_.emplace(services_, replay, epoch_number_, std::move(launch), changed_);
                    });
 }
@@ -136,11 +154,11 @@ void Historian::supervise() {
 }
 
 /// The blob is named after `ending_`, which is later than the waypoint, so no housekeeping deletes it.
-void Historian::store(const RunRecord& run) {
+void Historian::store_chapter(const RunRecord& run) {
   if (storing_ && !stored_) return;
   if (!storing_) {
     std::optional<Bytes> bytes = draft_->bytes();
-    if (!bytes || !ending_) return put_off("the model does not give the same results again", true);
+    if (!bytes || !ending_) return put_off(impure, true);
     const Crew crew = launcher_.crew(run.definition());
     if (!crew.lack.empty()) return put_off(crew.lack, false);
     storing_ = services_.vault.store_blob(ending_->manifest.id, std::move(*bytes), crew.holders,
@@ -153,13 +171,26 @@ void Historian::store(const RunRecord& run) {
   if (!stored_->failure.empty()) return put_off(std::string(stored_->failure), false);
   Piece& blob = stored_->part.pieces.front();
   custodian_.credit(blob);
+  commit([&](RunRecord& mended) {
+    mended.mutable_history()->mutable_chapters(*draft_->gap().chapter)->set_blob(string_of(serialise(blob)));
+  });
+}
+
+void Historian::replace_save(const RunRecord& run) {
+  const std::string& listing = draft_->gap().listing;
+  const auto index = static_cast<int>(std::ranges::find(run.saves(), listing) - run.saves().begin());
+  if (index == run.saves_size()) return drop_draft();
+  if (Manifest::parse(view_of(listing)).digest != ending_->manifest.digest) return put_off(impure, true);
+  commit([&](RunRecord& mended) { mended.set_saves(index, string_of(ending_->manifest.serialise())); });
+}
+
+void Historian::commit(const std::function<void(RunRecord&)>& mend) {
   registry_.change(
       [&](Record& record) {
-        RunRecord& mended = *std::ranges::find(*record.mutable_runs(), run.id(), &RunRecord::id);
-        mended.mutable_history()->mutable_chapters(draft_->chapter())->set_blob(string_of(serialise(blob)));
+        mend(*std::ranges::find(*record.mutable_runs(), draft_->run(), &RunRecord::id));
       },
       [this] {
-        services_.log("the history up to step {} is recomputed", ending_->manifest.id.step);
+        services_.log("{} is recomputed", words_for(draft_->gap()));
         set_waypoint(std::move(ending_));
         drop_draft();
         next_look_ = {};
@@ -199,9 +230,8 @@ void Historian::fault(const std::string& reporter, const wire::Trouble& trouble)
 
 /// The active run, if there is one, has the nodes meanwhile.
 void Historian::put_off(const std::string& obstacle, bool hopeless) {
-  services_.log("cannot recompute the history of run {}: {}", draft_->run(), obstacle);
-  losses_[string_of(serialise(draft_->blob()))] = {services_.loop.now() + pause_after_obstacle, obstacle,
-                                                   hopeless};
+  services_.log("cannot recompute {} of run {}: {}", words_for(draft_->gap()), draft_->run(), obstacle);
+  losses_[draft_->gap().listing] = {services_.loop.now() + pause_after_obstacle, obstacle, hopeless};
   drop_draft();
 }
 

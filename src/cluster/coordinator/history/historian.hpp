@@ -1,10 +1,11 @@
-// Recomputes chapters of history that have lost every copy.
+// Recomputes chapters of history, and saved steps, that have lost every copy of a piece.
 //
-// It runs epochs of its own, which announce nothing: they step from a state before the chapter, and store
-// each step that its outline names. The result must have the lost chapter's checksum.
+// It runs epochs of its own, which announce nothing: they step from an earlier state, and store the lost
+// step, or each that a chapter's outline names. The result must have the lost one's digest or checksum.
 //
-// A run does not need its history, so this waits for an idle cluster unless a client is waiting for it.
-// If the chapter turns up again, the work is dropped.
+// A run needs neither to go on, so this waits for an idle cluster unless a client is waiting for it.
+// (The step from which an active run must go on is the director's.) If the copies turn up, the work is
+// dropped.
 #pragma once
 
 #include <map>
@@ -26,10 +27,10 @@ class Historian {
     std::string text;
     bool hopeless = false;
   };
-  /// Makes the run's lost chapters urgent, for as long as this is called now and then.
+  /// Makes the run's gaps urgent, for as long as this is called now and then.
   Prospect ask_for(const RunRecord& run, int chapter);
-  /// The same for the first of them, if there is one.
-  std::optional<Prospect> ask_for_all(const RunRecord& run);
+  /// The same for the first lost chapter, or else, `with_saves`, the first lost save, if there is one.
+  std::optional<Prospect> ask_for_all(const RunRecord& run, bool with_saves);
 
   /// Whether it needs the nodes. Then call `advance`, once they have no other epoch.
   bool has_work() const { return draft_.has_value(); }
@@ -49,12 +50,15 @@ class Historian {
     bool hopeless = false;
   };
 
-  bool is_lost(const History::Chapter& chapter);
+  std::vector<Gap> gaps_in(const RunRecord& run);
+  Prospect ask_for(const RunRecord& run, const Gap& gap);
   bool may_work_on(uint64_t run) const;
   void look_for_losses();
   void launch(const RunRecord& run);
   void supervise();
-  void store(const RunRecord& run);
+  void store_chapter(const RunRecord& run);
+  void replace_save(const RunRecord& run);
+  void commit(const std::function<void(RunRecord&)>& mend);
   void set_waypoint(std::optional<StoredState> state);
   void fault(const std::string& reporter, const wire::Trouble& trouble);
   void put_off(const std::string& obstacle, bool hopeless);
@@ -68,7 +72,7 @@ class Historian {
   std::function<void()> changed_;
   Launcher launcher_;
 
-  std::map<std::string, Loss> losses_;  ///< by the chapter's blob, as the record has it
+  std::map<std::string, Loss> losses_;  ///< by listing
   std::map<uint64_t, Duration> asked_;  ///< when, by run
   Duration next_look_{};
 
