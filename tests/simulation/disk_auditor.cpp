@@ -70,7 +70,12 @@ std::vector<Piece> DiskAuditor::needed_pieces() const {
 
 bool DiskAuditor::has_sound_copy(sim::Machine& machine, const std::string& path) const {
   const std::shared_ptr<const Bytes> bytes = machine.drive().durable(path);
-  return bytes && !damaged_.contains(bytes);
+  // A file that was damaged when half written stays so as it grows.
+  const auto begins_with = [&](const auto& damaged) {
+    return std::ranges::mismatch(damaged.second, *bytes).in1 == damaged.second.end();
+  };
+  const auto [first, last] = damaged_beginnings_.equal_range(path);
+  return bytes && !damaged_.contains(bytes) && std::none_of(first, last, begins_with);
 }
 
 bool DiskAuditor::can_spare(sim::Machine& machine, const std::string& path) const {
@@ -103,6 +108,7 @@ void DiskAuditor::note_doubt(sim::Machine& machine, const std::string& path) {
 
 void DiskAuditor::note_damage(sim::Machine& machine, const std::string& path) {
   damaged_.insert(machine.drive().durable(path));
+  if (const Bytes* written = machine.drive().find(path)) damaged_beginnings_.emplace(path, *written);
   ++destroyed_copies_[path];
 }
 

@@ -53,6 +53,7 @@ class DiskAuditor {
   std::set<uint64_t> saved_steps_;
   std::map<std::string, size_t> destroyed_copies_;
   std::set<std::shared_ptr<const Bytes>> damaged_;
+  std::multimap<std::string, Bytes> damaged_beginnings_;  ///< all that was written, just after the fault
   std::set<std::shared_ptr<const Bytes>> doubted_;
 };
 

@@ -111,7 +111,7 @@ class Play {
 
   void expect_sound_disks() {
     bool verified = false;
-    users_.verify([&] { verified = true; });
+    users_.verify(nemesis_.surviving_machines(), [&] { verified = true; });
     findings_.expect(run_until([&] { return verified; }, time_to_tidy),
                      "the saved steps could not be read back");
 

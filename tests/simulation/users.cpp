@@ -108,11 +108,17 @@ void Users::declare_gone(const sim::Machine& machine) {
                             std::vector{machine.address()}, [](const std::string& /*obstacle*/) {});
 }
 
-void Users::verify(std::function<void()> done) {
+void Users::verify(size_t machines, std::function<void()> done) {
+  machines_to_verify_ = machines;
+  try_to_verify(std::move(done));
+}
+
+void Users::try_to_verify(std::function<void()> done) {
   verification_.reset();
   Client& client = make_client(cluster_, verifier_.restart());
   client.catalogue(run_, [=, this, &client](const Answer<RunCatalogue>& answer) {
-    if (answer.refusal) return cluster_.world.after(1s, [=, this] { verify(done); });
+    if (answer.refusal || answer.value.holders->size() < machines_to_verify_)
+      return cluster_.world.after(1s, [=, this] { try_to_verify(done); });
     RunFiles files = RunFiles::of(answer.value.run);
     std::vector<uint64_t> missing(scenario_.definition.keep_steps().begin(),
                                   scenario_.definition.keep_steps().end());
@@ -139,7 +145,7 @@ void Users::verify_each(Client& client, const HoldersPtr& holders, std::vector<C
     if (!result.unreadable.empty() || std::ranges::any_of(result.faults, is_silent)) {
       // A holder may still be starting. If a piece never can be read, the schedule runs out of time.
       spdlog::debug("cannot read all of step {}", check.step);
-      return cluster_.world.after(5s, [=, this] { verify(done); });
+      return cluster_.world.after(5s, [=, this] { try_to_verify(done); });
     }
     findings_.expect(!check.model || result.digest.hex() == truth_.states.at(check.step).digest,
                      "step {} reads back with another digest", check.step);

@@ -27,7 +27,8 @@ class Users {
   size_t drains() const { return drains_; }
 
   /// Reads every copy of all that is kept back through a new client, and compares the digests.
-  void verify(std::function<void()> done);
+  /// Waits until so many machines have joined, since nothing else would read the copies of the others.
+  void verify(size_t machines, std::function<void()> done);
 
  private:
   struct Check {
@@ -40,6 +41,7 @@ class Users {
   Submission submission() const;
   void accepted(uint64_t run);
   void steer();
+  void try_to_verify(std::function<void()> done);
   void verify_each(Client& client, const HoldersPtr& holders, std::vector<Check> checks,
                    std::function<void()> done);
 
@@ -58,6 +60,7 @@ class Users {
   uint64_t run_ = 0;
   bool wants_stop_ = false;
   size_t drains_ = 0;
+  size_t machines_to_verify_ = 0;
   Vault::JobPtr verification_;
 };
 
