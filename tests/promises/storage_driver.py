@@ -1,4 +1,4 @@
-"""Adds two episodes to the driver's: a disk that hangs, and a history that loses every copy.
+"""Adds episodes to the driver's: a disk that hangs, and a history or a kept step that loses every copy.
 
 It is meant for runs whose histories have many chapters.
 """
@@ -21,7 +21,8 @@ LOSS_IS_NOTICED_S = 10
 class StorageDriver(Driver):
     def episodes(self):
         usual = [self.one, self.several, self.blackout]
-        return [*usual, self.hang_a_disk, self.lose_history, self.lose_history, self.lose_history]
+        losses = [self.lose_history, self.lose_history, self.lose_history, self.lose_a_kept_step]
+        return [*usual, self.hang_a_disk, *losses]
 
     def hang_a_disk(self):
         """Every write to it blocks, etcd's too. The run must go on meanwhile, and then without it."""
@@ -43,7 +44,10 @@ class StorageDriver(Driver):
             last_step = self.lookout.latest(run.name)
             self.read_history(run, last_step, "watch")
             self.read_history(run, last_step, "export")
-            self.destroy(run, lost)
+            chapters = self.chapters(run)
+            self.destroy(
+                "lost_history", [p for name in lost for paths in chapters[name].values() for p in paths]
+            )
             with ThreadPoolExecutor() as pool:
                 reading = pool.submit(self.read_history, run, last_step, self.draw(*READERS))
                 self.disturb_the_recomputing()
@@ -52,6 +56,24 @@ class StorageDriver(Driver):
             self.read_history(run, last_step, "watch")
             self.read_history(run, last_step, "export")
             self.await_copies(run, lost, "after every copy was lost")
+
+    def lose_a_kept_step(self):
+        """Of a run that has ended. The episode's end then waits until `halo verify` passes again."""
+        self.insist(lambda: len(self.submitted_runs()) > 1, "a run to end")
+        run = self.submitted_runs()[-2]
+        kept = run.options["--keep"], run.workload.steps
+        steps = self.draw(kept[:1], kept[1:], kept)
+        copies = defaultdict(list)
+        for machine in self.machines:
+            for path in machine.disk.files(f"vault/{run.number:016x}"):
+                if path.suffix == ".piece" and int(path.name.split("-")[0]) in steps:
+                    copies[path.name].append(path)
+        names = [
+            name for index, name in enumerate(sorted(copies)) if index == 0 or self.random.random() < 0.5
+        ]
+        self.destroy("lost_kept_step", [path for name in names for path in copies[name]])
+        run.ask("driver", "verify", "--json")
+        self.disturb_the_recomputing()
 
     def runs_with_chapters(self):
         return [run for run in self.submitted_runs()[-2:] if self.chapters(run)]
@@ -81,10 +103,10 @@ class StorageDriver(Driver):
             f"three copies of the chapters {names} of {run.name}, {when}",
         )
 
-    def destroy(self, run, names):
-        self.note("lost_history", "any time", self.machines, 1)
-        chapters, harm = self.chapters(run), self.draw("delete", "delete", "damage", "either")
-        for path in [path for name in names for paths in chapters[name].values() for path in paths]:
+    def destroy(self, fault, paths):
+        self.note(fault, "any time", self.machines, 1)
+        harm = self.draw("delete", "delete", "damage", "either")
+        for path in paths:
             if harm == "delete" or (harm == "either" and self.random.random() < 0.5):
                 path.unlink(missing_ok=True)
             else:

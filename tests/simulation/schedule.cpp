@@ -62,7 +62,7 @@ class Play {
     }
     users_.add_watcher();
     expect_end("for a watcher that came late", time_to_recover, &UsualPace::run);
-    if (scenario_.loses_saves || !findings_.violation.empty()) return;
+    if (!findings_.violation.empty()) return;
 
     if (cluster_.world.random().chance(0.2)) nemesis_.cut_power_everywhere();
     expect_sound_disks();
