@@ -110,7 +110,14 @@ void Users::declare_gone(const sim::Machine& machine) {
 
 void Users::verify(size_t machines, std::function<void()> done) {
   machines_to_verify_ = machines;
-  try_to_verify(std::move(done));
+  // Then the client exits, as `halo verify` does: while it lives, no save that it has seen is deleted.
+  try_to_verify([this, done = std::move(done)] {
+    cluster_.world.after({}, [this, done] {
+      verification_.reset();
+      verifier_.restart();
+      done();
+    });
+  });
 }
 
 void Users::try_to_verify(std::function<void()> done) {
