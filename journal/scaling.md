@@ -103,6 +103,18 @@ steps that is 14.5 ms of a mean step of 111. Left in, it would have made the eff
 Two of the 216 machines never got the program, and `--nodes 216` duly waited for them. That used up the time meant for a long run with saves,
 the tumour, and the smaller sizes.
 
+## Was it the commit or the machines?
+
+We then ran both engines in turn on the same 64 machines ([the figures](../docs/scaling.md#the-finished-engine-against-the-earlier-one)).
+The later one is not slower: 264 ms a step against 298. But it gains 12% in the cluster where it gains about a quarter alone, so its
+efficiency is lower. Both were busy for 1.4 to 1.6 times their lone step, which points to the hosts, and not the commit, for that part.
+
+**The bound on the balancer's doubt showed no gain there.** With it and without it (7b4f214) there was no move, and a step took
+265 and 259 ms. The imbalance was 1.4, where the case that it was made for had 1.7, and we did not get 214 machines again.
+
+**A lead that we did not follow.** With small regions, p99 of a step is 214 to 223 ms in both engines, against medians of 42 and 54. That is
+about TCP's least time before it sends again, 200 ms. Such stalls may be most of the quarter by which the mean exceeds the median.
+
 ## Reasoned about, and not built
 
 Nothing below was measured then. Since, one step ahead [has been built](waiting.md#stepping-ahead), and a
