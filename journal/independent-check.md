@@ -87,6 +87,24 @@ The first column leaves out 12 tries to kill the coordinator that are not known 
 
 Faults in runs of 16 million agents and more, with their recovery times, are in [docs/scaling.md](../docs/scaling.md#faults).
 
+## After the faster engine
+
+Someone new drew up the list again, and added `--storage`: runs with long histories, a frozen file system, and the loss of
+every copy of chapters or of kept steps, with further faults while they are recomputed. The engine changed after
+[the simulation](simulation.md#the-check-after-the-faster-engine) had failed, and the campaigns were then repeated.
+
+| Commit | Where | Seed | Faults | Among them | Saved steps | Digests compared | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 7b4f214 | Real processes | 41 | 331 | 148 on the coordinator | 4,795 | 42,469 | 0 |
+| 7b4f214 | With `--storage` | 61 | 205 | 51 lost histories, 17 hung disks | 9,780 | 59,845 | 0 |
+| 7b4f214 | 18 real machines | 61 | 53 | See below | 571 | 8,602 | 0 |
+| 06bede6 | Real processes | 101 | 326 | | 5,066 | 41,950 | 0 |
+| 06bede6 | With `--storage` | 81 | 209 | 45 lost histories, 16 lost kept steps, 14 hung disks | 7,822 | 60,926 | 0 |
+
+The real machines had one core and packets of 1,500 bytes. The faults were 11 pauses, 10 partitions (5 one way), 9 of lossy links,
+5 kills and 5 pauses of the coordinator, 4 power losses on one machine and 2 on all, 2 machines destroyed, 2 empty disks, an old one,
+a slow one, and the deletion of every copy of a history. Three more tries at the coordinator are not known to have struck.
+
 ## What was found
 
 Trial runs found these. All are fixed, and the first two are in [bugs.md](bugs.md).
@@ -120,6 +138,8 @@ first try. So did the reader of pieces with [the format](../docs/checkpoint-form
   episode that may put several machines out of reach.
 - halo's own client hangs up on a server with another key, so its failure says nothing about the server. A plain
   TLS client now knocks with no key, a wrong one and the right one.
+- One campaign died because a disk was still busy just after its node was killed, probably by an etcd that the node had begun to add
+  45 ms before. Unmounting is now tried for 5 s. Someone else confirmed that no check, limit or seed changed.
 - Two planted bugs got past the first kinds of fault: see [planted-bugs.md](planted-bugs.md).
 
 ## What it does not show

@@ -37,6 +37,16 @@ run, with the same 300 schedules, and the last four bugs were not tried on real 
 | Schedules that failed | 299 | 300 | 0 | 43 | 96 | 35 | 35 | 1 | 0 | 300 | 1 | 9 | 71 |
 | Real processes broke a promise | yes | yes | no | yes | yes | yes | yes | yes | yes | not run | not run | not run | not run |
 
+## After the faster engine
+
+All 13 were caught again in 7b4f214, this time with every check on every bug. The build with no patch passed.
+
+| Bug | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | a | b | c | d |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| A unit test failed | yes | yes | yes | yes | yes | yes | yes | yes | yes | no | yes | yes | yes |
+| Schedules that failed | 298 | 300 | 0 | 52 | 123 | 42 | 42 | 1 | 0 | 300 | 0 | 54 | 70 |
+| Real processes broke a promise | yes | yes | no | yes | yes | yes | yes | yes | yes | yes | no | yes | yes |
+
 ## What the misses taught
 
 - **4.** The bug needs a halo that is late and then comes, from a node that is not dropped. Nearly all faults

@@ -22,7 +22,7 @@ record that has just been secured, and often at the node that is acting or at th
 | --- | --- |
 | Two watchers, which also restart | The same saved steps, in order, with no gap or repeat; each digest, ledger row and observable is the reference's |
 | The auditor, at every secured record | Each piece is synced on enough simulated disks, but for copies that a fault destroyed; records form one chain across coordinators and generations |
-| The schedule, once faults stop | The run finishes [at its usual pace](#pace-hung-disks-and-operators). A new watcher is told the whole history. Unless faults were allowed to take a save's last copy, all that is kept reads back with the reference's digest, regains its copies, and no other save is left on a disk |
+| The schedule, once faults stop | The run finishes [at its usual pace](#pace-hung-disks-and-operators). A new watcher is told the whole history. All that is kept reads back with the reference's digest, regains its copies, and no other save is left on a disk |
 
 Faults stay inside the promises in two ways only. They spare the last copy of what cannot be recomputed,
 and a witness's disk goes back only once the last one that did has caught up.
@@ -135,6 +135,22 @@ Again by someone who had written none of it.
 | The operator comes only in the cases of `rescue.hpp` | Too lenient, in the two ways named above | Stricter: each case needs three witnesses or fewer and a fault that kept a node away, or an unfounded cluster. The operator now comes after one minute and not two, but only in those cases. One case was added to [faults.md](../docs/faults.md) with the test; it follows from the table of power cuts there |
 | Faults no longer spare a chapter's last copy | Yes, it hid a broken promise | Stricter. The fault that takes a whole piece now sometimes takes a chapter instead |
 | Hung disks, encores and late watchers | | Additions. No fault was removed, and none lost weight |
+
+## The check after the faster engine
+
+| Commit | New seeds | Failed | Why |
+| --- | --- | --- | --- |
+| 7b4f214 | 300,001 to 320,000, with 128,035 faults, and six of 1,000 nodes | 2 | Seeds 313669 and 316232, below |
+| 06bede6 | 400,001 to 420,000 | 19 | The pieces of a save that had been recomputed stayed on the disks for ever |
+
+No schedule showed a wrong bit.
+
+- **313669 found a broken promise by a mistake of its own.** A bit was flipped in a half-written piece. The auditor forgot that when the file
+  grew, and let a fault wipe the only other copy. So a kept step was lost, and nothing recomputed it. Schedules that lose saves on purpose
+  had never shown this, because they skipped reading back. The engine was fixed first, and the seed then passed on the unchanged test.
+  Now every schedule reads back, and the auditor remembers such damage.
+- **In 316232 the test was wrong.** It read the saves back a second before the holder of a damaged copy had rejoined. Nothing reads a copy
+  unasked, so the damage stayed. It now waits until every surviving machine has joined, and fails if one never does.
 
 **Not simulated:** etcd's own Raft (a store works while most of its members do), TLS and TCP, threads, memory
 limits, a model that crashes, and nodes that share a machine. Other tests cover those.

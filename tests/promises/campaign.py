@@ -90,7 +90,7 @@ def main():
     )
     parser.add_argument("--size", type=float, default=0.5, help="about this many ten thousand agents")
     parser.add_argument("--patience", type=float, default=120, help="seconds without a saved step: a stall")
-    parser.add_argument("--storage", action="store_true", help="also hang disks, and destroy histories")
+    parser.add_argument("--storage", action="store_true", help="also hang disks, and destroy what is kept")
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
     return strike_cluster(options) if options.inside else strike_clusters(options)
