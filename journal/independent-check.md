@@ -104,6 +104,7 @@ every copy of chapters or of kept steps, with further faults while they are reco
 The real machines had one core and packets of 1,500 bytes. The faults were 11 pauses, 10 partitions (5 one way), 9 of lossy links,
 5 kills and 5 pauses of the coordinator, 4 power losses on one machine and 2 on all, 2 machines destroyed, 2 empty disks, an old one,
 a slow one, and the deletion of every copy of a history. Three more tries at the coordinator are not known to have struck.
+The check on real machines was not repeated on 06bede6: none could be had in time.
 
 ## What was found
 

@@ -141,7 +141,8 @@ Again by someone who had written none of it.
 | Commit | New seeds | Failed | Why |
 | --- | --- | --- | --- |
 | 7b4f214 | 300,001 to 320,000, with 128,035 faults, and six of 1,000 nodes | 2 | Seeds 313669 and 316232, below |
-| 06bede6 | 400,001 to 420,000 | 19 | The pieces of a save that had been recomputed stayed on the disks for ever |
+| 06bede6 | 400,001 to 420,000 | 19 | The test's reader never exited: below |
+| 74b3b16, with the engine of 06bede6 | 500,001 to 520,000, with 130,088 faults, and six of 1,000 nodes | **0** | |
 
 No schedule showed a wrong bit.
 
@@ -151,6 +152,10 @@ No schedule showed a wrong bit.
   Now every schedule reads back, and the auditor remembers such damage.
 - **In 316232 the test was wrong.** It read the saves back a second before the holder of a damaged copy had rejoined. Nothing reads a copy
   unasked, so the damage stayed. It now waits until every surviving machine has joined, and fails if one never does.
+- **So it was in the 19.** The pieces of a save that had been recomputed stayed on the disks, and we first took that for a leak. But no save
+  is deleted while a client that has listed it lives, and the simulated reader lived for ever. It now exits, as `halo verify` does.
+
+Each of the three changes to the test was read by someone who had not written it, and found as strict. The 21 seeds now pass.
 
 **Not simulated:** etcd's own Raft (a store works while most of its members do), TLS and TCP, threads, memory
 limits, a model that crashes, and nodes that share a machine. Other tests cover those.
