@@ -29,7 +29,7 @@ def main() -> None:
     with open(BENCH / "results" / "one-machine.csv") as file:
         runs = list(csv.DictReader(file))
     processors = list(dict.fromkeys(run["processor"] for run in runs))
-    figure, panels = plt.subplots(1, len(processors), figsize=(10, 3.6), layout="constrained")
+    figure, panels = plt.subplots(1, len(processors), figsize=(12, 3.6), layout="constrained")
     for axes, processor in zip(panels, processors, strict=True):
         draw(axes, [run for run in runs if run["processor"] == processor])
         axes.set_title(processor)

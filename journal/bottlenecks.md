@@ -1,7 +1,9 @@
 # Bottlenecks of the main job, in turn
 
-The aim was three times `v0.1.0`. We reached 2.1 with AVX2 and 1.26 with AVX-512
-([every run](../docs/performance.md)). Figures here are ns of CPU time per update of `cortex`, from step 700 at scale
+The aim was three times `v0.1.0`. We reached 2.76 with AVX2, of which the defect of section 2 is 1.7 to 1.9, and 1.64 on one
+core with AVX-512 ([every run](../docs/performance.md)).
+
+Figures here are ns of CPU time per update of `cortex`, from step 700 at scale
 0.5, timed by [step_timer.cpp](experiments/step_timer.cpp). The machine was very busy, so variants shared one core at
 the same time. Compare only figures that stand together; two copies of one program differed by 1.4%.
 
@@ -102,12 +104,15 @@ are thus born sorted: 250 to 209. Moving the exact test out of each agent's loop
 
 ## What is left
 
-The profile is flat: the model's own rule 31%, the search 16%, writing and reading rims 13%, the pair terms 8%. With
-the rule unchanged, three times the baseline on AVX-512 would leave almost nothing for the engine.
+In the main job's median run, a step of 84 ms is 87% computing, 9% waiting and 3% the codec. Three times the baseline needs
+7 s off 86, which is less than the runs differ by. Before sections 7 to 10, the profile was already flat: the model's own
+rule 31%, the search 16%, writing and reading rims 13%, the pair terms 8%. With the rule unchanged, three times the baseline
+on AVX-512 would leave little for the engine.
 
-These were weighed and not built, so the gains are estimates. Pair lists kept across steps might save 8%: signals need
-a fresh index of the segments in every step anyway, and ghosts have no lasting places. Publishing a block's old rim only
-towards blocks that have not yet been stepped might save 6%, but makes threads depend on each other's order.
+Pair lists kept across steps were [tried apart from the engine](wide-rows.md), and would not serve `cortex`. Publishing a
+block's old rim only towards blocks that have not yet been stepped might save 6%, by estimate, but makes threads depend on
+each other's order.
 
-Now that the step is shorter, waiting is 13% of the main job, and eight nodes reach only 84% of eight separate runs.
-Half of that gap is waiting. We suspected the thin blocks at a region's faces for the rest, [wrongly](waiting.md).
+Eight nodes reach 87 to 100% of eight separate runs. We suspected the thin blocks at a region's faces, [wrongly](waiting.md).
+Sixteen threads reach only 76 to 80% of sixteen runs, where the slower step on a busy machine reached 92 to 95%. That showed
+only in the last timings, and has not been profiled.
