@@ -100,11 +100,20 @@ every copy of chapters or of kept steps, with further faults while they are reco
 | 7b4f214 | 18 real machines | 61 | 53 | See below | 571 | 8,602 | 0 |
 | 06bede6 | Real processes | 101 | 326 | | 5,066 | 41,950 | 0 |
 | 06bede6 | With `--storage` | 81 | 209 | 45 lost histories, 16 lost kept steps, 14 hung disks | 7,822 | 60,926 | 0 |
+| 06bede6 | 18 real machines | 131 | 31 | See below | 80 | 2,370 | 0 |
 
-The real machines had one core and packets of 1,500 bytes. The faults were 11 pauses, 10 partitions (5 one way), 9 of lossy links,
+The real machines had one core and packets of 1,500 bytes. On 7b4f214 the faults were 11 pauses, 10 partitions (5 one way), 9 of lossy links,
 5 kills and 5 pauses of the coordinator, 4 power losses on one machine and 2 on all, 2 machines destroyed, 2 empty disks, an old one,
 a slow one, and the deletion of every copy of a history. Three more tries at the coordinator are not known to have struck.
-The check on real machines was not repeated on 06bede6: none could be had in time.
+
+On 06bede6 they came within five minutes: 8 of lossy links, 7 pauses, 6 partitions (2 one way), 3 power losses on one machine and
+2 on all, 2 kills and a pause of the coordinator, a machine destroyed and an empty disk. Two more tries at the coordinator are not counted:
+the destroyed machine had been the first coordinator, and its log went with it. The recorder ran on a 19th machine that no fault touched,
+with `--seconds 305 --seed 131 --size 8 --drains 1`. It saw five runs finish, one of each model, with 13 recoveries, and all 23 checks hold.
+The build was of b5544e4, which differs from 06bede6 only in tests, documents and results.
+
+That record is the smaller one. Its one drain was refused, for a node that had just been cut off for 6 s, and no fault was aimed at every copy
+of a kept step. So the recomputing of kept steps was checked only on real processes and in the simulation.
 
 ## What was found
 
