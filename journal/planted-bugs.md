@@ -47,6 +47,9 @@ All 13 were caught again in 7b4f214, this time with every check on every bug. Th
 | Schedules that failed | 298 | 300 | 0 | 52 | 123 | 42 | 42 | 1 | 0 | 300 | 0 | 54 | 70 |
 | Real processes broke a promise | yes | yes | no | yes | yes | yes | yes | yes | yes | yes | no | yes | yes |
 
+On the engine of 06bede6 all 13 were caught once more, and the build with no patch passed. Bug b now failed 2 schedules too. The
+campaign for bug d was stopped before it ended; a unit test and 74 schedules had caught it.
+
 ## What the misses taught
 
 - **4.** The bug needs a halo that is late and then comes, from a node that is not dropped. Nearly all faults
