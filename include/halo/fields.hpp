@@ -8,10 +8,13 @@
 //     HALO_PRIVATE(mother, genes)   // all the rest
 //   };
 //
-// A field is a number, a bool, an enum, an Id, a Vec3, a Vec3f or a std::array of these.
+// A field is a number, a bool, an enum, an Id, a Vec3, a Vec3f, a part, or a std::array of these.
+// A part is a struct that lists its own fields in the same way. Neighbours see a field of a part if both the
+// field and the part are listed as visible. The engine sees only the innermost fields, as "part.field".
 // Every agent also has an id and a position, which the engine keeps and neighbours can read.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -27,6 +30,7 @@
   HALO_DETAIL_EACH(HALO_DETAIL_ALIAS, __VA_ARGS__)                                                          \
   struct Visible {                                                                                          \
     HALO_DETAIL_EACH(HALO_DETAIL_MEMBER, __VA_ARGS__)                                                       \
+    HALO_PRIVATE(__VA_ARGS__)                                                                               \
   };                                                                                                        \
   void halo_show([[maybe_unused]] Visible& shown) const { HALO_DETAIL_EACH(HALO_DETAIL_SHOW, __VA_ARGS__) } \
   constexpr void halo_visible([[maybe_unused]] auto visit) const {                                          \
@@ -41,9 +45,10 @@
 /// Lists the fields of a message.
 #define HALO_FIELDS(...) HALO_PRIVATE(__VA_ARGS__)
 
-#define HALO_DETAIL_ALIAS(field) using halo_type_of_##field = decltype(field);
+#define HALO_DETAIL_ALIAS(field) \
+  using halo_type_of_##field = typename ::halo::detail::Shown<decltype(field)>::type;
 #define HALO_DETAIL_MEMBER(field) halo_type_of_##field field;
-#define HALO_DETAIL_SHOW(field) shown.field = this->field;
+#define HALO_DETAIL_SHOW(field) ::halo::detail::show(this->field, shown.field);
 #define HALO_DETAIL_VISIT(field) visit(#field, this->field);
 
 // Applies a macro to each of up to 64 arguments.
@@ -74,6 +79,7 @@ struct Field {
   uint32_t count = 1;
   bool vector = false;  ///< the scalars are x, y, z, x, y, z, ...
   bool visible = false;
+  uint32_t visible_offset = 0;  ///< in the struct that neighbours read
 };
 
 /// A kind of agent or a type of message, as the engine sees it. Visible fields are listed first.
@@ -96,7 +102,8 @@ void describe_type(Field& field, const T&) {
     field.scalar = sizeof(T) == 4 ? Scalar::f32 : Scalar::f64;
   } else {
     static_assert(std::is_integral_v<T> && sizeof(T) <= 8,
-                  "a field must be a number, bool, enum, halo::Id, halo::Vec3, halo::Vec3f or std::array");
+                  "a field must be a number, bool, enum, halo::Id, halo::Vec3, halo::Vec3f, std::array, "
+                  "or a struct that lists its own fields in HALO_VISIBLE and HALO_PRIVATE");
     const auto narrowest = static_cast<int>(std::is_signed_v<T> ? Scalar::i8 : Scalar::u8);
     field.scalar = static_cast<Scalar>(narrowest + __builtin_ctz(sizeof(T)));
   }
@@ -119,7 +126,7 @@ struct Nothing {};
 
 template <class Kind>
 concept HasVisible = requires {
-  typename Kind::Visible;
+  &Kind::halo_show;
 };
 
 template <class Kind>
@@ -135,6 +142,44 @@ template <class Kind>
 constexpr size_t visible_bytes = std::is_empty_v<typename VisiblePart<Kind>::type>
                                      ? 0
                                      : sizeof(typename VisiblePart<Kind>::type);
+
+struct IgnoreField {
+  constexpr void operator()(const char*, const auto&) const {}
+};
+
+/// True of a part, and of an array of parts.
+template <class T>
+constexpr bool holds_parts = HasVisible<T> || requires(const T& part) {
+  part.halo_private(IgnoreField{});
+};
+template <class T, size_t count>
+constexpr bool holds_parts<std::array<T, count>> = holds_parts<T>;
+
+/// The type that a visible field has for neighbours.
+template <class T>
+struct Shown {
+  static_assert(!holds_parts<T>, "a struct that is listed in HALO_VISIBLE needs a HALO_VISIBLE of its own");
+  using type = T;
+};
+template <HasVisible T>
+struct Shown<T> {
+  using type = typename T::Visible;
+};
+template <class T, size_t count>
+struct Shown<std::array<T, count>> {
+  using type = std::array<typename Shown<T>::type, count>;
+};
+
+template <class T>
+void show(const T& field, typename Shown<T>::type& shown) {
+  if constexpr (HasVisible<T>) {
+    field.halo_show(shown);
+  } else if constexpr (holds_parts<T>) {
+    for (size_t i = 0; i < field.size(); ++i) show(field[i], shown[i]);
+  } else {
+    shown = field;
+  }
+}
 
 /// Calls visit(name, field, visible) for each listed field.
 template <class Record>
@@ -167,21 +212,55 @@ constexpr size_t listed_fields() {
 }
 
 template <class Record>
-Schema schema_of(std::string name) {
+void add_fields(const Record& record, const Field& whole, std::vector<Field>& fields);
+
+/// Adds the innermost fields of `value`. `field` has its name, its offset and whether it is visible.
+template <class T>
+void add_field(const T& value, Field field, std::vector<Field>& fields) {
+  if constexpr (!holds_parts<T>) {
+    field.bytes = sizeof value;
+    describe_type(field, value);
+    fields.push_back(field);
+  } else if constexpr (requires { std::tuple_size<T>::value; }) {
+    const std::string name = field.name;
+    for (size_t i = 0; i < value.size(); ++i, field.offset += sizeof value[0]) {
+      field.name = name + "." + std::to_string(i);
+      add_field(value[i], field, fields);
+    }
+  } else {
+    field.name += ".";
+    add_fields(value, field, fields);
+  }
+}
+
+template <class Record>
+void add_fields(const Record& record, const Field& whole, std::vector<Field>& fields) {
   static_assert(std::is_aggregate_v<Record> && std::is_trivially_copyable_v<Record> && alignof(Record) <= 8,
                 "an agent or a message must be a plain struct: no constructors, pointers or containers");
   static_assert(listed_fields<Record>() == declared_fields<Record>(),
                 "list every field once in HALO_VISIBLE or HALO_PRIVATE (for a message, HALO_FIELDS), "
                 "and use std::array instead of a C array");
-  Schema schema{std::move(name), sizeof(Record), visible_bytes<Record>, {}};
-  const Record record{};
-  for_each_field(record, [&](const char* field_name, const auto& value, bool visible) {
+  for_each_field(record, [&](const char* name, const auto& value, bool visible) {
     const auto offset = reinterpret_cast<const char*>(&value) - reinterpret_cast<const char*>(&record);
-    Field field{.name = field_name, .offset = static_cast<uint32_t>(offset), .bytes = sizeof value};
-    field.visible = visible;
-    describe_type(field, value);
-    schema.fields.push_back(field);
+    add_field(value,
+              {.name = whole.name + name,
+               .offset = whole.offset + static_cast<uint32_t>(offset),
+               .visible = whole.visible && visible},
+              fields);
   });
+}
+
+template <class Record>
+Schema schema_of(std::string name) {
+  Schema schema{std::move(name), sizeof(Record), visible_bytes<Record>, {}};
+  add_fields(Record{}, {.name = "", .visible = true}, schema.fields);
+  if constexpr (HasVisible<Record>) {
+    std::stable_partition(schema.fields.begin(), schema.fields.end(),
+                          [](const Field& field) { return field.visible; });
+    std::vector<Field> shown;
+    add_fields(typename Record::Visible{}, {}, shown);
+    for (size_t i = 0; i < shown.size(); ++i) schema.fields[i].visible_offset = shown[i].offset;
+  }
   return schema;
 }
 

@@ -36,6 +36,14 @@ class Agent : public Random {
   /// The number of the state that is being read: 0 in the first step.
   uint64_t step() const { return batch_.step; }
 
+  /// For slow processes: true in steps 0, `steps`, 2 `steps` and so on, for all agents at once.
+  bool every(uint64_t steps) const { return step() % period(steps) == 0; }
+  /// True once in `steps` steps too, but each agent has its own turn, so all steps cost the same.
+  bool every_staggered(uint64_t steps) const {
+    const uint64_t turn = step() % period(steps);
+    return turn == id().low % steps;
+  }
+
   /// The other agents of one kind within the radius, or within a shorter `range`.
   template <class Other = Kind>
   Neighbours<Other> neighbours() const {
@@ -132,6 +140,13 @@ class Agent : public Random {
   bool dead() const { return dead_; }
 
  private:
+  static uint64_t period(uint64_t steps) {
+    if (steps == 0) [[unlikely]] {
+      throw std::out_of_range("a rule cannot run every 0 steps: give every() 1 or more");
+    }
+    return steps;
+  }
+
   static uint32_t checked(uint32_t index) {
     if (index == detail::unlisted) [[unlikely]] {
       throw std::logic_error("a grid, pair sum or observable was used that setup did not make");

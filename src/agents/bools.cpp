@@ -1,7 +1,5 @@
 #include "agents/bools.hpp"
 
-#include <algorithm>
-
 namespace halo {
 
 Bools Bools::of_record(const Schema& schema, size_t at) {
@@ -10,15 +8,10 @@ Bools Bools::of_record(const Schema& schema, size_t at) {
   return bools;
 }
 
-// That struct has the fields in the order listed, each aligned as its scalars are.
 Bools Bools::of_visible(const Schema& schema, size_t at) {
   Bools bools;
-  size_t offset = 0;
   for (const detail::Field& field : schema.fields) {
-    if (!field.visible) break;
-    offset = round_up(offset, std::min<size_t>(field.bytes / field.count, alignof(Id)));
-    bools.add(field, at + offset);
-    offset += field.bytes;
+    if (field.visible) bools.add(field, at + field.visible_offset);
   }
   return bools;
 }

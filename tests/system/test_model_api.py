@@ -8,6 +8,8 @@ from harness import ROOT, halo, plugin_for_tests, processes_using
 
 KIND_TEMPLATE = """
 #include <halo/halo.hpp>
+struct Secret {{ int word = 0; HALO_PRIVATE(word) }};
+struct Forgetful {{ int age = 0, size = 0; HALO_PRIVATE(age) }};
 struct Dot {{ {fields} }};
 struct Dots {{
   void setup(halo::World& world) {{ world.size = {{8, 8, 8}}; }}
@@ -25,6 +27,8 @@ HALO_MODEL(Dots, Dot)
         ("int ages[3]; HALO_PRIVATE(ages)", "", "std::array instead of a C array"),
         ("std::vector<int> ages; HALO_PRIVATE(ages)", "", "must be a plain struct"),
         ("int* age = nullptr; HALO_PRIVATE(age)", "", "a field must be a number"),
+        ("Secret part; HALO_VISIBLE(part)", "", "needs a HALO_VISIBLE of its own"),
+        ("Forgetful part; HALO_PRIVATE(part)", "", "list every field once"),
         ("int age = 0; HALO_PRIVATE(age)", "self->age = self.neighbours()[0]->age;", "no member named"),
         ("int age = 0; HALO_VISIBLE(age)", "self.neighbours()[0]->age = 1;", "read-only|const-qualified"),
     ],

@@ -46,7 +46,10 @@ class AgentArrays {
 
  private:
   size_t place_of(const Table& table, Field field) {
-    std::ranges::replace(field.name, '.', '_');  // VTKHDF allows no dots in names
+    if (field.name.find('.') != std::string::npos) {
+      std::ranges::replace(field.name, '.', '_');  // VTKHDF allows no dots in names
+      while (table.find(field.name) != nullptr) field.name += '_';
+    }
     const auto found = std::ranges::find(fields_, field.name, &Field::name);
     if (found != fields_.end()) {
       if (found->scalar == field.scalar && found->count == field.count) return found - fields_.begin();

@@ -16,6 +16,14 @@ bool named(const std::vector<std::string>& names, const std::string& name) {
   return names.empty() || std::ranges::count(names, name) != 0;
 }
 
+/// The names by which a field can be chosen: for "a.b.c", also those of the parts "a.b" and "a".
+std::vector<std::string> names_of(const Field& field) {
+  std::vector<std::string> names{field.name};
+  for (size_t dot = field.name.find('.'); dot != std::string::npos; dot = field.name.find('.', dot + 1))
+    names.push_back(field.name.substr(0, dot));
+  return names;
+}
+
 void check_names(const std::vector<std::string>& names, const std::set<std::string>& known,
                  const char* what) {
   for (const std::string& name : names) {
@@ -54,9 +62,11 @@ std::vector<Table> chosen_tables(const World& world, const Selection& selection)
   for (Table& table : tables_of(world, Table::Group::agents)) {
     kinds.insert(table.name);
     if (!named(selection.kinds, table.name)) continue;
-    for (const Field& field : table.fields) fields.insert(field.name);
+    for (const Field& field : table.fields)
+      std::ranges::copy(names_of(field), std::inserter(fields, fields.end()));
     std::erase_if(table.fields, [&](const Field& field) {
-      return field.offset >= sizeof(AgentHead) && !named(selection.fields, field.name);
+      const auto chosen = [&](const std::string& name) { return named(selection.fields, name); };
+      return field.offset >= sizeof(AgentHead) && std::ranges::none_of(names_of(field), chosen);
     });
     tables.push_back(std::move(table));
   }

@@ -47,5 +47,20 @@ TEST(Bools, AreFoundWhereTheCompilerPutsThemInAGhost) {
                                    offsetof(Shown, last)));
 }
 
+/// A part is padded to its own alignment, so its fields are not where a flat list would put them.
+struct Nesting {
+  bool before = false, after = false;
+  Flagged part;
+  HALO_VISIBLE(before, part, after)
+};
+
+TEST(Bools, AreFoundInsideThePartsOfAGhost) {
+  using Shown = Visible<Nesting>;
+  EXPECT_THAT(guarded(Bools::of_visible(detail::schema_of<Nesting>("")), sizeof(Shown)),
+              testing::ElementsAre(offsetof(Shown, before), offsetof(Shown, part.first),
+                                   offsetof(Shown, part.pair), offsetof(Shown, part.pair) + 1,
+                                   offsetof(Shown, part.last), offsetof(Shown, after)));
+}
+
 }  // namespace
 }  // namespace halo

@@ -43,5 +43,36 @@ TEST(Fields, DescribeTheStructVisibleOnesFirst) {
   is(4, "mother", Scalar::id, offsetof(Everything, mother), 1, false);
 }
 
+struct Nucleus {
+  double genes = 0;
+  float size = 0;
+  HALO_VISIBLE(size)
+  HALO_PRIVATE(genes)
+};
+
+struct Syncytium {
+  Nucleus spare;
+  std::array<Nucleus, 2> nuclei{};
+  HALO_VISIBLE(nuclei)
+  HALO_PRIVATE(spare)
+};
+
+TEST(Fields, OfAPartAreVisibleOnlyIfThePartIsToo) {
+  const detail::Schema schema = detail::schema_of<Syncytium>("Syncytium");
+  EXPECT_EQ(schema.visible_bytes, 2 * sizeof(float));
+  using Row = std::tuple<std::string, uint32_t, bool>;
+  std::vector<Row> rows;
+  for (const detail::Field& field : schema.fields) rows.emplace_back(field.name, field.offset, field.visible);
+  const std::vector<Row> expected{{"nuclei.0.size", 24, true},   {"nuclei.1.size", 40, true},
+                                  {"nuclei.0.genes", 16, false}, {"nuclei.1.genes", 32, false},
+                                  {"spare.size", 8, false},      {"spare.genes", 0, false}};
+  EXPECT_EQ(rows, expected);
+
+  Visible<Syncytium> shown;
+  Syncytium{.spare = {1, 2}, .nuclei = {{{3, 4}, {5, 6}}}}.halo_show(shown);
+  EXPECT_EQ(shown.nuclei[0].size, 4);
+  EXPECT_EQ(shown.nuclei[1].size, 6);
+}
+
 }  // namespace
 }  // namespace halo
