@@ -14,6 +14,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [positions.md](positions.md) | Doubles in memory, and fixed point as a rule about their values |
 | [portable-maths.md](portable-maths.md) | The C library's `exp` and `sin` differ between processors |
 | [digest.md](digest.md) | A state's digest is a sum of hashes |
+| [feedback.md](feedback.md) | Reading earlier observables, doses and endings, with no barrier |
 | [model-plugins.md](model-plugins.md) | Compiling a user's model, and refusing one that is impure |
 
 ## One node's step

@@ -153,7 +153,7 @@ constexpr bool holds_parts = HasVisible<T> || requires(const T& part) {
   part.halo_private(IgnoreField{});
 };
 template <class T, size_t count>
-constexpr bool holds_parts<std::array<T, count>> = holds_parts<T>;
+inline constexpr bool holds_parts<std::array<T, count>> = holds_parts<T>;
 
 /// The type that a visible field has for neighbours.
 template <class T>

@@ -24,12 +24,9 @@ uint32_t listed_index() {
 
 class Plot : public Random {
  public:
-  Plot(const World& world, uint64_t seed, uint64_t index, detail::Nursery& nursery)
-      : Random({seed, index}, detail::step_key(seed, 0)),
-        box_(world.plot_box(index)),
-        index_(index),
-        count_(world.plot_count()),
-        nursery_(nursery) {}
+  /// `owner` and `key` decide its random numbers and its agents' ids.
+  Plot(const detail::Plots& plots, uint64_t index, Id owner, uint64_t key, detail::Nursery& nursery)
+      : Random(owner, key), box_(plots.box(index)), index_(index), count_(plots.count()), nursery_(nursery) {}
 
   const Box& box() const { return box_; }
 

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <limits>
+#include <optional>
 #include <span>
 #include <stdexcept>
 
@@ -135,6 +136,15 @@ class Agent : public Random {
     batch_.host->observe(checked(observable.index), value);
   }
 
+  /// What was observed in the whole world, the reading's lag ago.
+  double read(Reading reading) const { return batch_.readings[checked(reading.index)]; }
+  /// How long ago the trigger last fired: 0 if it fires in this step, and nothing if it has not yet.
+  std::optional<uint64_t> steps_since(const Trigger& trigger) const {
+    return trigger.steps_since(batch_.step, batch_.met_in);
+  }
+  bool fires(const Trigger& trigger) const { return steps_since(trigger) == 0; }
+  bool has_fired(const Trigger& trigger) const { return steps_since(trigger).has_value(); }
+
   /// For the engine: what the rule has decided so far.
   Vec3 target() const { return moved_ ? target_ : position(); }
   bool dead() const { return dead_; }
@@ -149,7 +159,7 @@ class Agent : public Random {
 
   static uint32_t checked(uint32_t index) {
     if (index == detail::unlisted) [[unlikely]] {
-      throw std::logic_error("a grid, pair sum or observable was used that setup did not make");
+      throw std::logic_error("a grid, pair sum, observable or reading was used that setup did not make");
     }
     return index;
   }

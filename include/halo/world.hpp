@@ -14,8 +14,11 @@
 #include "halo/fields.hpp"
 #include "halo/geometry.hpp"
 #include "halo/pair.hpp"
+#include "halo/triggers.hpp"
 
 namespace halo {
+
+class Plot;
 
 enum class Wall : uint8_t {
   closed,     ///< an agent that would pass it stops on it
@@ -64,6 +67,54 @@ struct ObservableSpec {
   Type type = Type::count;
   double low = 0, high = 0;
   int bins = 0;
+};
+
+struct ReadingSpec {
+  uint32_t observable = 0;
+  int64_t lag = 0;
+  double at_first = 0;
+};
+
+struct Addition {
+  Trigger trigger;
+  Box box;
+  std::function<void(Plot&)> fill;
+};
+
+struct GridChange {
+  Trigger trigger;
+  uint32_t grid = 0;
+  Box box;
+  std::function<double(double, Vec3)> new_value;
+};
+
+/// A box cut into equal plots, which are numbered along x first, then y, then z.
+struct Plots {
+  Box whole;
+  double longest_side = 0;
+
+  uint64_t along(size_t axis) const {
+    return static_cast<uint64_t>(std::max(1.0, std::ceil(whole.size()[axis] / longest_side)));
+  }
+  uint64_t count() const { return along(0) * along(1) * along(2); }
+
+  /// Where plot number `index` along `axis` begins.
+  double edge(size_t axis, uint64_t index) const {
+    const uint64_t count = along(axis);
+    if (index == count) return whole.high[axis];
+    return whole.low[axis] + whole.size()[axis] * static_cast<double>(index) / static_cast<double>(count);
+  }
+
+  Box box(uint64_t index) const {
+    Box box;
+    for (size_t axis = 0; axis < 3; ++axis) {
+      const uint64_t count = along(axis);
+      box.low[axis] = edge(axis, index % count);
+      box.high[axis] = edge(axis, index % count + 1);
+      index /= count;
+    }
+    return box;
+  }
 };
 
 }  // namespace detail
@@ -122,12 +173,40 @@ struct World {
     return observable({std::move(name), Type::histogram, low, high, bins});
   }
 
+  /// Lets rules and conditions read what was observed `lag` steps earlier. No node can be further than that
+  /// ahead of the slowest, so a long lag is cheaper. Until there is such a step, rules read `at_first`.
+  Reading reading(Observable observable, int64_t lag, double at_first = 0) {
+    readings.push_back({observable.index, lag, at_first});
+    return {static_cast<uint32_t>(readings.size() - 1)};
+  }
+  /// Fires once, in the first step in which the condition holds.
+  Trigger when(Condition condition) {
+    conditions.push_back(std::move(condition));
+    return {.condition = static_cast<uint32_t>(conditions.size() - 1), .times = 1};
+  }
+
+  /// Calls `fill` for each plot of `box`, like populate. The agents are born in that step.
+  void add_agents(Trigger trigger, Box box, std::function<void(Plot&)> fill) {
+    additions.push_back({trigger, box, std::move(fill)});
+  }
+  /// Each voxel whose centre is in `box` becomes new_value(its value, its centre).
+  void change_grid(Trigger trigger, Grid grid, Box box, std::function<double(double, Vec3)> new_value) {
+    grid_changes.push_back({trigger, grid.index, box, std::move(new_value)});
+  }
+  /// The step in which it fires is the run's last.
+  void end_run(Trigger trigger) { endings.push_back(trigger); }
+
   // The rest is for the engine.
   std::vector<detail::Schema> kinds;
   std::vector<detail::Schema> messages;
   std::vector<GridSettings> grids;
   std::vector<detail::PairSumSpec> pair_sums;
   std::vector<detail::ObservableSpec> observables;
+  std::vector<detail::ReadingSpec> readings;
+  std::vector<Condition> conditions;
+  std::vector<detail::Addition> additions;
+  std::vector<detail::GridChange> grid_changes;
+  std::vector<Trigger> endings;
 
   size_t letter_bytes() const {
     size_t longest = 0;
@@ -135,30 +214,7 @@ struct World {
     return sizeof(detail::Letter) + (longest + 7) / 8 * 8;
   }
 
-  uint64_t plots_along(size_t axis) const {
-    return static_cast<uint64_t>(std::max(1.0, std::ceil(populated.size()[axis] / plot_side)));
-  }
-  uint64_t plot_count() const { return plots_along(0) * plots_along(1) * plots_along(2); }
-
-  /// Where plot number `index` along `axis` begins.
-  double plot_edge(size_t axis, uint64_t index) const {
-    const uint64_t count = plots_along(axis);
-    if (index == count) return populated.high[axis];
-    return populated.low[axis] +
-           populated.size()[axis] * static_cast<double>(index) / static_cast<double>(count);
-  }
-
-  /// Plots are numbered along x first, then y, then z.
-  Box plot_box(uint64_t index) const {
-    Box box;
-    for (size_t axis = 0; axis < 3; ++axis) {
-      const uint64_t count = plots_along(axis);
-      box.low[axis] = plot_edge(axis, index % count);
-      box.high[axis] = plot_edge(axis, index % count + 1);
-      index /= count;
-    }
-    return box;
-  }
+  detail::Plots plots() const { return {populated, plot_side}; }
 
  private:
   using Type = detail::ObservableSpec::Type;

@@ -17,7 +17,7 @@ namespace {
 using detail::Scalar;
 
 /// Keeps an agent, a letter and a voxel with the same bytes apart.
-enum class Thing : uint64_t { agent = 1, letter, voxel };
+enum class Thing : uint64_t { agent = 1, letter, voxel, global };
 
 /// XXH3 is quickest up to here, and gives the same bits at any length.
 constexpr size_t segment_bytes = 240;
@@ -165,6 +165,10 @@ std::string Digest::hex() const { return fmt::format("{:016x}{:016x}", high, low
   }
   if (!parcel.letters.empty()) sum += digest_of_letters(world, parcel.letters);
   for (const GridPart& part : parcel.grids) sum += digest_of_voxels(part);
+  for (GlobalValue global : parcel.globals) {
+    global.value = one_nan(global.value);
+    sum += hash(&global, sizeof global, seed_of(Thing::global, 0));
+  }
   return sum;
 }
 

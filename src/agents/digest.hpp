@@ -22,7 +22,8 @@ struct Digest {
   std::string hex() const;
 };
 
-/// Covers every field of every agent, letter and voxel. Padding is ignored, and all NaNs are alike.
+/// Covers every field of every agent, letter, voxel and global value. Padding is ignored, and all NaNs are
+/// alike.
 Digest digest_of(const World& world, const ParcelView& parcel);
 
 }  // namespace halo

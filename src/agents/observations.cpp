@@ -105,6 +105,12 @@ std::vector<Observations::Value> Observations::values() const {
   return values;
 }
 
+std::vector<double> Observations::numbers() const {
+  std::vector<double> all;
+  for (const Value& value : values()) all.insert(all.end(), value.numbers.begin(), value.numbers.end());
+  return all;
+}
+
 void Observations::write(Bytes& out) const {
   const auto used = std::ranges::count_if(entries_, [](const Entry& mine) { return mine.count != 0; });
   put(out, static_cast<uint32_t>(used));

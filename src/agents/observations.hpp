@@ -29,6 +29,8 @@ class Observations {
   void clear();
 
   std::vector<Value> values() const;
+  /// Those of all values, one after another, as a row of the ledger has them.
+  std::vector<double> numbers() const;
 
   void write(Bytes& out) const;
   /// Throws Corrupt.

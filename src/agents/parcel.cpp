@@ -9,7 +9,8 @@ namespace halo {
 namespace {
 
 // A parcel is: Header, a KindHeader for each kind, a GridHeader for each part of a grid, then for each
-// kind its ids, x, y, z and records, then the letters, then the voxels. Each is padded to eight bytes.
+// kind its ids, x, y, z and records, then the letters, the voxels and any global values. Each is
+// padded to eight bytes.
 struct Header {
   uint32_t kinds = 0, grid_parts = 0;
   uint32_t letters = 0, letter_bytes = 0;
@@ -41,7 +42,7 @@ const T* take_column(Reader& in, size_t count, size_t item_bytes = sizeof(T)) {
 }
 
 size_t packed_bytes(const World& world, const ParcelView& parcel) {
-  size_t bytes = sizeof(Header) + parcel.letters.size();
+  size_t bytes = sizeof(Header) + parcel.letters.size() + parcel.globals.size_bytes();
   for (size_t kind = 0; kind < parcel.kinds.size(); ++kind) {
     bytes += sizeof(KindHeader) +
              round_up(parcel.kinds[kind].count * (id_and_position_bytes + world.kinds[kind].bytes), 8);
@@ -87,6 +88,18 @@ GridPart take_voxels(Reader& in, const World& world, const GridHeader& header, c
     }
   }
   return {grid, header.range, take_column<double>(in, header.range.count())};
+}
+
+std::span<const GlobalValue> take_globals(Reader& in, const World& world, const Box& box) {
+  const size_t count = in.left() / sizeof(GlobalValue);
+  const std::span globals(take_column<GlobalValue>(in, count), count);
+  for (const GlobalValue& value : globals) {
+    const bool known = value.type == GlobalValue::Type::observed
+                           ? value.index < world.observables.size()
+                           : value.type == GlobalValue::Type::met && value.index < world.conditions.size();
+    if (!known || !box.contains({})) throw Corrupt("a parcel has a reading or a condition of another model");
+  }
+  return globals;
 }
 
 /// The first voxel whose centre is at or past `place`, or the number of voxels.
@@ -177,8 +190,14 @@ Bytes pack(const World& world, const ParcelView& parcel, Bytes room) {
   }
   out.append(parcel.letters);
   for (const GridPart& part : grids) put_column(out, part.values, part.range.count());
+  put_column(out, parcel.globals.data(), parcel.globals.size());
   out.trim();
   return out;
+}
+
+Bytes pack_globals(const World& world, std::span<const GlobalValue> globals) {
+  return pack(
+      world, {.box = origin_box, .kinds = std::vector<AgentColumns>(world.kinds.size()), .globals = globals});
 }
 
 Box box_of(ByteView parcel) { return Reader(parcel).get<Header>().box; }
@@ -202,6 +221,7 @@ ParcelView unpack(const World& world, ByteView bytes) {
   parcel.letters = take_letters(in, world, header);
   while (grids.left() != 0)
     parcel.grids.push_back(take_voxels(in, world, grids.get<GridHeader>(), header.box));
+  parcel.globals = take_globals(in, world, header.box);
   if (in.left() != 0) throw Corrupt("a parcel is followed by stray bytes");
   return parcel;
 }
@@ -238,7 +258,9 @@ Bytes clip(const World& world, const ParcelView& parcel, const Box& box) {
     inside.grids.push_back({part.grid, range, voxels.emplace_back(voxels_of(part, range)).data()});
   }
 
-  if (inside.agents() == 0 && letters.empty() && inside.grids.empty()) return {};
+  if (inside.box.contains({})) inside.globals = parcel.globals;
+
+  if (inside.agents() == 0 && letters.empty() && inside.grids.empty() && inside.globals.empty()) return {};
   return pack(world, inside);
 }
 

@@ -58,6 +58,18 @@ struct GridPart {
 /// The voxels of a grid whose centres are in `box`. A voxel belongs to the owner of its centre.
 VoxelRange voxels_in(const World& world, uint32_t grid, const Box& box);
 
+/// One of the few values of a state that belong to no place: see feedback.hpp.
+struct GlobalValue {
+  enum class Type : uint32_t { observed, met };
+  Type type = Type::observed;
+  uint32_t index = 0;  ///< of the observable, or of the condition
+  uint64_t step = 0;   ///< in which the value was observed, or the condition first met
+  double value = 0;
+};
+
+/// Global values are filed at the origin, so that whoever reads this box gets them.
+inline constexpr Box origin_box{{}, {0x1p-1000, 0x1p-1000, 0x1p-1000}};
+
 struct ParcelView {
   Box box;                          ///< holds every agent, and every voxel's centre
   std::vector<AgentColumns> kinds;  ///< one for each of the world's kinds
@@ -65,6 +77,7 @@ struct ParcelView {
   /// Letter::place is that agent's position. The agent may be in another parcel.
   ByteView letters;
   std::vector<GridPart> grids;
+  std::span<const GlobalValue> globals;  ///< none unless `box` holds the origin
 
   uint64_t agents() const;
 };
@@ -74,6 +87,9 @@ constexpr size_t max_parcel_bytes = size_t{16} << 20;
 
 /// Takes over the memory of `room`, whatever its size and content.
 Bytes pack(const World& world, const ParcelView& parcel, Bytes room = {});
+
+/// A parcel with nothing but these.
+Bytes pack_globals(const World& world, std::span<const GlobalValue> globals);
 
 /// A parcel's box, without a look at the rest. Throws Corrupt.
 Box box_of(ByteView parcel);

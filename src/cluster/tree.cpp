@@ -20,6 +20,7 @@ void merge(wire::StepSum& sum, const wire::StepSum& part) {
   add_split(*sum.mutable_seconds(), part.seconds());
   sum.set_longest_hand_over(std::max(sum.longest_hand_over(), part.longest_hand_over()));
   sum.set_fullest(std::max(sum.fullest(), part.fullest()));
+  if (!part.globals().empty()) sum.set_globals(part.globals());
   sum.set_window_compute(sum.window_compute() + part.window_compute());
   sum.set_window_slowest(std::max(sum.window_slowest(), part.window_slowest()));
 }

@@ -8,6 +8,7 @@
 #include <set>
 #include <vector>
 
+#include "agents/feedback.hpp"
 #include "space/layout.hpp"
 
 namespace halo {
@@ -23,6 +24,7 @@ struct Plan {
   std::vector<uint64_t> captures;     ///< states to copy out for a save
   std::vector<LayoutChange> layouts;  ///< adopted after that state has been captured and reported
   std::vector<uint64_t> surveys;      ///< states at which to tell the blocks' loads
+  std::vector<Moment> moments;        ///< of every step, if the model has readings
 };
 
 /// All plans so far. What has been done is taken out.
@@ -30,8 +32,15 @@ struct Agenda {
   uint64_t through_step = 0;
   std::set<uint64_t> captures, surveys;
   std::map<uint64_t, std::shared_ptr<const Layout>> layouts;
+  std::map<uint64_t, Moment> moments;
+
+  Moment take_moment(uint64_t step) {
+    auto known = moments.extract(step);
+    return known ? std::move(known.mapped()) : Moment{step};
+  }
 
   void add(const Plan& plan) {
+    for (const Moment& moment : plan.moments) moments[moment.step] = moment;
     through_step = std::max(through_step, plan.through_step);
     captures.insert(plan.captures.begin(), plan.captures.end());
     surveys.insert(plan.surveys.begin(), plan.surveys.end());

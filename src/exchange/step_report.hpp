@@ -39,6 +39,7 @@ struct StepReport {
   uint64_t memory_bytes = 0;  ///< of the state, without any copy for a save
   StepTimes times;
   Observations observations;
+  Bytes globals;  ///< in the first state, as a parcel, if this node has loaded them
 };
 
 }  // namespace halo

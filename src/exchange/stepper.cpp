@@ -54,7 +54,9 @@ class Stepper::Rounds : public std::enable_shared_from_this<Rounds> {
         &StepTimes::hand_over,
         [this, held, skip] {
           const Bytes parcel = std::move(*held);
-          region_.load(unpack(model_->world, ByteView(parcel).subspan(skip)));
+          const ParcelView view = unpack(model_->world, ByteView(parcel).subspan(skip));
+          region_.load(view);
+          if (!view.globals.empty()) loaded_globals_ = pack_globals(model_->world, view.globals);
         },
         std::move(done));
   }
@@ -176,7 +178,8 @@ class Stepper::Rounds : public std::enable_shared_from_this<Rounds> {
     auto border = std::make_shared<Border>();
     run(
         &StepTimes::compute,
-        [this, border, layout = layout_] {
+        [this, border, layout = layout_, moment = agenda_.take_moment(step_ - 1)] {
+          region_.set_moment(moment);
           border->frames = halo_->step_border();
           if (!model_->world.messages.empty()) {
             border->forwarder.emplace(model_->world, layout, settings_.self, region_.border_outboxes());
@@ -243,7 +246,7 @@ class Stepper::Rounds : public std::enable_shared_from_this<Rounds> {
     made.times.compute += settings_.modelled_seconds_per_agent * static_cast<double>(agents) /
                           static_cast<double>(workers_->threads());
     made.times.close(now - std::exchange(reported_at_, now));
-    if (round_ == Round::introduce) made = {};
+    if (round_ == Round::introduce) made = {.globals = std::move(loaded_globals_)};
     made.step = step_;
     made.agents = agents;
     made.memory_bytes = memory_bytes;
@@ -319,6 +322,7 @@ class Stepper::Rounds : public std::enable_shared_from_this<Rounds> {
 
   Region region_;
   std::optional<Halo> halo_;
+  Bytes loaded_globals_;
 
   Agenda agenda_;
   bool stopped_ = false;

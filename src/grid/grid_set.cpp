@@ -225,6 +225,19 @@ void GridSet::diffuse(Workers& workers) {
   }
 }
 
+void GridSet::change(const Moment& moment) {
+  const World& world = grids_->model->world;
+  for (const detail::GridChange& change : world.grid_changes) {
+    if (!moment.fires(change.trigger)) continue;
+    for (GridPatch& patch : grids_->patches[change.grid]) {
+      for_each_voxel(intersection(voxels_changed(world, change), patch.extent().owned), [&](Voxel voxel) {
+        double& value = patch.newest(voxel);
+        value = changed_value(world, change, moment.step, value, grids_->rules[change.grid].centre(voxel));
+      });
+    }
+  }
+}
+
 void GridSet::note(const Deposit& deposit, DepositTable& table) const {
   check_deposit(deposit.amount, deposit.uptake);
   const Spot spot(grids_->rules[deposit.grid], deposit.position);

@@ -14,6 +14,7 @@
 #include <memory>
 #include <vector>
 
+#include "agents/feedback.hpp"
 #include "agents/parcel.hpp"
 #include "base/workers.hpp"
 #include "grid/deposit_table.hpp"
@@ -52,6 +53,8 @@ class GridSet {
   void note(const Deposit& deposit, DepositTable& table) const;
 
   void diffuse(Workers& workers);
+  /// Right after diffuse(): makes the changes that fire. Throws ModelFailure.
+  void change(const Moment& moment);
   /// Empties the table.
   void deposit(DepositTable& table);
   /// Appends nothing for a node that needs nothing. Safe from many threads, for different peers.

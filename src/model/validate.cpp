@@ -7,6 +7,7 @@
 #include <set>
 #include <string_view>
 
+#include "agents/feedback.hpp"
 #include "agents/grid_rule.hpp"
 #include "base/error.hpp"
 
@@ -17,6 +18,7 @@ constexpr std::string_view axis_names = "xyz";
 constexpr double most_radii_along_a_side = 0x1p30;
 constexpr double most_plots = 0x1p40;
 constexpr int most_bins = 4096;
+constexpr int64_t longest_lag = 10000;
 
 template <class... Values>
 void require(bool holds, fmt::format_string<Values...> complaint, Values&&... values) {
@@ -59,20 +61,59 @@ void validate_fixed_point(const World& world) {
   }
 }
 
-void validate_plots(const World& world) {
+void validate_part(const World& world, const Box& box, std::string_view name) {
+  for (size_t axis = 0; axis < 3; ++axis) {
+    const double low = box.low[axis], high = box.high[axis];
+    require(0 <= low && low <= high && high <= world.size[axis],
+            "{} runs from {} to {} along {}, but must lie within 0 to {}", name, low, high, axis_names[axis],
+            world.size[axis]);
+  }
+}
+
+void validate_plots(const World& world, const Box& box, std::string_view name) {
   require(std::isfinite(world.plot_side) && world.plot_side > 0, "world.plot_side must be above 0, not {}",
           world.plot_side);
+  validate_part(world, box, name);
   double plots = 1;
-  for (size_t axis = 0; axis < 3; ++axis) {
-    const double low = world.populated.low[axis];
-    const double high = world.populated.high[axis];
-    require(0 <= low && low <= high && high <= world.size[axis],
-            "world.populated runs from {} to {} along {}, but must lie within 0 to {}", low, high,
-            axis_names[axis], world.size[axis]);
-    plots *= std::max(1.0, std::ceil((high - low) / world.plot_side));
+  for (size_t axis = 0; axis < 3; ++axis)
+    plots *= std::max(1.0, std::ceil(box.size()[axis] / world.plot_side));
+  require(plots <= most_plots, "world.plot_side = {} makes {} plots; raise it, or narrow {}", world.plot_side,
+          plots, name);
+}
+
+void validate_feedback(const World& world) {
+  for (const detail::ReadingSpec& reading : world.readings) {
+    require(reading.observable < world.observables.size(),
+            "make an observable before world.reading reads it");
+    const detail::ObservableSpec& observable = world.observables[reading.observable];
+    require(observable.type != detail::ObservableSpec::Type::histogram,
+            "histogram '{}' cannot be read; observe a count, sum, min or max beside it", observable.name);
+    require(reading.lag >= 1 && reading.lag <= longest_lag,
+            "the lag of a reading of '{}' must be from 1 to {} steps, not {}: a step's observables are known "
+            "only when it has ended",
+            observable.name, longest_lag, reading.lag);
   }
-  require(plots <= most_plots, "world.plot_side = {} makes {} plots; raise it, or set world.populated",
-          world.plot_side, plots);
+  for (const Condition& condition : world.conditions) {
+    require(!condition.comparisons.empty(), "world.when needs a comparison, such as radius > 300");
+    for (const Condition::Comparison& comparison : condition.comparisons) {
+      require(comparison.reading.index < world.readings.size(),
+              "make a reading before world.when compares it");
+      require(!std::isnan(comparison.number), "a condition compares with NaN, and could never hold");
+    }
+  }
+  for (const detail::Addition& addition : world.additions) {
+    validate_plots(world, addition.box, "the box of world.add_agents");
+    require(addition.fill != nullptr, "world.add_agents needs a function that fills a plot");
+  }
+  for (const detail::GridChange& change : world.grid_changes) {
+    require(change.grid < world.grids.size(), "make a grid before world.change_grid changes it");
+    const std::string& name = world.grids[change.grid].name;
+    validate_part(world, change.box, "the box of world.change_grid");
+    require(voxels_changed(world, change).count() != 0,
+            "the box of world.change_grid holds no centre of a voxel of '{}'; make it larger", name);
+    require(change.new_value != nullptr, "world.change_grid needs a function that gives '{}' new values",
+            name);
+  }
 }
 
 void validate_pair_sum(const World& world, size_t index) {
@@ -106,7 +147,7 @@ void validate_observable(const detail::ObservableSpec& spec) {
 void validate_world(const World& world) {
   validate_space(world);
   validate_fixed_point(world);
-  validate_plots(world);
+  validate_plots(world, world.populated, "world.populated");
   require(world.pair_sums.size() <= detail::max_pair_sums, "a model may have {} pair sums, not {}",
           detail::max_pair_sums, world.pair_sums.size());
   for (size_t index = 0; index < world.pair_sums.size(); ++index) validate_pair_sum(world, index);
@@ -116,6 +157,7 @@ void validate_world(const World& world) {
   require_unique_names(world.grids, "grid");
   for (uint32_t grid = 0; grid < world.grids.size(); ++grid) grid_rule(world, grid);
   require_unique_names(world.observables, "observable");
+  validate_feedback(world);
 }
 
 void validate_parameters(const std::vector<detail::Parameter>& parameters) {

@@ -162,14 +162,22 @@ void check_sample(SavedRun& run, const SampleOrder& order,
       for (Bytes bytes; !(bytes = parcels.next()).empty();) take(bytes);
     };
   };
-  const Stretch stretch{run.model(),
-                        run.definition().seed(),
-                        earlier == nullptr ? 0 : earlier->id.step,
-                        later.id.step,
-                        earlier == nullptr ? ParcelSource() : source_of(*earlier),
-                        source_of(later)};
+  Stretch stretch{run.model(),
+                  run.definition().seed(),
+                  earlier == nullptr ? 0 : earlier->id.step,
+                  later.id.step,
+                  earlier == nullptr ? ParcelSource() : source_of(*earlier),
+                  source_of(later)};
 
   const Model& model = *stretch.model;
+  if (!model.world.readings.empty()) {
+    run.for_each_saved_step([&](const SavedStep& saved) {
+      for (const LedgerRow& row : saved.ledger()) {
+        if (row.step() > stretch.from_step && row.step() <= stretch.to_step)
+          stretch.observed[row.step()] = {row.observed().begin(), row.observed().end()};
+      }
+    });
+  }
   const Regions regions(run, later, model.domain);
   const double half_side = order.side.value_or(default_side_in_radii * model.world.radius) / 2;
   const double full_margin =

@@ -138,12 +138,19 @@ double PlainGrid::sub_step(Voxel voxel) const {
   return std::abs(next) < GridRule::negligible ? 0 : next;
 }
 
-void PlainGrid::step() {
+void PlainGrid::step(const World& world, const Moment& moment) {
   std::vector<double> next;
   for (int i = 0; i < rule_.sub_steps; ++i) {
     next.clear();
     for_each_held([&](Voxel voxel) { next.push_back(sub_step(voxel)); });
     values_.swap(next);
+  }
+  for (const detail::GridChange& change : world.grid_changes) {
+    if (change.grid != index_ || !moment.fires(change.trigger)) continue;
+    for_each_voxel(voxels_changed(world, change), [&](Voxel voxel) {
+      if (const size_t at = slot(voxel); at != not_held)
+        values_[at] = changed_value(world, change, moment.step, values_[at], rule_.centre(voxel));
+    });
   }
   for (const auto& [at, deposits] : deposits_) {
     values_[at] = (values_[at] + exact_sum(deposits.amounts)) / (1 + exact_sum(deposits.uptakes));

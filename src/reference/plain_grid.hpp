@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "agents/feedback.hpp"
 #include "agents/grid_rule.hpp"
 #include "agents/parcel.hpp"
 
@@ -25,7 +26,7 @@ class PlainGrid {
 
   /// Takes effect at the end of step().
   void deposit(Vec3 position, double amount, double uptake);
-  void step();
+  void step(const World& world, const Moment& moment);
 
   /// Only if all of it is held.
   GridPart whole() const { return {index_, {{}, rule_.voxels}, values_.data()}; }

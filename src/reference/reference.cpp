@@ -9,7 +9,7 @@
 
 namespace halo {
 
-/// Takes the agents that `populate` makes.
+/// Takes the agents that `populate` or an addition makes.
 class Reference::Founders final : public detail::Nursery {
  public:
   explicit Founders(Reference& reference) : reference_(reference) {}
@@ -18,8 +18,10 @@ class Reference::Founders final : public detail::Nursery {
     const std::optional<Vec3> placed = reference_.model_->domain.place(position);
     if (!placed || !any_contains(reference_.part_, *placed)) return;
     reference_.kinds_[kind].add(id, *placed, record);
-    ++reference_.ledger_.agents;
+    ++added;
   }
+
+  uint64_t added = 0;
 
  private:
   Reference& reference_;
@@ -42,8 +44,8 @@ void Reference::generate(bool agents, uint64_t most_agents) {
   if (!agents) return;
   const Model& model = *model_;
   Founders founders(*this);
-  for (uint64_t plot = 0; plot < model.world.plot_count() && ledger_.agents <= most_agents; ++plot) {
-    const Box box = model.world.plot_box(plot);
+  for (uint64_t plot = 0; plot < model.world.plots().count() && ledger_.agents <= most_agents; ++plot) {
+    const Box box = model.world.plots().box(plot);
     const auto touches = [&](const Box& held) {
       return model.domain.near(box, held, model.domain.resolution());
     };
@@ -55,6 +57,7 @@ void Reference::generate(bool agents, uint64_t most_agents) {
     } catch (const std::exception& error) {
       throw ModelFailure(fmt::format("populate threw in plot {}: {}", plot, error.what()));
     }
+    ledger_.agents += std::exchange(founders.added, 0);
   }
 }
 
@@ -74,9 +77,13 @@ void Reference::load(const ParcelView& parcel, uint64_t step) {
     if (any_contains(part_, halo::load<Letter>(letter.data()).place)) letters_.append(letter);
   }
   for (const GridPart& part : parcel.grids) grids_[part.grid].load(part);
+  globals_.insert(globals_.end(), parcel.globals.begin(), parcel.globals.end());
 }
 
-void Reference::step_within(const std::vector<Box>& boxes) {
+void Reference::step_within(const std::vector<Box>& boxes, std::span<const double> observed) {
+  const World& world = model_->world;
+  Feedback feedback(world, ledger_.step, globals_);
+  moment_ = feedback.next_moment();
   ledger_ = {.step = ledger_.step + 1};
   observations_.clear();
   sort_letters();
@@ -90,7 +97,15 @@ void Reference::step_within(const std::vector<Box>& boxes) {
   turn.finish();
 
   drop_letters_to_the_dead();
-  for (PlainGrid& grid : grids_) grid.step();
+  Founders newcomers(*this);
+  add_agents(*model_, seed_, moment_, part_, newcomers);
+  ledger_.births += newcomers.added;
+  for (PlainGrid& grid : grids_) grid.step(world, moment_);
+  if (!world.readings.empty()) {
+    feedback.observe(observed.empty() ? std::span<const double>(observations_.numbers()) : observed);
+    globals_ = feedback.values();
+  }
+  ended_ = moment_.ends_run(world);
   for (const Population& agents : kinds_) ledger_.agents += agents.size();
 }
 
@@ -126,7 +141,7 @@ void Reference::drop_letters_to_the_dead() {
 }
 
 ParcelView Reference::state() const {
-  ParcelView view{.box = model_->domain.box(), .letters = letters_};
+  ParcelView view{.box = model_->domain.box(), .letters = letters_, .globals = globals_};
   for (const Population& agents : kinds_) view.kinds.push_back(agents.columns());
   if (part_ == std::vector{view.box}) {
     for (const PlainGrid& grid : grids_) view.grids.push_back(grid.whole());

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "agents/digest.hpp"
+#include "agents/feedback.hpp"
 #include "agents/observations.hpp"
 #include "agents/parcel.hpp"
 #include "reference/plain_grid.hpp"
@@ -39,7 +40,10 @@ class Reference {
   /// Makes the next state. Throws ModelFailure, after which the state is of no use.
   void step() { step_within({model_->domain.box()}); }
   /// The same, but agents outside `boxes` are only seen: they do not act, and are gone afterwards.
-  void step_within(const std::vector<Box>& boxes);
+  /// A part cannot know what the whole world observes in the step, so `observed` gives the ledger's numbers.
+  void step_within(const std::vector<Box>& boxes, std::span<const double> observed = {});
+  /// Whether the model has ended the run with this state.
+  bool ended() const { return ended_; }
 
   const Ledger& ledger() const { return ledger_; }
   /// What was observed in the step that made this state.
@@ -63,6 +67,9 @@ class Reference {
   std::vector<Population> kinds_;
   Bytes letters_;
   std::vector<PlainGrid> grids_;
+  std::vector<GlobalValue> globals_;
+  Moment moment_;
+  bool ended_ = false;
   Ledger ledger_;
   Observations observations_;
 };

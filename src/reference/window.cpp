@@ -21,6 +21,7 @@ class Contents {
     for (size_t at = 0; at < parcel.letters.size(); at += world_.letter_bytes()) {
       add_letter(parcel.letters.subspan(at, world_.letter_bytes()));
     }
+    for (const GlobalValue& global : parcel.globals) note(name_of(world_, global), {.globals = {&global, 1}});
     for (const GridPart& part : parcel.grids) {
       const auto [low, high] = part.range;
       const ptrdiff_t row = high[0] - low[0], plane = row * (high[1] - low[1]);
@@ -98,6 +99,12 @@ double sight(const Model& model) {
   return farthest + model.domain.slack();
 }
 
+/// The boxes, and the place where global values are filed.
+std::vector<Box> and_globals(const World& world, std::vector<Box> boxes) {
+  if (!world.readings.empty() && !any_contains(boxes, {})) boxes.push_back(origin_box);
+  return boxes;
+}
+
 void check_size(const Reference& reference, const SampleWindow& window) {
   if (reference.ledger().agents <= window.most_agents) return;
   throw BadInput(fmt::format(
@@ -114,7 +121,7 @@ Contents recompute(const Stretch& stretch, const SampleWindow& window, uint64_t&
   reference.generate(!stretch.earlier, window.most_agents);
   reference.load({}, stretch.from_step);  // the part may be empty
   if (stretch.earlier) {
-    stretch.earlier(grown_by(window.margin), [&](ByteView parcel) {
+    stretch.earlier(and_globals(model.world, grown_by(window.margin)), [&](ByteView parcel) {
       reference.load(unpack(model.world, parcel), stretch.from_step);
       check_size(reference, window);
     });
@@ -122,7 +129,14 @@ Contents recompute(const Stretch& stretch, const SampleWindow& window, uint64_t&
   for (uint64_t left = stretch.to_step - stretch.from_step; left > 0; --left) {
     check_size(reference, window);
     const double sees_all = static_cast<double>(left) * influence_per_step(model) - sight(model);
-    reference.step_within(grown_by(std::min(sees_all, window.margin)));
+    std::span<const double> observed;
+    if (!model.world.readings.empty()) {
+      const auto row = stretch.observed.find(stretch.to_step - left + 1);
+      if (row == stretch.observed.end())
+        throw Corrupt("the ledger lacks a row that the model's readings need");
+      observed = row->second;
+    }
+    reference.step_within(grown_by(std::min(sees_all, window.margin)), observed);
     updates += reference.ledger().agents;
   }
 
@@ -178,7 +192,7 @@ WindowResult check_window(const Stretch& stretch, const SampleWindow& window) {
   const World& world = stretch.model->world;
   const std::vector<Box> boxes = cube_around(stretch.model->domain, window.centre, window.half_side);
   Contents saved(world, boxes);
-  stretch.later(boxes, [&](ByteView parcel) { saved.add(unpack(world, parcel)); });
+  stretch.later(and_globals(world, boxes), [&](ByteView parcel) { saved.add(unpack(world, parcel)); });
   WindowResult result = saved.counts;
   result.difference = saved.first_difference_from(recompute(stretch, window, result.updates));
   return result;

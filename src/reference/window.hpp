@@ -7,6 +7,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -32,6 +33,8 @@ struct Stretch {
   uint64_t from_step = 0, to_step = 0;
   ParcelSource earlier;  ///< a save or an import; none for the model's own first state
   ParcelSource later;
+  /// The ledger's numbers for each state after the earlier. Only a model with readings needs them.
+  std::map<uint64_t, std::vector<double>> observed;
 };
 
 struct SampleWindow {

@@ -42,10 +42,12 @@ BlockStepper::BlockStepper(const Model& model, const Kernels& kernels, uint64_t 
       zones_(model.world.kinds.size()),
       habits_(model.world.kinds.size()) {}
 
-void BlockStepper::step(Block& block, uint64_t state, const GridSet& grids, Outbox& outbox) {
+void BlockStepper::step(Block& block, uint64_t state, const Moment& moment, const GridSet& grids,
+                        Outbox& outbox) {
   block.clear_rim(state + 1);
   if (block.agents() == 0) return;
   block_ = &block;
+  moment_ = &moment;
   grids_ = &grids;
   outbox_ = &outbox;
   state_ = state;
@@ -103,6 +105,8 @@ void BlockStepper::run_rules(size_t count) {
       .count = count,
       .step = state_,
       .key = key_,
+      .readings = moment_->readings.data(),
+      .met_in = moment_->met_in.data(),
       .ids = agents.ids,
       .points = surroundings_.own_points(kind_) + first_,
       .random = habits.mostly_draws ? random_.data() : nullptr,

@@ -18,7 +18,7 @@ class BlockStepper final : detail::Host {
 
   /// Takes the block from `state` to the next, but for the agents that will arrive. Those that leave
   /// go to `outbox`. Throws ModelFailure.
-  void step(Block& block, uint64_t state, const GridSet& grids, Outbox& outbox);
+  void step(Block& block, uint64_t state, const Moment& moment, const GridSet& grids, Outbox& outbox);
 
  private:
   static constexpr size_t batch_agents = detail::batch_agents;
@@ -62,6 +62,7 @@ class BlockStepper final : detail::Host {
 
   // What is being stepped. Agent 0 of the batch is agent first_ of the block's kind_.
   Block* block_ = nullptr;
+  const Moment* moment_ = nullptr;
   const GridSet* grids_ = nullptr;
   Outbox* outbox_ = nullptr;
   uint64_t state_ = 0, key_ = 0;

@@ -71,8 +71,10 @@ void Region::begin_at(uint64_t state) {
 void Region::step_border(const AfterBlock& after_block) {
   const double began = settings_.clock_seconds();
   grids_->diffuse(workers_);
+  grids_->change(moment_);
   grid_seconds_ += settings_.clock_seconds() - began;
   for (Outbox& outbox : border_outboxes_) outbox.route_by(layout_.get());
+  add_agents(border_outboxes_.front());
   for_each_due(Part::border, [&](Block& block, size_t thread) {
     step_block(block, thread, border_outboxes_[thread], after_block);
   });
@@ -93,7 +95,9 @@ void Region::step_interior() {
 }
 
 void Region::step_ahead(const std::function<bool()>& enough) {
-  if (enough() || replan_is_due() || std::ranges::all_of(blocks_.all(), &Block::border)) return;
+  if (!model_->world.readings.empty() || enough() || replan_is_due() ||
+      std::ranges::all_of(blocks_.all(), &Block::border))
+    return;
   const uint64_t agents = blocks_.agents();
   grids_->preview([&] {
     try {
@@ -126,7 +130,7 @@ void Region::for_each_due(Part part, const std::function<void(Block&, size_t)>& 
 void Region::step_block(Block& block, size_t thread, Outbox& outbox, const AfterBlock& after_block) {
   const double modelled = settings_.modelled_seconds_per_agent * static_cast<double>(block.agents());
   const double began = settings_.clock_seconds();
-  steppers_[thread]->step(block, state_, *grids_, outbox);
+  steppers_[thread]->step(block, state_, moment_, *grids_, outbox);
   if (after_block) after_block(block);
   block.seconds += modelled + settings_.clock_seconds() - began;
 }

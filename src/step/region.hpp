@@ -60,6 +60,8 @@ class Region {
   /// After populate, load or adopt: says which state the region holds. Call settle() next.
   void begin_at(uint64_t state);
 
+  /// Before each step.
+  void set_moment(Moment moment) { moment_ = std::move(moment); }
   /// Afterwards the border's outboxes, and the grids, hold all that other nodes need of this step.
   void step_border(const AfterBlock& after_block);
   const std::vector<Outbox>& border_outboxes() const { return border_outboxes_; }
@@ -87,6 +89,7 @@ class Region {
   void for_each_due(Part part, const std::function<void(Block&, size_t)>& step);
   void step_block(Block& block, size_t thread, Outbox& outbox, const AfterBlock& after_block = {});
   std::vector<Delivery> own_deliveries();
+  void add_agents(Outbox& outbox);
   void settle_interior();
   void make_ready(Part part);
   bool replan_is_due() const;
@@ -112,6 +115,7 @@ class Region {
   std::exception_ptr failure_ahead_;
   Bytes loaded_letters_;               ///< until begin_at()
   std::vector<Bytes> capture_memory_;  ///< for the first few blocks
+  Moment moment_;
   uint64_t state_ = 0;
   uint64_t surveyed_state_ = 0;
   double grid_seconds_ = 0;  ///< since the last survey

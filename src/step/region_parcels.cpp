@@ -10,33 +10,6 @@ namespace {
 
 constexpr size_t parcel_payload_bytes = max_parcel_bytes / 2;
 
-/// The plots that may put an agent in any of `boxes`.
-std::vector<uint64_t> plots_touching(const Model& model, const std::vector<Box>& boxes) {
-  const World& world = model.world;
-  const double reach = model.domain.resolution();  // rounding can carry an agent over a face
-  std::vector<uint64_t> plots;
-  for (const Box& box : boxes) {
-    std::array<std::vector<uint64_t>, 3> along;
-    for (size_t axis = 0; axis < 3; ++axis) {
-      for (uint64_t index = 0; index < world.plots_along(axis); ++index) {
-        Box slice = box;
-        slice.low[axis] = world.plot_edge(axis, index);
-        slice.high[axis] = world.plot_edge(axis, index + 1);
-        if (model.domain.near(slice, box, reach)) along[axis].push_back(index);
-      }
-    }
-    for (const uint64_t z : along[2]) {
-      for (const uint64_t y : along[1]) {
-        for (const uint64_t x : along[0])
-          plots.push_back(x + world.plots_along(0) * (y + world.plots_along(1) * z));
-      }
-    }
-  }
-  std::ranges::sort(plots);
-  plots.erase(std::unique(plots.begin(), plots.end()), plots.end());
-  return plots;
-}
-
 /// Puts the agents that fall in the region into an outbox.
 class RegionNursery final : public detail::Nursery {
  public:
@@ -112,7 +85,8 @@ void Region::cut_overfull_blocks() {
 
 void Region::populate(uint64_t most_bytes) {
   constexpr uint64_t batch_agents = 32768;  // for each thread: bounds the second copy
-  const std::vector<uint64_t> plots = plots_touching(*model_, layout_->region(settings_.self));
+  const std::vector<uint64_t> plots =
+      plots_touching(model_->domain, model_->world.plots(), layout_->region(settings_.self));
   std::atomic<size_t> next = 0;
   const auto make_batch = [&](size_t thread, size_t) {
     Outbox& outbox = interior_outboxes_[thread];
@@ -146,6 +120,11 @@ void Region::populate(uint64_t most_bytes) {
   for (const auto& block : blocks_.all()) {
     for (Block::Kind& kind : block->kinds) kind.unsorted = 0;  // plot by plot is orderly enough
   }
+}
+
+void Region::add_agents(Outbox& outbox) {
+  RegionNursery nursery(model_->domain, blocks_, outbox);
+  halo::add_agents(*model_, settings_.seed, moment_, layout_->region(settings_.self), nursery);
 }
 
 void Region::load(const ParcelView& parcel) {

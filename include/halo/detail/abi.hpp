@@ -127,8 +127,10 @@ struct Batch {
   Host* host = nullptr;
   uint32_t kind = 0;
   size_t count = 0;
-  uint64_t step = 0;  ///< the state that is read
-  uint64_t key = 0;   ///< step_key(seed, step + 1)
+  uint64_t step = 0;                 ///< the state that is read
+  uint64_t key = 0;                  ///< step_key(seed, step + 1)
+  const double* readings = nullptr;  ///< for each of World::readings
+  const uint64_t* met_in = nullptr;  ///< for each of World::conditions: the step in which it was first met
   const Id* ids = nullptr;
   const Point* points = nullptr;
   const RandomWords* random = nullptr;   ///< philox(id, key) of each, or null
@@ -169,8 +171,11 @@ class Plugin {
   virtual bool fuses_multiply_add() const = 0;
   virtual void parameters(Parameters& parameters) = 0;
   virtual void setup(World& world) = 0;
-  /// `index` is below World::plot_count().
+  /// `index` is below World::plots().count().
   virtual void populate(const World& world, uint64_t seed, uint64_t index, Nursery& nursery) const = 0;
+  /// Fills one plot of one of World::additions, in the step that reads state `step`.
+  virtual void add_agents(const World& world, uint32_t addition, uint64_t seed, uint64_t step, uint64_t index,
+                          Nursery& nursery) const = 0;
   virtual void step(const World& world, Batch& batch, Simd simd) const = 0;
   /// Copies the visible fields of `count` records.
   virtual void show(uint32_t kind, const std::byte* records, size_t count, std::byte* visible) const = 0;

@@ -99,9 +99,17 @@ class PluginOf final : public Plugin {
 
   void populate(const World& world, uint64_t seed, uint64_t index, Nursery& nursery) const override {
     if constexpr (requires { &Model::populate; }) {
-      Plot plot(world, seed, index, nursery);
+      Plot plot(world.plots(), index, {seed, index}, step_key(seed, 0), nursery);
       model_.populate(plot);
     }
+  }
+
+  void add_agents(const World& world, uint32_t addition, uint64_t seed, uint64_t step, uint64_t index,
+                  Nursery& nursery) const override {
+    const Addition& added = world.additions[addition];
+    const Id owner{seed, index + ((uint64_t{addition} + 1) << 40)};
+    Plot plot({added.box, world.plot_side}, index, owner, step_key(seed, step + 1), nursery);
+    added.fill(plot);
   }
 
   void step(const World& world, Batch& batch, Simd simd) const override {

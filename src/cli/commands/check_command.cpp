@@ -45,7 +45,7 @@ std::vector<std::string> expected_digests(const Submission& submission, uint64_t
           most_agents, reference.ledger().step));
     }
     digests.push_back(reference.digest().hex());
-    if (reference.ledger().step == submission.definition.steps()) return digests;
+    if (reference.ledger().step == submission.definition.steps() || reference.ended()) return digests;
   }
 }
 

@@ -61,7 +61,7 @@ struct State {
 /// Populates every plot if there are few, and otherwise some that are drawn at random.
 State first_state(const Model& model, uint64_t seed) {
   const World& world = model.world;
-  const uint64_t plots = world.plot_count();
+  const uint64_t plots = world.plots().count();
   const bool all = plots <= most_plots_counted;
   std::mt19937_64 random(seed);
   Census census(world);

@@ -106,6 +106,7 @@ void run_reference(const ReferenceOptions& options) {
   ReferenceRun run(reference, reporter);
   for (uint64_t step = definition.first_step() + 1; step <= definition.steps(); ++step) {
     run.step();
+    if (reference.ended()) break;
     const bool would_save = definition.save_every() != 0 && step % definition.save_every() == 0;
     if (would_save && step != definition.steps()) run.report_state();
   }

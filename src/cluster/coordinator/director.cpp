@@ -54,6 +54,7 @@ void Director::launch(const RunRecord& run) {
 
   const uint64_t step = verdict.launch->opening.step;
   if (waypoint_ && waypoint_->manifest.id.step != step) set_waypoint(std::nullopt);
+  verdict.launch->may_end_after = verdict.launch->opening.announced_step;
   recovering_ |= !verdict.rollback.empty();
   orderly_ = false;
   nodes_ = std::move(verdict.nodes);
@@ -131,7 +132,7 @@ void Director::take(const RunRecord& run, StoredState state) {
   const bool recomputed = run.has_last_saved() && step <= run.last_saved().step();
   if (recomputed && (step == run.last_saved().step() || keeps(definition, step)))
     return replace_save(run, state);
-  const bool named = SaveSchedule(definition, 0).next_after(step - 1) == step;
+  const bool named = state.ends_run || SaveSchedule(definition, 0).next_after(step - 1) == step;
   const bool only_hands_on = epoch_->halts_at(step) && !named && definition.has_save_every() &&
                              !stop_requested_ && epoch_->shortage().empty() && !is_leaving();
   if (recomputed || only_hands_on) {
@@ -175,6 +176,7 @@ void Director::commit_announcement() {
   const auto edit = [&](Record& record) {
     RunRecord& run = latest_run(record);
     announcer_->apply(run);
+    if (announcer_->ends_run()) run.mutable_definition()->set_steps(step);
     if (step == run.definition().steps()) return set_phase(run, RUN_DONE, "");
     if (halted && is_leaving()) run.set_stepping(false);
   };

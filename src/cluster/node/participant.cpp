@@ -32,6 +32,7 @@ Participant::Participant(const Services& services, const NodeOptions& options,
       workers_(std::move(workers)),
       troubled_(std::move(troubled)),
       save_id_{begin.run(), begin.step(), begin.epoch()},
+      first_step_(begin.step()),
       redundancy_{begin.copies(), begin.definition().share_machines()},
       holders_(wire::decode(begin.holders())),
       coordinator_(begin.coordinator()),
@@ -138,6 +139,23 @@ void Participant::adopt(const wire::Plan& message) {
     }
     layouts_.push_back(plan.layouts.back());
   }
+  const World& world = model_->world;
+  for (const auto& moment : message.moments()) {
+    plan.moments.push_back({moment.step(),
+                            {moment.readings().begin(), moment.readings().end()},
+                            {moment.met_in().begin(), moment.met_in().end()}});
+    const Moment& added = plan.moments.back();
+    if (added.step != std::max(through_step_, first_step_) + plan.moments.size() - 1 ||
+        added.readings.size() != world.readings.size() || added.met_in.size() != world.conditions.size())
+      throw Corrupt("a plan has the readings of another step or model");
+  }
+  if (!world.readings.empty() &&
+      plan.through_step > std::max(through_step_, first_step_) + plan.moments.size())
+    throw Corrupt("a plan lacks the readings of a step");
+  if (self_ == 0 && !message.globals().empty()) {
+    globals_ = bytes_of(message.globals());
+    if (captured_) begin_save();
+  }
   through_step_ = plan.through_step;
   hurry_step_ = message.hurry_step();
   if (!plan.captures.empty()) save_seconds_ = message.save_seconds();
@@ -177,6 +195,14 @@ void Participant::stepped(StepReport report) {
 
 void Participant::save(uint64_t step, std::vector<Bytes> parcels) {
   save_id_.step = step;
+  captured_ = std::move(parcels);
+  if (self_ != 0 || model_->world.readings.empty() || !globals_.empty()) begin_save();
+}
+
+void Participant::begin_save() {
+  const uint64_t step = save_id_.step;
+  std::vector<Bytes> parcels = *std::exchange(captured_, std::nullopt);
+  if (!globals_.empty()) parcels.push_back(std::exchange(globals_, {}));
   saving_ = services_.vault.save(
       {save_id_, self_, model_, std::move(parcels), holders_, redundancy_, save_seconds_, workers_},
       [this, step, memory_bytes = memory_bytes_](const SaveResult& result) {

@@ -47,6 +47,7 @@ class Participant {
   void adopt(const wire::Plan& plan);
   void stepped(StepReport report);
   void save(uint64_t step, std::vector<Bytes> parcels);
+  void begin_save();
   void survey(const std::vector<BlockLoad>& blocks);
   void stepper_failed(const Stepper::Failure& failure);
   void give_up(wire::Trouble::Kind kind, const std::string& text, const Address& peer = {});
@@ -61,6 +62,7 @@ class Participant {
   std::optional<wire::Trouble> mistake_;  ///< ends the stepping, but not the saving of earlier steps
 
   SaveId save_id_;  ///< of the epoch's first state, then of its latest save
+  uint64_t first_step_;
   Redundancy redundancy_;
   HoldersPtr holders_;
   Address coordinator_;
@@ -77,6 +79,10 @@ class Participant {
   double save_seconds_ = 0;
   std::optional<uint64_t> reached_step_;
   uint64_t memory_bytes_ = 0;
+
+  /// Node 0 saves the global values too, which come from the coordinator after the capture.
+  std::optional<std::vector<Bytes>> captured_;
+  Bytes globals_;
 
   LinkWatch link_watch_;
   std::optional<Reporter> reporter_;

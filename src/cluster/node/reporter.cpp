@@ -66,6 +66,7 @@ wire::StepSum Reporter::sum_of(const StepReport& report) {
   sum.set_deaths(report.deaths);
   sum.set_letters_sent(report.letters_sent);
   sum.set_letters_dropped(report.letters_dropped);
+  sum.set_globals(string_of(report.globals));
   sum.set_ghosts(report.ghosts_sent);
   sum.set_hand_over_bytes(report.hand_over_bytes_sent);
   sum.set_memory_bytes(report.memory_bytes);

@@ -47,6 +47,12 @@ std::vector<CsvInput> csv_inputs(const World& world, const fs::path& path) {
   return inputs;
 }
 
+bool reads_alike(const World& a, const World& b) {
+  constexpr auto name = &detail::ObservableSpec::name;
+  return a.readings.empty() == b.readings.empty() && a.conditions.size() == b.conditions.size() &&
+         std::ranges::equal(a.observables, b.observables, {}, name, name);
+}
+
 }  // namespace
 
 Import import_file(const ModelPtr& model, const fs::path& path) {
@@ -73,6 +79,8 @@ Import import_state(const ModelPtr& model, std::shared_ptr<SavedRun> run, const 
   const World& saved = run->model()->world;
   std::string reason = difference_in_shape(saved, model->world);
   if (saved.fixed_point_bits != model->world.fixed_point_bits) reason = "their positions differ in precision";
+  if (!saved.readings.empty() && !reads_alike(saved, model->world))
+    reason = "the saved step holds readings, so they must have the same observables and as many conditions";
   if (!reason.empty())
     throw BadInput("this model and these settings cannot go on from the saved ones: " + reason);
 

@@ -168,7 +168,7 @@ void compare_with_reference(uint64_t seed, int most_voxels, size_t threads) {
       plain[grid].deposit(position, amount, uptake);
     }
     nodes->exchange(deposits);
-    for (PlainGrid& grid : plain) grid.step();
+    for (PlainGrid& grid : plain) grid.step(model->world, {});
     ASSERT_NO_FATAL_FAILURE(expect_same_voxels(*model, plain, *nodes));
     if (step != 2) continue;
 

@@ -43,11 +43,14 @@ Epoch::Epoch(const Services& services, const RunRecord& run, uint64_t number, La
       lead_(nodes_),
       schedule_(run.definition(), launch.opening.announced_step),
       steering_(model_->domain, launch.capacities, run.definition(), launch.layout, launch.opening.step),
+      may_end_after_(launch.may_end_after),
       planned_step_(launch.opening.step),
       final_step_(run.definition().steps()),
       first_step_(launch.opening.step),
       last_progress_(services.loop.now()) {
   for (const Capacity& node : launch.capacities) memory_budget_ += static_cast<double>(node.memory_bytes);
+  if (!launch.source || model_->world.readings.empty())
+    feedback_.emplace(model_->world, first_step_, std::span<const GlobalValue>());
   wire::Begin begin = begin_message(services, run, number, launch);
   wire::Plan first;
   if (saves_first_state(run, launch)) plan_save(first, first_step_);
@@ -87,13 +90,52 @@ void Epoch::enter(const StepTotal& step) {
   if (save_ && save_->reached) steering_.disturb();
   if (steering_.note(sum)) ledger_.costs().set_rebalances(ledger_.costs().rebalances() + 1);
   check_memory(sum);
+  feed_back(step);
   if (save_ && save_->step == sum.step()) {
+    save_->state.ends_run = end_step_ == sum.step();
     save_->reached = last_progress_;
     save_->state.agents = ledger_.agents();
     save_->state.pages = ledger_.tear_off();
     save_->state.ownership.set_layout(string_of(steering_.layout().serialise()));
   }
   if (sum.step() == first_step_ || (save_ && save_->step == sum.step())) changed_();
+}
+
+void Epoch::feed_back(const StepTotal& step) {
+  const World& world = model_->world;
+  if (world.readings.empty()) return;
+  if (step.sum.step() != first_step_) {
+    feedback_->observe(step.observations.numbers());
+  } else if (!feedback_) {
+    const Bytes parcel = bytes_of(step.sum.globals());
+    feedback_.emplace(world, first_step_,
+                      parcel.empty() ? ParcelView().globals : unpack(world, parcel).globals);
+  }
+  if (save_ && save_->step == step.sum.step()) globals_ = pack_globals(world, feedback_->values());
+}
+
+/// Returns how far towards `step` the readings allow the nodes to go, and the model wants them to.
+uint64_t Epoch::look_ahead(uint64_t step) {
+  if (!feedback_) return planned_step_;
+  step = std::min({step, feedback_->horizon(), final_step_});
+  while (planned_step_ + moments_.size() < step) {
+    const Moment& moment = moments_.emplace_back(feedback_->next_moment());
+    if (moment.step >= may_end_after_ && moment.ends_run(model_->world))
+      end_step_ = final_step_ = step = moment.step + 1;
+  }
+  return step;
+}
+
+void Epoch::add_feedback(wire::Plan& plan) {
+  for (; !moments_.empty() && moments_.front().step < planned_step_; moments_.pop_front()) {
+    if (model_->world.readings.empty()) continue;
+    const Moment& moment = moments_.front();
+    wire::Plan::Moment& added = *plan.add_moments();
+    added.set_step(moment.step);
+    added.mutable_readings()->Add(moment.readings.begin(), moment.readings.end());
+    added.mutable_met_in()->Add(moment.met_in.begin(), moment.met_in.end());
+  }
+  plan.set_globals(string_of(std::exchange(globals_, {})));
 }
 
 void Epoch::check_memory(const wire::StepSum& sum) {
@@ -158,7 +200,7 @@ bool Epoch::set_last_step(uint64_t step) {
   if (step == schedule_.last_step()) return true;
   if (step <= planned_step_) return false;
   schedule_.set_last_step(step);
-  final_step_ = step;
+  final_step_ = std::min(step, end_step_.value_or(step));
   extend();
   return true;
 }
@@ -170,10 +212,10 @@ wire::Plan Epoch::next_plan() {
   const double seconds_left = static_cast<double>(final_step_ - from_step) * lead_.step_seconds();
   const bool save_now = halting_ || ledger_.is_full() || schedule_.is_due(services_.loop.now(), seconds_left);
   const uint64_t wanted_step =
-      std::min(final_step_, lead_.through_step(reached_step_.value_or(first_step_), from_step));
-  while (planned_step_ < std::max(wanted_step, halting_ ? final_step_ : 0)) {
+      look_ahead(halting_ ? final_step_ : lead_.through_step(reached_step_.value_or(first_step_), from_step));
+  while (planned_step_ < wanted_step) {
     const uint64_t next_save = save_now && !save_ ? planned_step_ + 1 : schedule_.next_after(planned_step_);
-    const uint64_t step = std::min(next_save, halting_ ? final_step_ : wanted_step);
+    const uint64_t step = std::min(next_save, wanted_step);
     const bool saves = step == next_save || step == final_step_;
     if (saves && save_) {
       planned_step_ = step - 1;
@@ -187,6 +229,7 @@ wire::Plan Epoch::next_plan() {
   plan.set_epoch(number_);
   plan.set_through_step(planned_step_);
   plan.set_hurry_step(hurry_step_);
+  add_feedback(plan);
   steering_.add_to(plan, from_step, final_step_);
   return plan;
 }
@@ -209,7 +252,7 @@ void Epoch::extend() {
   }
   const auto before = std::pair(planned_step_, hurry_step_);
   wire::Plan plan = next_plan();
-  if (before == std::pair(planned_step_, hurry_step_)) return;
+  if (before == std::pair(planned_step_, hurry_step_) && plan.globals().empty()) return;
   plan.set_serial(plans_++);
   send_down(wire::seal(std::move(plan)));
 }

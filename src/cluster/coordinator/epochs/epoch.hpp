@@ -7,6 +7,7 @@
 #include <functional>
 #include <optional>
 
+#include "agents/feedback.hpp"
 #include "cluster/coordinator/epochs/launch.hpp"
 #include "cluster/coordinator/epochs/lead.hpp"
 #include "cluster/coordinator/epochs/save_schedule.hpp"
@@ -64,6 +65,9 @@ class Epoch {
 
   void enter(const StepTotal& step);
   void add_part(const wire::Report::SavePart& part);
+  void feed_back(const StepTotal& step);
+  uint64_t look_ahead(uint64_t step);
+  void add_feedback(wire::Plan& plan);
   void check_memory(const wire::StepSum& sum);
   wire::Plan next_plan();
   void plan_save(wire::Plan& plan, uint64_t step);
@@ -86,6 +90,12 @@ class Epoch {
   Lead lead_;
   SaveSchedule schedule_;
   Steering steering_;
+
+  std::optional<Feedback> feedback_;  ///< once the first state's global values are known
+  std::deque<Moment> moments_;        ///< of the steps after the planned one
+  Bytes globals_;                     ///< of the save, until a plan takes them
+  const uint64_t may_end_after_;
+  std::optional<uint64_t> end_step_;  ///< that the model has chosen
 
   uint64_t plans_ = 0;
   uint64_t planned_step_;

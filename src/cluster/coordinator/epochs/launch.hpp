@@ -16,7 +16,8 @@ struct StoredState {
   uint64_t agents = 0;  ///< by the ledger
   CopyCount copies;
   Ownership ownership;
-  Pages pages;  ///< of the steps since the last saved step
+  Pages pages;            ///< of the steps since the last saved step
+  bool ends_run = false;  ///< the model has chosen it as the last
 };
 
 /// The members, and which of them are to step.
@@ -49,6 +50,7 @@ struct Launch {
   bool send_plugin = false;
   std::optional<Manifest> source;
   Ledger::Opening opening;
+  uint64_t may_end_after = UINT64_MAX;  ///< the run has gone on from any ending up to this step
   Layout layout;
   std::string lack;  ///< why the state does not fit, if it does not
 };

@@ -15,6 +15,7 @@ class Announcer {
             HoldersPtr holders, Redundancy redundancy, std::function<void()> changed);
 
   uint64_t step() const { return state_.manifest.id.step; }
+  bool ends_run() const { return state_.ends_run; }
   bool ready() const { return !storing_; }
   /// Once ready: why the step cannot be announced, if that is so.
   const std::string& failure() const { return failure_; }

@@ -1,0 +1,39 @@
+# Experiments that react
+
+**The problem.** A therapy that begins when a tumour reaches a size could not be written: no rule could see anything of the
+whole world, nothing could be added from outside, and a run had to be told its length. All of these were compared on paper;
+only the choices in bold were built.
+
+## Who works out what a rule reads
+
+| Option | Cost |
+| --- | --- |
+| An all-reduce among the nodes | A second tree beside the one that already sums the observables |
+| Every node gets the sums, and evaluates the conditions | Every node, even one with no space, must restore the earlier values. The coordinator learns of the last step only when it has been passed |
+| **The coordinator, which sends each step's readings in the plan that allows the step** | A plan may not reach further than the shortest lag past the last report |
+
+Plans already bound how far a node may go, so a lag is only a tighter bound, and a model without readings pays nothing. And the
+coordinator meets the condition for the end before it plans that step, so it is the last on any layout, and is saved like any last step.
+
+## Conditions are comparisons, not functions
+
+A function would be more general. But it would run on the coordinator's loop, and one that never returned would wedge each
+coordinator in turn. Comparisons of readings with numbers, joined by `&&`, cover thresholds; anything else can be computed by
+the rules, and observed.
+
+A trigger is four numbers: its condition, delay, period and count. So only the step in which each condition was met is state.
+
+## Where the values are saved
+
+The manifest seemed the place, as the coordinator writes it. But imports, archives, `verify` and the reference all pass states
+as parcels and add up their digests, and each would have needed a second path. So the values are a parcel, filed at the origin.
+They are known only once every node has reported the saved step, so they go down to node 0 in a later plan, and its part of the
+save waits for them. After a restore they come up with the first report, which delays the first plan by one round trip.
+
+A window that `verify --sample` recomputes cannot know what the whole world observed. It takes those numbers from the ledger, and
+checks the saved values against them.
+
+## A run that is resumed past its end
+
+An ending sets the run's number of steps. If the user then asks for more, and a recovery goes back to before the ending, it must not
+fire again. So endings up to the last announced step are passed over, and all are while history is recomputed.

@@ -1,0 +1,164 @@
+#include "agents/feedback.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/error.hpp"
+
+namespace halo {
+
+bool Moment::ends_run(const World& world) const {
+  return std::ranges::any_of(world.endings, [&](const Trigger& trigger) { return fires(trigger); });
+}
+
+Feedback::Feedback(const World& world, uint64_t state, std::span<const GlobalValue> values)
+    : world_(world),
+      state_(state),
+      next_step_(state),
+      observed_(world.observables.size()),
+      met_in_(world.conditions.size(), Trigger::never) {
+  for (const GlobalValue& value : values) {
+    if (value.step >= state) continue;
+    if (value.type == GlobalValue::Type::met) {
+      met_in_[value.index] = value.step;
+    } else {
+      observed_[value.index].push_back(value);
+    }
+  }
+  for (std::deque<GlobalValue>& series : observed_) std::ranges::sort(series, {}, &GlobalValue::step);
+}
+
+void Feedback::observe(std::span<const double> numbers) {
+  size_t at = 0;
+  for (uint32_t index = 0; index < observed_.size(); ++index) {
+    uint64_t longest_lag = 0;
+    for (const detail::ReadingSpec& reading : world_.readings) {
+      if (reading.observable == index) longest_lag = std::max<uint64_t>(longest_lag, reading.lag);
+    }
+    if (at >= numbers.size()) throw Corrupt("a row of the ledger is of another model");
+    std::deque<GlobalValue>& series = observed_[index];
+    series.push_back({GlobalValue::Type::observed, index, state_, numbers[at]});
+    while (!series.empty() && series.front().step + longest_lag <= state_) series.pop_front();
+    at += std::max(world_.observables[index].bins, 1);
+  }
+  ++state_;
+}
+
+std::vector<GlobalValue> Feedback::values() const {
+  std::vector<GlobalValue> values;
+  for (const std::deque<GlobalValue>& series : observed_)
+    values.insert(values.end(), series.begin(), series.end());
+  for (uint32_t index = 0; index < met_in_.size(); ++index) {
+    if (met_in_[index] < state_) values.push_back({GlobalValue::Type::met, index, met_in_[index]});
+  }
+  return values;
+}
+
+uint64_t Feedback::horizon() const {
+  uint64_t horizon = UINT64_MAX;
+  for (const detail::ReadingSpec& reading : world_.readings)
+    horizon = std::min(horizon, state_ + reading.lag);
+  return horizon;
+}
+
+const GlobalValue* Feedback::find(const detail::ReadingSpec& reading) const {
+  const std::deque<GlobalValue>& series = observed_[reading.observable];
+  const uint64_t step = next_step_ - reading.lag;  // in the first steps it wraps round, and is not found
+  const auto found = std::ranges::lower_bound(series, step, {}, &GlobalValue::step);
+  return found != series.end() && found->step == step ? &*found : nullptr;
+}
+
+Moment Feedback::next_moment() {
+  HALO_CHECK(state_ <= next_step_ && next_step_ < horizon());
+  Moment moment{next_step_};
+  for (const detail::ReadingSpec& reading : world_.readings) {
+    const GlobalValue* observed = find(reading);
+    moment.readings.push_back(observed != nullptr ? observed->value : reading.at_first);
+  }
+  const auto holds = [&](const Condition::Comparison& comparison) {
+    const GlobalValue* observed = find(world_.readings[comparison.reading.index]);
+    return observed != nullptr && comparison.holds_for(observed->value);
+  };
+  for (size_t index = 0; index < met_in_.size(); ++index) {
+    if (met_in_[index] == Trigger::never && std::ranges::all_of(world_.conditions[index].comparisons, holds))
+      met_in_[index] = next_step_;
+  }
+  moment.met_in = met_in_;
+  ++next_step_;
+  return moment;
+}
+
+std::string name_of(const World& world, const GlobalValue& global) {
+  if (global.type == GlobalValue::Type::met)
+    return fmt::format("that condition {} was met in step {}", global.index, global.step);
+  return fmt::format("the value of '{}' in step {}", world.observables[global.index].name, global.step);
+}
+
+std::vector<uint64_t> plots_touching(const Domain& domain, const detail::Plots& plots,
+                                     const std::vector<Box>& boxes) {
+  const double reach = domain.resolution();  // rounding can carry an agent over a face
+  std::vector<uint64_t> touching;
+  for (const Box& box : boxes) {
+    std::array<std::vector<uint64_t>, 3> along;
+    for (size_t axis = 0; axis < 3; ++axis) {
+      for (uint64_t index = 0; index < plots.along(axis); ++index) {
+        Box slice = box;
+        slice.low[axis] = plots.edge(axis, index);
+        slice.high[axis] = plots.edge(axis, index + 1);
+        if (domain.near(slice, box, reach)) along[axis].push_back(index);
+      }
+    }
+    for (const uint64_t z : along[2]) {
+      for (const uint64_t y : along[1]) {
+        for (const uint64_t x : along[0]) touching.push_back(x + plots.along(0) * (y + plots.along(1) * z));
+      }
+    }
+  }
+  std::ranges::sort(touching);
+  touching.erase(std::unique(touching.begin(), touching.end()), touching.end());
+  return touching;
+}
+
+void add_agents(const Model& model, uint64_t seed, const Moment& moment, const std::vector<Box>& boxes,
+                detail::Nursery& nursery) {
+  const World& world = model.world;
+  for (uint32_t index = 0; index < world.additions.size(); ++index) {
+    if (!moment.fires(world.additions[index].trigger)) continue;
+    for (const uint64_t plot :
+         plots_touching(model.domain, {world.additions[index].box, world.plot_side}, boxes)) {
+      try {
+        model.rules->add_agents(world, index, seed, moment.step, plot, nursery);
+      } catch (const std::bad_alloc&) {
+        throw;
+      } catch (const std::exception& error) {
+        throw ModelFailure(
+            fmt::format("step {}: adding agents threw in plot {}: {}", moment.step + 1, plot, error.what()));
+      }
+    }
+  }
+}
+
+VoxelRange voxels_changed(const World& world, const detail::GridChange& change) {
+  Box closed = change.box;
+  for (size_t axis = 0; axis < 3; ++axis) closed.high[axis] = std::nextafter(closed.high[axis], INFINITY);
+  return voxels_in(world, change.grid, closed);
+}
+
+double changed_value(const World& world, const detail::GridChange& change, uint64_t step, double value,
+                     Vec3 centre) {
+  const auto failure = [&](std::string_view what) {
+    return ModelFailure(fmt::format("step {}: the change of grid '{}' at ({:g}, {:g}, {:g}) {}", step + 1,
+                                    world.grids[change.grid].name, centre.x, centre.y, centre.z, what));
+  };
+  try {
+    value = change.new_value(value, centre);
+  } catch (const std::exception& error) {
+    throw failure(fmt::format("threw: {}", error.what()));
+  }
+  if (!std::isfinite(value)) throw failure("gave a value that is NaN or infinite");
+  return value;
+}
+
+}  // namespace halo
