@@ -149,7 +149,7 @@ struct IgnoreField {
 
 /// True of a part, and of an array of parts.
 template <class T>
-constexpr bool holds_parts = HasVisible<T> || requires(const T& part) {
+inline constexpr bool holds_parts = HasVisible<T> || requires(const T& part) {
   part.halo_private(IgnoreField{});
 };
 template <class T, size_t count>
