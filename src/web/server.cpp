@@ -6,6 +6,7 @@
 #include <openssl/crypto.h>
 #include <openssl/rand.h>
 
+#include "web/bounded_server.hpp"
 #include "web/metrics.hpp"
 
 namespace halo::web {
@@ -15,7 +16,7 @@ using httplib::Request;
 using httplib::Response;
 
 constexpr int no_content = 204, unauthorised = 401, forbidden = 403, not_found = 404;
-/// A browser keeps a few connections open, and each holds a thread.
+/// Each open connection holds a thread.
 constexpr size_t threads = 32;
 
 const std::map<std::string, std::string_view> page_files = {
@@ -98,10 +99,9 @@ std::string random_token() {
 }
 
 Server::Server(const Bulletin& bulletin, CloudCache& clouds, const std::string& token)
-    : http_(std::make_unique<httplib::Server>()) {
+    : http_(std::make_unique<BoundedServer>()) {
   http_->new_task_queue = [] { return new httplib::ThreadPool(threads); };
   http_->set_socket_options(allow_quick_restart);
-  http_->set_payload_max_length(0);
   http_->set_default_headers({{"Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'"},
                               {"X-Content-Type-Options", "nosniff"},
                               {"Cache-Control", "no-store"}});

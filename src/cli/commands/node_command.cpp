@@ -11,6 +11,7 @@
 #include "cli/commands/commands.hpp"
 #include "cli/local/folder_lock.hpp"
 #include "cli/local/machine.hpp"
+#include "cli/local/private_files.hpp"
 #include "cluster/node/node.hpp"
 #include "keeper/keepers.hpp"
 #include "platform/real/real_disk.hpp"
@@ -75,7 +76,10 @@ std::string host_to_bind(const Options& options, const Address& address) {
   const Address address = options.address.empty() ? own_address(cluster) : options.address;
   const std::string host = host_to_bind(options, address);
   const std::string port = address.substr(address.rfind(':'));
+  create_only_private_files();
   const FolderLock lock(options.data_folder);
+  for (const char* part : {"vault", "keeper"})
+    close_to_others(std::filesystem::path(options.data_folder) / part);
   std::signal(SIGPIPE, SIG_IGN);
 
   use_huge_pages();

@@ -3,6 +3,7 @@
 
 #include "cli/commands/commands.hpp"
 #include "cli/local/machine.hpp"
+#include "cli/local/private_files.hpp"
 #include "cli/opened_run.hpp"
 #include "output/archive.hpp"
 #include "output/diff.hpp"
@@ -55,6 +56,7 @@ struct ArchiveOptions {
 };
 
 void archive(const ArchiveOptions& options) {
+  create_only_private_files();
   OpenedRun run(options.source, /*with_history=*/true);
   const Manifest& state = run.saved()->state(options.step);
   write_archive(*run.saved(), state, options.out);

@@ -66,6 +66,8 @@ class Hdf5Rows final : public RowSource {
   void explaining(const std::function<void()>& work) const {
     try {
       work();
+    } catch (const hdf5::Elsewhere& error) {
+      fail(fmt::format("{}, and an import reads no other file; copy the data into this one", error.what()));
     } catch (const hdf5::Error& error) {
       fail(fmt::format("it cannot be read, or has a value that does not fit ({})", error.what()));
     }

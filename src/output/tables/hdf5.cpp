@@ -63,6 +63,27 @@ H5T_conv_ret_t refuse_loss(H5T_conv_except_t what, hid_t, hid_t to, void*, void*
   return H5Tget_class(to) == H5T_FLOAT && !too_large ? H5T_CONV_UNHANDLED : H5T_CONV_ABORT;
 }
 
+/// Access properties of the class `kind` that follow no link to another file, even by way of a soft link.
+/// `met_link` is set if one is met.
+Handle within_file(hid_t kind, bool& met_link) {
+  Handle access(H5Pcreate(kind));
+  const auto refuse = [](const char*, const char*, const char*, const char*, unsigned*, hid_t, void* met) {
+    *static_cast<bool*>(met) = true;
+    return herr_t{-1};
+  };
+  checked(H5Pset_elink_cb(access, refuse, &met_link));
+  return access;
+}
+
+Handle open_within_file(hid_t (*open)(hid_t, const char*, hid_t), hid_t kind, hid_t parent,
+                        const std::string& name) {
+  bool met_link = false;
+  const Handle access = within_file(kind, met_link);
+  const hid_t opened = open(parent, name.c_str(), access);
+  if (met_link) throw Elsewhere(name + " is a link to another file");
+  return Handle(opened);
+}
+
 }  // namespace
 
 Handle::Handle(int64_t id) : id_(checked(id)) {}
@@ -182,11 +203,16 @@ std::vector<std::string> Group::names() const {
 }
 
 Group Group::open_group(const std::string& name) const {
-  return Group(Handle(H5Gopen2(handle_, name.c_str(), H5P_DEFAULT)));
+  return Group(open_within_file(H5Gopen2, H5P_GROUP_ACCESS, handle_, name));
 }
 
 Dataset Group::open_dataset(const std::string& name, Scalar scalar) const {
-  return {Handle(H5Dopen2(handle_, name.c_str(), H5P_DEFAULT)), scalar};
+  Handle dataset = open_within_file(H5Dopen2, H5P_DATASET_ACCESS, handle_, name);
+  // Before its shape is asked for, which would already open a virtual dataset's sources.
+  const Handle storage(H5Dget_create_plist(dataset));
+  if (checked(H5Pget_layout(storage)) == H5D_VIRTUAL) throw Elsewhere(name + " is a virtual dataset");
+  if (checked(H5Pget_external_count(storage)) != 0) throw Elsewhere(name + " has external storage");
+  return {std::move(dataset), scalar};
 }
 
 Bytes gather(ByteView rows, size_t row_bytes, const Field& field) {

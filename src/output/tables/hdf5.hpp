@@ -14,6 +14,12 @@ struct Error : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// A group or dataset refers to another file. None is followed: a stranger's file could name any of the
+/// user's.
+struct Elsewhere : Error {
+  using Error::Error;
+};
+
 using Shape = std::vector<uint64_t>;
 
 /// Owns one of the library's identifiers.
@@ -69,6 +75,7 @@ class Group {
   void flush();
 
   std::vector<std::string> names() const;
+  /// Both throw Elsewhere unless all of it is in this file.
   Group open_group(const std::string& name) const;
   Dataset open_dataset(const std::string& name, Scalar scalar) const;
 
