@@ -16,6 +16,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [digest.md](digest.md) | A state's digest is a sum of hashes |
 | [feedback.md](feedback.md) | Reading earlier observables, doses and endings, with no barrier |
 | [model-plugins.md](model-plugins.md) | Compiling a user's model, and refusing one that is impure |
+| [silent-mistakes.md](silent-mistakes.md) | Errors and warnings for what gave a wrong answer with exit code 0 |
 
 ## One node's step
 

@@ -2,6 +2,11 @@
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |
+| `neighbours(1)[0]` of an empty list crashed a node and passed in the reference (an independent test) | No bounds check; nor for `*begin()`, `find`, messages or `pick(0)` | Each throws, and the step fails with the agent's name ([more](silent-mistakes.md)) |
+| A pair term that threw failed a run that the reference passed (found by reading) | The engine evaluates pairs that no rule reads | A throw is a bad term, which is an error only when read |
+| One POST made `halo serve` hold 1.1 GB, with no token (an independent test) | The library's limit covers only a body of declared length: not chunks, a body with no length, a line or the headers | We read at most 16 KiB of head ourselves, and the library never sees the socket |
+| An HDF5 import read other local files into agents (an independent test) | The library follows external storage, virtual datasets and external links | All three are refused, also behind a soft link |
+| Every user could read saved data and the keeper's state (an independent test) | Only the key was given a mode | Nodes, local runs and `halo archive` set their own umask, which etcd inherits |
 | With every disk 400 times slower, a save failed: "does not answer" | A holder that waited 8 s for its syncs looked like a dead one | A holder whose disk is finishing operations says so to those who wait ([more](save-path.md)) |
 | After three disks were lost one after another, with saved steps in between, the model was on none and the run waited for ever (`test_rounds_of_random_faults`, seed 2) | Steps were announced at once, but the model's lost copy was made again only after the members had settled | No step is announced while the model or the history lacks a copy, and those repairs do not wait |
 | After a power cut everywhere, nodes were first given the dead generation of the store and its outdated anchor | A new steward begins by repeating the record that it found, and witnesses passed that on | Followers hear only of a steward's second record |

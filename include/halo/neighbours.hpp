@@ -7,6 +7,7 @@
 #include <span>
 
 #include "halo/detail/abi.hpp"
+#include "halo/detail/errors.hpp"
 #include "halo/fields.hpp"
 
 namespace halo {
@@ -52,8 +53,12 @@ class Found {
 
   bool has_value() const { return neighbour_.crowd_ != nullptr; }
   explicit operator bool() const { return has_value(); }
-  const Neighbour<Kind>& operator*() const { return neighbour_; }
-  const Neighbour<Kind>* operator->() const { return &neighbour_; }
+  /// Both throw if there is none.
+  const Neighbour<Kind>& operator*() const {
+    if (!has_value()) detail::throw_out_of_range("it used a neighbour that was not found; test it first");
+    return neighbour_;
+  }
+  const Neighbour<Kind>* operator->() const { return &**this; }
 
  private:
   Neighbour<Kind> neighbour_;
@@ -65,20 +70,25 @@ class Neighbours {
  public:
   struct Iterator {
     const detail::Crowd* crowd;
-    const detail::Sighting* at;
+    std::span<const detail::Sighting> all;
+    size_t at;
 
-    Neighbour<Kind> operator*() const { return {*crowd, *at}; }
+    Neighbour<Kind> operator*() const { return Neighbours(*crowd, all)[at]; }
     void operator++() { ++at; }
-    bool operator==(const Iterator&) const = default;
+    bool operator==(const Iterator& other) const { return at == other.at; }
   };
 
   Neighbours(const detail::Crowd& crowd, std::span<const detail::Sighting> all) : crowd_(&crowd), all_(all) {}
 
-  Iterator begin() const { return {crowd_, all_.data()}; }
-  Iterator end() const { return {crowd_, all_.data() + all_.size()}; }
+  Iterator begin() const { return {crowd_, all_, 0}; }
+  Iterator end() const { return {crowd_, all_, all_.size()}; }
   size_t size() const { return all_.size(); }
   bool empty() const { return all_.empty(); }
-  Neighbour<Kind> operator[](size_t index) const { return {*crowd_, all_[index]}; }
+  /// Throws if there is no such neighbour.
+  Neighbour<Kind> operator[](size_t index) const {
+    if (index >= all_.size()) detail::throw_no_such_neighbour(index, all_.size());
+    return {*crowd_, all_[index]};
+  }
 
   bool any(auto test) const {
     for (const Neighbour<Kind> other : *this) {
@@ -119,8 +129,13 @@ class Inbox {
     std::span<const std::byte> rest;
     size_t stride;
 
-    Received<Message> operator*() const { return Received<Message>(rest.data()); }
-    void operator++() { *this = Inbox(rest.subspan(stride), stride).begin(); }
+    Received<Message> operator*() const {
+      if (rest.empty()) detail::throw_out_of_range("it read a message that is not there; test empty() first");
+      return Received<Message>(rest.data());
+    }
+    void operator++() {
+      if (!rest.empty()) *this = Inbox(rest.subspan(stride), stride).begin();
+    }
     bool operator==(const Iterator& other) const { return rest.size() == other.rest.size(); }
   };
 

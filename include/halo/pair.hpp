@@ -6,6 +6,7 @@
 #include <cmath>
 #include <cstdint>
 #include <functional>
+#include <new>
 #include <type_traits>
 #include <vector>
 
@@ -37,7 +38,7 @@ struct PairSum {
   double quantum = 0;
 };
 
-/// The value of a pair sum for one agent. It is NaN if a term was NaN or too large.
+/// The value of a pair sum for one agent.
 struct Sum {
   Vec3 vector;        ///< of terms that are vectors
   double number = 0;  ///< of terms that are numbers
@@ -128,12 +129,38 @@ void evaluate_pairs(const Function function, const PairBatch batch) {
   }
 }
 
+/// A term that throws is a bad term. It must not fail the step by itself, since the engine also evaluates
+/// pairs that no rule reads, and which ones depends on the layout.
+void evaluate_catching(const auto& evaluate, const PairBatch& batch) {
+  const auto succeeds = [&](const PairBatch& part) {
+    try {
+      evaluate(part);
+      return true;
+    } catch (const std::bad_alloc&) {
+      throw;
+    } catch (...) {
+      return false;
+    }
+  };
+  if (succeeds(batch)) return;
+  for (size_t i = 0; i < batch.count; ++i) {
+    if (succeeds({1, batch.selves, batch.others, batch.self + i, batch.other + i, batch.dx + i, batch.dy + i,
+                  batch.dz + i, batch.quanta_per_unit, batch.x + i, batch.y + i, batch.z + i}))
+      continue;
+    batch.x[i] = bad_term;
+    batch.y[i] = batch.z[i] = 0;
+  }
+}
+
 /// The last argument is the function's call operator, from which the kinds are read.
 template <class Function, class Result, class SelfKind, class OtherKind, class Real>
 PairTerm make_term(Function function, double range,
                    Result (Function::*)(const Pair<SelfKind, OtherKind, Real>&) const) {
   return {index_of<SelfKind>, index_of<OtherKind>, range, [function](const PairBatch& batch, Simd simd) {
-            with_simd(simd, [&] { evaluate_pairs<SelfKind, OtherKind, Real>(function, batch); });
+            const auto evaluate = [&](const PairBatch& part) {
+              with_simd(simd, [&] { evaluate_pairs<SelfKind, OtherKind, Real>(function, part); });
+            };
+            evaluate_catching(evaluate, batch);
           }};
 }
 

@@ -6,6 +6,7 @@
 #include <array>
 #include <cstdint>
 
+#include "halo/detail/errors.hpp"
 #include "halo/geometry.hpp"
 #include "halo/id.hpp"
 #include "halo/math.hpp"
@@ -65,6 +66,7 @@ class Random {
 
   /// One of 0, 1, ..., count - 1.
   uint64_t pick(uint64_t count) {
+    if (count == 0) detail::throw_out_of_range("pick(0) has nothing to pick from");
     __extension__ using Wide = unsigned __int128;
     return static_cast<uint64_t>(Wide{random_bits()} * count >> 64);
   }

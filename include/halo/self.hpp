@@ -79,16 +79,16 @@ class Agent : public Random {
     return {std::is_same_v<Other, Kind> ? crowd : batch_.host->crowd(kind), found};
   }
 
+  /// Throws if one of this agent's terms was NaN, was too large, or threw.
   Sum sum(PairSum which) const {
-    const detail::ExactSum*& sums = batch_.sums[checked(which.index)];
-    if (sums == nullptr) [[unlikely]] {
-      sums = batch_.host->pair_sums(which.index);
-    }
-    const detail::ExactSum& exact = sums[index_];
-    const double quantum = exact.terms < 0 ? std::numeric_limits<double>::quiet_NaN() : which.quantum;
-    const Vec3 total = quantum * Vec3{static_cast<double>(exact.x), static_cast<double>(exact.y),
-                                      static_cast<double>(exact.z)};
-    return {total, total.x, exact.terms & INT32_MAX};
+    const detail::ExactSum& exact = exact_sum(which);
+    if (exact.terms < 0) detail::throw_bad_sum(which.index, which.quantum);
+    return scaled(exact, which.quantum);
+  }
+  /// The same, but such a term makes the sum NaN, for the rule to deal with.
+  Sum sum_or_nan(PairSum which) const {
+    const detail::ExactSum& exact = exact_sum(which);
+    return scaled(exact, exact.terms < 0 ? std::numeric_limits<double>::quiet_NaN() : which.quantum);
   }
 
   /// Moves add up, and take effect when the step ends.
@@ -162,6 +162,20 @@ class Agent : public Random {
       throw std::logic_error("a grid, pair sum, observable or reading was used that setup did not make");
     }
     return index;
+  }
+
+  const detail::ExactSum& exact_sum(PairSum which) const {
+    const detail::ExactSum*& sums = batch_.sums[checked(which.index)];
+    if (sums == nullptr) [[unlikely]] {
+      sums = batch_.host->pair_sums(which.index);
+    }
+    return sums[index_];
+  }
+
+  static Sum scaled(const detail::ExactSum& exact, double quantum) {
+    const Vec3 total = quantum * Vec3{static_cast<double>(exact.x), static_cast<double>(exact.y),
+                                      static_cast<double>(exact.z)};
+    return {total, total.x, exact.terms & INT32_MAX};
   }
 
   template <class Other>

@@ -47,6 +47,8 @@ struct GridSettings {
   double wall_value = 0;                ///< the concentration on a fixed wall
   std::function<double(Vec3)> initial;  ///< the first concentration at a voxel's centre; 0 if not given
   std::function<double(Vec3)> source;   ///< concentration added over time at a voxel's centre
+  /// The user is warned if the uptake rates in one voxel add up to more in a step. It changes no result.
+  double uptake_warning = 0.1;
 };
 
 /// Names a grid. World::grid makes one.

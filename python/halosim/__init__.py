@@ -8,7 +8,7 @@ Everything is done by the `halo` command, so a run is the same whether Python or
 """
 
 from halosim.arrays import Agents, FirstState, rows_of
-from halosim.errors import BadInput, HaloError, RunFailed
+from halosim.errors import BadInput, HaloError, HaloWarning, RunFailed
 from halosim.launch import open_run, reference, run, start, submit
 from halosim.options import Options
 from halosim.runs import Run, SavedStep, Status
@@ -19,6 +19,7 @@ __all__ = [
     "BadInput",
     "FirstState",
     "HaloError",
+    "HaloWarning",
     "Options",
     "Run",
     "RunFailed",

@@ -9,11 +9,12 @@ import shutil
 import subprocess
 import tempfile
 import threading
+import warnings
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from halosim.errors import BadInput, HaloError, RunFailed
+from halosim.errors import BadInput, HaloError, HaloWarning, RunFailed
 
 Event = dict[str, Any]
 BAD_INPUT_CODE = 2
@@ -43,11 +44,23 @@ def failure(code: int, errors: str) -> HaloError:
     return BadInput(advice_in(errors)) if code == BAD_INPUT_CODE else RunFailed(errors)
 
 
+def warn(text: str) -> None:
+    warnings.warn(text, HaloWarning, stacklevel=1)  # one place, so that Python shows each text once
+
+
+def warnings_in(errors: str) -> list[str]:
+    """On standard error, a warning's later lines are indented."""
+    found = re.findall(r"^Warning: (.*(?:\n  .*)*)", errors, flags=re.MULTILINE)
+    return [text.replace("\n  ", "\n") for text in found]
+
+
 def call(*arguments: str) -> str:
     """Runs a command to its end, and returns what it printed."""
     done = subprocess.run(
         [find_halo(), *arguments], stdin=subprocess.DEVNULL, capture_output=True, text=True, errors="replace"
     )
+    for text in warnings_in(done.stderr):
+        warn(text)
     if done.returncode != 0:
         raise failure(done.returncode, done.stderr)
     return done.stdout
@@ -73,6 +86,7 @@ class Background:
             text=True,
         )
         self._events: list[Event] = []
+        self._warned = 0  # how many events have been looked at for warnings
         self._failure: HaloError | None = None
         self._ended = False
         self._news = threading.Condition()
@@ -103,7 +117,10 @@ class Background:
             self._news.notify_all()
 
     def events(self) -> Iterator[Event]:
-        """Every event from the first, as it comes. Raises at the end if the command has failed."""
+        """Every event from the first, as it comes. Raises at the end if the command has failed.
+
+        Each warning is issued once, on the thread of the first reader that reaches it.
+        """
         seen = 0
         while True:
             with self._news:
@@ -111,7 +128,11 @@ class Background:
                     self._news.wait()
                 if seen == len(self._events):
                     break
-            yield self._events[seen]
+                event, is_new = self._events[seen], seen >= self._warned
+                self._warned = max(self._warned, seen + 1)
+            if is_new and event["event"] == "warning":
+                warn(event["text"])
+            yield event
             seen += 1
         if self._failure:
             raise self._failure

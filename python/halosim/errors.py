@@ -11,3 +11,7 @@ class BadInput(HaloError, ValueError):
 
 class RunFailed(HaloError, RuntimeError):
     """The input was accepted, but the work could not be finished. Saved steps are intact."""
+
+
+class HaloWarning(UserWarning):
+    """The work goes on, but its results are in doubt. The message says what to change."""

@@ -15,7 +15,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from halosim.arrays import Agents, only_or_named, read_rows, sorted_by_id
 from halosim.command import Background, Event, call
-from halosim.errors import BadInput
+from halosim.errors import BadInput, HaloWarning
 from halosim.options import PathLike, flags
 
 NO_AGENTS = 1e-30  # as a sample
@@ -216,5 +216,9 @@ class Run:
 def start_local(*arguments: str, keep: contextlib.ExitStack | None = None) -> Background:
     """Returns once the nodes have taken the run, so that bad input is raised here and not later."""
     process = Background(*arguments, keep=keep)
-    next((event for event in process.events() if event["event"] != "node"), None)
+    try:
+        next((event for event in process.events() if event["event"] not in ("node", "warning")), None)
+    except HaloWarning:  # the user has made warnings errors, and will get no Run to stop
+        process.end()
+        raise
     return process

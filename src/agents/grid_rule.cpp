@@ -24,6 +24,7 @@ void check_settings(const World& world, const GridSettings& grid) {
   require(usable(grid.decay), grid, "decay must be finite and not negative");
   require(usable(grid.time_step) && grid.time_step > 0, grid, "time_step must be finite and positive");
   require(std::isfinite(grid.wall_value), grid, "wall_value must be finite");
+  require(grid.uptake_warning > 0, grid, "uptake_warning must be above 0");
   require(grid.sub_steps >= 0 && grid.sub_steps <= most_sub_steps, grid,
           fmt::format("sub_steps must be from 1 to {}, or 0 to have them chosen", most_sub_steps));
   for (size_t axis = 0; axis < 3; ++axis) {

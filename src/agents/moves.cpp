@@ -29,9 +29,7 @@ ModelFailure rule_threw(const Model& model, const Culprit& culprit) {
 
 std::optional<Vec3> end_of_move(const Model& model, const Culprit& mover, Vec3 from, Vec3 target) {
   if (!(std::isfinite(target.x) && std::isfinite(target.y) && std::isfinite(target.z))) {
-    throw model_failure(model, mover,
-                        "gave a position that is NaN or infinite; look for a division by zero, or for a "
-                        "pair term beyond largest_term");
+    throw model_failure(model, mover, "gave a position that is NaN or infinite; look for a division by zero");
   }
   const std::optional<Vec3> placed = model.domain.place(target);
   if (placed && !model.domain.allows_move(from, *placed)) {

@@ -14,8 +14,7 @@ constexpr auto folder_check_interval = std::chrono::milliseconds(250);
 
 void require_going_on(const RunFolder& folder) {
   if (folder.in_use()) return;
-  throw RunAtRest(
-      fmt::format("the run in {0} is not going on; `halo resume {0}` starts it", folder.path().string()));
+  throw RunAtRest(fmt::format("the run in {} is not going on. {}", folder.path().string(), folder.advice()));
 }
 
 void keep_requiring_going_on(Loop& loop, const RunFolder& folder) {

@@ -92,11 +92,22 @@ void write_out(std::string_view text) {
   }
 }
 
+bool begins_with_no_agents(const SavedStep& result, uint64_t first_step) {
+  if (result.ledger().empty()) return result.step() == first_step && result.agents() == 0;
+  const LedgerRow& row = result.ledger(0);
+  return row.step() == first_step + 1 && row.agents() + row.deaths() == row.births();
+}
+
 std::string counted(uint64_t count, const char* one, const char* many) {
   return fmt::format("{} {}", count, count == 1 ? one : many);
 }
 
 }  // namespace
+
+void Reporter::expect(const RunDefinition& definition) {
+  first_step_ = definition.first_step();
+  last_step_ = definition.steps();
+}
 
 void Reporter::node(size_t index, pid_t pid, const std::filesystem::path& data_folder) {
   emit({{"event", "node"}, {"node", index}, {"pid", pid}, {"data_dir", data_folder.string()}});
@@ -115,6 +126,7 @@ void Reporter::progress(uint64_t step) {
 
 void Reporter::saved(const SavedStep& saved) {
   count_result(saved);
+  warn_of_result(saved);
   Json event = result_event("saved", saved.step(), saved.agents(), saved.digest());
   event["copies"] = saved.copies();
   event["machines"] = saved.machines();
@@ -127,6 +139,7 @@ void Reporter::saved(const SavedStep& saved) {
 
 void Reporter::state(const SavedStep& state) {
   count_result(state);
+  warn_of_result(state);
   Json event = result_event("state", state.step(), state.agents(), state.digest());
   event["ledger"] = ledger_of(state);
   event["observables"] = observables_of(state);
@@ -160,6 +173,7 @@ void Reporter::stopped(const RunStatus& run) {
 }
 
 void Reporter::ended(const RunStatus& run) {
+  warn_of_uptake(run.excess_uptake());  // of steps before those that this command has seen
   if (run.phase() == RUN_DONE) return done(run);
   if (run.phase() == RUN_FAILED) throw std::runtime_error("the run has failed: " + run.reason());
   stopped(run);
@@ -169,6 +183,34 @@ void Reporter::ended(const RunStatus& run) {
 void Reporter::note(const std::string& text) {
   bar_.erase();
   std::fprintf(stderr, "%s\n", text.c_str());
+}
+
+void Reporter::warning(const std::string& text) {
+  bar_.erase();
+  print_warning(text);
+  emit({{"event", "warning"}, {"text", text}});
+}
+
+void Reporter::warn_of_result(const SavedStep& result) {
+  if (begins_with_no_agents(result, first_step_)) {
+    warning(
+        "the first state has no agents. Check that `populate` is spelt so and adds some, or that the "
+        "imported file has rows.");
+  }
+  ExcessUptakes worst;
+  keep_worst_uptake(result, worst);
+  warn_of_uptake(worst);
+}
+
+// A grid is named again only when the last advice no longer holds.
+void Reporter::warn_of_uptake(const ExcessUptakes& worst) {
+  for (const ExcessUptake& excess : worst) {
+    const double advice = advised_time_step(excess);
+    const auto [earlier, is_first] = advised_time_steps_.try_emplace(excess.grid(), advice);
+    if (!is_first && advice >= earlier->second) continue;
+    earlier->second = advice;
+    warning(warning_of(excess));
+  }
 }
 
 void Reporter::emit(const Json& event, const std::string& sentence) {
@@ -181,6 +223,16 @@ void Reporter::emit(const Json& event, const std::string& sentence) {
 void Reporter::count_result(const SavedStep& result) {
   last_result_seconds_ = seconds_since_start();
   for (const LedgerRow& row : result.ledger()) updates_seen_ += row.agents();
+}
+
+void print_warning(const std::string& text) {
+  std::string lines;
+  for (const char letter : text) lines += letter == '\n' ? "\n  " : std::string(1, letter);
+  std::fprintf(stderr, "Warning: %s\n", lines.c_str());
+}
+
+void print_warnings(const RunStatus& run) {
+  for (const ExcessUptake& excess : run.excess_uptake()) print_warning(warning_of(excess));
 }
 
 std::string json_of(const google::protobuf::Message& message, bool indented) {

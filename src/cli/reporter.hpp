@@ -5,11 +5,13 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
 
 #include "cli/progress_bar.hpp"
+#include "cluster/excess_uptake.hpp"
 #include "cluster/run.pb.h"
 
 namespace halo::cli {
@@ -19,7 +21,8 @@ class Reporter {
   /// `timed` says that this command does the work that it reports, so that a rate means something.
   explicit Reporter(bool json, bool timed = true) : json_(json), timed_(timed) {}
 
-  void expect_steps(uint64_t last_step) { last_step_ = last_step; }
+  /// Says which run the next calls are about.
+  void expect(const RunDefinition& definition);
 
   void node(size_t index, pid_t pid, const std::filesystem::path& data_folder);
   void submitted(const RunStatus& run);
@@ -35,17 +38,28 @@ class Reporter {
 
   /// A remark for people. It goes to standard error in either mode.
   void note(const std::string& text);
+  /// A doubt about the results. It goes to standard error in either mode, and is an event too.
+  void warning(const std::string& text);
+  /// Gives the warnings that the result calls for. saved() and state() do so themselves.
+  void warn_of_result(const SavedStep& result);
 
  private:
   void emit(const nlohmann::ordered_json& event, const std::string& sentence = {});
   void count_result(const SavedStep& result);
+  void warn_of_uptake(const ExcessUptakes& worst);
 
   bool json_, timed_;
   ProgressBar bar_;
-  uint64_t last_step_ = 0;
+  uint64_t first_step_ = 0, last_step_ = 0;
+  std::map<std::string, double> advised_time_steps_;  ///< by grid, in the warnings so far
   uint64_t updates_seen_ = 0;
   std::optional<double> last_result_seconds_;  ///< since the command's start
 };
+
+/// Writes "Warning: " and the text to standard error. Lines after the first are indented.
+void print_warning(const std::string& text);
+/// Does so for each doubt that the run's record holds.
+void print_warnings(const RunStatus& run);
 
 /// With the field names of the .proto file.
 std::string json_of(const google::protobuf::Message& message, bool indented = false);

@@ -274,7 +274,7 @@ void GridSet::read_from(NodeIndex peer, ByteView bytes) {
   }
 }
 
-/// Calls before_change(value) for each voxel that a deposit changes.
+/// Calls before_change(value, deposit) for each voxel that a deposit changes.
 void GridSet::Grids::complete_values(const auto& before_change) {
   for (const LocalCopy& copy : local_copies) {
     scratch.clear();
@@ -286,7 +286,7 @@ void GridSet::Grids::complete_values(const auto& before_change) {
     for (GridPatch& patch : patches[total.grid]) {
       if (const std::optional<Voxel> voxel = patch.extent().find(total.voxel)) {
         double& value = patch.newest(*voxel);
-        before_change(value);
+        before_change(value, total);
         value = (value + total.amount) / (1 + total.uptake);
       }
     }
@@ -298,16 +298,18 @@ void GridSet::Grids::complete_values(const auto& before_change) {
 
 void GridSet::preview(const std::function<void()>& read) {
   std::vector<std::pair<double*, double>> originals;
-  grids_->complete_values([&](double& value) { originals.emplace_back(&value, value); });
+  grids_->complete_values([&](double& value, const VoxelDeposit&) { originals.emplace_back(&value, value); });
   read();
   for (const auto& [value, original] : originals) *value = original;
 }
 
-void GridSet::finish_step() {
+void GridSet::finish_step(Observations* observations) {
   Grids& all = *grids_;
   // Every holder of a voxel has all of its deposits, and so comes to the same value as its owner.
   for (const VoxelDeposit& deposit : all.received) all.deposits.add(deposit, false);
-  all.complete_values([](double) {});
+  all.complete_values([&](double, const VoxelDeposit& total) {
+    if (observations != nullptr && total.uptake > 0) observations->record_uptake(total.grid, total.uptake);
+  });
   all.received.clear();
   all.deposits.clear();
 }

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "agents/feedback.hpp"
+#include "agents/observations.hpp"
 #include "agents/parcel.hpp"
 #include "base/workers.hpp"
 #include "grid/deposit_table.hpp"
@@ -64,7 +65,8 @@ class GridSet {
   /// Between this node's last deposit() and its first read_from(). While `read` runs, agents that are farther
   /// than reach() from all other regions get the values that finish_step() will give. Others get nonsense.
   void preview(const std::function<void()>& read);
-  void finish_step();
+  /// Records in `observations`, if given, each voxel's total uptake.
+  void finish_step(Observations* observations = nullptr);
 
  private:
   struct Grids;

@@ -7,6 +7,9 @@
 #include <cstdio>
 #include <cstdlib>
 #include <future>
+#include <iomanip>
+#include <set>
+#include <sstream>
 #include <string>
 #include <system_error>
 
@@ -38,8 +41,7 @@ std::string for_shell(const fs::path& path) {
 }
 
 /// Returns what the compiler printed. As in make, $CXX may be several words.
-std::string run_compiler(const std::string& arguments) {
-  const std::string compiler = environment("CXX").empty() ? "c++" : environment("CXX");
+std::string run_compiler(const std::string& compiler, const std::string& arguments) {
   FILE* pipe = popen(fmt::format("{} {} 2>&1", compiler, arguments).c_str(), "re");
   if (pipe == nullptr) throw std::system_error(errno, std::generic_category(), "cannot start the compiler");
   std::string output;
@@ -65,7 +67,8 @@ fs::path cache_folder() {
 
 ScratchFolder scratch_in(const fs::path& cache) {
   try {
-    fs::create_directories(cache);
+    // Whoever could write here could have their code run.
+    if (fs::create_directories(cache)) fs::permissions(cache, fs::perms::owner_all);
     return ScratchFolder(cache);
   } catch (const std::system_error&) {
     throw BadInput(fmt::format("cannot write in {}: set HALO_CACHE to another folder", cache.string()));
@@ -73,40 +76,84 @@ ScratchFolder scratch_in(const fs::path& cache) {
 }
 
 /// An optimiser folds exp(1.0) and inlines distributions, so purity is judged on a build that does neither.
-void build_probe(const fs::path& text, const fs::path& object) {
-  run_compiler(fmt::format("{} -O0 -w -fno-builtin-{} -c {} -o {}", common_flags,
-                           fmt::join(inexact_functions(), " -fno-builtin-"), for_shell(text),
-                           for_shell(object)));
+void build_probe(const std::string& compiler, const fs::path& text, const fs::path& object) {
+  run_compiler(compiler, fmt::format("{} -O0 -w -fno-builtin-{} -c {} -o {}", common_flags,
+                                     fmt::join(inexact_functions(), " -fno-builtin-"), for_shell(text),
+                                     for_shell(object)));
 }
 
-void build_plugin(const fs::path& text, const fs::path& plugin) {
-  run_compiler(fmt::format("{} -O3 -shared {} -o {} -L{} -l:libsleef.so.3", common_flags, for_shell(text),
-                           for_shell(plugin), for_shell(installation().libraries)));
+/// Returns the compiler's warnings.
+std::string build_plugin(const std::string& compiler, const fs::path& text, const fs::path& plugin) {
+  return run_compiler(compiler,
+                      fmt::format("{} -O3 -Wall -shared {} -o {} -L{} -l:libsleef.so.3", common_flags,
+                                  for_shell(text), for_shell(plugin), for_shell(installation().libraries)));
+}
+
+/// Reads the line markers of preprocessed text, `# LINE "FILE" FLAGS`. Flag 3 marks a system header.
+std::vector<fs::path> own_files_in(ByteView text) {
+  std::set<fs::path> files;
+  std::istringstream lines{std::string(text_of(text))};
+  for (std::string line; std::getline(lines, line);) {
+    if (!line.starts_with("# ")) continue;
+    std::istringstream marker(line.substr(2));
+    int number = 0;
+    std::string name, flags;
+    marker >> number >> std::quoted(name);
+    std::getline(marker, flags);
+    if (flags.find('3') == std::string::npos) files.insert(name);
+  }
+  return {files.begin(), files.end()};
+}
+
+bool is_clang(const std::string& compiler) {
+  return run_compiler(compiler, "--version").find("clang") != std::string::npos;
 }
 
 }  // namespace
 
-fs::path compile_model(const fs::path& source) {
+std::string usual_compiler() { return environment("CXX").empty() ? "c++" : environment("CXX"); }
+
+std::optional<std::string> other_compiler() {
+  const bool usual_is_clang = is_clang(usual_compiler());
+  const std::string other = usual_is_clang ? "g++" : "clang++";
+  try {
+    if (is_clang(other) != usual_is_clang) return other;
+  } catch (const BadInput&) {  // NOLINT(bugprone-empty-catch): it is not installed
+  }
+  return std::nullopt;
+}
+
+BuiltModel compile_model(const fs::path& source, const std::string& compiler) {
   const fs::path cache = cache_folder();
   const ScratchFolder scratch = scratch_in(cache);
 
   // The very text that names the cache's entry is compiled, so an edit meanwhile cannot poison it.
   const fs::path text = scratch / "model.ii";
-  run_compiler(fmt::format("{} -O3 -isystem {} -E -x c++ {} -o {}", common_flags,
-                           for_shell(installation().headers), for_shell(fs::absolute(source)),
-                           for_shell(text)));
+  run_compiler(compiler, fmt::format("{} -O3 -isystem {} -E -x c++ {} -o {}", common_flags,
+                                     for_shell(installation().headers), for_shell(fs::absolute(source)),
+                                     for_shell(text)));
   Bytes identity = read_file(text);
+  BuiltModel built{.sources = checksums_of(own_files_in(identity))};
   identity.append(
-      view_of(fmt::format("{} {} {}", environment("CXX"), common_flags, run_compiler("--version"))));
-  fs::path plugin = cache / fmt::format("{}-{:016x}.so", source.stem().string(), checksum(identity));
-  if (fs::exists(plugin)) return plugin;
+      view_of(fmt::format("{} {} {}", compiler, common_flags, run_compiler(compiler, "--version"))));
+  built.plugin = cache / fmt::format("{}-{:016x}.so", source.stem().string(), checksum(identity));
 
-  auto probe = std::async(std::launch::async, build_probe, text, scratch / "probe.o");
-  build_plugin(text, scratch / "model.so");
+  // Warnings are kept beside the plug-in, so that they are shown every time and not only the first.
+  const fs::path warnings = fs::path(built.plugin).replace_extension(".warnings");
+  if (fs::exists(built.plugin)) {
+    if (fs::exists(warnings)) built.warnings = text_of(read_file(warnings));
+    return built;
+  }
+  auto probe = std::async(std::launch::async, build_probe, compiler, text, scratch / "probe.o");
+  built.warnings = build_plugin(compiler, text, scratch / "model.so");
   probe.get();
   refuse_impure(read_file(scratch / "probe.o"));
-  fs::rename(scratch / "model.so", plugin);
-  return plugin;
+  if (!built.warnings.empty()) {
+    write_file(scratch / "warnings", view_of(built.warnings));
+    fs::rename(scratch / "warnings", warnings);
+  }
+  fs::rename(scratch / "model.so", built.plugin);
+  return built;
 }
 
 }  // namespace halo

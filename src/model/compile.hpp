@@ -2,13 +2,30 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
+#include <string>
+
+#include "model/files.hpp"
 
 namespace halo {
 
-/// Returns the plug-in's place in the cache: $HALO_CACHE, or else halo/ in the user's cache folder.
-/// It is built again only if the source, anything that it includes, or the compiler ($CXX) has changed.
+struct BuiltModel {
+  std::filesystem::path plugin;
+  /// The user's files that it was made from: a source and its own headers, or a plug-in that was given.
+  Checksums sources;
+  std::string warnings;  ///< in the compiler's words
+};
+
+/// The command that compiles models: $CXX, or else c++.
+std::string usual_compiler();
+
+/// Whichever of g++ and clang++ the usual compiler is not, if it is installed.
+std::optional<std::string> other_compiler();
+
+/// The plug-in is in the cache: $HALO_CACHE, or else halo/ in the user's cache folder.
+/// It is built again only if the source, anything that it includes, or the compiler has changed.
 /// Many processes may do this at once. Throws BadInput, with the compiler's words, if the model does not
 /// compile, and if it is impure (purity.hpp).
-std::filesystem::path compile_model(const std::filesystem::path& source);
+BuiltModel compile_model(const std::filesystem::path& source, const std::string& compiler);
 
 }  // namespace halo

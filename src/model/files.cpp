@@ -5,6 +5,8 @@
 #include <fstream>
 #include <system_error>
 
+#include "base/checksum.hpp"
+
 namespace halo {
 
 Bytes read_file(const std::filesystem::path& path) {
@@ -25,6 +27,19 @@ void write_file(const std::filesystem::path& path, ByteView bytes) {
   out << text_of(bytes);
   out.close();
   if (!out) throw std::system_error(errno, std::generic_category(), "cannot write " + path.string());
+}
+
+Checksums checksums_of(const std::vector<std::filesystem::path>& files) {
+  Checksums all;
+  for (const std::filesystem::path& file : files) {
+    try {
+      const uint64_t sum = checksum(read_file(file));
+      all[std::filesystem::absolute(file).string()] = sum;
+    } catch (const BadInput&) {
+      continue;
+    }
+  }
+  return all;
 }
 
 }  // namespace halo

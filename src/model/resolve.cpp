@@ -15,10 +15,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-bool is_source(const fs::path& file) {
-  return file.extension() == ".cpp" || file.extension() == ".cc" || file.extension() == ".cxx";
-}
-
 [[noreturn]] void refuse_name(const std::string& model, const std::vector<std::string>& shipped) {
   const std::string near = nearest_name(model, shipped);
   throw BadInput(fmt::format("there is no model '{}'{} Give a .cpp file, a built plug-in, or one of: {}",
@@ -38,14 +34,19 @@ std::vector<std::string> shipped_models() {
   return names;
 }
 
-fs::path resolve_model(const std::string& model) {
+bool is_source(const fs::path& model) {
+  return model.extension() == ".cpp" || model.extension() == ".cc" || model.extension() == ".cxx";
+}
+
+BuiltModel resolve_model(const std::string& model, const std::string& compiler) {
   const std::vector<std::string> shipped = shipped_models();
-  if (std::ranges::binary_search(shipped, model)) return installation().models / (model + ".so");
+  if (std::ranges::binary_search(shipped, model)) return {installation().models / (model + ".so")};
   if (std::error_code unreadable; !fs::is_regular_file(model, unreadable)) refuse_name(model, shipped);
   try {
-    fs::path plugin = is_source(model) ? compile_model(model) : fs::path(model);
-    refuse_impure(read_file(plugin));
-    return plugin;
+    BuiltModel built =
+        is_source(model) ? compile_model(model, compiler) : BuiltModel{model, checksums_of({model})};
+    refuse_impure(read_file(built.plugin));
+    return built;
   } catch (const BadInput& error) {
     throw BadInput(fmt::format("{} is refused, because {}", model, error.what()));
   }

@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "model/compile.hpp"
+
 namespace halo {
 
 /// In alphabetical order.
@@ -12,6 +14,9 @@ std::vector<std::string> shipped_models();
 
 /// `model` is a shipped model's name, a C++ source, or a built plug-in.
 /// Throws BadInput if it is none of these, does not compile, or is impure.
-std::filesystem::path resolve_model(const std::string& model);
+BuiltModel resolve_model(const std::string& model, const std::string& compiler = usual_compiler());
+
+/// Whether resolve_model would compile it.
+bool is_source(const std::filesystem::path& model);
 
 }  // namespace halo

@@ -138,7 +138,7 @@ double PlainGrid::sub_step(Voxel voxel) const {
   return std::abs(next) < GridRule::negligible ? 0 : next;
 }
 
-void PlainGrid::step(const World& world, const Moment& moment) {
+double PlainGrid::step(const World& world, const Moment& moment) {
   std::vector<double> next;
   for (int i = 0; i < rule_.sub_steps; ++i) {
     next.clear();
@@ -152,10 +152,14 @@ void PlainGrid::step(const World& world, const Moment& moment) {
         values_[at] = changed_value(world, change, moment.step, values_[at], rule_.centre(voxel));
     });
   }
+  double highest_uptake = 0;
   for (const auto& [at, deposits] : deposits_) {
-    values_[at] = (values_[at] + exact_sum(deposits.amounts)) / (1 + exact_sum(deposits.uptakes));
+    const double uptake = exact_sum(deposits.uptakes);
+    values_[at] = (values_[at] + exact_sum(deposits.amounts)) / (1 + uptake);
+    highest_uptake = std::max(highest_uptake, uptake);
   }
   deposits_.clear();
+  return highest_uptake;
 }
 
 }  // namespace halo

@@ -26,7 +26,8 @@ class PlainGrid {
 
   /// Takes effect at the end of step().
   void deposit(Vec3 position, double amount, double uptake);
-  void step(const World& world, const Moment& moment);
+  /// Returns the highest total uptake of any voxel.
+  double step(const World& world, const Moment& moment);
 
   /// Only if all of it is held.
   GridPart whole() const { return {index_, {{}, rule_.voxels}, values_.data()}; }

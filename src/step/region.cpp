@@ -170,9 +170,9 @@ Tally Region::settle(std::vector<Delivery> deliveries) {
   if (replan_is_due() && std::ranges::none_of(blocks_.all(), &Block::ahead)) replan();
   std::ranges::copy(own_deliveries(), std::back_inserter(deliveries));
   spread_ghosts(deliveries);
-  grids_->finish_step();
 
   Tally tally{.letters_dropped = letters_dropped_.exchange(0), .observations = Observations(model_->world)};
+  grids_->finish_step(&tally.observations);
   for_each_outbox([&](Outbox& outbox) {
     tally.births += outbox.births;
     tally.deaths += outbox.deaths;

@@ -275,7 +275,7 @@ struct Medley {
     use_grids<Cell>(self, self->mass);
     const halo::Sum pushed = self.sum(push);
     const halo::Sum crowded = self.sum(crowding);
-    for (const halo::Sum& sum : {pushed, crowded, self.sum(fragile)}) fold(self->hash, sum);
+    for (const halo::Sum& sum : {pushed, crowded, self.sum_or_nan(fragile)}) fold(self->hash, sum);
     if (self.chance(crowded.count < 8 ? 2 * turnover : turnover / 4)) have_children(self);
     if (self.chance(turnover)) self.die();
     self.move_by(stride<Cell>(self, 0.05 * pushed.vector));
@@ -290,7 +290,7 @@ struct Medley {
   void step(halo::Self<Tip> self) const {
     read_messages<Tip>(self);
     fold(self->hash, self.sum(push));
-    fold(self->hash, self.sum(fragile));
+    fold(self->hash, self.sum_or_nan(fragile));
     fold(self->hash, self.sum(crowding));  // has no term for this kind
     const auto root = self.find<Cell>(self->root);
     self->attached = root.has_value();

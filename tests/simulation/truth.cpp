@@ -1,5 +1,7 @@
 #include "truth.hpp"
 
+#include "cluster/excess_uptake.hpp"
+
 #include "cluster/record.hpp"
 #include "model/load.hpp"
 
@@ -18,6 +20,7 @@ Truth::State state_of(const Reference& reference) {
   for (const Observations::Value& value : reference.observations().values()) {
     state.row.mutable_observed()->Add(value.numbers.begin(), value.numbers.end());
   }
+  add_excess_uptake(reference.observations(), state.row);
   return state;
 }
 

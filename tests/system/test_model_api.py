@@ -45,7 +45,7 @@ def test_the_example_in_the_guide_lives_and_passes_the_check(tmp_path):
     (state,) = halo("reference", source, "--seed", 1, "--steps", 100, "--json").events("state")
     assert sum(row["births"] for row in state["ledger"]) > 0
     assert sum(row["deaths"] for row in state["ledger"]) > 0
-    assert halo("check", source).output.count("equals the reference") == 4
+    assert halo("check", source).output.count("equals the reference") == 5
 
 
 def test_check_finds_the_step_in_which_a_static_variable_matters(tmp_path):

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import subprocess
+import warnings
 
 import h5py
 import numpy as np
@@ -175,6 +176,25 @@ def test_a_missing_command_gets_advice(monkeypatch):
 def test_a_rule_that_throws_fails_the_run(run_dir):
     with pytest.raises(halosim.RunFailed, match=r"step \d+: agent"):
         halosim.run(plugin_for_tests("faulty"), seed=1, steps=9, dir=run_dir, parameters={"fault": "throw"})
+
+
+def test_a_warning_reaches_every_kind_of_client(cluster, run_dir):
+    oxygen = Scenario(plugin_for_tests("oxygen"), 4, "side=200")
+    (expected,) = reference(oxygen).events("warning")
+    watched = halo("submit", *oxygen.arguments(), "--cluster", cluster, "--watch", "--json")
+    assert watched.events("warning") == [expected]
+
+    job = {"seed": 1, "steps": 4, "parameters": {"side": 200}}
+    for action in (
+        lambda: halosim.reference(oxygen.model, **job),
+        lambda: halosim.run(oxygen.model, dir=run_dir, threads=1, **job),
+        lambda: halosim.Run(run_dir).observables(),
+        lambda: halosim.submit(oxygen.model, cluster=cluster, **job).wait(),
+    ):
+        with warnings.catch_warnings(record=True, action="always") as caught:
+            action()
+        texts = [str(warning.message) for warning in caught if warning.category is halosim.HaloWarning]
+        assert texts == [expected["text"]]
 
 
 def stop_and_resume(run):

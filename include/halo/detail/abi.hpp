@@ -27,7 +27,7 @@ struct World;
 namespace detail {
 
 /// Changes with any change to the headers that a plug-in and the engine share.
-inline constexpr uint32_t abi_version = 5;
+inline constexpr uint32_t abi_version = 6;
 
 /// The instructions that a kernel may use. Every level gives the same bits.
 enum class Simd : uint8_t { scalar, avx2, avx512 };

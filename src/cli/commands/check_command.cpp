@@ -1,6 +1,8 @@
-// halo check: runs a model in several ways on this machine, and compares every step with the reference.
+// halo check: runs a model in several ways on this machine, and as another compiler builds it, and compares
+// every step with the reference.
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <csignal>
 
 #include "base/scratch_folder.hpp"
@@ -8,10 +10,14 @@
 #include "cli/connection.hpp"
 #include "cli/local/local_cluster.hpp"
 #include "cli/options/run_options.hpp"
+#include "model/load.hpp"
+#include "model/resolve.hpp"
 #include "reference/reference.hpp"
 
 namespace halo::cli {
 namespace {
+
+constexpr const char* agreement = "equals the reference in every step";
 
 struct Trial {
   std::string name;
@@ -31,13 +37,18 @@ std::vector<Trial> trials() {
 struct CheckOptions {
   ScenarioOptions scenario{.seed = 1, .steps = 20, .save_every = 1};
   uint64_t most_agents = 200000;
+  std::string other_compiler;
 };
 
-/// The digest of each state, from the first.
-std::vector<std::string> expected_digests(const Submission& submission, uint64_t most_agents) {
+/// The digest of each state, from the first. Also gives the warnings that a run would.
+std::vector<std::string> expected_digests(const Submission& submission, uint64_t most_agents,
+                                          Reporter& reporter) {
   Reference reference(submission.model, submission.definition.seed());
   reference.generate(true, most_agents);
   std::vector<std::string> digests;
+  SavedStep steps;
+  steps.set_agents(reference.ledger().agents);
+  reporter.warn_of_result(steps);
   for (;; reference.step()) {
     if (reference.ledger().agents > most_agents) {
       throw BadInput(fmt::format(
@@ -45,8 +56,13 @@ std::vector<std::string> expected_digests(const Submission& submission, uint64_t
           most_agents, reference.ledger().step));
     }
     digests.push_back(reference.digest().hex());
-    if (reference.ledger().step == submission.definition.steps() || reference.ended()) return digests;
+    LedgerRow& row = *steps.add_ledger();
+    row.set_step(reference.ledger().step);
+    add_excess_uptake(reference.observations(), row);
+    if (row.step() == submission.definition.steps() || reference.ended()) break;
   }
+  reporter.warn_of_result(steps);
+  return digests;
 }
 
 /// What went wrong, or nothing.
@@ -77,34 +93,84 @@ std::string run_trial(const Trial& trial, Submission submission, const std::vect
   return problem;
 }
 
+void print_row(const std::string& name, const std::string& verdict) {
+  fmt::print("{:<38} {}\n", name, verdict);
+  std::fflush(stdout);
+}
+
+/// Runs the reference on another compiler's build of the model. Returns false if the results differ.
+bool compilers_agree(const CheckOptions& options, Submission submission,
+                     const std::vector<std::string>& expected, Reporter& reporter) {
+  const ModelOptions& model = options.scenario.model;
+  const auto skip = [](const std::string& why) {
+    print_row("another compiler", "not compared: " + why);
+    return true;
+  };
+  if (!is_source(model.model)) return skip("that needs the model's source");
+  const bool named = !options.other_compiler.empty();
+  const std::optional<std::string> compiler = named ? options.other_compiler : other_compiler();
+  if (!compiler) return skip("install both g++ and clang++, or give --other-compiler");
+  try {
+    submission.model = load_model(model.build(reporter, *compiler).plugin, model.settings());
+  } catch (const BadInput& error) {
+    if (named) throw;
+    reporter.warning(fmt::format("with {}, {}", *compiler, error.what()));
+    return skip(*compiler + " cannot build the model");
+  }
+
+  std::string problem;
+  uint64_t step = 0;
+  try {
+    Reference reference(submission.model, submission.definition.seed());
+    reference.generate(true, options.most_agents);
+    while (reference.digest().hex() == expected[step] && ++step < expected.size()) reference.step();
+    if (step < expected.size()) problem = fmt::format("first differs from the reference in step {}", step);
+  } catch (const ModelFailure& failure) {
+    problem = fmt::format("failed: {}", failure.what());
+  }
+  print_row("built with " + *compiler, problem.empty() ? agreement : problem);
+  return problem.empty();
+}
+
 void check(const CheckOptions& options) {
-  const Submission submission = options.scenario.prepare();
-  const std::vector<std::string> expected = expected_digests(submission, options.most_agents);
+  Reporter reporter(false);
+  const Submission submission = options.scenario.prepare(reporter);
+  const std::vector<std::string> expected = expected_digests(submission, options.most_agents, reporter);
   bool all_agree = true;
   for (const Trial& trial : trials()) {
     const std::string problem = run_trial(trial, submission, expected);
-    fmt::print("{:<38} {}\n", trial.name, problem.empty() ? "equals the reference in every step" : problem);
-    std::fflush(stdout);
+    print_row(trial.name, problem.empty() ? agreement : problem);
     all_agree = all_agree && problem.empty();
   }
-  if (all_agree) return;
-  throw std::runtime_error(
-      "the model's results depend on how it is run. Look for a global, static or mutable variable that a "
-      "rule "
-      "changes, and for reads of uninitialised memory; docs/semantics.md lists the usual causes");
+  const bool portable = compilers_agree(options, submission, expected, reporter);
+  if (!all_agree) {
+    throw std::runtime_error(
+        "the model's results depend on how it is run. Look for a global, static or mutable variable that a "
+        "rule changes, and for reads of uninitialised memory; docs/semantics.md lists the usual causes");
+  }
+  if (!portable) {
+    throw std::runtime_error(
+        "the model's results depend on the compiler. Look for two random draws or births in one statement "
+        "(for step 0, in populate), and for uninitialised variables; docs/semantics.md lists the usual "
+        "causes");
+  }
 }
 
 }  // namespace
 
 void add_check_command(CLI::App& app) {
   auto [command, options] =
-      add_command(app, "check", "Run a small case of a model on several layouts, against the reference",
+      add_command(app, "check", "Run a small case of a model on several layouts and two compilers",
                   "halo check my_model.cpp --set cells=5000 --steps 50", check);
   options.scenario.model.add_to(command);
   add_number(command, "--seed", options.scenario.seed, "Decides every random number (default 1)");
   add_number(command, "--steps", options.scenario.steps, "The last step (default 20)", 1, most_steps);
   add_number(command, "--most-agents", options.most_agents,
              "Refuse a larger case than this (default 200000)");
+  command
+      .add_option("--other-compiler", options.other_compiler,
+                  "Compare with this compiler's build (default: whichever of g++ and clang++ is not in use)")
+      ->type_name("COMMAND");
 }
 
 }  // namespace halo::cli

@@ -20,18 +20,18 @@ struct SubmitOptions {
 };
 
 void submit(const SubmitOptions& options) {
-  Submission submission = options.scenario.prepare();
+  Reporter reporter(options.json);
+  Submission submission = options.scenario.prepare(reporter);
   options.engine.write_to(submission.definition);
   submission.definition.set_name(options.name);
   submission.definition.set_wait_for_nodes(options.wait_for_nodes);
   submission.forget_earlier_runs = options.forget_earlier;
 
-  Reporter reporter(options.json);
   Connection connection(options.cluster, reporter);
   const auto run = connection.ask<RunStatus>(
       [&](Client& client, auto done) { client.submit(std::move(submission), done); });
   reporter.submitted(run);
-  reporter.expect_steps(run.definition().steps());
+  reporter.expect(run.definition());
   if (options.watch) connection.follow({.run = run.run()});
 }
 
@@ -47,7 +47,7 @@ struct RunOptions {
 void watch_cluster(const RunOptions& options, Reporter& reporter, uint64_t& next_step) {
   Connection connection(options.cluster, reporter);
   const RunStatus run = connection.status_of_run(options.run);
-  reporter.expect_steps(run.definition().steps());
+  reporter.expect(run.definition());
   connection.follow({.run = run.run(), .from_step = next_step, .saved = [&](const SavedStep& saved) {
                        next_step = saved.step() + 1;
                      }});
@@ -60,6 +60,7 @@ void watch(const RunOptions& options) {
     watch_cluster(options, reporter, next_step);
   } catch (const RunAtRest&) {
     const std::shared_ptr<SavedRun> run = OpenedRun({.place = options.cluster}).saved();
+    reporter.expect(run->definition());
     run->for_each_saved_step([&](const SavedStep& saved) {
       if (saved.step() >= next_step) reporter.saved(saved);
     });

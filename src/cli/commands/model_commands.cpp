@@ -7,7 +7,6 @@
 #include "model/installation.hpp"
 #include "model/load.hpp"
 #include "model/parameters.hpp"
-#include "model/resolve.hpp"
 
 namespace halo::cli {
 namespace {
@@ -30,7 +29,8 @@ void write_starter(const NewOptions& options) {
 }
 
 void describe(const ModelOptions& options) {
-  const ModelPtr model = load_model(resolve_model(options.model), options.settings());
+  Reporter reporter(false);
+  const ModelPtr model = load_model(options.build(reporter).plugin, options.settings());
   const World& world = model->world;
   fmt::print("{}: a world of {} x {} x {}, radius {}\n", model->rules->name(), world.size.x, world.size.y,
              world.size.z, world.radius);
@@ -57,7 +57,9 @@ struct CompileOptions {
 
 void compile(const CompileOptions& options) {
   if (fs::path(options.out).extension() != ".so") throw BadInput("--out must end in .so");
-  fs::copy_file(resolve_model(options.source), options.out, fs::copy_options::overwrite_existing);
+  Reporter reporter(false);
+  fs::copy_file(ModelOptions{options.source}.build(reporter).plugin, options.out,
+                fs::copy_options::overwrite_existing);
 }
 
 }  // namespace

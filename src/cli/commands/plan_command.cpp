@@ -10,7 +10,6 @@
 #include "cli/options/model_options.hpp"
 #include "cluster/memory.hpp"
 #include "model/load.hpp"
-#include "model/resolve.hpp"
 
 namespace halo::cli {
 namespace {
@@ -135,7 +134,8 @@ void print_sentences(const Plan& plan, const Options& options, uint64_t node_mem
 }
 
 void plan(const Options& options) {
-  const ModelPtr model = load_model(resolve_model(options.model.model), options.model.settings());
+  Reporter reporter(false);
+  const ModelPtr model = load_model(options.model.build(reporter).plugin, options.model.settings());
   const uint64_t node_memory_bytes =
       options.memory_limit_bytes != 0 ? options.memory_limit_bytes : usable_memory_bytes();
   const Plan plan = make_plan(*model, options, node_memory_bytes);

@@ -5,6 +5,7 @@
 #include "cli/commands/commands.hpp"
 #include "cli/options/run_options.hpp"
 #include "cli/reporter.hpp"
+#include "cluster/excess_uptake.hpp"
 #include "model/load.hpp"
 #include "reference/reference.hpp"
 
@@ -26,6 +27,7 @@ void append_row(const Reference& reference, SavedStep& state) {
   row.set_agents(ledger.agents);
   row.set_births(ledger.births);
   row.set_deaths(ledger.deaths);
+  add_excess_uptake(reference.observations(), row);
   for (const Observations::Value& value : reference.observations().values()) {
     row.mutable_observed()->Add(value.numbers.begin(), value.numbers.end());
     if (state.ledger_size() > 1) continue;
@@ -91,7 +93,8 @@ class ReferenceRun {
 };
 
 void run_reference(const ReferenceOptions& options) {
-  const Submission scenario = options.scenario.prepare();
+  Reporter reporter(options.json);
+  const Submission scenario = options.scenario.prepare(reporter);
   const RunDefinition& definition = scenario.definition;
   Reference reference(scenario.model, definition.seed());
   reference.generate(!scenario.next_parcel);
@@ -101,8 +104,7 @@ void run_reference(const ReferenceOptions& options) {
     }
   }
 
-  Reporter reporter(options.json);
-  reporter.expect_steps(definition.steps());
+  reporter.expect(definition);
   ReferenceRun run(reference, reporter);
   for (uint64_t step = definition.first_step() + 1; step <= definition.steps(); ++step) {
     run.step();

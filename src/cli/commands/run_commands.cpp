@@ -1,5 +1,6 @@
 // halo run and halo resume: start a cluster on this machine, give it one run, and follow that to its end.
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <csignal>
 
@@ -7,6 +8,7 @@
 #include "cli/connection.hpp"
 #include "cli/local/folder_lock.hpp"
 #include "cli/local/local_cluster.hpp"
+#include "cli/local/private_files.hpp"
 #include "cli/options/run_options.hpp"
 #include "keeper/real_etcd.hpp"
 
@@ -38,7 +40,7 @@ class LocalRun {
   }
 
   void follow(const RunStatus& run, uint64_t from_announcement) {
-    reporter_.expect_steps(run.definition().steps());
+    reporter_.expect(run.definition());
     following_ = true;
     if (interrupted_at_) request_stop();
     connection_.follow({.run = run.run(),
@@ -82,9 +84,13 @@ struct RunOptions {
 };
 
 void run(const RunOptions& options) {
+  create_only_private_files();
+  Reporter reporter(options.json);
+  if (RunFolder::holds_run(options.folder))
+    RunFolder::existing(options.folder).refuse(options.scenario.prepare(reporter));
   RunFolder::unused(options.folder);  // before the model is built, which takes seconds
   if (options.resources.nodes > 1) keeping::find_etcd();
-  Submission submission = options.scenario.prepare();
+  Submission submission = options.scenario.prepare(reporter);
   options.engine.write_to(submission.definition);
   submission.definition.set_share_machines(true);
 
@@ -122,13 +128,33 @@ Submission from_the_start(const RunFolder& folder, uint64_t steps) {
   return submission;
 }
 
+/// A run keeps its model for life. A user who has edited the source, or hopes for a cure, must hear that.
+void tell_what_resumes(const RunStatus& run, const std::vector<std::string>& edited, Reporter& reporter) {
+  const std::string& model = run.definition().model_name();
+  if (edited.empty()) {
+    reporter.note(fmt::format("Going on with the model '{}' as it was when the run began.", model));
+  } else {
+    reporter.warning(fmt::format(
+        "{} changed after this run began, and the run goes on with the OLD model.\n"
+        "For the new one, use `halo run` with another --dir; with --from, it starts at this run's "
+        "last saved step.",
+        fmt::join(edited, " and ")));
+  }
+  if (run.phase() != RUN_FAILED) return;
+  reporter.warning(fmt::format(
+      "this run has failed before: {}.\nIf that was the model's mistake, it will fail again.", run.reason()));
+}
+
 void resume_here(const ResumeOptions& options) {
+  create_only_private_files();
   const RunFolder folder = RunFolder::existing(options.folder);
   const FolderLock lock(options.folder);
   LocalResources resources = options.resources;
   if (resources.nodes == 0) resources.nodes = folder.data_folders(1).size();
   if (resources.nodes > 1) keeping::find_etcd();
 
+  Reporter reporter(options.json);
+  tell_what_resumes(folder.status_at_rest(), folder.edited_sources(), reporter);
   if (const std::optional<RunRecord> record = folder.record()) {
     LocalRun local(folder, resources, options.json);
     return local.follow(local.resume(options.steps), status_of(*record).announcements());
@@ -144,8 +170,9 @@ void resume_on_cluster(const ResumeOptions& options) {
   const RunStatus before = connection.status_of_run(options.run);
   const auto run = connection.ask<RunStatus>(
       [&](Client& client, auto done) { client.resume(before.run(), options.steps, done); });
+  tell_what_resumes(before, {}, reporter);
   reporter.submitted(run);
-  reporter.expect_steps(run.definition().steps());
+  reporter.expect(run.definition());
   if (options.watch) connection.follow({.run = run.run(), .from_announcement = before.announcements()});
 }
 

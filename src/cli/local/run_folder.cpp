@@ -1,10 +1,12 @@
 #include "cli/local/run_folder.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <google/protobuf/util/json_util.h>
 
 #include <algorithm>
 #include <charconv>
+#include <nlohmann/json.hpp>
 
 #include "cli/local/folder_lock.hpp"
 #include "cli/reporter.hpp"
@@ -18,7 +20,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::array own_names = {"run.json", "nodes", "model.so", "cluster.toml", "keys", "logs"};
+constexpr std::array own_names = {"run.json",     "nodes", "model.so", "sources.json",
+                                  "cluster.toml", "keys",  "logs"};
 
 bool is_there(const fs::path& path) {
   std::error_code unreadable;
@@ -58,16 +61,16 @@ RunFolder RunFolder::existing(const fs::path& path) {
 
 RunFolder RunFolder::unused(const fs::path& path) {
   if (path.empty()) throw BadInput("--dir must name a folder");
-  if (is_there(path / "run.json")) {
-    throw BadInput(fmt::format(
-        "{0} already holds a run. Go on with `halo resume {0}`, or choose another --dir", path.string()));
-  }
+  if (holds_run(path))
+    throw BadInput(fmt::format("{} already holds a run; choose another --dir", path.string()));
   for (const char* name : own_names) {
     if (!is_there(path / name)) continue;
     throw BadInput(fmt::format("{} would be overwritten; choose another --dir", (path / name).string()));
   }
   return RunFolder(path);
 }
+
+bool RunFolder::holds_run(const fs::path& path) { return !path.empty() && is_there(path / "run.json"); }
 
 fs::path RunFolder::log_file(size_t node) const { return path_ / "logs" / fmt::format("node{}.log", node); }
 
@@ -104,6 +107,8 @@ RunStatus RunFolder::status_at_rest() const {
 
 void RunFolder::write_definition(const Submission& submission) const {
   write_file(plugin(), submission.plugin);
+  const nlohmann::json sources = submission.sources;
+  write_file(sources_file(), view_of(sources.dump(2, ' ', false, nlohmann::json::error_handler_t::replace)));
   write_file(definition_file(), view_of(json_of(submission.definition, /*indented=*/true)));
 }
 
@@ -115,6 +120,45 @@ Submission RunFolder::read_definition() const {
     throw BadInput(fmt::format("{} is damaged: {}", definition_file().string(), status.ToString()));
   }
   return submission;
+}
+
+std::vector<std::string> RunFolder::edited_sources() const {
+  if (!is_there(sources_file())) return {};
+  const auto then =
+      nlohmann::json::parse(text_of(read_file(sources_file())), nullptr, /*allow_exceptions=*/false);
+  if (!then.is_object()) return {};
+  std::vector<std::string> edited;
+  for (const auto& source : then.items()) {
+    for (const auto& [file, now] : checksums_of({source.key()})) {
+      if (source.value() != now) edited.push_back(file);
+    }
+  }
+  return edited;
+}
+
+std::string RunFolder::advice() const {
+  if (in_use()) return fmt::format("It is going on: `halo watch {}` follows it.", path_.string());
+  const RunStatus run = status_at_rest();
+  if (run.phase() == RUN_FAILED) return fmt::format("It has failed: {}.", run.reason());
+  if (run.phase() == RUN_DONE)
+    return fmt::format("It is done: `halo resume {} --steps N` takes it further.", path_.string());
+  return fmt::format("`halo resume {}` goes on with it.", path_.string());
+}
+
+void RunFolder::refuse(const Submission& wanted) const {
+  const Submission held = read_definition();
+  const RunDefinition &before = held.definition, &now = wanted.definition;
+  std::vector<std::string> differences;
+  if (!std::ranges::equal(held.plugin, wanted.plugin)) differences.emplace_back("model or version of it");
+  if (settings_of(before) != settings_of(now)) differences.emplace_back("choice of parameters");
+  if (before.seed() != now.seed()) differences.emplace_back("seed");
+  if (before.import_hash() != now.import_hash()) differences.emplace_back("first state");
+  const std::string state = differences.empty()
+                                ? ". " + advice()
+                                : fmt::format(", with another {}.", fmt::join(differences, " and another "));
+  throw BadInput(
+      fmt::format("{} already holds a run{} To start anew, choose another --dir, or delete that one.",
+                  path_.string(), state));
 }
 
 void RunFolder::shrink_to(size_t nodes) const {

@@ -2,6 +2,7 @@
 //
 //   run.json       the definition: model, settings, seed, steps and halo's version
 //   model.so       the model as it was run
+//   sources.json   the checksums of the files that it was built from
 //   cluster.toml   the nodes' addresses, and keys/, both made anew at each start
 //   nodes/<i>/     the data folder of the node named node<i>
 //   logs/          one file for each node
@@ -20,6 +21,7 @@ class RunFolder {
   /// These throw BadInput if the folder holds no run, or does hold one. Neither changes anything.
   static RunFolder existing(const std::filesystem::path& path);
   static RunFolder unused(const std::filesystem::path& path);
+  static bool holds_run(const std::filesystem::path& path);
 
   const std::filesystem::path& path() const { return path_; }
   std::filesystem::path cluster_file() const { return path_ / "cluster.toml"; }
@@ -42,6 +44,13 @@ class RunFolder {
   /// Has no imported state. Throws BadInput.
   Submission read_definition() const;
 
+  /// Those of the model's files that have been edited since the run began.
+  std::vector<std::string> edited_sources() const;
+  /// A sentence on what can be done with the run. It names `halo resume` only where that would help.
+  std::string advice() const;
+  /// Throws BadInput that says how `wanted` differs from the run that is here, if it does.
+  [[noreturn]] void refuse(const Submission& wanted) const;
+
   /// Moves the saved files of later nodes to the first `nodes`, and removes their folders.
   /// No node may be running, and the keepers' records must have been moved already.
   void shrink_to(size_t nodes) const;
@@ -52,6 +61,7 @@ class RunFolder {
  private:
   explicit RunFolder(const std::filesystem::path& path) : path_(std::filesystem::absolute(path)) {}
   std::filesystem::path definition_file() const { return path_ / "run.json"; }
+  std::filesystem::path sources_file() const { return path_ / "sources.json"; }
 
   std::filesystem::path path_;
 };

@@ -5,6 +5,7 @@
 
 #include "cli/commands/commands.hpp"
 #include "model/files.hpp"
+#include "model/resolve.hpp"
 
 namespace halo::cli {
 namespace {
@@ -48,6 +49,14 @@ void ModelOptions::add_to(CLI::App& command) {
       ->type_name("KEY=VALUE")
       ->allow_extra_args(false);
   command.add_option("--config", config, "Set parameters from lines of KEY = VALUE")->type_name("FILE.toml");
+}
+
+BuiltModel ModelOptions::build(Reporter& reporter, const std::string& compiler) const {
+  BuiltModel built = resolve_model(model, compiler);
+  if (const size_t last = built.warnings.find_last_not_of('\n'); last != std::string::npos) {
+    reporter.warning(fmt::format("{} says of {}:\n{}", compiler, model, built.warnings.substr(0, last + 1)));
+  }
+  return built;
 }
 
 Settings ModelOptions::settings() const {

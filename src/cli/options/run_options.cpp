@@ -8,7 +8,6 @@
 #include "cli/opened_run.hpp"
 #include "model/files.hpp"
 #include "model/load.hpp"
-#include "model/resolve.hpp"
 #include "output/import/import.hpp"
 
 namespace halo::cli {
@@ -21,7 +20,7 @@ const std::map<std::string, RunDefinition::Instructions> instruction_sets = {
     {"scalar", RunDefinition::SCALAR}, {"avx2", RunDefinition::AVX2}, {"avx512", RunDefinition::BEST}};
 
 /// What `options` do not give is taken from `origin`, which may be null.
-Submission with_model(const ModelOptions& options, SavedRun* origin) {
+Submission with_model(const ModelOptions& options, SavedRun* origin, Reporter& reporter) {
   Settings settings = options.settings();
   if (origin != nullptr) settings.merge(settings_of(origin->definition()));
   Submission submission;
@@ -30,9 +29,10 @@ Submission with_model(const ModelOptions& options, SavedRun* origin) {
     submission.model = load_model(submission.plugin, settings);
     submission.definition.set_model_name(origin->definition().model_name());
   } else {
-    const std::filesystem::path plugin = resolve_model(options.model);
-    submission.plugin = read_file(plugin);
-    submission.model = load_model(plugin, settings);
+    const BuiltModel built = options.build(reporter);
+    submission.plugin = read_file(built.plugin);
+    submission.sources = built.sources;
+    submission.model = load_model(built.plugin, settings);
     submission.definition.set_model_name(std::filesystem::path(options.model).stem());
   }
   submission.definition.mutable_settings()->insert(settings.begin(), settings.end());
@@ -75,14 +75,14 @@ void ScenarioOptions::add_to(CLI::App& command) {
       ->group(start);
 }
 
-Submission ScenarioOptions::prepare() const {
+Submission ScenarioOptions::prepare(Reporter& reporter) const {
   const std::shared_ptr<SavedRun> origin =
       from.empty() ? nullptr : OpenedRun({.place = {.cluster = from}}).saved();
   if (!origin && model.model.empty()) throw BadInput("name a model, or a saved step with --from");
   if (!origin && !seed) throw BadInput("--seed is required");
   if (from_step && !origin && import_path.empty()) throw BadInput("--from-step needs --from or --import");
 
-  Submission submission = with_model(model, origin.get());
+  Submission submission = with_model(model, origin.get(), reporter);
   RunDefinition& definition = submission.definition;
   definition.set_seed(seed ? *seed : origin->definition().seed());
   definition.set_steps(steps);

@@ -23,7 +23,7 @@ struct ScenarioOptions {
   void add_to(CLI::App& command);
 
   /// Finds, builds and loads the model, and opens any first state. Throws BadInput.
-  Submission prepare() const;
+  Submission prepare(Reporter& reporter) const;
 };
 
 /// How the engine does it. None of these changes the result.

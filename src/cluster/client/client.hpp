@@ -30,6 +30,7 @@ struct Answer {
 struct Submission {
   RunDefinition definition;
   Bytes plugin;
+  std::map<std::string, uint64_t> sources;  ///< checksums of the user's files behind it; not sent
   /// With an import_hash: the model, and a source of the first state's parcels, which ends with no bytes.
   /// Voxels that no parcel has are generated. The source may throw BadInput or Corrupt.
   ModelPtr model;

@@ -25,8 +25,10 @@ struct Chronicle {
   }
 
   void populate(halo::Plot& plot) const {
-    for (auto left = plot.share(static_cast<std::uint64_t>(side * side * side)); left > 0; --left)
-      plot.add(Walker{plot.uniform(0, 1)}, plot.random_position());
+    for (auto left = plot.share(static_cast<std::uint64_t>(side * side * side)); left > 0; --left) {
+      const halo::Vec3 position = plot.random_position();
+      plot.add(Walker{plot.uniform(0, 1)}, position);
+    }
   }
 
   void step(halo::Self<Walker> self) const {

@@ -114,7 +114,7 @@ TEST_F(Observing, GivesEachTypeItsValue) {
 TEST_F(Observing, IsAsNewOnceCleared) {
   Observations seen = of(std::array{1.0, 2.0});
   seen.clear();
-  EXPECT_EQ(written(seen).size(), 4);
+  EXPECT_EQ(written(seen), written(of(std::vector<double>{})));
   EXPECT_THAT(seen.values()[2].numbers, ElementsAre(testing::IsNan()));
   EXPECT_THAT(seen.values()[4].numbers, ElementsAre(0, 0, 0, 0));
   seen.merge(of(std::array{3.0}));

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cluster/costs.hpp"
+#include "cluster/excess_uptake.hpp"
 
 namespace halo {
 namespace {
@@ -47,6 +48,7 @@ void Ledger::add_row(const StepTotal& step) {
     observable.set_name(value.name);
     observable.set_numbers(static_cast<uint32_t>(value.numbers.size()));
   }
+  add_excess_uptake(step.observations, row);
   row_bytes_ += row.ByteSizeLong();
 }
 

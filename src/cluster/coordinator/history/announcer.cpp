@@ -2,6 +2,7 @@
 
 #include "cluster/coordinator/history/outline.hpp"
 #include "cluster/costs.hpp"
+#include "cluster/excess_uptake.hpp"
 
 namespace halo {
 namespace {
@@ -58,6 +59,7 @@ void Announcer::apply(RunRecord& run) const {
   }
   *run.mutable_last_saved() = announcement_.saved();
   run.mutable_last_saved()->clear_ledger();
+  keep_worst_uptake(announcement_.saved(), *run.mutable_excess_uptake());
   *run.mutable_ownership() = state_.ownership;
   add_costs(*run.mutable_costs(), state_.pages.costs);
   if (step() >= run.crash_step()) run.clear_crash_step();
