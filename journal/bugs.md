@@ -48,3 +48,7 @@
 | `halo archive` and the export of observables failed on a cluster whose history was lost, where they should have waited (the independent check, seed 502) | The coordinator did not yet know of the loss: nodes learn of one by reading | Both first have every chapter read, and ask again until all can be |
 | A toy cluster of 17 nodes was declared too small at 70% of its memory (a unit test, when built with clang++) | The forecast overfilled the whole cluster, so no layout looked better, and none was made for 20 steps. The test drew its numbers in an order that depended on the compiler | The balancer looks less far ahead while that is so, and a hand-over leaves 5% of memory free. 600 such trials pass, of which one in 200 failed |
 | A kept step, or a finished run's last, that had lost every copy of a piece stayed lost (simulation, seed 313669) | Only the step that a run must go on from was recomputed | [The historian recomputes them](lost-history.md) |
+| After two identical `halo submit --from`, both confirmed, the imported state had no copy (an independent test) | Both clients wrote different bytes into files of one name | Each attempt has its own run id, and a file in the vault is never written to ([more](irreplaceable-files.md)) |
+| A run was admitted, and its source forgotten, although part of its import had been lost while the rest was stored (found by reading, then shown by a test) | The coordinator believed the client's list of holders | It asks the nodes |
+| Steps were announced while the model was on no disk (an independent test) | "Too few copies" was tested only for files that had at least one | No copy is too few, and nodes store the model from memory |
+| Of 40 forgotten runs, 8 stayed on the disks, and so did every interrupted import | Nodes were told the last 32 forgotten runs | They are told which ids are in use, and delete the others that have been given out |

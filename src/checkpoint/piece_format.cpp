@@ -62,6 +62,12 @@ StoredEntry to_stored(Bytes content, const Box& box) {
   return {{static_cast<uint32_t>(content.size()), plain_bytes, checksum(content), box}, std::move(content)};
 }
 
+StoredEntry to_stored_plain(Bytes content, const Box& box) {
+  HALO_CHECK(content.size() <= max_blob_bytes);
+  const auto bytes = static_cast<uint32_t>(content.size());
+  return {{bytes, bytes, checksum(content), box}, std::move(content)};
+}
+
 Bytes to_plain(Bytes stored, size_t plain_bytes) {
   if (stored.size() == plain_bytes) return stored;
   if (stored.size() > plain_bytes || plain_bytes > max_blob_bytes)

@@ -39,6 +39,8 @@ struct StoredEntry {
 
 /// Compresses `content`, of at most max_blob_bytes, if that pays, and takes its checksum.
 StoredEntry to_stored(Bytes content, const Box& box);
+/// The same without compression.
+StoredEntry to_stored_plain(Bytes content, const Box& box);
 /// Throws Corrupt.
 Bytes to_plain(Bytes stored, size_t plain_bytes);
 

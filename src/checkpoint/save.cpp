@@ -113,10 +113,10 @@ void Save::feed() {
   }
   in_background(
       calls_.loop(),
-      [parcels = std::move(parcels), model = order_.model, workers]() mutable {
+      [parcels = std::move(parcels), model = order_.model, epoch = order_.id.epoch, workers]() mutable {
         std::vector<Prepared> batch(parcels.size());
         workers->for_each(batch.size(), [&](size_t index, size_t) {
-          batch[index] = prepare(std::move(parcels[index]), model.get());
+          batch[index] = prepare(std::move(parcels[index]), model.get(), epoch);
         });
         return batch;
       },
@@ -125,7 +125,8 @@ void Save::feed() {
       }));
 }
 
-Save::Prepared Save::prepare(Bytes parcel, const Model* model) {
+Save::Prepared Save::prepare(Bytes parcel, const Model* model, uint64_t epoch) {
+  if (model == nullptr && epoch == 0) return {to_stored_plain(std::move(parcel), everywhere)};
   if (model == nullptr) return {to_stored(std::move(parcel), everywhere)};
   const ParcelView view = unpack(model->world, parcel);
   const Digest digest = digest_of(model->world, view);

@@ -25,7 +25,7 @@ class Save : public VaultJob {
   };
 
   static std::vector<Cut> cut_up(const std::vector<Bytes>& parcels, uint64_t least_piece_bytes);
-  static Prepared prepare(Bytes parcel, const Model* model);
+  static Prepared prepare(Bytes parcel, const Model* model, uint64_t epoch);
 
   void begin_piece();
   Holders choose_targets(Piece piece, uint32_t index) const;

@@ -72,82 +72,25 @@ Shelf::Shelf(Calls& calls, Disk& disk) : calls_(calls), disk_(disk) {
   inventory([](const std::vector<Piece>&) {});
 }
 
-void Shelf::write(const Address& from, const std::string& name, const vault_wire::Write& write, Bytes payload,
-                  Calls::Answer answer) {
-  const ArrivalKey key{name, from};
-  if (write.offset() == 0) {
-    const uint64_t room = disk_.free_bytes() - std::min(disk_.free_bytes(), calls_.settings().reserve_bytes);
-    arrivals_.erase(key);
-    if (room < write.expected_bytes() && !whole_.contains(name) && !damaged_.contains(name)) {
-      return answer(reply_of(Reply::REFUSED, "has no room on its disk"), {});
-    }
-    arrivals_[key] = {.serial = ++arrival_serials_,
-                      .is_repeat = whole_.contains(name) && unwritable_.contains(name)};
-  }
-  const auto arrival = arrivals_.find(key);
-  if (arrival == arrivals_.end() || arrival->second.next_offset != write.offset()) {
-    return answer(reply_of(Reply::REFUSED, "has missed a part of the piece"), {});
-  }
-  arrival->second.next_offset += payload.size();
-  if (write.last()) return complete(key, write.offset(), std::move(payload), std::move(answer));
-  if (arrival->second.is_repeat) return answer(reply_of(Reply::DONE), {});
-  disk_.write(name, write.offset(), std::make_shared<const Bytes>(std::move(payload)),
-              unless_failed(key, answer, [answer] { answer(reply_of(Reply::DONE), {}); }));
+void Shelf::examine(const std::string& name, std::function<void(Reply::Status, const Piece&)> done) {
+  const auto fail = [=, this](Reply::Status status) { done(report(name, status).status(), {}); };
+  const auto listed = [=, this](std::error_code error, const std::vector<Disk::Entry>& files) {
+    const auto file = std::ranges::find(files, name, &Disk::Entry::path);
+    if (file == files.end()) return fail(error ? Reply::REFUSED : Reply::MISSING);
+    load_index(name, file->bytes, [=, this](Reply::Status status, const PieceIndex& index) {
+      status == Reply::DONE ? done(status, describe(name, index)) : fail(status);
+    });
+  };
+  // There is seldom such a file, and then the folder need not be listed to learn its length.
+  disk_.read(name, 0, 1, from_disk([=, this](std::error_code error, const Bytes&) {
+               if (error) return fail(status_of(error));
+               disk_.list(name.substr(0, name.rfind('/')), from_disk(listed));
+             }));
 }
 
-void Shelf::complete(const ArrivalKey& key, uint64_t offset, Bytes tail, Calls::Answer answer) {
-  Piece piece;
-  try {
-    piece = describe(key.first, PieceIndex::parse(tail));
-    if (piece.bytes != offset + tail.size()) throw Corrupt("the index is another piece's");
-  } catch (const Corrupt& error) {
-    arrivals_.erase(key);
-    return answer(reply_of(Reply::REFUSED, error.what()), {});
-  }
-  if (arrivals_.at(key).is_repeat) {
-    arrivals_.erase(key);
-    const auto held = whole_.find(piece.name);
-    const bool is_same = held != whole_.end() && held->second == piece;
-    return answer(is_same ? reply_of(Reply::DONE) : report(piece.name, Reply::DAMAGED), {});
-  }
-  // All of it has come, so what was left of a damaged copy is no longer worth keeping if this fails.
-  // Once a write to a file has failed, only removing it lets a later copy be synced.
+void Shelf::add(const Piece& piece) {
+  whole_[piece.name] = piece;
   damaged_.erase(piece.name);
-  const auto confirm = [this, key, piece, answer] {
-    arrivals_.erase(key);
-    whole_[piece.name] = piece;
-    damaged_.erase(piece.name);
-    answer(reply_of(Reply::DONE), {});
-  };
-  const auto write_index = [=, this, tail = std::make_shared<const Bytes>(std::move(tail))] {
-    disk_.write(key.first, offset, tail, unless_failed(key, answer, [=, this] {
-                  disk_.sync(key.first, unless_failed(key, answer, confirm));
-                }));
-  };
-  if (offset == 0) return write_index();
-  disk_.sync(key.first, unless_failed(key, answer, write_index));
-}
-
-Disk::Done Shelf::unless_failed(const ArrivalKey& key, Calls::Answer answer, std::function<void()> next) {
-  return from_disk([this, key, serial = arrivals_.at(key).serial, answer = std::move(answer),
-                    next = std::move(next)](std::error_code error) {
-    const auto arrival = arrivals_.find(key);
-    if (arrival == arrivals_.end() || arrival->second.serial != serial) {
-      return answer(reply_of(Reply::REFUSED, "has given the piece up"), {});
-    }
-    if (!error) return next();
-    abandon(key.first);
-    answer(reply_of(Reply::REFUSED, "cannot write to its disk: " + error.message()), {});
-  });
-}
-
-/// Frees the room of a file that could not be written, unless it has been a whole piece: a write that
-/// was to mend or repeat a copy must not cost what is left of it.
-void Shelf::abandon(const std::string& name) {
-  std::erase_if(arrivals_, [&](const auto& arrival) { return arrival.first.first == name; });
-  if (whole_.contains(name)) unwritable_.insert(name);
-  if (scanned_ && !whole_.contains(name) && !damaged_.contains(name))
-    disk_.remove(name, [](std::error_code) {});
 }
 
 void Shelf::read_index(const std::string& name, const vault_wire::ReadIndex& read, Calls::Answer answer) {
@@ -212,7 +155,6 @@ void Shelf::inventory(Vault::Done<std::vector<Piece>> done) {
              from_disk([this, done](std::error_code, const std::vector<Disk::Entry>& files) {
                const auto seen = after_calls(files.size() + 1, [this, done] {
                  hang_watch_.ended();
-                 scanned_ = true;
                  done(held());
                });
                // Disk operations keep their order, so whatever is known to be whole was there to be listed.
@@ -232,7 +174,8 @@ std::vector<Piece> Shelf::held() const {
   return pieces;
 }
 
-/// Adds a file to `whole_` if it is a whole piece. An earlier process may have died before its last sync.
+/// Adds a file to `whole_` if it is a whole piece. An earlier process may have died before it had synced
+/// the folder.
 void Shelf::recognise(const Disk::Entry& file, std::function<void()> done) {
   const std::string name = file.path;
   if (whole_.contains(name) || damaged_.contains(name) || !id_in_name(name)) return done();
@@ -251,17 +194,35 @@ void Shelf::remove_if(uint64_t run, std::function<bool(const std::string&)> unwa
                std::erase_if(files, [&](const Disk::Entry& file) { return !unwanted(file.path); });
                const auto removed = after_calls(files.size() + 1, done);
                for (const Disk::Entry& file : files) {
-                 std::erase_if(arrivals_,
-                               [&](const auto& arrival) { return arrival.first.first == file.path; });
                  disk_.remove(file.path, from_disk([this, name = file.path, removed](std::error_code) {
                                 whole_.erase(name);
                                 damaged_.erase(name);
-                                unwritable_.erase(name);
                                 removed();
                               }));
                }
                removed();
              }));
+}
+
+void Shelf::remove_runs(std::function<bool(uint64_t)> unwanted, std::function<void()> done) {
+  const auto listed = [=, this](std::error_code, const std::vector<Disk::Entry>& files) {
+    std::set<uint64_t> runs;
+    for (const Disk::Entry& file : files) {
+      if (const std::optional<SaveId> id = id_in_name(file.path)) runs.insert(id->run);
+    }
+    std::erase_if(runs, std::not_fn(unwanted));
+    const auto removed = after_calls(runs.size() + 1, done);
+    for (const uint64_t run : runs) {
+      disk_.remove(run_folder(run), from_disk([this, folder = run_folder(run), removed](std::error_code) {
+                     std::erase_if(whole_,
+                                   [&](const auto& known) { return known.first.starts_with(folder); });
+                     std::erase_if(damaged_, [&](const auto& name) { return name.starts_with(folder); });
+                     removed();
+                   }));
+    }
+    removed();
+  };
+  disk_.list(std::string(vault_folder), from_disk(listed));
 }
 
 Piece Shelf::describe(const std::string& name, const PieceIndex& index) const {

@@ -1,7 +1,7 @@
-// The pieces on one node's disk: takes them in, gives them out, and knows which are whole.
+// The pieces on one node's disk: knows which are whole, gives them out, and deletes them.
 //
-// A piece's index is written only after all before it is synced. So a file that ends in a sound index
-// was once whole on the disk, whatever a power cut has done to files that were being written.
+// A file gets its name only once it is whole and synced (see Intake). So one that ends in a sound index was
+// once whole on the disk, and any other has been damaged since.
 #pragma once
 
 #include <map>
@@ -16,38 +16,26 @@ class Shelf {
  public:
   Shelf(Calls& calls, Disk& disk);
 
-  void write(const Address& from, const std::string& name, const vault_wire::Write& write, Bytes payload,
-             Calls::Answer answer);
   void read_index(const std::string& name, const vault_wire::ReadIndex& read, Calls::Answer answer);
   /// `model` may be null.
   void read(const std::string& name, vault_wire::Read read, ModelPtr model, Calls::Answer answer);
 
   void inventory(Vault::Done<std::vector<Piece>> done);
   std::vector<Piece> held() const;
+  bool holds(const std::string& name) const { return whole_.contains(name); }
   bool hangs() const { return hang_watch_.hangs(); }
 
   /// Removes the run's files whose names are `unwanted`.
   void remove_if(uint64_t run, std::function<bool(const std::string& name)> unwanted,
                  std::function<void()> done);
+  /// Removes the folders of the runs that are `unwanted`.
+  void remove_runs(std::function<bool(uint64_t run)> unwanted, std::function<void()> done);
 
- private:
-  /// A piece that one sender is writing. It is forgotten at any failure, which fails the rest.
-  struct Arrival {
-    uint64_t next_offset = 0;
-    uint64_t serial = 0;
-    bool is_repeat = false;  ///< of a whole piece that cannot be written again, so it is only compared
-  };
-  using ArrivalKey = std::pair<std::string, Address>;
-  using IndexDone = std::function<void(vault_wire::Reply::Status, PieceIndex)>;
-
-  void complete(const ArrivalKey& key, uint64_t offset, Bytes tail, Calls::Answer answer);
-  Disk::Done unless_failed(const ArrivalKey& key, Calls::Answer answer, std::function<void()> next);
-  void abandon(const std::string& name);
-
-  void load_index(const std::string& name, uint64_t file_bytes, IndexDone done);
-  void recognise(const Disk::Entry& file, std::function<void()> done);
+  /// Reads the index of the file with this name. The piece is given if the status is DONE.
+  void examine(const std::string& name, std::function<void(vault_wire::Reply::Status, const Piece&)> done);
+  /// The piece has been synced under its name.
+  void add(const Piece& piece);
   Piece describe(const std::string& name, const PieceIndex& index) const;
-  vault_wire::Reply report(const std::string& name, vault_wire::Reply::Status fault);
 
   /// Wraps the callback of a disk operation.
   template <class Callback>
@@ -59,16 +47,19 @@ class Shelf {
     });
   }
 
+ private:
+  using IndexDone = std::function<void(vault_wire::Reply::Status, PieceIndex)>;
+
+  void load_index(const std::string& name, uint64_t file_bytes, IndexDone done);
+  void recognise(const Disk::Entry& file, std::function<void()> done);
+  vault_wire::Reply report(const std::string& name, vault_wire::Reply::Status fault);
+
   Calls& calls_;
   Disk& disk_;
   HangWatch hang_watch_{calls_.loop()};
 
-  std::map<ArrivalKey, Arrival> arrivals_;
-  uint64_t arrival_serials_ = 0;
   std::map<std::string, Piece> whole_;
-  bool scanned_ = false;  ///< until then the disk may have more than `whole_`
   std::set<std::string> damaged_;
-  std::set<std::string> unwritable_;  ///< whole, but a later write failed, so no sync will succeed
 
   Lifetime lifetime_;
 };

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "checkpoint/check.hpp"
+#include "checkpoint/intake.hpp"
 #include "checkpoint/save.hpp"
 #include "checkpoint/shelf.hpp"
 
@@ -16,10 +17,9 @@ using vault_wire::Request;
 
 bool still_needed(const KeepOrder& order, const std::string& name) {
   const std::optional<SaveId> id = id_in_name(name);
-  if (!id || id->epoch == 0) return true;
+  if (!id || id->run != order.moment.run || id->epoch == 0) return true;
   if (std::tie(id->epoch, id->step) > std::tie(order.moment.epoch, order.moment.step)) return true;
-  return is_blob(name) ? std::ranges::count(order.blobs, name) != 0
-                       : std::ranges::count(order.saves, *id) != 0;
+  return is_blob(name) ? order.blobs.contains(name) : order.saves.contains(*id);
 }
 
 }  // namespace
@@ -33,7 +33,7 @@ std::string CopyFault::text() const {
 struct Vault::Parts {
   Parts(Loop& loop, Network& network, Disk* disk, const VaultSettings& settings)
       : calls(loop, network, settings, std::bind_front(&Parts::serve, this)), copier(calls) {
-    if (disk != nullptr) shelf.emplace(calls, *disk);
+    if (disk != nullptr) intake.emplace(calls, *disk, shelf.emplace(calls, *disk));
   }
 
   void serve(const Address& from, Request request, Bytes payload, Calls::Answer answer) {
@@ -42,7 +42,7 @@ struct Vault::Parts {
     const std::optional<SaveId> id = id_in_name(name);
     switch (shelf && id ? request.order_case() : Request::ORDER_NOT_SET) {
       case Request::kWrite:
-        return shelf->write(from, name, request.write(), std::move(payload), std::move(answer));
+        return intake->write(from, name, request.write(), std::move(payload), std::move(answer));
       case Request::kReadIndex:
         return shelf->read_index(name, request.read_index(), std::move(answer));
       case Request::kRead:
@@ -57,6 +57,7 @@ struct Vault::Parts {
   Calls calls;
   Copier copier;
   std::optional<Shelf> shelf;
+  std::optional<Intake> intake;
   uint64_t model_run = 0;
   ModelPtr model;
 };
@@ -130,7 +131,12 @@ Vault::JobPtr Vault::verify(std::vector<Piece> pieces, ModelPtr model, HoldersPt
   return std::make_unique<Check>(parts_->calls, std::move(order), std::move(done));
 }
 
-void Vault::inventory(Done<std::vector<Piece>> done) { parts_->shelf.value().inventory(std::move(done)); }
+void Vault::inventory(Done<std::vector<Piece>> done) {
+  parts_->intake.value().cancel_stale();
+  parts_->shelf.value().inventory(std::move(done));
+}
+
+bool Vault::holds(const std::string& name) const { return parts_->shelf.value().holds(name); }
 
 std::vector<Piece> Vault::held() const { return parts_->shelf.value().held(); }
 
@@ -138,14 +144,16 @@ bool Vault::disk_hangs() const { return parts_->shelf.value().hangs(); }
 
 void Vault::keep_only(KeepOrder order, std::function<void()> done) {
   const uint64_t run = order.moment.run;
-  parts_->shelf.value().remove_if(
-      run, [order = std::move(order)](const std::string& name) { return !still_needed(order, name); },
-      std::move(done));
+  auto unwanted = [order = std::make_shared<const KeepOrder>(std::move(order))](const std::string& name) {
+    return !still_needed(*order, name);
+  };
+  parts_->intake.value().cancel_if(unwanted);
+  parts_->shelf.value().remove_if(run, std::move(unwanted), std::move(done));
 }
 
-void Vault::forget(uint64_t run, std::function<void()> done) {
-  parts_->shelf.value().remove_if(
-      run, [](const std::string&) { return true; }, std::move(done));
+void Vault::forget(std::function<bool(uint64_t run)> unwanted, std::function<void()> done) {
+  parts_->intake.value().cancel_if([&](const std::string& name) { return unwanted(id_in_name(name)->run); });
+  parts_->shelf.value().remove_runs(std::move(unwanted), std::move(done));
 }
 
 }  // namespace halo

@@ -16,6 +16,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -112,8 +113,8 @@ struct CheckResult {
 struct KeepOrder {
   /// Spared: other runs, later epochs, later steps of this epoch, and all of epoch 0.
   SaveId moment;
-  std::vector<SaveId> saves;
-  std::vector<std::string> blobs;  ///< by name
+  std::set<SaveId> saves;
+  std::set<std::string> blobs;  ///< by name
 };
 
 class Vault {
@@ -141,7 +142,8 @@ class Vault {
   [[nodiscard]] JobPtr restore(RestoreOrder order, Done<RestoreResult> done);
 
   /// Stores at most max_blob_bytes, unpaced. The result has one piece, named by the content.
-  /// `id` tells only when the blob was made, for KeepOrder.
+  /// `id` tells only when the blob was made, for KeepOrder. A blob of epoch 0 is not compressed, so that
+  /// whoever has the content can make the very same file, with any version of the compressor.
   [[nodiscard]] JobPtr store_blob(const SaveId& id, Bytes content, HoldersPtr holders, Redundancy redundancy,
                                   Done<SaveResult> done);
   /// The content is there unless the result has a failure.
@@ -162,14 +164,15 @@ class Vault {
   void inventory(Done<std::vector<Piece>> done);
   /// The same without waiting for the disk: the last inventory, and all changes made here since.
   std::vector<Piece> held() const;
+  bool holds(const std::string& name) const;
   /// Whether an inventory has long been waiting for a disk that ends no operation. Meanwhile this vault
   /// holds nothing and refuses every request at once, so that copies are made elsewhere.
   bool disk_hangs() const;
 
   /// Deletes from this node's disk what the run no longer needs.
   void keep_only(KeepOrder order, std::function<void()> done);
-  /// Deletes all of a run from this node's disk.
-  void forget(uint64_t run, std::function<void()> done);
+  /// Deletes all of the runs that are `unwanted` from this node's disk.
+  void forget(std::function<bool(uint64_t run)> unwanted, std::function<void()> done);
 
  private:
   struct Parts;

@@ -19,6 +19,7 @@ SavedRun open_folder(const RunFolder& folder) {
     const std::optional<RunRecord> record = folder.record();
     if (!record) throw BadInput(fmt::format("the run in {} has saved nothing", folder.path().string()));
     SavedRun run = SavedRun::in_folders(folder.data_folders(), *record);
+    run.set_spare_model(folder.plugin());
     if (run.states().empty() || attempts_left == 0) return run;
     const uint32_t copies = redundancy_of(run.definition(), run.holders().size()).copies;
     if (count_copies(run.state().pieces, run.holders()).copies >= copies) return run;

@@ -64,6 +64,7 @@ class ReadOnlyDisk final : public Disk {
   void write(const std::string&, uint64_t, std::shared_ptr<const Bytes>, Done done) override { refuse(done); }
   void sync(const std::string&, Done done) override { refuse(done); }
   void replace(const std::string&, Bytes, Done done) override { refuse(done); }
+  void rename(const std::string&, const std::string&, Done done) override { refuse(done); }
   void remove(const std::string&, Done done) override { refuse(done); }
   void list(const std::string&, std::function<void(std::error_code, std::vector<Entry>)> done) override {
     refuse([done](std::error_code error) { done(error, {}); });

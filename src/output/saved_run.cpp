@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "model/files.hpp"
 #include "model/load.hpp"
 #include "output/local_vaults.hpp"
 
@@ -52,7 +53,11 @@ const Manifest& SavedRun::state(std::optional<uint64_t> step) const {
 Bytes SavedRun::blob(const Piece& piece) {
   std::optional<Bytes> content;
   const Vault::JobPtr job =
-      access_.vault->fetch_blob(piece, access_.holders, [&](const RestoreResult& result, Bytes bytes) {
+      access_.vault->fetch_blob(piece, access_.holders, [&](RestoreResult result, Bytes bytes) {
+        if (!result.failure.empty() && std::filesystem::is_regular_file(spare_model_)) {
+          bytes = read_file(spare_model_);
+          if (blob_name({record_.id()}, bytes) == piece.name) result.failure.clear();
+        }
         take(result);
         content = std::move(bytes);
         access_.loop->stop();

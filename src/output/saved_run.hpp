@@ -34,6 +34,8 @@ class SavedRun {
   const RunFiles& files() const { return files_; }
   const Holders& holders() const { return *access_.holders; }
 
+  /// A plug-in that is read if no copy of the run's own can be, provided that it has the same hash.
+  void set_spare_model(std::filesystem::path plugin) { spare_model_ = std::move(plugin); }
   /// Loaded from the run's own plug-in, with its settings.
   const ModelPtr& model();
   /// The states that are held, by rising step: an imported one, and the saves.
@@ -60,6 +62,7 @@ class SavedRun {
   RunRecord record_;
   RunFiles files_;
   ModelPtr model_;
+  std::filesystem::path spare_model_;
   std::vector<CopyFault> faults_;
 };
 

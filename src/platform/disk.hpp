@@ -36,6 +36,10 @@ class Disk {
   /// Replaces a small file durably. After a crash it holds either the old bytes or the new.
   virtual void replace(const std::string& path, Bytes bytes, Done done) = 0;
 
+  /// Gives a synced file another name, durably, making folders if need be. A file of that name is replaced
+  /// in one step.
+  virtual void rename(const std::string& from, const std::string& to, Done done) = 0;
+
   /// Reads up to `count` bytes from `offset`; fewer if the file ends.
   virtual void read(const std::string& path, uint64_t offset, uint64_t count,
                     std::function<void(std::error_code, Bytes)> done) = 0;

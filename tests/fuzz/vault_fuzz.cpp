@@ -1,6 +1,7 @@
 // No sequence of messages crashes a vault, or makes it write outside its folder.
 #include <spdlog/spdlog.h>
 
+#include "checkpoint/intake.hpp"
 #include "checkpoint/vault.hpp"
 #include "checkpoint/wire.hpp"
 #include "platform/sim/world.hpp"
@@ -38,6 +39,6 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   } catch (const Corrupt&) {
   }
   world.run_for(std::chrono::minutes(1));
-  for (const auto& [path, bytes] : holder.drive().durable()) HALO_CHECK(id_in_name(path));
+  for (const auto& [path, bytes] : holder.drive().durable()) HALO_CHECK(id_in_name(final_path(path)));
   return 0;
 }

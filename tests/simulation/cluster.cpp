@@ -78,6 +78,7 @@ Cluster::Cluster(const Scenario& scenario, const Truth& truth, Findings& finding
   }
   world.on_send = [this](sim::Machine& from, const Address& /*to*/, Lane lane, ByteView message) {
     if (from.listens() && lane != Lane::keeper) reach(moment_of(lane, message), from);
+    if (!from.listens() && lane == Lane::bulk && on_clients_copy) on_clients_copy(from);
     if (lane == Lane::keeper && on_keepers_message) on_keepers_message(from, message);
   };
 }
@@ -101,6 +102,13 @@ sim::Machine* Cluster::coordinator() const {
     return machine->running() && !machine->process().paused() && node != nullptr && node->is_coordinator();
   });
   return found == machines.end() ? nullptr : *found;
+}
+
+bool Cluster::has_loaded(uint64_t run) const {
+  return std::ranges::any_of(machines, [&](sim::Machine* machine) {
+    const Node* node = nodes_[machine->index()];
+    return machine->running() && node != nullptr && node->loaded_run() == run;
+  });
 }
 
 std::vector<Address> Cluster::addresses() const {

@@ -27,11 +27,14 @@ class Cluster {
 
   /// nullptr if no running node thinks that it is.
   sim::Machine* coordinator() const;
+  /// Whether any node that is running has this run's model in memory.
+  bool has_loaded(uint64_t run) const;
   std::vector<Address> addresses() const;
   void reach(Moment moment, sim::Machine& actor) const;
 
   std::function<void(Moment, sim::Machine& actor)> on_moment;
   std::function<void(const sim::Machine& from, ByteView message)> on_keepers_message;
+  std::function<void(sim::Machine& client)> on_clients_copy;  ///< it sends a message to a vault
   sim::World world;
   keeping::SimulatedEtcd etcd{world};
   DiskAuditor auditor;

@@ -1,6 +1,21 @@
 #include "disk_auditor.hpp"
 
+#include "checkpoint/intake.hpp"
+
 namespace halo::simulation {
+namespace {
+
+bool is_copy_of(const Piece& piece, ByteView file) {
+  if (file.size() != piece.bytes) return false;
+  try {
+    const size_t tail_bytes = PieceIndex::tail_bytes(file.last(PieceIndex::trailer_bytes), file.size());
+    return PieceIndex::parse(file.last(tail_bytes)).seal() == piece.seal;
+  } catch (const Corrupt&) {
+    return false;
+  }
+}
+
+}  // namespace
 
 DiskAuditor::DiskAuditor(sim::World& world, const Scenario& scenario, Findings& findings)
     : world_(world), scenario_(scenario), findings_(findings) {}
@@ -31,13 +46,18 @@ void DiskAuditor::audit(const Anchor& anchor) {
   if (files_.chapters.size() > chapters) findings_.count("the history gains a chapter");
   for (const Manifest& save : files_.saves) saved_steps_.insert(save.id.step);
 
-  std::map<std::string, std::vector<uint64_t>> sizes_on_disks;
+  std::map<std::string, std::vector<std::shared_ptr<const Bytes>>> on_disks;
   for (sim::Machine& machine : world_.machines()) {
-    for (const auto& [path, bytes] : machine.drive().durable()) sizes_on_disks[path].push_back(bytes->size());
+    for (const auto& [path, bytes] : machine.drive().durable()) on_disks[path].push_back(bytes);
   }
   const size_t wanted = wanted_copies();
   for (const Piece* piece : files_.pieces()) {
-    const size_t copies = std::ranges::count(sizes_on_disks[piece->name], piece->bytes);
+    size_t copies = 0;
+    for (const auto& bytes : on_disks[piece->name]) {
+      copies += bytes->size() == piece->bytes ? 1 : 0;
+      findings_.expect(is_copy_of(*piece, *bytes) || is_damaged(bytes, piece->name),
+                       "{} is agreed on, but a disk has other bytes under that name", piece->name);
+    }
     findings_.expect(copies + destroyed_copies_[piece->name] >= wanted,
                      "{} is agreed on, but is durable on {} of {} machines", piece->name, copies, wanted);
   }
@@ -53,10 +73,10 @@ std::string DiskAuditor::untidiness() const {
     if (copies < wanted_copies()) return fmt::format("{} has {} sound copies", piece->name, copies);
   }
   for (sim::Machine& machine : world_.machines()) {
-    for (const Disk::Entry& file : machine.drive().list(std::string(vault_folder))) {
-      const std::optional<SaveId> id = id_in_name(file.path);
-      if (needed.contains(file.path) || (id && id->epoch == 0)) continue;
-      return fmt::format("{} still has {}", machine.address(), file.path);
+    for (const std::string_view folder : {vault_folder, incoming_folder}) {
+      for (const Disk::Entry& file : machine.drive().list(std::string(folder))) {
+        if (!needed.contains(file.path)) return fmt::format("{} still has {}", machine.address(), file.path);
+      }
     }
   }
   return "";
@@ -68,28 +88,30 @@ std::vector<Piece> DiskAuditor::needed_pieces() const {
   return pieces;
 }
 
-bool DiskAuditor::has_sound_copy(sim::Machine& machine, const std::string& path) const {
-  const std::shared_ptr<const Bytes> bytes = machine.drive().durable(path);
+bool DiskAuditor::is_damaged(const std::shared_ptr<const Bytes>& bytes, const std::string& path) const {
   // A file that was damaged when half written stays so as it grows.
   const auto begins_with = [&](const auto& damaged) {
     return std::ranges::mismatch(damaged.second, *bytes).in1 == damaged.second.end();
   };
   const auto [first, last] = damaged_beginnings_.equal_range(path);
-  return bytes && !damaged_.contains(bytes) && std::none_of(first, last, begins_with);
+  return damaged_.contains(bytes) || std::any_of(first, last, begins_with);
+}
+
+bool DiskAuditor::has_sound_copy(sim::Machine& machine, const std::string& path) const {
+  const std::shared_ptr<const Bytes> bytes = machine.drive().durable(path);
+  return bytes && !is_damaged(bytes, path);
 }
 
 bool DiskAuditor::can_spare(sim::Machine& machine, const std::string& path) const {
   return std::ranges::all_of(machine.drive().durable(), [&](const auto& file) {
-    const std::string& name = file.first;
+    const std::string name = final_path(file.first);
     const std::optional<SaveId> id = id_in_name(name);
-    if (!id || (!path.empty() && name != path)) return true;
-    const bool recomputable = id->epoch != 0;  // all but the model and an import
-    if (scenario_.loses_saves && recomputable) return true;
+    if (!id || (!path.empty() && file.first != path)) return true;
+    const bool replaceable = id->epoch != 0 || is_blob(name);  // all but an import: the user has the model
+    if (scenario_.loses_saves && replaceable) return true;
     return std::ranges::any_of(world_.machines(), [&](sim::Machine& other) {
       if (&other == &machine || !has_sound_copy(other, name)) return false;
-      // A copy that is being made is synced once before it is whole.
-      const std::shared_ptr<const Bytes> copy = other.drive().durable(name);
-      return copy->size() >= file.second->size() && !doubted_.contains(copy);
+      return !doubted_.contains(other.drive().durable(name));
     });
   });
 }
@@ -108,8 +130,9 @@ void DiskAuditor::note_doubt(sim::Machine& machine, const std::string& path) {
 
 void DiskAuditor::note_damage(sim::Machine& machine, const std::string& path) {
   damaged_.insert(machine.drive().durable(path));
-  if (const Bytes* written = machine.drive().find(path)) damaged_beginnings_.emplace(path, *written);
-  ++destroyed_copies_[path];
+  if (const Bytes* written = machine.drive().find(path))
+    damaged_beginnings_.emplace(final_path(path), *written);
+  ++destroyed_copies_[final_path(path)];
 }
 
 }  // namespace halo::simulation

@@ -22,11 +22,12 @@ class DiskAuditor {
   /// Whether a record that passed the audit has listed this step.
   bool has_seen_saved(uint64_t step) const { return saved_steps_.contains(step); }
 
-  /// Empty if every piece of the newest record has all its copies, sound, and the disks hold no other save.
+  /// Empty if every piece of the newest record has all its copies, sound, and the disks hold no other file.
   std::string untidiness() const;
 
   /// The pieces of the newest record's last saved step, and its chapters of history.
   std::vector<Piece> needed_pieces() const;
+  const Piece& model() const { return files_.model; }
   const std::vector<Piece>& chapters() const { return files_.chapters; }
 
   /// Whether losing this file, or without one the whole disk, leaves enough for the promises to apply.
@@ -40,6 +41,7 @@ class DiskAuditor {
 
  private:
   size_t wanted_copies() const { return std::max(scenario_.definition.copies(), 2U); }
+  bool is_damaged(const std::shared_ptr<const Bytes>& bytes, const std::string& path) const;
   bool has_sound_copy(sim::Machine& machine, const std::string& path) const;
 
   sim::World& world_;

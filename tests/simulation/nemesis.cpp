@@ -220,6 +220,13 @@ void Nemesis::make_disk_fail(Machine& machine) {
   };
 }
 
+bool Nemesis::lose_the_model() {
+  const std::string& path = cluster_.auditor.model().name;
+  if (!loses_saves_ || path.empty()) return false;
+  for (Machine* machine : cluster_.machines) damage(*machine, path, random_.chance(0.7));
+  return true;
+}
+
 /// The crash makes sure that the piece is needed.
 bool Nemesis::lose_a_piece(Machine& victim) {
   const std::vector<Piece> pieces = cluster_.auditor.needed_pieces();

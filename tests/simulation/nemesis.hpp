@@ -1,7 +1,7 @@
 // Causes faults, often several at once, each aimed at a moment of the run and undone some time later.
 //
-// It keeps within what the promises cover, and only that limits it: the last copy of what cannot be
-// recomputed is spared, and a witness's disk goes back only once the last one that did has caught up.
+// It keeps within what the promises cover, and only that limits it: the last copy of an imported
+// state is spared, and a witness's disk goes back only once the last one that did has caught up.
 #pragma once
 
 #include "cluster.hpp"
@@ -67,6 +67,7 @@ class Nemesis {
   bool damage(Machine& machine, const std::string& path, bool removes);
   void make_disk_fail(Machine& machine);
   bool lose_a_piece(Machine& victim);
+  bool lose_the_model();
 
   Cluster& cluster_;
   sim::World& world_;

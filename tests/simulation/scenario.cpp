@@ -76,6 +76,9 @@ Scenario::Scenario(uint64_t chosen_seed) : seed(chosen_seed) {
   has_forerunner = !is_large && random.chance(0.15);
   if (definition.steps() >= 100) faults *= 3;
   if (!is_large && !loses_saves && random.chance(0.4)) encores = 4;
+  if (random.chance(imports ? 0.7 : 0.2)) submitters = 2 + random.below(2);
+  if (random.chance(imports ? 0.7 : 0.2)) upload_mishaps = 1 + random.below(4);
+  abandons_upload = !is_large && random.chance(0.2);
 }
 
 std::string Scenario::describe() const {

@@ -26,8 +26,11 @@ struct Scenario {
   RunDefinition definition;
   bool has_forerunner = false;  ///< a short run that goes first, and is forgotten for this one
   bool imports = false;
-  uint64_t extra_steps = 0;  ///< by which the finished run is extended
-  size_t encores = 0;        ///< further extensions, which are timed, once the faults are long over
+  size_t submitters = 1;         ///< who give the same command at about the same time
+  size_t upload_mishaps = 0;     ///< times that one of them dies or is paused while it stores the files
+  bool abandons_upload = false;  ///< after the run, a client dies while it stores another's files
+  uint64_t extra_steps = 0;      ///< by which the finished run is extended
+  size_t encores = 0;            ///< further extensions, which are timed, once the faults are long over
   NodeOptions node_options;
   sim::Conditions conditions;
 

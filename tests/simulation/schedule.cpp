@@ -64,6 +64,10 @@ class Play {
     expect_end("for a watcher that came late", time_to_recover, &UsualPace::run);
     if (!findings_.violation.empty()) return;
 
+    if (scenario_.abandons_upload) {
+      users_.abandon_an_upload();
+      wait(2s);
+    }
     if (cluster_.world.random().chance(0.2)) nemesis_.cut_power_everywhere();
     expect_sound_disks();
     if (scenario_.encores != 0) give_encores();
@@ -179,6 +183,7 @@ Findings run_schedule(uint64_t seed, bool narrate) {
   spdlog::debug("ended after {} events", cluster.world.events());
   spdlog::set_level(spdlog::level::off);
   cluster.on_moment = nullptr;
+  cluster.on_clients_copy = nullptr;
   cluster.on_keepers_message = nullptr;
   findings.trace = cluster.world.trace();
   return findings;

@@ -1,7 +1,7 @@
 #include "truth.hpp"
 
+#include "checkpoint/piece_format.hpp"
 #include "cluster/excess_uptake.hpp"
-
 #include "cluster/record.hpp"
 #include "model/load.hpp"
 
@@ -24,6 +24,22 @@ Truth::State state_of(const Reference& reference) {
   return state;
 }
 
+/// Of unequal sizes, so that two clients who send them in different orders store different files.
+std::vector<Bytes> slabs_of(const Model& model, const Reference& reference) {
+  const Bytes whole = pack(model.world, reference.state());
+  const Box space = model.domain.box();
+  std::vector<Bytes> slabs;
+  Box slab = everywhere;
+  for (const double share : {0.1, 0.3, 0.6, std::numeric_limits<double>::infinity()}) {
+    slab.high[0] = space.low[0] + share * space.size()[0];
+    if (Bytes part = clip(model.world, unpack(model.world, whole), slab); !part.empty())
+      slabs.push_back(std::move(part));
+    slab.low[0] = slab.high[0];
+  }
+  if (slabs.empty()) slabs.push_back(whole);
+  return slabs;
+}
+
 }  // namespace
 
 Truth::Truth(const Scenario& scenario)
@@ -38,7 +54,7 @@ Truth::Truth(const Scenario& scenario)
   const uint64_t steps = scenario.definition.steps() + scenario.extra_steps + scenario.encores * encore_steps;
   for (uint64_t step = 0; step <= steps; ++step) {
     if (step > 0) reference.step();
-    if (scenario.imports && step == first_step) first_parcel = pack(model->world, reference.state());
+    if (scenario.imports && step == first_step) first_parcels = slabs_of(*model, reference);
     states.push_back(state_of(reference));
   }
 }

@@ -9,46 +9,18 @@ Users::Users(const Scenario& scenario, Cluster& cluster, const Truth& truth, Fin
       cluster_(cluster),
       truth_(truth),
       findings_(findings),
-      submitter_(cluster.world.add_client("submitter")),
       rescuer_(cluster.world.add_client("rescuer")),
       verifier_(cluster.world.add_client("verifier")),
       steering_(make_client(cluster, cluster.world.add_client("operator").process())),
-      forerunner_is_due_(scenario.has_forerunner),
-      last_step_(scenario.definition.steps() + scenario.extra_steps) {
+      last_step_(scenario.definition.steps() + scenario.extra_steps),
+      submitters_(scenario, cluster, truth, findings, [this](uint64_t run) { accepted(run); }) {
   add_watcher();
   add_watcher();
-  submit();
 }
 
 bool Users::are_satisfied() const {
   return std::ranges::all_of(watchers_, [this](const Watcher& one) { return one.done_at() == last_step_; }) &&
          history_.back() == last_step_;
-}
-
-Submission Users::submission() const {
-  Submission submission{scenario_.definition, truth_.plugin};
-  if (scenario_.imports) {
-    submission.model = truth_.model;
-    submission.next_parcel = [parcel = truth_.first_parcel]() mutable { return std::exchange(parcel, {}); };
-  }
-  if (forerunner_is_due_) {
-    submission.definition.set_seed(~scenario_.definition.seed());
-    submission.definition.set_steps(truth_.first_step + 3);
-  }
-  submission.forget_earlier_runs = !forerunner_is_due_;
-  return submission;
-}
-
-void Users::submit() {
-  make_client(cluster_, submitter_.restart()).submit(submission(), [this](const Answer<RunStatus>& answer) {
-    if (answer.refusal) {
-      findings_.expect(!answer.refusal->bad_input, "the submission was refused: {}", answer.refusal->text);
-      findings_.count("a submission is refused or given up, and repeated");
-    } else if (!std::exchange(forerunner_is_due_, false)) {
-      return accepted(answer.value.run());
-    }
-    submitter_.process().loop().after(1s, [this] { cluster_.world.after({}, [this] { submit(); }); });
-  });
 }
 
 void Users::accepted(uint64_t run) {
@@ -68,6 +40,7 @@ void Users::steer() {
     findings_.expect(answer.value.runs_size() == 1, "the cluster has {} runs", answer.value.runs_size());
     if (answer.value.runs().empty()) return;
     const RunStatus& status = answer.value.runs(0);
+    supply_model_if_asked(status);
     if (status.phase() == RUN_STOPPED) return steering_.resume(run_, 0, again);
     if (status.phase() == RUN_DONE && status.definition().steps() < last_step_) {
       findings_.count("a finished run is extended");
@@ -77,10 +50,20 @@ void Users::steer() {
   });
 }
 
+/// While any node has the model in memory, the cluster must help itself.
+void Users::supply_model_if_asked(const RunStatus& status) {
+  if (status.warning().find("halo submit") == std::string::npos || cluster_.has_loaded(run_) ||
+      cluster_.world.now() < supply_model_after_)
+    return;
+  findings_.count("the user supplies the model again");
+  supply_model_after_ = cluster_.world.now() + 30s;
+  cluster_.world.after({}, [this] { submitters_.submit_again(); });
+}
+
 void Users::restart_a_client() {
   cluster_.world.after({}, [this] {
     sim::Random& random = cluster_.world.random();
-    run_ == 0 || random.chance(0.3) ? submit() : random.pick(watchers_).restart();
+    run_ == 0 || random.chance(0.3) ? submitters_.submit_again() : random.pick(watchers_).restart();
   });
 }
 

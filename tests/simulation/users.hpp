@@ -2,7 +2,7 @@
 // nodes.
 #pragma once
 
-#include "watcher.hpp"
+#include "submitters.hpp"
 
 namespace halo::simulation {
 
@@ -18,6 +18,7 @@ class Users {
   /// Who must be told the whole history.
   void add_watcher();
   void stop_and_resume();
+  void abandon_an_upload() { submitters_.abandon_an_upload(); }
   /// Extends the finished run by `encore_steps`.
   void ask_for_encore() { last_step_ += encore_steps; }
   void drain(const sim::Machine& machine);
@@ -37,10 +38,9 @@ class Users {
     uint64_t step = 0;
   };
 
-  void submit();
-  Submission submission() const;
   void accepted(uint64_t run);
   void steer();
+  void supply_model_if_asked(const RunStatus& status);
   void try_to_verify(std::function<void()> done);
   void verify_each(Client& client, const HoldersPtr& holders, std::vector<Check> checks,
                    std::function<void()> done);
@@ -51,17 +51,17 @@ class Users {
   Findings& findings_;
   std::vector<uint64_t> history_;
   std::deque<Watcher> watchers_;
-  sim::Machine& submitter_;
   sim::Machine& rescuer_;
   sim::Machine& verifier_;
   Client& steering_;
-  bool forerunner_is_due_;
   uint64_t last_step_;
   uint64_t run_ = 0;
   bool wants_stop_ = false;
   size_t drains_ = 0;
   size_t machines_to_verify_ = 0;
   Vault::JobPtr verification_;
+  Duration supply_model_after_{};
+  Submitters submitters_;
 };
 
 }  // namespace halo::simulation

@@ -31,7 +31,10 @@ UsualPace measure_usual_pace(const Scenario& scenario, const Truth& truth, Findi
   const spdlog::level::level_enum level = spdlog::get_level();
   spdlog::set_level(spdlog::level::off);
   Findings own;
-  const UsualPace pace = play_without_faults(scenario, truth, own);
+  Scenario calm = scenario;
+  calm.submitters = 1;
+  calm.upload_mishaps = 0;
+  const UsualPace pace = play_without_faults(calm, truth, own);
   findings.expect(own.violation.empty(), "with no faults, {}", own.violation);
   spdlog::set_level(level);
   return pace;

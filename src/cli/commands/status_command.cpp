@@ -29,6 +29,7 @@ void print_run(const RunStatus& run) {
   fmt::print("Run {}: {}, seed {}, {} at step {} of {}\n", run.run(), definition.model_name(),
              definition.seed(), phase, std::max(run.step(), run.saved_step()), definition.steps());
   if (!run.reason().empty()) fmt::print("  because {}\n", run.reason());
+  if (!run.warning().empty()) fmt::print("  warning: {}\n", run.warning());
   if (!run.has_saved_step()) return fmt::print("  no step is saved yet\n");
   fmt::print("  last saved step {}: {} agents, digest {}\n", run.saved_step(), run.agents(), run.digest());
   fmt::print("  kept steps: {}\n", fmt::join(run.kept_steps(), ", "));

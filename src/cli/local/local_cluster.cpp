@@ -61,6 +61,7 @@ void LocalCluster::found() {
   for (const Seat& seat : seats_) addresses.push_back(seat.port.address());
   file_ = found_local_cluster(folder_.cluster_file(), addresses, data_folders);
   folder_.shrink_to(seats_.size());
+  folder_.restore_model();
 }
 
 void LocalCluster::start(size_t node) {

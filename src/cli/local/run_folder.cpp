@@ -161,6 +161,23 @@ void RunFolder::refuse(const Submission& wanted) const {
                   path_.string(), state));
 }
 
+void RunFolder::restore_model() const {
+  const std::optional<RunRecord> run = record();
+  if (!run || !is_there(plugin())) return;
+  const Piece blob = parse_piece(view_of(run->model()));
+  Bytes content = read_file(plugin());
+  if (content.size() > max_blob_bytes || blob_name({run->id()}, content) != blob.name) return;
+  auto [entry, file] = to_stored_plain(std::move(content), everywhere);
+  const PieceIndex index{{entry}};
+  file.append(index.serialise());
+  const auto has_it = [&, &file = file](const fs::path& folder) {
+    return is_there(folder / blob.name) && std::ranges::equal(read_file(folder / blob.name), file);
+  };
+  const std::vector<fs::path> folders = data_folders();
+  if (index.seal() != blob.seal || std::ranges::any_of(folders, has_it)) return;
+  for (const fs::path& folder : folders) replace_file(folder / blob.name, file, only_owner);
+}
+
 void RunFolder::shrink_to(size_t nodes) const {
   const std::vector<fs::path> folders = data_folders(nodes);
   for (size_t node = nodes; node < folders.size(); ++node) {

@@ -51,6 +51,10 @@ class RunFolder {
   /// Throws BadInput that says how `wanted` differs from the run that is here, if it does.
   [[noreturn]] void refuse(const Submission& wanted) const;
 
+  /// Makes the nodes' copies of the model anew from model.so, if that is the run's and none of them is sound.
+  /// No node may be running.
+  void restore_model() const;
+
   /// Moves the saved files of later nodes to the first `nodes`, and removes their folders.
   /// No node may be running, and the keepers' records must have been moved already.
   void shrink_to(size_t nodes) const;

@@ -8,6 +8,7 @@ namespace {
 constexpr size_t import_part_bytes = size_t{128} << 20;
 constexpr uint32_t most_failures = 10;
 constexpr Duration pause_after_failure = 2s;
+constexpr Duration renewal_period = 3s;
 
 }  // namespace
 
@@ -31,17 +32,48 @@ void Submitter::prepare() {
   }
   if (submission_.plugin.size() > max_blob_bytes)
     return end({Refusal{true, "the model's plug-in is too large"}});
-  wire::Request request;
-  *request.mutable_prepare()->mutable_definition() = definition;
-  request.mutable_prepare()->set_fingerprint(run_.fingerprint());
-  caller_.call(std::move(request), lifetime_.guard([this](const Answer<wire::Response>& answer) {
-    const wire::Response& response = answer.value;
-    if (answer.refusal || response.has_run_status()) return end({answer.refusal, response.run_status()});
-    if (run_.id() == 0) run_.set_id(response.run());
-    holders_ = wire::decode(response.holders());
-    redundancy_ = {response.copies(), run_.definition().share_machines()};
+  ask_for_places([this] {
+    if (!renewing_) renewing_.emplace(loop_, renewal_period, [this] { show_life(); });
     store_model();
-  }));
+  });
+}
+
+/// Ends the submission instead if it is refused, or if the cluster has this very run by now.
+void Submitter::ask_for_places(std::function<void()> next) {
+  wire::Request request;
+  request.set_run(run_.id());
+  *request.mutable_prepare()->mutable_definition() = run_.definition();
+  request.mutable_prepare()->set_fingerprint(run_.fingerprint());
+  caller_.call(std::move(request),
+               lifetime_.guard([this, next = std::move(next)](const Answer<wire::Response>& answer) {
+                 const wire::Response& response = answer.value;
+                 if (response.has_run_status() && !response.holders().empty()) return restore_model(response);
+                 if (answer.refusal || response.has_run_status())
+                   return end({answer.refusal, response.run_status()});
+                 take_places(response);
+                 next();
+               }));
+}
+
+void Submitter::take_places(const wire::Response& response) {
+  run_.set_id(response.run());
+  holders_ = wire::decode(response.holders());
+  redundancy_ = {response.copies(), run_.definition().share_machines()};
+}
+
+void Submitter::show_life() {
+  if (!std::exchange(awaits_renewal_, true)) ask_for_places([this] { awaits_renewal_ = false; });
+}
+
+/// The cluster has the run, but has lost its model.
+void Submitter::restore_model(const wire::Response& response) {
+  lifetime_.cancel();
+  renewing_.reset();
+  take_places(response);
+  job_ = vault_.store_blob({run_.id(), 0, 0}, submission_.plugin, holders_, redundancy_,
+                           [this, status = response.run_status()](const SaveResult& result) {
+                             result.failure.empty() ? end({.value = status}) : try_again(result.failure);
+                           });
 }
 
 void Submitter::store_model() {
@@ -60,8 +92,11 @@ void Submitter::store_import() {
   if (!files_.imported) files_.imported = Manifest{.id = id};
   try {
     if (parcels_.empty()) parcels_ = next_parcels();
-  } catch (const std::runtime_error& error) {
+  } catch (const BadInput& error) {
     return end({Refusal{true, error.what()}});
+  } catch (const std::runtime_error& error) {
+    // Another client may have submitted the same run meanwhile, and had the source forgotten.
+    return ask_for_places([this, text = std::string(error.what())] { end({Refusal{true, text}}); });
   }
   if (parcels_.empty()) return hand_in();
   job_ = vault_.save({id, parts_, submission_.model, parcels_, holders_, redundancy_},
@@ -89,7 +124,7 @@ std::vector<Bytes> Submitter::next_parcels() {
 /// The nodes may have changed since they were listed.
 void Submitter::try_again(const std::string& failure) {
   const std::string text = "the run's files were not stored: " + failure;
-  if (++failures_ > most_failures) return end({Refusal{false, text}});
+  if (++failures_ > most_failures) return end({Refusal{false, text + "; submit again"}});
   loop_.after(pause_after_failure, lifetime_.guard([this] { prepare(); }));
   caller_.tell_waiting(text);
 }
@@ -100,8 +135,22 @@ void Submitter::hand_in() {
   *request.mutable_submit()->mutable_run() = run_;
   request.mutable_submit()->set_forget_earlier_runs(submission_.forget_earlier_runs);
   caller_.call(std::move(request), lifetime_.guard([this](const Answer<wire::Response>& answer) {
-    end({answer.refusal, answer.value.run_status()});
+    const wire::Response& response = answer.value;
+    if (answer.refusal || response.has_run_status()) return end({answer.refusal, response.run_status()});
+    take_places(response);
+    add_copies(RunFiles::of(response.run_record()));
   }));
+}
+
+/// Some copies have been lost since they were stored. `found` lists those that are left.
+void Submitter::add_copies(RunFiles found) {
+  if (found.model.holders.empty()) files_.model = {};
+  std::vector<Piece> pieces;
+  for (const Piece* piece : found.pieces()) pieces.push_back(*piece);
+  job_ = vault_.repair(std::move(pieces), holders_, redundancy_, [this](const RepairResult& result) {
+    try_again(result.failure.empty() ? "copies of them were lost" : result.failure);
+  });
+  job_->hurry();
 }
 
 void Submitter::end(Answer<RunStatus> answer) { std::exchange(done_, {})(std::move(answer)); }

@@ -1,4 +1,5 @@
 // One submission: asks where to put the run's files, stores them, and only then hands in the run.
+// coordinator/admission.hpp has the protocol.
 #pragma once
 
 #include "cluster/client/caller.hpp"
@@ -12,11 +13,16 @@ class Submitter {
 
  private:
   void prepare();
+  void ask_for_places(std::function<void()> next);
+  void take_places(const wire::Response& response);
+  void show_life();
+  void restore_model(const wire::Response& response);
   void store_model();
   void store_import();
   std::vector<Bytes> next_parcels();
   void try_again(const std::string& failure);
   void hand_in();
+  void add_copies(RunFiles found);
   void end(Answer<RunStatus> answer);
 
   Loop& loop_;
@@ -34,6 +40,8 @@ class Submitter {
   uint32_t parts_ = 0;
   uint32_t failures_ = 0;
   Vault::JobPtr job_;
+  std::optional<Ticker> renewing_;
+  bool awaits_renewal_ = false;
   Lifetime lifetime_;
 };
 

@@ -29,6 +29,7 @@ void Coordinator::receive(const Address& from, wire::Envelope message) {
 void Coordinator::broken(const Address& peer) {
   roster_.broken(peer);
   director_.broken(peer);
+  reception_.broken(peer);
 }
 
 bool Coordinator::should_resign(const std::vector<Address>& complainants) const {

@@ -11,6 +11,7 @@
 //              Chronicle   reads the history for clients
 //              Historian   recomputes what is lost of it
 //   here       Director    takes the run from epoch to epoch
+//              Admission   lets new runs into the record
 //              Reception   answers clients
 #pragma once
 

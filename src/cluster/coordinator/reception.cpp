@@ -1,7 +1,5 @@
 #include "cluster/coordinator/reception.hpp"
 
-#include "base/checksum.hpp"
-
 namespace halo {
 namespace {
 
@@ -10,46 +8,9 @@ using wire::Response;
 
 constexpr Duration progress_period = 200ms;
 constexpr Duration time_to_prove_office = 3s;
-constexpr int most_forgotten_runs = 32;
-
-Response::Outcome say(Response& response, Response::Outcome outcome, std::string text) {
-  response.set_text(std::move(text));
-  return outcome;
-}
-
-Response::Outcome refuse_for(const RunRecord& active, Response& response) {
-  return say(response, Response::REFUSED,
-             fmt::format("the cluster is busy with run {}: wait for it, or stop it", active.id()));
-}
 
 Response::Outcome hold_out(const Historian::Prospect& prospect, Response& response) {
   return say(response, prospect.hopeless ? Response::REFUSED : Response::NOT_YET, prospect.text);
-}
-
-const RunRecord* find_same(const Record& record, uint64_t fingerprint) {
-  const auto found = std::ranges::find(record.runs(), fingerprint, &RunRecord::fingerprint);
-  return found == record.runs().end() ? nullptr : &*found;
-}
-
-/// Names the files of a run before it is submitted. It is never used again, and fits a JSON number.
-uint64_t id_for(const Record& record, uint64_t fingerprint) {
-  const uint64_t hash = checksum(view_of(fmt::format("{} {}", fingerprint, record.submissions())));
-  return (record.submissions() + 1) * 1'000'000 + hash % 1'000'000;
-}
-
-/// At best: a manifest takes more once each node's part has several pieces.
-uint64_t most_kept_saves(size_t nodes) { return max_record_bytes / (100 + 30 * nodes); }
-
-uint64_t kept_saves(const RunDefinition& run) {
-  return run.keep_steps_size() +
-         (run.keep_every() == 0 ? 0 : (run.steps() - run.first_step()) / run.keep_every());
-}
-
-void remove_run(Record& record, uint64_t id) {
-  record.mutable_runs()->erase(std::ranges::find(record.runs(), id, &RunRecord::id));
-  record.add_forgotten(id);
-  if (record.forgotten_size() > most_forgotten_runs)
-    record.mutable_forgotten()->erase(record.forgotten().begin());
 }
 
 }  // namespace
@@ -62,6 +23,7 @@ Reception::Reception(const Services& services, Registry& registry, Roster& roste
       custodian_(custodian),
       historian_(historian),
       director_(director),
+      admission_(services, registry, roster, custodian),
       chronicle_(services, custodian, std::move(changed)) {}
 
 void Reception::receive(const Address& client, Request request) {
@@ -88,6 +50,7 @@ void Reception::advance() {
     wire::send(services_.network, held.client, std::move(response));
     return true;
   });
+  admission_.advance();
 }
 
 /// A watch that goes on from an earlier answer needs no proof of office: an old record only makes it late.
@@ -104,9 +67,15 @@ Response::Outcome Reception::attempt(Held& held, Response& response) {
   if (registry_.record().version() < request.record_version()) return Response::ELSEWHERE;
   switch (request.what_case()) {
     case Request::kPrepare:
-      return prepare(request.prepare(), response);
+      if (const RunRecord* same = admission_.find_same(request.prepare().fingerprint())) {
+        admission_.ask_for_model(*same, response);
+        return tell(*same, response);
+      }
+      return admission_.prepare(held.client, request.run(), request.prepare(), response);
     case Request::kSubmit:
-      return submit(request.submit(), response);
+      if (const RunRecord* same = admission_.find_same(request.submit().run().fingerprint()))
+        return tell(*same, response);
+      return admission_.submit(held.client, request.submit(), response);
     case Request::kStatus:
       return tell_of_cluster(response);
     case Request::kDrain:
@@ -150,52 +119,6 @@ Response::Outcome Reception::attempt_on_run(Held& held, const RunRecord& run, Re
     default:
       return say(response, Response::BAD_INPUT, "the request is of a kind that this version does not know");
   }
-}
-
-Response::Outcome Reception::prepare(const Request::Prepare& request, Response& response) {
-  const Record& record = registry_.record();
-  if (const RunRecord* same = find_same(record, request.fingerprint())) return tell(*same, response);
-  if (const RunRecord* active = registry_.active_run()) return refuse_for(*active, response);
-  const size_t wanted = request.definition().wait_for_nodes();
-  if (roster_.members().size() < wanted) {
-    return say(response, Response::NOT_YET,
-               fmt::format("waiting for {} nodes, of which {} are there", wanted, roster_.members().size()));
-  }
-  if (wanted == 0 && !roster_.settled()) return Response::NOT_YET;
-  const Crew crew = choose_crew(roster_, request.definition());
-  if (!crew.lack.empty()) return say(response, Response::NOT_YET, crew.lack);
-  if (const uint64_t most = most_kept_saves(crew.nodes.size()); kept_saves(request.definition()) > most) {
-    return say(
-        response, Response::BAD_INPUT,
-        fmt::format("on these nodes at most {} saved steps can be kept: keep fewer, and archive others",
-                    most));
-  }
-  response.set_run(id_for(record, request.fingerprint()));
-  *response.mutable_holders() = wire::encode(*crew.holders);
-  response.set_copies(crew.redundancy.copies);
-  return Response::GRANTED;
-}
-
-Response::Outcome Reception::submit(const Request::Submit& request, Response& response) {
-  const uint64_t fingerprint = request.run().fingerprint();
-  if (const RunRecord* same = find_same(registry_.record(), fingerprint)) return tell(*same, response);
-  if (const RunRecord* active = registry_.active_run()) return refuse_for(*active, response);
-  if (request.run().id() != id_for(registry_.record(), fingerprint)) {
-    return say(response, Response::REFUSED, "another run was submitted meanwhile: submit again");
-  }
-  if (!registry_.idle()) return Response::NOT_YET;
-  RunRecord run = request.run();
-  RunFiles files = RunFiles::of(run);
-  for (Piece* piece : files.pieces()) custodian_.credit(*piece);
-  files.write_to(run);
-  const bool fits = registry_.grow([&](Record& record) {
-    while (request.forget_earlier_runs() && !record.runs().empty()) remove_run(record, record.runs(0).id());
-    record.set_submissions(record.submissions() + 1);
-    *record.add_runs() = run;
-  });
-  if (fits) return Response::NOT_YET;
-  return say(response, Response::REFUSED,
-             "the cluster's record has no room for the run: forget earlier runs");
 }
 
 Response::Outcome Reception::watch(const Held& held, const RunRecord& run, Response& response) {
@@ -292,6 +215,7 @@ RunStatus Reception::live_status(const RunRecord& run) {
   const CopyCount count = custodian_.count(run);
   status.set_copies(count.copies);
   status.set_machines(count.machines);
+  if (count.copies == 0) status.set_warning(custodian_.irreplaceable_loss(run));
   if (run.phase() != RUN_ACTIVE) return status;
   status.set_epoch(registry_.record().epoch());
   status.set_reason(director_.waiting());

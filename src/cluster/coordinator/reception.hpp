@@ -6,6 +6,7 @@
 
 #include <list>
 
+#include "cluster/coordinator/admission.hpp"
 #include "cluster/coordinator/director.hpp"
 #include "cluster/coordinator/history/chronicle.hpp"
 
@@ -17,6 +18,7 @@ class Reception {
             Historian& historian, Director& director, std::function<void()> changed);
 
   void receive(const Address& client, wire::Request request);
+  void broken(const Address& peer) { admission_.broken(peer); }
   /// Call it after every change, and at every tick.
   void advance();
 
@@ -33,8 +35,6 @@ class Reception {
   bool may_answer(Held& held);
   Outcome attempt(Held& held, wire::Response& response);
   Outcome attempt_on_run(Held& held, const RunRecord& run, wire::Response& response);
-  Outcome prepare(const wire::Request::Prepare& request, wire::Response& response);
-  Outcome submit(const wire::Request::Submit& request, wire::Response& response);
   Outcome watch(const Held& held, const RunRecord& run, wire::Response& response);
   Outcome resume(Held& held, const RunRecord& run, wire::Response& response);
   Outcome forget(const RunRecord& run, wire::Response& response);
@@ -52,6 +52,7 @@ class Reception {
   Custodian& custodian_;
   Historian& historian_;
   Director& director_;
+  Admission admission_;
   Chronicle chronicle_;
   std::list<Held> held_;
 };

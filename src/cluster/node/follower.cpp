@@ -1,5 +1,7 @@
 #include "cluster/node/follower.hpp"
 
+#include "cluster/run_ids.hpp"
+
 namespace halo {
 namespace {
 
@@ -9,7 +11,7 @@ constexpr Duration scan_period = 10s;
 
 KeepOrder decode(const wire::Housekeeping::Keep& keep) {
   KeepOrder order{.moment = wire::decode(keep.moment()), .blobs = {keep.blobs().begin(), keep.blobs().end()}};
-  for (const wire::SaveId& save : keep.saves()) order.saves.push_back(wire::decode(save));
+  for (const wire::SaveId& save : keep.saves()) order.saves.insert(wire::decode(save));
   return order;
 }
 
@@ -57,6 +59,7 @@ void Follower::tick() {
   const bool hangs = services_.vault.disk_hangs();
   if (std::exchange(disk_hung_, hangs) != hangs)
     services_.log("{}", hangs ? "its disk hangs, so its copies are made elsewhere" : "its disk works again");
+  model_replica_.tick();
   if (!in_touch()) hooks_.unheard();
   if (!tie_) return;
   const Duration interval = tie_->heard ? heartbeat_interval(tie_->nodes) : 2 * tick_period;
@@ -99,9 +102,10 @@ void Follower::beat() {
 
 void Follower::tidy(const wire::Housekeeping& housekeeping) {
   tie_->housekeeping = housekeeping.version();
+  model_replica_.note(housekeeping.run_ids());
   if (services_.vault.disk_hangs()) return;  // Orders would pile up, and they are repeated anyway.
   for (const auto& keep : housekeeping.keep()) services_.vault.keep_only(decode(keep), [] {});
-  for (const uint64_t run : housekeeping.forget()) services_.vault.forget(run, [] {});
+  services_.vault.forget(std::bind_front(is_retired, housekeeping.run_ids()), [] {});
 }
 
 }  // namespace halo

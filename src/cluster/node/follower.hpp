@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 
+#include "cluster/node/model_replica.hpp"
 #include "cluster/services.hpp"
 #include "cluster/timing.hpp"
 #include "cluster/wire.hpp"
@@ -61,6 +62,7 @@ class Follower {
   std::vector<Piece> held_;  ///< what it was made from
   bool disk_hung_ = false;
   bool scanned_ = false;
+  ModelReplica model_replica_{services_};
 
   Ticker ticker_;
   Lifetime lifetime_;

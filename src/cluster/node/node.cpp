@@ -58,6 +58,7 @@ class Node::Parts {
 
   std::atomic<bool> crashed = false;
   bool is_coordinator() const { return coordinator_ != nullptr; }
+  uint64_t loaded_run() const { return models_.run(); }
 
  private:
   void listen(Lane lane, void (Parts::*receive)(const Address&, Bytes)) {
@@ -223,5 +224,7 @@ Node::~Node() = default;
 void Node::note_crash() noexcept { parts_->crashed = true; }
 
 bool Node::is_coordinator() const { return parts_->is_coordinator(); }
+
+uint64_t Node::loaded_run() const { return parts_->loaded_run(); }
 
 }  // namespace halo

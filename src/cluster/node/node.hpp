@@ -43,6 +43,8 @@ class Node {
   void note_crash() noexcept;
 
   bool is_coordinator() const;
+  /// The run whose model is in memory, or 0.
+  uint64_t loaded_run() const;
 
  private:
   class Parts;

@@ -172,6 +172,17 @@ void RealDisk::replace(const std::string& path, Bytes bytes, Done done) {
       std::move(done));
 }
 
+void RealDisk::rename(const std::string& from, const std::string& to, Done done) {
+  state_->run(
+      [&disk = *state_, from, to] {
+        fs::create_directories(disk.locate(to).parent_path());
+        fs::rename(disk.locate(from), disk.locate(to));
+        disk.spoilt.erase(to);
+        disk.sync_folders_above(to);
+      },
+      std::move(done));
+}
+
 void RealDisk::read(const std::string& path, uint64_t offset, uint64_t count,
                     std::function<void(std::error_code, Bytes)> done) {
   state_->fetch<Bytes>([=, &disk = *state_] { return read_at(disk.locate(path), offset, count); },

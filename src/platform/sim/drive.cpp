@@ -56,6 +56,14 @@ std::error_code Drive::replace(const std::string& path, Bytes bytes) {
   return {};
 }
 
+std::error_code Drive::rename(const std::string& from, const std::string& to) {
+  auto moved = files_.extract(from);
+  if (moved.empty()) return make_error_code(std::errc::no_such_file_or_directory);
+  remove(to);
+  files_[to] = std::move(moved.mapped());
+  return {};
+}
+
 void Drive::spoil(const std::string& path) {
   const auto found = files_.find(path);
   if (found != files_.end()) found->second.write_failed = true;

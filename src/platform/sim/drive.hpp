@@ -20,6 +20,7 @@ class Drive {
   std::error_code write(const std::string& path, uint64_t offset, std::shared_ptr<const Bytes> bytes);
   std::error_code sync(const std::string& path);
   std::error_code replace(const std::string& path, Bytes bytes);
+  std::error_code rename(const std::string& from, const std::string& to);
   /// A write or sync has failed, so that no later sync of the file can succeed.
   void spoil(const std::string& path);
   void remove(const std::string& path);

@@ -21,6 +21,11 @@ void SimDisk::replace(const std::string& path, Bytes bytes, Done done) {
       path, bytes.size(), [this, path, bytes] { return drive_.replace(path, bytes); }, std::move(done));
 }
 
+void SimDisk::rename(const std::string& from, const std::string& to, Done done) {
+  enqueue_change(
+      from, 0, [this, from, to] { return drive_.rename(from, to); }, std::move(done));
+}
+
 void SimDisk::read(const std::string& path, uint64_t offset, uint64_t count,
                    std::function<void(std::error_code, Bytes)> done) {
   enqueue(0, [=, this, done = std::move(done)] {

@@ -20,6 +20,7 @@ class SimDisk final : public Disk {
              Done done) override;
   void sync(const std::string& path, Done done) override;
   void replace(const std::string& path, Bytes bytes, Done done) override;
+  void rename(const std::string& from, const std::string& to, Done done) override;
   void read(const std::string& path, uint64_t offset, uint64_t count,
             std::function<void(std::error_code, Bytes)> done) override;
   void list(const std::string& folder,

@@ -146,6 +146,42 @@ TEST(VaultFault, AnotherNodeAtAHoldersAddressIsNotTakenForIt) {
   EXPECT_THAT(vaults.save(0).failure, HasSubstr("another node"));
 }
 
+TEST(VaultFault, AConfirmedFileNeverChanges) {
+  for (Duration head_start = 0ms; head_start < 300ms; head_start += 9ms) {
+    SCOPED_TRACE(head_start.count());
+    Vaults vaults(2);
+    SaveOrder one = vaults.save_order(0, {Vaults::run, 0, 0}), other = one;
+    std::ranges::reverse(other.parcels);
+    std::vector<SaveResult> results;
+    const auto note = [&](SaveResult result) { results.push_back(std::move(result)); };
+    const Vault::JobPtr first = vaults.client().save(one, note);
+    vaults.world.run_for(head_start);
+    const Vault::JobPtr second = vaults[1].save(other, note);
+    vaults.world.run_for(1min);
+    for (const size_t node : {0, 1}) vaults.machine(node).restart();
+    vaults.world.run_for(1s);
+
+    ASSERT_EQ(results.size(), 2);
+    EXPECT_TRUE(!results[0].failure.empty() || !results[1].failure.empty());
+    EXPECT_TRUE(head_start < 250ms || results[0].failure.empty());
+    for (const SaveResult& result : results) {
+      EXPECT_EQ(vaults.restore(vaults[0], result.part.pieces).digest, result.part.digest);
+      for (const CopyFault& fault : vaults.verify(result.part.pieces).faults) ADD_FAILURE() << fault.text();
+    }
+  }
+}
+
+TEST(VaultFault, WhatADeadSenderLeftIsDeleted) {
+  Vaults vaults(2);
+  const Vault::JobPtr job = vaults[0].save(vaults.save_order(0, {Vaults::run, 1, 1}), [](const auto&) {});
+  sim::Drive& drive = vaults.machine(1).drive();
+  ASSERT_TRUE(vaults.world.run_until([&] { return !drive.list("incoming").empty(); }, 1min));
+  vaults.machine(0).pause();
+  vaults.world.run_for(10min);
+  vaults.inventory(1);
+  EXPECT_TRUE(drive.list("incoming").empty());
+}
+
 void cause_a_fault(Vaults& vaults, std::mt19937_64& random) {
   sim::Machine& victim = vaults.machine(1 + random() % (vaults.size() - 1));
   const Duration lasting = 1ms * (1 << random() % 16);

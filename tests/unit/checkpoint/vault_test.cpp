@@ -175,7 +175,7 @@ TEST(Vault, ALateOrderToDeleteSparesAllThatCameAfterIt) {
   vaults.world.run_for(1s);
   EXPECT_EQ(held(), spared);
 
-  vaults[1].forget(run, [] {});
+  vaults[1].forget([&](uint64_t other) { return other == run; }, [] {});
   vaults.world.run_for(1s);
   EXPECT_EQ(held(), (std::set<SaveId>{{8, 1, 1}}));
 }

@@ -53,9 +53,11 @@ class Vaults {
   sim::Machine& machine(const std::string& name) { return *world.find(name + ":1"); }
   HoldersPtr listed() const { return std::make_shared<const Holders>(holders); }
 
-  /// Parcels of mixed sizes, of which every other one compresses.
+  /// Parcels of mixed sizes, of which every other one compresses. They are made once, since the padding in
+  /// their records would differ each time.
   std::vector<Bytes> parcels(size_t node) const {
-    std::vector<Bytes> parcels;
+    std::vector<Bytes>& parcels = parcels_[node];
+    if (!parcels.empty()) return parcels;
     for (size_t index = node * parcels_per_node; index < (node + 1) * parcels_per_node; ++index) {
       const Box box = sample::slab(model->domain.box(), index, size() * parcels_per_node);
       parcels.push_back(sample::parcel(model->world, box, index % 6 < 2 ? 90 : 6, index));
@@ -147,6 +149,7 @@ class Vaults {
  private:
   std::vector<Vault*> vaults_;
   Vault* client_ = nullptr;
+  mutable std::map<size_t, std::vector<Bytes>> parcels_;
 };
 
 }  // namespace halo

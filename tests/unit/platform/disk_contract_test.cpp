@@ -94,6 +94,18 @@ TYPED_TEST(DiskContract, ListsReplacesAndRemovesInTheOrderGiven) {
   EXPECT_EQ(this->list(""), "ab=3 ");
 }
 
+TYPED_TEST(DiskContract, RenamesIntoANewFolderOrOverAFile) {
+  const auto rename = [this](const char* from, const char* to) {
+    return this->change([&](auto done) { this->disk.rename(from, to, done); });
+  };
+  this->disk.replace("a", bytes_of("long"), [](auto) {});
+  this->disk.replace("b", bytes_of("s"), [](auto) {});
+  EXPECT_FALSE(rename("a", "new/folder/c"));
+  EXPECT_FALSE(rename("b", "new/folder/c"));
+  EXPECT_EQ(rename("b", "new/folder/c"), std::errc::no_such_file_or_directory);
+  EXPECT_EQ(this->list(""), "new/folder/c=1 ");
+}
+
 using RealDiskTest = DiskContract<FolderDisk>;
 
 TEST_F(RealDiskTest, StaysInsideItsFolder) {

@@ -176,7 +176,8 @@ bool Launcher::has_model(const RunRecord& run, Verdict& verdict) {
   if (fetching_model_ || !verdict.fatal.empty()) return false;
   Piece blob = parse_piece(view_of(run.model()));
   if (!custodian_.locate(blob)) {
-    verdict.waiting = "waiting for the machines that hold the model";
+    verdict.waiting =
+        "waiting for the machines that hold the model, or for the run's `halo submit` to be repeated";
     return false;
   }
   fetching_model_ =

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "cluster/run_ids.hpp"
+
 namespace halo {
 namespace {
 
@@ -106,9 +108,22 @@ bool Custodian::can_spare(const std::string& node) {
 bool Custodian::insist_on_blobs(const RunRecord& run) {
   RunFiles files = RunFiles::of(run);
   const Redundancy wanted = redundancy_of(run.definition(), room().copies);
+  // A chapter with no copy is recomputed. The model is stored again by the nodes, which have it loaded.
   const auto lacking = [&](Piece& blob) { return locate(blob) && !count(blob).meets(wanted); };
-  urgent_ = lacking(files.model) || std::ranges::any_of(files.chapters, lacking);
+  urgent_ = !locate(files.model) || lacking(files.model) || std::ranges::any_of(files.chapters, lacking);
   return !urgent_;
+}
+
+std::string Custodian::irreplaceable_loss(const RunRecord& run) {
+  if (!roster_.settled()) return "";
+  RunFiles files = RunFiles::of(run);
+  if (!locate(files.model)) {
+    return "no machine that is here has the run's model, without which it cannot be restored or read: bring "
+           "one back, or repeat the run's `halo submit`";
+  }
+  if (!files.imported || locate(*files.imported)) return "";
+  return "part of the imported state is on no machine that is here, so nothing can be recomputed from it: if "
+         "the run has no saved step either, bring a machine back, or forget the run and submit it anew";
 }
 
 void Custodian::credit(Piece& piece) {
@@ -216,7 +231,7 @@ void Custodian::keep_house() {
   if (!changed && !unpinned && now < next_tidying_) return;
   next_tidying_ = now + tidying_period;
   wire::Housekeeping housekeeping;
-  *housekeeping.mutable_forget() = record.forgotten();
+  *housekeeping.mutable_run_ids() = run_ids_of(record);
   for (const RunRecord& run : record.runs()) {
     if (record.epoch() == 0) break;
     const RunFiles files = RunFiles::of(run);

@@ -31,6 +31,8 @@ class Custodian {
   /// Whether the model and the history have as many copies as a saved step.
   /// If not, they are copied without the usual delay.
   bool insist_on_blobs(const RunRecord& run);
+  /// Words for the operator if no member has the run's model, or some piece of its imported state.
+  std::string irreplaceable_loss(const RunRecord& run);
 
   /// Believes for a moment in copies that have just been synced, until the inventories show them.
   /// Then takes their holders off the pieces, as the record wants them.

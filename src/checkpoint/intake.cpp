@@ -1,0 +1,144 @@
+#include "checkpoint/intake.hpp"
+
+#include <fmt/format.h>
+
+#include "checkpoint/shelf.hpp"
+
+namespace halo {
+namespace {
+
+using vault_wire::Reply;
+
+/// Far longer than a sender waits for the slowest of its holders.
+constexpr Duration longest_silence = std::chrono::minutes(5);
+
+std::string temporary_path(std::string name, uint64_t serial) {
+  std::ranges::replace(name, '/', '+');
+  return fmt::format("{}/{}.{}", incoming_folder, name, serial);
+}
+
+Reply refusal(const std::string& reason) { return reply_of(Reply::REFUSED, reason); }
+
+Reply refusal(std::error_code error) { return refusal("cannot write to its disk: " + error.message()); }
+
+constexpr const char* name_in_use = "has another piece of that name";
+
+}  // namespace
+
+std::string final_path(std::string_view path) {
+  if (!path.starts_with(std::string(incoming_folder) + '/')) return std::string(path);
+  path.remove_prefix(incoming_folder.size() + 1);
+  std::string name(path.substr(0, path.rfind('.')));
+  std::ranges::replace(name, '+', '/');
+  return name;
+}
+
+Intake::Intake(Calls& calls, Disk& disk, Shelf& shelf) : calls_(calls), disk_(disk), shelf_(shelf) {
+  disk_.remove(std::string(incoming_folder), [](std::error_code) {});
+}
+
+void Intake::write(const Address& from, const std::string& name, const vault_wire::Write& write,
+                   Bytes payload, Calls::Answer answer) {
+  const Key key{name, from};
+  if (write.offset() == 0) {
+    if (const auto earlier = arrivals_.find(key); earlier != arrivals_.end()) cancel(earlier);
+    const bool is_repeat = shelf_.holds(name);
+    const uint64_t room = disk_.free_bytes() - std::min(disk_.free_bytes(), calls_.settings().reserve_bytes);
+    if (!is_repeat && room < write.expected_bytes()) return answer(refusal("has no room on its disk"), {});
+    ++serials_;
+    arrivals_[key] = {serials_, is_repeat ? "" : temporary_path(name, serials_)};
+  }
+  const auto found = arrivals_.find(key);
+  if (found == arrivals_.end() || found->second.next_offset != write.offset()) {
+    return answer(refusal("has missed a part of the piece"), {});
+  }
+  Arrival& arrival = found->second;
+  arrival.next_offset += payload.size();
+  arrival.heard = calls_.loop().now();
+  if (write.last()) return complete(key, write.offset(), std::move(payload), answer);
+  if (arrival.temporary.empty()) return answer(reply_of(Reply::DONE), {});
+  disk_.write(arrival.temporary, write.offset(), std::make_shared<const Bytes>(std::move(payload)),
+              unless_failed(key, answer, [answer] { answer(reply_of(Reply::DONE), {}); }));
+}
+
+void Intake::complete(const Key& key, uint64_t offset, Bytes tail, const Calls::Answer& answer) {
+  const auto arrival = arrivals_.find(key);
+  Piece piece;
+  try {
+    piece = shelf_.describe(key.first, PieceIndex::parse(tail));
+    if (piece.bytes != offset + tail.size()) throw Corrupt("the index is another piece's");
+  } catch (const Corrupt& error) {
+    cancel(arrival);
+    return answer(refusal(error.what()), {});
+  }
+  const std::string temporary = arrival->second.temporary;
+  if (temporary.empty()) {
+    arrivals_.erase(arrival);
+    return shelf_.examine(piece.name, [piece, answer](Reply::Status status, const Piece& held) {
+      if (status != Reply::DONE) return answer(refusal("has just lost its copy"), {});
+      answer(held == piece ? reply_of(Reply::DONE) : refusal(name_in_use), {});
+    });
+  }
+  disk_.write(temporary, offset, std::make_shared<const Bytes>(std::move(tail)),
+              unless_failed(key, answer, [=, this] {
+                disk_.sync(temporary, unless_failed(key, answer, [=, this] {
+                             arrivals_.erase(key);
+                             publish(temporary, piece, answer);
+                           }));
+              }));
+}
+
+/// A file that has the name already is replaced only if it is damaged, or was never counted as a copy.
+void Intake::publish(const std::string& temporary, const Piece& piece, const Calls::Answer& answer) {
+  const auto discard = [=, this](Reply reply) {
+    disk_.remove(temporary, [](std::error_code) {});
+    answer(std::move(reply), {});
+  };
+  if (!publishing_.insert(piece.name).second)
+    return discard(refusal("is taking the piece from another node"));
+  const auto renamed = shelf_.from_disk([=, this](std::error_code error) {
+    publishing_.erase(piece.name);
+    if (error) return discard(refusal(error));
+    shelf_.add(piece);
+    answer(reply_of(Reply::DONE), {});
+  });
+  shelf_.examine(piece.name, [=, this](Reply::Status status, const Piece& held) {
+    const bool is_other = status == Reply::DONE && held != piece;
+    if (status != Reply::REFUSED && !is_other && !shelf_.holds(piece.name))
+      return disk_.rename(temporary, piece.name, renamed);
+    publishing_.erase(piece.name);
+    if (status != Reply::DONE) return discard(refusal("cannot read its disk"));
+    discard(is_other ? refusal(name_in_use) : reply_of(Reply::DONE));
+  });
+}
+
+Disk::Done Intake::unless_failed(const Key& key, Calls::Answer answer, std::function<void()> next) {
+  return shelf_.from_disk([this, key, serial = arrivals_.at(key).serial, answer = std::move(answer),
+                           next = std::move(next)](std::error_code error) {
+    const auto arrival = arrivals_.find(key);
+    if (arrival == arrivals_.end() || arrival->second.serial != serial) {
+      return answer(refusal("has given the piece up"), {});
+    }
+    if (!error) return next();
+    cancel(arrival);
+    answer(refusal(error), {});
+  });
+}
+
+Intake::Arrivals::iterator Intake::cancel(Arrivals::iterator arrival) {
+  if (!arrival->second.temporary.empty()) disk_.remove(arrival->second.temporary, [](std::error_code) {});
+  return arrivals_.erase(arrival);
+}
+
+void Intake::cancel_if(const std::function<bool(const std::string&)>& unwanted) {
+  for (auto arrival = arrivals_.begin(); arrival != arrivals_.end();)
+    arrival = unwanted(arrival->first.first) ? cancel(arrival) : std::next(arrival);
+}
+
+void Intake::cancel_stale() {
+  const Duration limit = calls_.loop().now() - longest_silence;
+  for (auto arrival = arrivals_.begin(); arrival != arrivals_.end();)
+    arrival = arrival->second.heard < limit ? cancel(arrival) : std::next(arrival);
+}
+
+}  // namespace halo

@@ -1,0 +1,60 @@
+// Takes pieces in from the network, and puts them on one node's disk.
+//
+// Each upload is written to a temporary file of its own. Only when that is whole and synced is it renamed
+// into the vault. So a file in the vault is never written to, whatever other senders do, and a failed upload
+// costs nothing that was there before. An upload that brings other bytes for a name in use is refused.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "checkpoint/calls.hpp"
+
+namespace halo {
+
+class Shelf;
+
+/// The folder of the temporary files, inside a node's data folder.
+inline constexpr std::string_view incoming_folder = "incoming";
+
+/// The name that a temporary file is to get. Any other path is returned as it is.
+std::string final_path(std::string_view path);
+
+class Intake {
+ public:
+  /// Deletes the temporary files of an earlier process.
+  Intake(Calls& calls, Disk& disk, Shelf& shelf);
+
+  void write(const Address& from, const std::string& name, const vault_wire::Write& write, Bytes payload,
+             Calls::Answer answer);
+
+  /// Ends the uploads of the pieces whose names are `unwanted`, and deletes what has come of them.
+  void cancel_if(const std::function<bool(const std::string& name)>& unwanted);
+  /// The same for uploads whose senders have long been silent.
+  void cancel_stale();
+
+ private:
+  /// A piece that one sender is writing. It is forgotten at any failure, which fails the rest.
+  struct Arrival {
+    uint64_t serial = 0;
+    std::string temporary;  ///< empty if the piece is here already, and is only to be compared
+    uint64_t next_offset = 0;
+    Duration heard{};
+  };
+  using Key = std::pair<std::string, Address>;
+  using Arrivals = std::map<Key, Arrival>;
+
+  void complete(const Key& key, uint64_t offset, Bytes tail, const Calls::Answer& answer);
+  void publish(const std::string& temporary, const Piece& piece, const Calls::Answer& answer);
+  Disk::Done unless_failed(const Key& key, Calls::Answer answer, std::function<void()> next);
+  Arrivals::iterator cancel(Arrivals::iterator arrival);
+
+  Calls& calls_;
+  Disk& disk_;
+  Shelf& shelf_;
+  Arrivals arrivals_;
+  uint64_t serials_ = 0;
+  std::set<std::string> publishing_;  ///< names that are being given to a temporary file
+};
+
+}  // namespace halo

@@ -1,0 +1,175 @@
+#include "cluster/coordinator/admission.hpp"
+
+#include "base/checksum.hpp"
+#include "cluster/coordinator/epochs/launch.hpp"
+#include "cluster/run_ids.hpp"
+
+namespace halo {
+namespace {
+
+using wire::Request;
+using wire::Response;
+
+constexpr int most_forgotten_runs = 32;
+/// A client says nothing while it reads its input, or is paused.
+constexpr Duration longest_silence_of_client = 5min;
+constexpr Duration time_to_connect_again = 15s;
+
+/// At best: a manifest takes more once each node's part has several pieces.
+uint64_t most_kept_saves(size_t nodes) { return max_record_bytes / (100 + 30 * nodes); }
+
+uint64_t kept_saves(const RunDefinition& run) {
+  return run.keep_steps_size() +
+         (run.keep_every() == 0 ? 0 : (run.steps() - run.first_step()) / run.keep_every());
+}
+
+Response::Outcome refuse_retired(Response& response) {
+  return say(response, Response::REFUSED,
+             "another run was submitted meanwhile, or this client was out of touch for too long, and the "
+             "files that it had stored are deleted: submit again");
+}
+
+Response::Outcome offer_places(const Crew& crew, uint64_t run, Response& response) {
+  response.set_run(run);
+  *response.mutable_holders() = wire::encode(*crew.holders);
+  response.set_copies(crew.redundancy.copies);
+  return Response::GRANTED;
+}
+
+}  // namespace
+
+Response::Outcome say(Response& response, Response::Outcome outcome, std::string text) {
+  response.set_text(std::move(text));
+  return outcome;
+}
+
+Response::Outcome refuse_for(const RunRecord& active, Response& response) {
+  return say(response, Response::REFUSED,
+             fmt::format("the cluster is busy with run {}: wait for it, or stop it", active.id()));
+}
+
+void remove_run(Record& record, uint64_t id) {
+  record.mutable_runs()->erase(std::ranges::find(record.runs(), id, &RunRecord::id));
+  record.add_forgotten(id);
+  if (record.forgotten_size() > most_forgotten_runs)
+    record.mutable_forgotten()->erase(record.forgotten().begin());
+}
+
+Admission::Admission(const Services& services, Registry& registry, Roster& roster, Custodian& custodian)
+    : services_(services), registry_(registry), roster_(roster), custodian_(custodian) {}
+
+const RunRecord* Admission::find_same(uint64_t fingerprint) const {
+  const auto& runs = registry_.record().runs();
+  const auto found = std::ranges::find(runs, fingerprint, &RunRecord::fingerprint);
+  return found == runs.end() ? nullptr : &*found;
+}
+
+void Admission::ask_for_model(const RunRecord& run, Response& response) {
+  Piece model = parse_piece(view_of(run.model()));
+  if (custodian_.locate(model)) return;
+  const Crew crew = choose_crew(roster_, run.definition());
+  if (crew.lack.empty()) offer_places(crew, run.id(), response);
+}
+
+Response::Outcome Admission::prepare(const Address& client, uint64_t id, const Request::Prepare& request,
+                                     Response& response) {
+  if (const RunRecord* active = registry_.active_run()) return refuse_for(*active, response);
+  if (id != 0 && !renew(client, id)) return refuse_retired(response);
+  const size_t wanted = request.definition().wait_for_nodes();
+  if (roster_.members().size() < wanted) {
+    return say(response, Response::NOT_YET,
+               fmt::format("waiting for {} nodes, of which {} are there", wanted, roster_.members().size()));
+  }
+  if (wanted == 0 && !roster_.settled()) return Response::NOT_YET;
+  const Crew crew = choose_crew(roster_, request.definition());
+  if (!crew.lack.empty()) return say(response, Response::NOT_YET, crew.lack);
+  if (const uint64_t most = most_kept_saves(crew.nodes.size()); kept_saves(request.definition()) > most) {
+    return say(
+        response, Response::BAD_INPUT,
+        fmt::format("on these nodes at most {} saved steps can be kept: keep fewer, and archive others",
+                    most));
+  }
+  const std::optional<uint64_t> own_id = id != 0 ? id : reserve(client, request.fingerprint());
+  return own_id ? offer_places(crew, *own_id, response) : Response::NOT_YET;
+}
+
+/// An id is told once, when it is secured. If that answer is lost, the client gets another id.
+std::optional<uint64_t> Admission::reserve(const Address& client, uint64_t fingerprint) {
+  for (auto& [id, upload] : uploads_) {
+    if (!upload.untold || upload.client != client || !renew(client, id)) continue;
+    upload.untold = false;
+    return id;
+  }
+  if (!registry_.idle()) return std::nullopt;
+  std::string incarnations;
+  for (const auto& [name, member] : roster_.members())
+    incarnations += std::to_string(member.latest.incarnation());
+  const auto id = std::make_shared<uint64_t>();
+  registry_.change(
+      [&](Record& record) { *id = reserve_run_id(record, fingerprint, checksum(view_of(incarnations))); },
+      [this, id, client] {
+        uploads_[*id] = {.client = client, .heard = services_.loop.now(), .untold = true};
+      });
+  return std::nullopt;
+}
+
+Admission::Upload* Admission::renew(const Address& client, uint64_t id) {
+  if (std::ranges::count(registry_.record().uploads(), id) == 0) return nullptr;
+  Upload& upload = uploads_[id];
+  upload.client = client;
+  upload.heard = services_.loop.now();
+  upload.hung_up = false;
+  return &upload;
+}
+
+Response::Outcome Admission::submit(const Address& client, const Request::Submit& request,
+                                    Response& response) {
+  if (const RunRecord* active = registry_.active_run()) return refuse_for(*active, response);
+  RunRecord run = request.run();
+  Upload* upload = renew(client, run.id());
+  if (!upload) return refuse_retired(response);
+  if (!std::exchange(upload->roll_called, true)) roster_.call_roll();
+  if (!roster_.roll_answered() || !registry_.idle()) return Response::NOT_YET;
+  const Crew crew = choose_crew(roster_, run.definition());
+  if (!crew.lack.empty()) return say(response, Response::NOT_YET, crew.lack);
+
+  RunFiles files = custodian_.files_of(run);
+  std::vector<Piece> pieces;
+  for (const Piece* piece : files.pieces()) pieces.push_back(*piece);
+  if (!count_copies(pieces, *crew.holders).meets(crew.redundancy)) {
+    if (!roster_.settled()) return Response::NOT_YET;
+    upload->roll_called = false;
+    files.write_to(*response.mutable_run_record() = run);
+    return offer_places(crew, run.id(), response);
+  }
+  for (Piece* piece : files.pieces()) piece->holders.clear();
+  files.write_to(run);
+  const bool fits = registry_.grow([&](Record& record) {
+    while (request.forget_earlier_runs() && !record.runs().empty()) remove_run(record, record.runs(0).id());
+    record.clear_uploads();
+    *record.add_runs() = run;
+  });
+  if (fits) return Response::NOT_YET;
+  return say(response, Response::REFUSED,
+             "the cluster's record has no room for the run: forget earlier runs");
+}
+
+void Admission::broken(const Address& peer) {
+  for (auto& [id, upload] : uploads_) upload.hung_up |= upload.client == peer;
+}
+
+void Admission::advance() {
+  if (!registry_.idle()) return;
+  const Duration now = services_.loop.now();
+  const auto& listed = registry_.record().uploads();
+  std::erase_if(uploads_, [&](const auto& entry) { return std::ranges::count(listed, entry.first) == 0; });
+  for (const uint64_t id : listed) {
+    const Upload& upload = uploads_.try_emplace(id, Upload{.heard = now}).first->second;
+    if (now - upload.heard < (upload.hung_up ? time_to_connect_again : longest_silence_of_client)) continue;
+    services_.log("the client that was storing the files of run {} has gone, so they are deleted", id);
+    return registry_.change(
+        [&](Record& record) { record.mutable_uploads()->erase(std::ranges::find(record.uploads(), id)); });
+  }
+}
+
+}  // namespace halo

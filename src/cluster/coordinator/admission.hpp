@@ -1,0 +1,64 @@
+// Admits new runs.
+//
+// 1. A client *prepares*. The record gives it a run id that no other client has, and lists that as an upload.
+// 2. The client stores the model and any imported state under that id. It prepares again every few seconds,
+//    to show that it is alive. The upload of a client that has gone is taken off the record, which retires
+//    the id, so that the nodes delete its files.
+// 3. The client *submits*. The run enters the record only if the nodes, asked anew, list enough copies of
+//    every file. Otherwise the client is told which copies there are, and makes more.
+#pragma once
+
+#include <map>
+
+#include "cluster/coordinator/facts/custodian.hpp"
+
+namespace halo {
+
+/// Sets the response's text, and returns `outcome`.
+wire::Response::Outcome say(wire::Response& response, wire::Response::Outcome outcome, std::string text);
+wire::Response::Outcome refuse_for(const RunRecord& active, wire::Response& response);
+
+/// An edit of the record.
+void remove_run(Record& record, uint64_t id);
+
+class Admission {
+ public:
+  using Outcome = wire::Response::Outcome;
+
+  Admission(const Services& services, Registry& registry, Roster& roster, Custodian& custodian);
+
+  /// The run that the record has with this fingerprint, or null. If there is one, that is the answer.
+  const RunRecord* find_same(uint64_t fingerprint) const;
+  /// If the run's model has too few copies, tells the client where to store it again.
+  void ask_for_model(const RunRecord& run, wire::Response& response);
+
+  /// `id` is 0 until the client has been given one.
+  Outcome prepare(const Address& client, uint64_t id, const wire::Request::Prepare& request,
+                  wire::Response& response);
+  Outcome submit(const Address& client, const wire::Request::Submit& request, wire::Response& response);
+
+  void broken(const Address& peer);
+  /// Gives up the uploads whose clients have gone.
+  void advance();
+
+ private:
+  struct Upload {
+    Address client;
+    Duration heard{};
+    bool hung_up = false;
+    bool untold = false;  ///< this coordinator reserved the id, and has not yet told the client
+    bool roll_called = false;
+  };
+
+  /// Null if the record does not list the upload.
+  Upload* renew(const Address& client, uint64_t id);
+  std::optional<uint64_t> reserve(const Address& client, uint64_t fingerprint);
+
+  const Services& services_;
+  Registry& registry_;
+  Roster& roster_;
+  Custodian& custodian_;
+  std::map<uint64_t, Upload> uploads_;  ///< by run id
+};
+
+}  // namespace halo

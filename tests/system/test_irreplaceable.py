@@ -1,0 +1,151 @@
+"""What cannot be recomputed: an imported first state, and the model."""
+
+import hashlib
+import signal
+
+import pytest
+
+from cluster import ENDLESS, JUMPERS
+from harness import Scenario, halo, reference, run, wait_until
+
+LARGE = Scenario("spheres", 1, "side=72")  # 96 MB, which an import stores as two pieces
+
+
+def start(nodes):
+    for node in nodes:
+        node.start()
+
+
+def stored_files(cluster):
+    """All that the nodes have of runs, whether whole or still arriving."""
+    folders = [node.data / name for node in cluster.nodes for name in ("vault", "incoming")]
+    return {file for folder in folders for file in folder.rglob("*.*")}
+
+
+def submitted_files(cluster, run_number):
+    return [file for node in cluster.nodes for file in node.data.glob(f"vault/{run_number:016x}/[01]-0-*")]
+
+
+def checksums(files):
+    return {file: hashlib.sha256(file.read_bytes()).hexdigest() for file in files}
+
+
+def with_a_finished_run(cluster):
+    start(cluster.nodes)
+    cluster.submit(LARGE, "--watch")
+    return cluster
+
+
+def begin_import(cluster, words):
+    """Returns the client, paused, once some of its state has reached a disk."""
+    before = stored_files(cluster)
+    client = cluster.command(*words)
+    wait_until(lambda: any(".piece" in file.name for file in stored_files(cluster) - before), "the import")
+    client.popen.send_signal(signal.SIGSTOP)
+    return client
+
+
+def test_a_confirmed_import_is_not_changed_by_a_second_client_with_the_same_command(make_cluster):
+    cluster = with_a_finished_run(make_cluster(3))
+    words = ["submit", "--from", cluster.file, "--steps", ENDLESS, "--save-every", 0, "--json"]
+    with begin_import(cluster, words) as slow:
+        (accepted,) = cluster.ask(*words).events("submitted")
+        confirmed = checksums(submitted_files(cluster, accepted["run"]))
+        slow.popen.send_signal(signal.SIGCONT)
+        assert slow.finish().events("submitted")[0]["run"] == accepted["run"]
+    assert checksums(confirmed) == confirmed
+
+    cluster.cut_all_power()
+    start(cluster.nodes)
+    cluster.watch().wait_for("progress")
+    cluster.verify("--step", 1)
+
+
+def test_a_second_client_succeeds_although_the_first_had_their_source_forgotten(make_cluster):
+    cluster = with_a_finished_run(make_cluster(3))
+    words = ["submit", "--from", cluster.file, "--steps", 3, "--forget-earlier", "--json"]
+    with begin_import(cluster, words) as slow:
+        done = cluster.ask(*words, "--watch").done
+        slow.popen.send_signal(signal.SIGCONT)
+        slow.finish()
+    assert done["digest"] == reference(Scenario(LARGE.model, 3, LARGE.settings)).done["digest"]
+    cluster.verify("--step", 1)
+    wait_until(lambda: len({file.parent.name for file in stored_files(cluster)}) == 1, "the rest to go")
+
+
+def test_an_import_whose_copies_were_lost_on_the_way_is_refused_and_its_source_is_kept(
+    make_cluster, tmp_path
+):
+    """The client has stored its first 128 MiB, and does not know that they have gone since."""
+    cluster = make_cluster(3)
+    start(cluster.nodes)
+    source = cluster.submit(Scenario("spheres", 1, "side=90"), "--watch")["run"]
+    before = stored_files(cluster)
+    words = ["submit", "--from", cluster.file, "--steps", 3, "--forget-earlier", "--json"]
+    with cluster.command(*words) as client:
+        wait_until(lambda: any("1-0-1-" in file.name for file in stored_files(cluster) - before), "part 1")
+        client.popen.send_signal(signal.SIGSTOP)
+        if len(runs := cluster.status()["runs"]) != 1 or int(runs[0]["run"]) != source:
+            pytest.skip("the import was over before it could be paused")
+        cluster.cut_all_power()
+        for file in stored_files(cluster) - before:
+            if file.name.startswith("1-0-0-"):
+                file.unlink()
+        start(cluster.nodes)
+        client.popen.send_signal(signal.SIGCONT)
+        assert "submit again" in client.finish(code=1).errors
+    assert [int(listed["run"]) for listed in cluster.status()["runs"]] == [source]
+    cluster.verify()
+
+
+def test_an_interrupted_import_is_deleted(make_cluster):
+    cluster = with_a_finished_run(make_cluster(3))
+    with begin_import(cluster, ["submit", "--from", cluster.file, "--steps", 2]):
+        pass
+    runs = {f"{int(listed['run']):016x}" for listed in cluster.status()["runs"]}
+    wait_until(lambda: {file.parent.name for file in stored_files(cluster)} == runs, "the import to go")
+
+
+def model_files(folder):
+    return list(folder.glob("**/vault/*/0-0-*.blob"))
+
+
+def holders_of_the_model(cluster):
+    return [node for node in cluster.nodes if model_files(node.data)]
+
+
+def test_the_model_is_stored_again_by_the_nodes_that_have_it_loaded(make_cluster):
+    cluster = make_cluster(4).begin()
+    for file in model_files(cluster.folder):
+        file.unlink()
+    wait_until(lambda: len(holders_of_the_model(cluster)) >= 2, "copies of the model")
+    cluster.cut_all_power()
+    start(cluster.nodes)
+    cluster.goes_on(cluster.nodes)
+    cluster.finish()
+
+
+def test_a_model_that_no_node_has_is_reported_and_a_repeated_submission_brings_it_back(make_cluster):
+    cluster = make_cluster(3).begin()
+    cluster.cut_all_power()
+    for file in model_files(cluster.folder):
+        file.unlink()
+    start(cluster.nodes)
+    wait_until(lambda: "halo submit" in cluster.status()["runs"][-1].get("warning", ""), "a warning")
+    cluster.submit(JUMPERS)
+    cluster.goes_on(cluster.nodes)
+    cluster.finish()
+
+
+@pytest.mark.parametrize("harm", ["removed", "damaged"])
+def test_a_local_run_falls_back_on_the_model_in_its_folder(run_dir, tmp_path, harm):
+    scenario = Scenario("epidemic", 10, "scale=0.1")
+    run(scenario, run_dir, "--nodes", 2)
+    assert model_files(run_dir)
+    for file in model_files(run_dir):
+        file.unlink() if harm == "removed" else file.write_bytes(b"?" + file.read_bytes()[1:])
+    halo("archive", run_dir, "--out", tmp_path / "archive")
+    halo("verify", tmp_path / "archive")
+    done = halo("resume", run_dir, "--steps", 20, "--json").done
+    assert done["digest"] == reference(Scenario("epidemic", 20, "scale=0.1")).done["digest"]
+    halo("verify", run_dir)
