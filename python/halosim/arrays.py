@@ -1,5 +1,7 @@
 """States as NumPy arrays, to and from the HDF5 files of `halo export` and `halo run --import`."""
 
+from __future__ import annotations
+
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from pathlib import Path

@@ -1,5 +1,7 @@
 """Finds and runs the `halo` command."""
 
+from __future__ import annotations
+
 import atexit
 import contextlib
 import json
@@ -21,11 +23,13 @@ BAD_INPUT_CODE = 2
 
 
 def find_halo() -> str:
-    """The program that $HALO names, or else the one on the PATH, or else that of the clone we are in."""
+    """The first of: what $HALO names, the wheel's own, the one on the PATH, that of the clone we are in."""
     if named := os.environ.get("HALO"):
         if found := shutil.which(named):
             return found
         raise HaloError(f"$HALO is {named!r}, which is no program; set it to the path of build/bin/halo")
+    if (own := Path(__file__).parents[1] / "halosim_engine" / "bin" / "halo").exists():
+        return str(own)
     builds = [str(folder / "build" / "bin" / "halo") for folder in (Path.cwd(), *Path.cwd().parents)]
     if found := next(filter(None, map(shutil.which, ["halo", *builds])), None):
         return found

@@ -4,10 +4,13 @@
 `halo describe MODEL` lists. `first_state` takes the place of its `populate`: arrays, or a CSV or HDF5 file.
 """
 
+from __future__ import annotations
+
 import contextlib
 import tempfile
 from pathlib import Path
-from typing import Unpack
+
+from typing_extensions import Unpack
 
 from halosim.arrays import FirstState, write_first_state
 from halosim.command import events_of
@@ -29,7 +32,7 @@ def import_flags(first_state: FirstState | PathLike | None, keep: contextlib.Exi
         path = Path(keep.enter_context(tempfile.TemporaryDirectory(prefix="halosim-")), "first_state")
         write_first_state(first_state, path)
         return [f"--import={path}"]
-    if not isinstance(first_state, str | Path | None):
+    if first_state is not None and not isinstance(first_state, (str, Path)):
         raise BadInput("first_state must be halosim.FirstState(agents, grids), or the path of a file")
     return [] if first_state is None else [f"--import={first_state}"]
 

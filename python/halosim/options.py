@@ -1,16 +1,18 @@
 """Turns Python's arguments into the command's."""
 
+from __future__ import annotations
+
 import difflib
 import os
 from collections.abc import Iterable, Mapping, Sequence
-from typing import Any, Literal, TypedDict
+from typing import Any, Literal, TypedDict, Union
 
 import numpy as np
 
 from halosim.errors import BadInput
 
-PathLike = str | os.PathLike[str]
-Value = bool | int | float | str
+PathLike = Union[str, "os.PathLike[str]"]
+Value = Union[bool, int, float, str]
 Parameters = Mapping[str, Value]
 
 
@@ -32,9 +34,9 @@ class Options(TypedDict, total=False):
 
 
 def text_of(value: Any, name: str) -> str:
-    if isinstance(value, bool | np.bool_):
+    if isinstance(value, (bool, np.bool_)):
         return "true" if value else "false"
-    if isinstance(value, int | float | str | np.number):
+    if isinstance(value, (int, float, str, np.number)):
         return str(value)
     raise BadInput(f"{name} must be a number, a string or a bool, not {value!r}")
 
@@ -68,9 +70,9 @@ def option_flags(options: Options) -> list[str]:
 
 def scenario_flags(model: PathLike, seed: int, steps: int, parameters: Parameters | None) -> list[str]:
     """All that decides a result, but for a first state."""
-    if not isinstance(model, str | os.PathLike):
+    if not isinstance(model, (str, os.PathLike)):
         raise BadInput(f"model must be a shipped model's name or the path of a file, not {model!r}")
-    if not isinstance(parameters, Mapping | None):
+    if parameters is not None and not isinstance(parameters, Mapping):
         raise BadInput(f"parameters must be a dict, such as {{'scale': 2}}, not {parameters!r}")
     settings = [
         f"--set={key}={text_of(value, f'parameter {key!r}')}" for key, value in (parameters or {}).items()

@@ -1,17 +1,20 @@
 """A run, on this machine or on a cluster: following it, and reading what it has saved."""
 
+from __future__ import annotations
+
 import contextlib
 import json
 import tempfile
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Literal, Self
+from typing import Any, Literal
 
 import h5py
 import numpy as np
 import pandas as pd
 from numpy.typing import ArrayLike, NDArray
+from typing_extensions import Self
 
 from halosim.arrays import Agents, only_or_named, read_rows, sorted_by_id
 from halosim.command import Background, Event, call
@@ -176,7 +179,7 @@ class Run:
 
         They pass through a file, for which $TMPDIR must have room.
         """
-        if not isinstance(rows, int | np.integer) or rows < 1:
+        if not isinstance(rows, (int, np.integer)) or rows < 1:
             raise BadInput(f"rows must be a whole number of at least 1, not {rows!r}")
         with self._kind(kind, step, fields, box, sample) as group:
             for first in range(0, len(group["id"]), rows):

@@ -1,14 +1,17 @@
 """Many runs of one model."""
 
+from __future__ import annotations
+
 import itertools
 import os
 import tempfile
 from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, Unpack
+from typing import Any
 
 import pandas as pd
+from typing_extensions import Unpack
 
 from halosim.errors import BadInput, HaloError, RunFailed
 from halosim.launch import run, submit
@@ -63,9 +66,9 @@ def sweep(
         at_once = at_once or len(os.sched_getaffinity(0)) // (options["threads"] * options.get("nodes", 1))
 
     def observe(case: tuple[Value, ...]) -> pd.DataFrame:
-        chosen = dict(zip(axes, case, strict=False))
+        chosen = dict(zip(axes, case))
         job: dict[str, Any] = {"seed": case[-1], "steps": steps, "parameters": chosen, **options}
-        label = ",".join(f"{name}={value}" for name, value in zip(levels, case, strict=True))
+        label = ",".join(f"{name}={value}" for name, value in zip(levels, case))
         try:
             if cluster is not None:
                 return whole_series(submit(model, cluster=cluster, **job).wait(), steps)

@@ -111,7 +111,12 @@ bool is_clang(const std::string& compiler) {
 
 }  // namespace
 
-std::string usual_compiler() { return environment("CXX").empty() ? "c++" : environment("CXX"); }
+std::string usual_compiler() {
+  if (!environment("HALO_CXX").empty()) return environment("HALO_CXX");
+  const fs::path own = installation().libraries / "halo/compiler/c++";
+  if (fs::exists(own)) return for_shell(own);
+  return environment("CXX").empty() ? "c++" : environment("CXX");
+}
 
 std::optional<std::string> other_compiler() {
   const bool usual_is_clang = is_clang(usual_compiler());

@@ -16,7 +16,8 @@ struct BuiltModel {
   std::string warnings;  ///< in the compiler's words
 };
 
-/// The command that compiles models: $CXX, or else c++.
+/// The command that compiles models. It is the first that exists of $HALO_CXX, the g++ that a package brings,
+/// $CXX and c++. A cluster's modules set $CXX for other software, often to a compiler too old for models.
 std::string usual_compiler();
 
 /// Whichever of g++ and clang++ the usual compiler is not, if it is installed.

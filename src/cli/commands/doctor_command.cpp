@@ -11,6 +11,7 @@
 #include "cli/local/folder_lock.hpp"
 #include "cli/local/machine.hpp"
 #include "keeper/real_etcd.hpp"
+#include "model/compile.hpp"
 
 namespace halo::cli {
 namespace {
@@ -86,8 +87,8 @@ Finding check_etcd() {
 }
 
 Finding check_compiler() {
-  const std::string version = first_line_from("${CXX:-c++} --version");
-  if (!version.empty()) return {version};
+  const std::string version = first_line_from(usual_compiler() + " --version");
+  if (!version.empty()) return {fmt::format("{}, as {}", version, usual_compiler())};
   return {"none; only a client that submits a .cpp model needs one", true};
 }
 
