@@ -54,6 +54,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [save-cost.md](save-cost.md) | What a save costs, stage by stage, and what made it cheaper |
 | [placement-of-copies.md](placement-of-copies.md) | The size of a piece, and where its copies go |
 | [failure-detection.md](failure-detection.md) | Telling a lost node from a busy one |
+| [runaway-rules.md](runaway-rules.md) | Ending a rule that loops, takes all the memory or gets its node killed |
 | [etcd-old-disks.md](etcd-old-disks.md) | What etcd does with an old disk, and the witnesses that make up for it |
 
 ## Using it

@@ -52,3 +52,4 @@
 | A run was admitted, and its source forgotten, although part of its import had been lost while the rest was stored (found by reading, then shown by a test) | The coordinator believed the client's list of holders | It asks the nodes |
 | Steps were announced while the model was on no disk (an independent test) | "Too few copies" was tested only for files that had at least one | No copy is too few, and nodes store the model from memory |
 | Of 40 forgotten runs, 8 stayed on the disks, and so did every interrupted import | Nodes were told the last 32 forgotten runs | They are told which ids are in use, and delete the others that have been given out |
+| A rule that looped for ever, got its node killed, or threw 6 MB of text made the cluster useless | Nothing watched a call into the model, a kill left no trace, and any text went into the record | [runaway-rules.md](runaway-rules.md) |

@@ -35,6 +35,7 @@ its heartbeat was due.
 | More nodes tell etcd that they cannot hear the coordinator than it hears | It resigns |
 
 There is no limit on how long a step may take: a node that computes says so in its heartbeats.
+(One agent's rule [has since been given one](runaway-rules.md).)
 
 Every ending is followed by a roll call. When each node has answered or been dropped, the coordinator knows
 who is there, what each holds, and that none is still in the old epoch. Only then is blame given, so the

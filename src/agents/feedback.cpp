@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "agents/model_call.hpp"
 #include "base/error.hpp"
 
 namespace halo {
@@ -129,6 +130,7 @@ void add_agents(const Model& model, uint64_t seed, const Moment& moment, const s
     for (const uint64_t plot :
          plots_touching(model.domain, {world.additions[index].box, world.plot_side}, boxes)) {
       try {
+        const ModelCall call(model, moment.step + 1, plot);
         model.rules->add_agents(world, index, seed, moment.step, plot, nursery);
       } catch (const std::bad_alloc&) {
         throw;
@@ -153,6 +155,7 @@ double changed_value(const World& world, const detail::GridChange& change, uint6
                                     world.grids[change.grid].name, centre.x, centre.y, centre.z, what));
   };
   try {
+    const ModelCall call(world.grids[change.grid], step + 1);
     value = change.new_value(value, centre);
   } catch (const std::exception& error) {
     throw failure(fmt::format("threw: {}", error.what()));

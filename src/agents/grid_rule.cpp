@@ -5,6 +5,7 @@
 #include <cmath>
 #include <stdexcept>
 
+#include "agents/model_call.hpp"
 #include "base/error.hpp"
 
 namespace halo {
@@ -68,6 +69,7 @@ double evaluate(const GridSettings& grid, const std::function<double(Vec3)>& fun
   if (!function) return 0;
   std::string problem = "is NaN or infinite";
   try {
+    const ModelCall call(grid, 0);
     const double value = function(at);
     if (std::isfinite(value)) return value;
   } catch (const std::exception& error) {

@@ -5,6 +5,7 @@
 #include <zstd.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include "cluster/costs.hpp"
 
@@ -13,6 +14,7 @@ namespace {
 
 constexpr char format_version = 1;
 constexpr size_t max_plain_bytes = size_t{64} << 20;
+constexpr size_t most_text_bytes = 1000;
 
 }  // namespace
 
@@ -25,6 +27,14 @@ std::string canonical_bytes(const google::protobuf::MessageLite& message) {
     message.SerializeToCodedStream(&coded);
   }
   return bytes;
+}
+
+std::string fit_for_record(std::string_view text) {
+  using Json = nlohmann::json;
+  const Json kept = text.substr(0, most_text_bytes);
+  const auto valid =
+      Json::parse(kept.dump(-1, ' ', false, Json::error_handler_t::replace)).get<std::string>();
+  return text.size() > most_text_bytes ? valid + " [...]" : valid;
 }
 
 std::string encode_record(const Record& record) {

@@ -17,6 +17,9 @@ constexpr size_t max_record_bytes = 1000 * 1000;
 /// The same bytes for the same message: otherwise the order of a map differs from process to process.
 std::string canonical_bytes(const google::protobuf::MessageLite& message);
 
+/// A text from a model or a system call may be too long for the record, or not UTF-8. This makes it neither.
+std::string fit_for_record(std::string_view text);
+
 std::string encode_record(const Record& record);
 /// An empty value is a new cluster's record. Throws Corrupt.
 Record decode_record(const std::string& value);

@@ -78,6 +78,7 @@ void Reference::Turn::run_rule(uint32_t kind, uint32_t agent) {
   const detail::Point point{position_.x, position_.y, position_.z, 0};
   const uint8_t has_letters = 1;
   detail::Guesses guesses{};
+  detail::Cursor cursor;
   detail::Batch batch{.host = this,
                       .kind = kind,
                       .count = 1,
@@ -91,6 +92,7 @@ void Reference::Turn::run_rule(uint32_t kind, uint32_t agent) {
                       .records = agents.record(agent),
                       .visible = shown_.data(),
                       .outcomes = &outcomes_,
+                      .cursor = &cursor,
                       .guesses = &guesses};
   try {
     model_.rules->step(model_.world, batch, Simd::scalar);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "agents/model_call.hpp"
+
 namespace halo {
 namespace {
 
@@ -119,9 +121,10 @@ void BlockStepper::run_rules(size_t count) {
       .plainly_near = plainly_near_,
       .own_crowd = *surroundings_.crowds()[kind_]};
   try {
+    const ModelCall call(model_, batch);
     model_.rules->step(model_.world, batch, kernels_.simd);
   } catch (...) {
-    throw rule_threw(model_, culprit(batch.current));
+    throw rule_threw(model_, culprit(batch.cursor->agent));
   }
   habits.mostly_draws = 5 * batch.drawers > count;
 }

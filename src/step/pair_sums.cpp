@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "agents/model_call.hpp"
+
 namespace halo {
 
 PairSums::PairSums(const Model& model, const Kernels& kernels, Surroundings& surroundings)
@@ -85,6 +87,7 @@ void PairSums::add_batch(const Job& job, const uint32_t* self, const uint32_t* o
                               job.range, job.sum.antisymmetric && job.term.self_kind == job.term.other_kind};
   PairColumns& pairs = pairs_;
   pairs.count = count;
+  ModelCall::note_progress();
   if (kernels_.measure(geometry, self, other, pairs)) orient_coincident(job.selves.ids.data());
   job.term.evaluate(
       {count, job.selves.crowd, job.others.crowd, pairs.self.data(), pairs.other.data(), pairs.dx.data(),

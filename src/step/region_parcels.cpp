@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "agents/model_call.hpp"
 #include "step/region.hpp"
 
 namespace halo {
@@ -93,6 +94,7 @@ void Region::populate(uint64_t most_bytes) {
     RegionNursery nursery(model_->domain, blocks_, outbox);
     for (size_t index = 0; outbox.births < batch_agents && (index = next++) < plots.size();) {
       try {
+        const ModelCall call(*model_, 0, plots[index]);
         model_->rules->populate(model_->world, settings_.seed, plots[index], nursery);
       } catch (const std::bad_alloc&) {
         throw;

@@ -67,6 +67,14 @@ class Bridge:
         """Adds an nftables rule for what arrives at `host` from elsewhere."""
         self._machines[host].run(f"nft add rule ip faults in iif eth0 {rule}")
 
+    def set_packet_size(self, size):
+        """On the whole network. No offload joins packets, so a filter sees them as a switch would."""
+        ports = [f"port{number + 1}" for number in range(len(self._machines))]
+        limits = f"mtu {size} gso_max_segs 1"
+        self._hub.run(";".join(f"ip link set {device} {limits}" for device in [*ports, "hub"]))
+        for machine in self._machines.values():
+            machine.run(f"ip link set eth0 {limits}")
+
     def plug(self, host, plugged):
         self._machines[host].run(f"ip link set eth0 {'up' if plugged else 'down'}")
 

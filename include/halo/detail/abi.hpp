@@ -27,7 +27,7 @@ struct World;
 namespace detail {
 
 /// Changes with any change to the headers that a plug-in and the engine share.
-inline constexpr uint32_t abi_version = 6;
+inline constexpr uint32_t abi_version = 7;
 
 /// The instructions that a kernel may use. Every level gives the same bits.
 enum class Simd : uint8_t { scalar, avx2, avx512 };
@@ -122,6 +122,11 @@ struct alignas(64) Outcomes {
   std::array<uint8_t, batch_agents> dead;    ///< 0 or 1
 };
 
+/// The agent of a batch whose rule is running. It is up to date even if that rule never returns.
+struct Cursor {
+  volatile uint32_t agent = 0;
+};
+
 /// Agents of one kind whose rule is to run. Nothing that the rules write is read through `host`.
 struct Batch {
   Host* host = nullptr;
@@ -139,7 +144,7 @@ struct Batch {
   std::byte* records = nullptr;  ///< changed in place
   std::byte* visible = nullptr;  ///< receives the new visible fields; their padding is left alone
   Outcomes* outcomes = nullptr;
-  size_t current = 0;  ///< the agent whose rule threw, if one did
+  Cursor* cursor = nullptr;
   size_t drawers = 0;  ///< receives how many agents drew a random number
 
   Guesses* guesses = nullptr;            ///< one for each agent

@@ -51,8 +51,9 @@ void show_each(const std::byte* records, size_t count, std::byte* visible) {
 template <class Model, class Kind>
 void step_batch(const Model& model, const World& world, Batch& batch) {
   const size_t count = batch.count;
+  Cursor& cursor = *batch.cursor;
   for (size_t i = 0; i < count; ++i) {
-    batch.current = i;
+    cursor.agent = static_cast<uint32_t>(i);
     // Records are the one thing that a rule reads from main memory.
     if constexpr (sizeof(Kind) <= 512) prefetch(batch.records + i * sizeof(Kind), 3072, sizeof(Kind));
     Agent<Kind> self(world, batch, i);

@@ -2,16 +2,15 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include <atomic>
 #include <csignal>
 #include <random>
-#include <tuple>
 
 #include "base/allocator.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/local/folder_lock.hpp"
 #include "cli/local/machine.hpp"
 #include "cli/local/private_files.hpp"
+#include "cli/local/rule_watchdog.hpp"
 #include "cluster/node/node.hpp"
 #include "keeper/keepers.hpp"
 #include "platform/real/real_disk.hpp"
@@ -19,8 +18,6 @@
 
 namespace halo::cli {
 namespace {
-
-constexpr unsigned seconds_to_report_a_crash = 2;
 
 struct Options {
   std::string cluster_file, data_folder;
@@ -30,30 +27,6 @@ struct Options {
   NodeOptions node{.machine = machine_name(), .threads = 0};
   bool solo = false;
 };
-
-std::atomic<Node*> running_node;
-
-/// The loop's thread lives on while this one sleeps, and tells the coordinator in which step it happened.
-void report_crash(int signal, siginfo_t* cause, void*) {
-  const bool own_fault = cause->si_code > 0 || cause->si_pid == getpid();
-  constexpr std::string_view last_words = "halo: this node has crashed\n";
-  std::ignore = write(STDERR_FILENO, last_words.data(), last_words.size());
-  if (Node* node = running_node; node != nullptr && own_fault && gettid() != getpid()) {
-    node->note_crash();
-    for (unsigned left = seconds_to_report_a_crash; left != 0;) left = sleep(left);
-  }
-  std::signal(signal, SIG_DFL);
-  std::raise(signal);
-}
-
-void report_crashes_to(Node& node) {
-  running_node = &node;
-  struct sigaction action {};
-  action.sa_sigaction = report_crash;
-  action.sa_flags = SA_SIGINFO | SA_ONSTACK;
-  for (const int signal : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGABRT})
-    sigaction(signal, &action, nullptr);
-}
 
 NodeOptions with_defaults(NodeOptions options) {
   if (options.threads == 0) options.threads = usable_cores();
@@ -82,6 +55,11 @@ std::string host_to_bind(const Options& options, const Address& address) {
     close_to_others(std::filesystem::path(options.data_folder) / part);
   std::signal(SIGPIPE, SIG_IGN);
 
+  NodeOptions node_options = with_defaults(options.node);
+  RuleWatchdog watchdog(options.data_folder, node_options);
+  node_options.last_death = watchdog.last_death();
+  node_options.model_work = [&](const ModelWork& work) { watchdog.note(work); };
+
   use_huge_pages();
   RealLoop loop;
   TcpNetwork network(loop, {.keys = keys_in(cluster.keys),
@@ -92,12 +70,17 @@ std::string host_to_bind(const Options& options, const Address& address) {
   const std::unique_ptr<Keeper> keeper =
       options.solo ? make_solo_keeper(loop, disk)
                    : make_cluster_keeper(loop, network, cluster, {options.data_folder, options.etcd, host});
-  Node node(loop, network, disk, *keeper, with_defaults(options.node));
-  report_crashes_to(node);
+  Node node(loop, network, disk, *keeper, std::move(node_options));
+  watchdog.start([&](const Death& death) { loop.post([&node, death] { node.note_crash(death); }); });
   spdlog::info("listening on {}, with data in {}", network.address(), options.data_folder);
 
   // A node must survive being killed at any moment, so it needs no other way to end.
-  for (const int signal : {SIGINT, SIGTERM}) loop.on_signal(signal, [] { _exit(0); });
+  for (const int signal : {SIGINT, SIGTERM}) {
+    loop.on_signal(signal, [&] {
+      watchdog.note({});  // or the next process would take this end for a kill
+      _exit(0);
+    });
+  }
   while (true) loop.run();
 }
 

@@ -104,6 +104,8 @@ void EngineOptions::add_to(CLI::App& command) {
       ->delimiter(',')
       ->allow_extra_args(false);
   add_number(command, "--keep-every", keep_every, "Likewise for every multiple of this");
+  add_number(command, "--rule-timeout", rule_timeout_seconds,
+             "The run fails if one agent's rule computes for this many seconds (default 30)", 1, 10'000'000);
 
   const std::string tuning = "Options that change the speed, and never the result";
   command.add_option("--halo-codec", codec, "How ghosts travel (default auto)")
@@ -129,6 +131,7 @@ void EngineOptions::write_to(RunDefinition& definition) const {
   definition.set_block_agents(block_agents);
   definition.set_random_layout_every(random_layout_every);
   definition.set_copies(copies);
+  definition.set_rule_timeout_seconds(rule_timeout_seconds);
   definition.mutable_keep_steps()->Add(keep_steps.begin(), keep_steps.end());
   definition.set_keep_every(keep_every);
 }

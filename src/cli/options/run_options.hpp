@@ -34,6 +34,7 @@ struct EngineOptions {
   uint64_t block_agents = 0;
   uint64_t random_layout_every = 0;
   uint32_t copies = 2;
+  uint32_t rule_timeout_seconds = 0;
   std::vector<uint64_t> keep_steps;
   uint64_t keep_every = 0;
 

@@ -1,5 +1,6 @@
 #include "cluster/coordinator/director.hpp"
 
+#include "cluster/coordinator/epochs/deaths.hpp"
 #include "cluster/costs.hpp"
 
 namespace halo {
@@ -10,7 +11,7 @@ constexpr const char* mending_history = "a client is waiting for lost history, w
 
 void set_phase(RunRecord& run, RunPhase phase, const std::string& reason) {
   run.set_phase(phase);
-  run.set_reason(reason);
+  run.set_reason(fit_for_record(reason));
   run.set_stepping(false);
 }
 
@@ -33,7 +34,7 @@ void Director::advance() {
   historian_.review();
   if (!epoch_ && historian_.has_work()) historian_.advance();
   if (!run || !registry_.idle()) return;
-  if (crash_) return settle_crash(*run);
+  if (judge_deaths(*run)) return;
   if (!fatal_.empty()) return finish(RUN_FAILED, fatal_);
   epoch_ ? supervise(*run) : launch(*run);
 }
@@ -211,26 +212,31 @@ void Director::receive(const wire::Report& report) {
 }
 
 void Director::troubled(const Member& member) {
-  const wire::Trouble& trouble = member.latest.trouble();
-  if (historian_.troubled(member)) return;
-  if (!registry_.active_run() || member.latest.epoch() != registry_.record().epoch()) return;
-  if (trouble.kind() == wire::Trouble::CRASH) {
-    if (crash_) fatal_ = crash_->text() + ", and others too";
-    crash_ = trouble;
-    const size_t survivors = nodes_.size() - 1;
-    crash_leaves_too_few_ = survivors < redundancy_of(registry_.active_run()->definition(), survivors).copies;
+  const RunRecord* run = registry_.active_run();
+  if (run && is_news(*run, member.latest.death())) {
+    deaths_[member.name()] = member.latest.death();
     changed_();
   }
-  if (!epoch_) return;
+  if (!member.latest.has_trouble() || historian_.troubled(member)) return;
+  if (!epoch_ || member.latest.epoch() != epoch_->number()) return;
+  const wire::Trouble& trouble = member.latest.trouble();
   trouble.kind() == wire::Trouble::MISTAKE ? epoch_->note_mistake(trouble) : fault(member.name(), trouble);
 }
 
-/// One crash may be the machine's fault. A second before the step has been saved is taken for the model's.
-void Director::settle_crash(const RunRecord& run) {
-  const wire::Trouble crash = *std::exchange(crash_, std::nullopt);
-  if (run.has_crash_step() || crash_leaves_too_few_ || !fatal_.empty())
-    return finish(RUN_FAILED, crash.text());
-  registry_.change([&](Record& record) { latest_run(record).set_crash_step(crash.step()); });
+/// Returns whether it has begun a change of the record.
+bool Director::judge_deaths(const RunRecord& run) {
+  if (deaths_.empty()) return false;
+  RunRecord judged = run;
+  std::optional<std::string> verdict;
+  for (const auto& [node, death] : std::exchange(deaths_, {})) {
+    if (!verdict && is_news(judged, death)) verdict = add_death(judged, death);
+  }
+  if (verdict) {
+    finish(RUN_FAILED, *verdict);
+  } else {
+    registry_.change([&](Record& record) { latest_run(record) = judged; });
+  }
+  return true;
 }
 
 void Director::broken(const Address& peer) {
@@ -263,8 +269,12 @@ void Director::end_epoch() {
 void Director::finish(RunPhase phase, const std::string& reason) {
   if (epoch_) end_epoch();
   services_.log("the run has ended as {}{}{}", RunPhase_Name(phase), reason.empty() ? "" : ": ", reason);
-  registry_.change([&](Record& record) { set_phase(latest_run(record), phase, reason); },
-                   [this] { forget_run(); });
+  registry_.change(
+      [&](Record& record) {
+        set_phase(latest_run(record), phase, reason);
+        excuse_deaths(latest_run(record), record.epoch());
+      },
+      [this] { forget_run(); });
 }
 
 void Director::forget_run() {
@@ -274,7 +284,7 @@ void Director::forget_run() {
   stop_requested_ = orderly_ = recovering_ = false;
   waiting_.clear();
   fatal_.clear();
-  crash_.reset();
+  deaths_.clear();
   idle_since_.reset();
   delays_.Clear();
 }

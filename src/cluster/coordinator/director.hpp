@@ -47,7 +47,7 @@ class Director {
   void replace_save(const RunRecord& run, const StoredState& state);
   void commit_announcement();
   void after_save(uint64_t step);
-  void settle_crash(const RunRecord& run);
+  bool judge_deaths(const RunRecord& run);
 
   void fault(const std::string& reporter, const wire::Trouble& trouble);
   void fault(const std::string& text);
@@ -77,8 +77,7 @@ class Director {
   bool orderly_ = false;
   std::string waiting_;
   std::string fatal_;
-  std::optional<wire::Trouble> crash_;
-  bool crash_leaves_too_few_ = false;
+  std::map<std::string, Death> deaths_;  ///< that the record lacks, by node
 
   std::optional<Duration> idle_since_;  ///< until an epoch has its first state
   CostSums delays_;                     ///< that no saved step has counted yet

@@ -1,7 +1,5 @@
 #include "cluster/node/node.hpp"
 
-#include <atomic>
-
 #include "cluster/coordinator/coordinator.hpp"
 #include "cluster/node/election.hpp"
 #include "cluster/node/follower.hpp"
@@ -56,7 +54,14 @@ class Node::Parts {
                   })});
   }
 
-  std::atomic<bool> crashed = false;
+  void note_crash(Death death) {
+    if (death.run() == 0 && !participant_) return;
+    if (participant_) participant_->crashed(death);
+    death_ = std::move(death);
+    dying_ = true;
+    follower_.beat();
+  }
+
   bool is_coordinator() const { return coordinator_ != nullptr; }
   uint64_t loaded_run() const { return models_.run(); }
 
@@ -148,7 +153,7 @@ class Node::Parts {
     if (leaving_ && election_) election_->stand_back();
     latest_epoch_ = std::max(latest_epoch_, pulse.ended_epoch());
     if (early_epoch_ <= pulse.ended_epoch()) early_frames_.clear();
-    if (participant_ && participant_->epoch() <= pulse.ended_epoch() && !crashed) {
+    if (participant_ && participant_->epoch() <= pulse.ended_epoch() && !dying_) {
       const bool is_member = pulse.inventory() != 0;
       participant_->hang_up(!is_member);
       participant_.reset();
@@ -174,7 +179,7 @@ class Node::Parts {
   }
 
   void tick() {
-    if (participant_) crashed ? participant_->crashed() : participant_->tick();
+    if (participant_) participant_->tick();
     if (coordinator_ && coordinator_->should_resign(election_->complainants())) election_->resign();
   }
 
@@ -191,6 +196,10 @@ class Node::Parts {
     status.set_memory_limit_bytes(options_.memory_limit_bytes);
     status.set_free_disk_bytes(vault_.disk_hangs() ? 0 : disk_.free_bytes());
     if (participant_) participant_->describe(heartbeat);
+    if (!death_) return;
+    *heartbeat.mutable_death() = *death_;
+    heartbeat.mutable_death()->set_node(options_.name);
+    if (dying_) heartbeat.mutable_trouble()->set_kind(wire::Trouble::CRASH);
   }
 
   const NodeOptions options_;
@@ -203,6 +212,8 @@ class Node::Parts {
   const Services services_;
   std::shared_ptr<Workers> workers_;
   bool leaving_ = false;
+  std::optional<Death> death_ = options_.last_death;
+  bool dying_ = false;
 
   uint64_t latest_epoch_ = 0;  ///< that has begun here, or is known to have ended
   uint64_t early_epoch_ = 0;
@@ -221,7 +232,7 @@ Node::Node(Loop& loop, Network& network, Disk& disk, Keeper& keeper, NodeOptions
 
 Node::~Node() = default;
 
-void Node::note_crash() noexcept { parts_->crashed = true; }
+void Node::note_crash(Death death) { parts_->note_crash(std::move(death)); }
 
 bool Node::is_coordinator() const { return parts_->is_coordinator(); }
 

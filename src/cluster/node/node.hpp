@@ -6,6 +6,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "checkpoint/vault.hpp"
@@ -16,6 +17,15 @@
 #include "platform/network.hpp"
 
 namespace halo {
+
+/// The model that a node is running, or last ran.
+struct ModelWork {
+  ModelPtr model;
+  uint64_t run = 0;
+  uint64_t epoch = 0;
+  Duration rule_timeout{};
+  bool traced = false;  ///< if the process is killed, the next should learn which rules were running
+};
 
 struct NodeOptions {
   std::string name;     ///< unique in the cluster; by default the address
@@ -30,6 +40,9 @@ struct NodeOptions {
   VaultSettings vault;                    ///< the name is filled in
   ModelLoader load_model;                 ///< by default, load_model
   double modelled_seconds_per_agent = 0;  ///< see StepperSettings
+
+  std::function<void(const ModelWork&)> model_work;  ///< is told before the model is called, if given
+  std::optional<Death> last_death;                   ///< of the process before this one
 };
 
 class Node {
@@ -38,9 +51,9 @@ class Node {
   Node(Loop& loop, Network& network, Disk& disk, Keeper& keeper, NodeOptions options);
   ~Node();
 
-  /// For a signal handler on a thread that computes: the model has crashed. Give the loop two seconds to
-  /// tell the coordinator before the process ends, so that a run fails instead of crashing every node.
-  void note_crash() noexcept;
+  /// The process is about to end, because of the model. Give the loop two seconds to tell the coordinator,
+  /// so that a run fails instead of crashing every node.
+  void note_crash(Death death = {});
 
   bool is_coordinator() const;
   /// The run whose model is in memory, or 0.

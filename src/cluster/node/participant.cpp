@@ -7,6 +7,7 @@ namespace halo {
 namespace {
 
 constexpr size_t clog_bytes = size_t{8} << 20;
+constexpr Duration default_rule_timeout = 30s;
 
 HaloCodec codec_of(const RunDefinition& definition) {
   if (definition.codec() == RunDefinition::RAW) return HaloCodec::raw;
@@ -50,6 +51,12 @@ Participant::Participant(const Services& services, const NodeOptions& options,
   }
 }
 
+Participant::~Participant() { stop_tracing(); }
+
+void Participant::stop_tracing() {
+  if (std::exchange(work_.traced, false) && options_.model_work) options_.model_work(work_);
+}
+
 void Participant::join_tree(const wire::Begin& begin) {
   layouts_.push_back({0, parse_layout(begin.layout())});
   const uint32_t nodes = layouts_.front().layout->nodes;
@@ -69,6 +76,11 @@ void Participant::make_stepper(const wire::Begin& begin) {
     services_.models.load(begin.run(), begin.plugin(), definition);
   }
   model_ = services_.models.model();
+  const uint32_t timeout_seconds = definition.rule_timeout_seconds();
+  work_ = {model_, begin.run(), begin.epoch(),
+           timeout_seconds != 0 ? std::chrono::seconds(timeout_seconds) : default_rule_timeout,
+           begin.trace_calls()};
+  if (options_.model_work) options_.model_work(work_);
   services_.vault.set_model(begin.run(), model_);
   reporter_.emplace(
       services_, model_->world,
@@ -194,6 +206,7 @@ void Participant::stepped(StepReport report) {
 }
 
 void Participant::save(uint64_t step, std::vector<Bytes> parcels) {
+  if (++saves_ == 2) stop_tracing();  // the first has been committed
   save_id_.step = step;
   captured_ = std::move(parcels);
   if (self_ != 0 || model_->world.readings.empty() || !globals_.empty()) begin_save();
@@ -226,7 +239,7 @@ void Participant::stepper_failed(const Stepper::Failure& failure) {
   if (failure.cause == Cause::memory || !reached_step_) return give_up(wire::Trouble::FATAL, failure.text);
   mistake_.emplace();
   mistake_->set_kind(wire::Trouble::MISTAKE);
-  mistake_->set_text(failure.text);
+  mistake_->set_text(fit_for_record(failure.text));
   mistake_->set_step(*reached_step_ + 1);
   services_.loop.after({}, lifetime_.guard([this] { troubled_(); }));
 }
@@ -248,21 +261,27 @@ void Participant::tick() {
   }
 }
 
-void Participant::crashed() {
-  if (trouble_) return;
-  const uint64_t step = stepper_->working_on();
-  give_up(wire::Trouble::CRASH, fmt::format("the model crashed node {} in step {}", services_.name, step));
-  trouble_->set_step(step);
+void Participant::crashed(Death& death) {
+  if (death.run() == 0) {
+    death.set_run(save_id_.run);
+    death.set_epoch(epoch());
+  }
+  if (!death.has_step()) {
+    death.set_step(reached_step_ ? *reached_step_ + 1 : save_id_.step);
+    death.set_text(fmt::format("in step {} or so, outside any rule, {}", death.step(), death.text()));
+  }
+  give_up(wire::Trouble::CRASH, fmt::format("{}, on node {}", death.text(), services_.name));
 }
 
 void Participant::give_up(wire::Trouble::Kind kind, const std::string& text, const Address& peer) {
   if (trouble_) return;
-  // One lost node breaks many links, and the coordinator logs the first.
-  if (kind != wire::Trouble::BROKEN_LINK) services_.log("cannot go on with epoch {}: {}", epoch(), text);
   trouble_.emplace();
   trouble_->set_kind(kind);
-  trouble_->set_text(text);
+  trouble_->set_text(fit_for_record(text));
   trouble_->set_peer(peer);
+  // One lost node breaks many links, and the coordinator logs the first.
+  if (kind != wire::Trouble::BROKEN_LINK)
+    services_.log("cannot go on with epoch {}: {}", epoch(), trouble_->text());
   restoring_.reset();
   saving_.reset();
   stepper_.reset();

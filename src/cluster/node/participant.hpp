@@ -23,6 +23,7 @@ class Participant {
   /// Passes `begin` on down the tree. `troubled` is never called from inside a call.
   Participant(const Services& services, const NodeOptions& options, std::shared_ptr<Workers> workers,
               const wire::Begin& begin, std::function<void()> troubled);
+  ~Participant();
 
   uint64_t epoch() const { return save_id_.epoch; }
 
@@ -32,7 +33,8 @@ class Participant {
   void probe_answered(const Address& peer) { link_watch_.answered(peer); }
   void broken(const Address& peer, Lane lane);
   void tick();
-  void crashed();
+  /// Fills in what `death` lacks.
+  void crashed(Death& death);
 
   /// Closes the connections that the next epoch should not inherit: those that are clogged or, if this
   /// node has been out of touch, all. The others stay, since every new one costs a handshake.
@@ -45,6 +47,7 @@ class Participant {
   void make_stepper(const wire::Begin& begin);
   void load_state(const wire::Begin& begin);
   void adopt(const wire::Plan& plan);
+  void stop_tracing();
   void stepped(StepReport report);
   void save(uint64_t step, std::vector<Bytes> parcels);
   void begin_save();
@@ -72,8 +75,10 @@ class Participant {
   std::set<Address> halo_peers_;
 
   ModelPtr model_;
+  ModelWork work_;
   std::deque<Plan::LayoutChange> layouts_;  ///< the one in force, then those to come
   uint64_t plans_ = 0;
+  uint64_t saves_ = 0;
   uint64_t through_step_ = 0;
   uint64_t hurry_step_ = 0;
   double save_seconds_ = 0;

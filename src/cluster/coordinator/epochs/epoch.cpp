@@ -16,6 +16,8 @@ wire::Begin begin_message(const Services& services, const RunRecord& run, uint64
   begin.set_copies(launch.redundancy.copies);
   begin.set_step(launch.opening.step);
   if (launch.source) begin.set_source(string_of(launch.source->serialise()));
+  const auto& announced = run.history().recent();
+  begin.set_trace_calls(!announced.empty() && announced.rbegin()->has_recovery());
   return begin;
 }
 

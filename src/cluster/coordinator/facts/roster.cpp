@@ -92,7 +92,7 @@ void Roster::update(Member& member, wire::Heartbeat heartbeat) {
   member.heard = clock_.now();
   member.link_broken = false;
   wire::send(services_.network, member.address(), pulse_for(&member));
-  if (member.latest.has_trouble()) hooks_.troubled(member);
+  if (member.latest.has_trouble() || member.latest.has_death()) hooks_.troubled(member);
   if (member.latest.trouble().kind() == wire::Trouble::CRASH) return drop(member.name(), "it has crashed");
   if (news) hooks_.changed();
 }

@@ -1,5 +1,6 @@
 #include "cluster/coordinator/history/announcer.hpp"
 
+#include "cluster/coordinator/epochs/deaths.hpp"
 #include "cluster/coordinator/history/outline.hpp"
 #include "cluster/costs.hpp"
 #include "cluster/excess_uptake.hpp"
@@ -62,7 +63,7 @@ void Announcer::apply(RunRecord& run) const {
   keep_worst_uptake(announcement_.saved(), *run.mutable_excess_uptake());
   *run.mutable_ownership() = state_.ownership;
   add_costs(*run.mutable_costs(), state_.pages.costs);
-  if (step() >= run.crash_step()) run.clear_crash_step();
+  excuse_deaths(run, state_.manifest.id.epoch - 1, step());
 }
 
 void announce_rollback(RunRecord& run, uint64_t from_step, const std::string& reason) {
@@ -71,7 +72,7 @@ void announce_rollback(RunRecord& run, uint64_t from_step, const std::string& re
   if (last_saved - recent.rbegin() >= most_rollbacks_in_a_row) return;
   Rollback& rollback = *run.mutable_history()->add_recent()->mutable_recovery();
   rollback.set_from_step(from_step);
-  rollback.set_reason(reason);
+  rollback.set_reason(fit_for_record(reason));
 }
 
 }  // namespace halo

@@ -1,0 +1,137 @@
+#include "agents/model_call.hpp"
+
+#include <fmt/format.h>
+#include <pthread.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+#include <mutex>
+
+#include "agents/moves.hpp"
+
+namespace halo {
+namespace {
+
+std::atomic<ThreadCalls*> first_thread = nullptr;
+thread_local ThreadCalls* this_thread = nullptr;
+
+std::atomic<CallSite*> traced_sites = nullptr;
+std::atomic<size_t> traced_count = 0;
+
+}  // namespace
+
+std::string CallSite::describe() const {
+  const std::string_view named(name.data(), strnlen(name.data(), name.size()));
+  if (code == Code::populate)
+    return fmt::format("step {}: {}, in plot {},", step, step == 0 ? "populate" : "adding agents", plot);
+  if (code == Code::grid) return fmt::format("step {}: a function of grid '{}'", step, named);
+  const size_t agent = std::min<size_t>(uint32_t{cursor.agent}, ids.size() - 1);
+  return fmt::format("step {}: agent {} ({}) at ({:g}, {:g}, {:g})", step, to_string(ids[agent]), named,
+                     points[agent].x, points[agent].y, points[agent].z);
+}
+
+ThreadCalls* ThreadCalls::own() { return this_thread; }
+
+void ThreadCalls::for_each(const std::function<void(const ThreadCalls&)>& visit) {
+  for (ThreadCalls* thread = first_thread; thread != nullptr; thread = thread->next_) visit(*thread);
+}
+
+void ThreadCalls::trace_into(std::span<CallSite> sites) {
+  traced_count = 0;
+  if (sites.empty()) return;
+  traced_sites = sites.data();
+  traced_count = sites.size();
+}
+
+/// Takes over the entry of a thread that has ended, if there is one.
+ThreadCalls& ThreadCalls::enlist() {
+  static std::mutex mutex;
+  const std::scoped_lock lock(mutex);
+  ThreadCalls* entry = first_thread;
+  while (entry != nullptr && entry->taken_.exchange(true)) entry = entry->next_;
+  if (entry == nullptr) {
+    entry = new ThreadCalls;
+    entry->next_ = first_thread;
+    entry->number_ = entry->next_ != nullptr ? entry->next_->number_ + 1 : 0;
+    first_thread = entry;
+  }
+  clockid_t clock = 0;
+  pthread_getcpuclockid(pthread_self(), &clock);
+  entry->cpu_clock_ = clock;
+  entry->thread_id_ = gettid();
+  thread_local const struct Release {
+    ~Release() { std::exchange(this_thread, nullptr)->taken_ = false; }
+  } release;
+  return *(this_thread = entry);
+}
+
+// The plug-in moves the cursor with plain stores, since atomic ones would keep its loop from being optimised.
+[[gnu::no_sanitize("thread")]] ThreadCalls::Progress ThreadCalls::progress() const {
+  return {subject_, serial_, site_.load()->cursor.agent};
+}
+
+bool ThreadCalls::Progress::is_in(const Model& model) const {
+  return subject == &model ||
+         std::ranges::any_of(model.world.grids, [&](const GridSettings& grid) { return subject == &grid; });
+}
+
+void ThreadCalls::complete_site() {
+  copy_to_site();
+  complete_.store(true, std::memory_order_release);
+}
+
+void ThreadCalls::copy_to_site() {
+  CallSite& site = *site_.load(std::memory_order_relaxed);
+  if (name_ != nullptr) site.name[name_->copy(site.name.data(), site.name.size() - 1)] = '\0';
+  if (batch_ == nullptr) return;
+  std::copy_n(batch_->ids, batch_->count, site.ids.data());
+  std::copy_n(batch_->points, batch_->count, site.points.data());
+}
+
+ModelCall::ModelCall(const Model& model, detail::Batch& batch) : thread_(own_thread()) {
+  batch.cursor = &prepare(batch.step + 1, &model.world.kinds[batch.kind].name, &batch).cursor;
+  enter(&model, CallSite::Code::rule);
+}
+
+ModelCall::ModelCall(const Model& model, uint64_t step, uint64_t plot) : thread_(own_thread()) {
+  prepare(step, nullptr, nullptr).plot = plot;
+  enter(&model, CallSite::Code::populate);
+}
+
+ModelCall::ModelCall(const GridSettings& grid, uint64_t step) : thread_(own_thread()) {
+  prepare(step, &grid.name, nullptr);
+  enter(&grid, CallSite::Code::grid);
+}
+
+ThreadCalls& ModelCall::own_thread() { return this_thread != nullptr ? *this_thread : ThreadCalls::enlist(); }
+
+CallSite& ModelCall::prepare(uint64_t step, const std::string* name, const detail::Batch* batch) {
+  const bool traced = thread_.number_ < traced_count;
+  CallSite& site = traced ? traced_sites[thread_.number_] : thread_.own_site_;
+  thread_.site_.store(&site, std::memory_order_release);
+  thread_.name_ = name;
+  thread_.batch_ = batch;
+  site.step = step;
+  site.cursor.agent = 0;
+  if (traced) thread_.copy_to_site();
+  return site;
+}
+
+void ModelCall::enter(const void* subject, CallSite::Code code) {
+  std::atomic_signal_fence(std::memory_order_release);
+  thread_.site_.load(std::memory_order_relaxed)->code = code;
+  thread_.count();
+  thread_.subject_.store(subject, std::memory_order_release);
+}
+
+ModelCall::~ModelCall() {
+  thread_.subject_.store(nullptr, std::memory_order_release);
+  thread_.site_.load(std::memory_order_relaxed)->code = CallSite::Code::none;
+}
+
+void ModelCall::note_progress() {
+  if (this_thread != nullptr) this_thread->count();
+}
+
+}  // namespace halo

@@ -1,0 +1,111 @@
+// Which of a model's code each thread is running, and for which agent.
+//
+// An exception can say where it came from. A rule that crashes, never returns or gets its process killed
+// cannot, so every call into a model first leaves a note here, where a signal handler, a watchdog or the next
+// process can read it. That costs a few stores for each batch of agents.
+#pragma once
+
+#include <sys/types.h>
+
+#include <array>
+#include <atomic>
+#include <functional>
+#include <span>
+#include <string>
+
+#include "agents/model.hpp"
+
+namespace halo {
+
+/// Holds no pointers, so that it can lie in memory that outlives the process.
+struct CallSite {
+  enum class Code : uint8_t { none, rule, populate, grid };
+  Code code = Code::none;
+  uint64_t step = 0;  ///< the state that is being made
+  uint64_t plot = 0;
+  detail::Cursor cursor;
+
+  // Filled in only while calls are traced, or by ThreadCalls::complete_site.
+  std::array<char, 64> name{};  ///< of the kind or the grid
+  std::array<Id, detail::batch_agents> ids;
+  std::array<detail::Point, detail::batch_agents> points;
+
+  /// Such as "step 7: agent 00...2a (Cell) at (1, 2, 3)". Any bytes are safe.
+  std::string describe() const;
+};
+
+/// One thread's calls. It is never destroyed.
+class ThreadCalls {
+ public:
+  /// Null if the calling thread has never called a model. Safe in a signal handler.
+  static ThreadCalls* own();
+  static void for_each(const std::function<void(const ThreadCalls&)>& visit);
+
+  /// From now on, as many threads as there are `sites` keep a complete one there. The memory must stay
+  /// mapped, also after the next call of this.
+  static void trace_into(std::span<CallSite> sites);
+
+  /// What another thread can see of the call. Two equal ones mean that nothing has returned in between.
+  struct Progress {
+    const void* subject = nullptr;  ///< the model or its grid; null between calls
+    uint64_t serial = 0;
+    uint32_t agent = 0;
+
+    bool operator==(const Progress&) const = default;
+    bool is_in(const Model& model) const;
+  };
+  Progress progress() const;
+  pid_t thread_id() const { return thread_id_; }
+  clockid_t cpu_clock() const { return cpu_clock_; }
+
+  /// Only on the thread itself, and safe in a signal handler.
+  void complete_site();
+  bool is_complete() const { return complete_.load(std::memory_order_acquire); }
+  /// Only once it is complete, and the thread has stopped.
+  const CallSite& site() const { return *site_; }
+
+ private:
+  friend class ModelCall;
+  static ThreadCalls& enlist();
+  void copy_to_site();
+  void count() { serial_.store(serial_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed); }
+
+  ThreadCalls* next_ = nullptr;
+  size_t number_ = 0;
+  std::atomic<bool> taken_ = true;
+  std::atomic<pid_t> thread_id_ = 0;
+  std::atomic<clockid_t> cpu_clock_ = 0;
+
+  CallSite own_site_;
+  std::atomic<CallSite*> site_ = &own_site_;
+  std::atomic<const void*> subject_ = nullptr;
+  std::atomic<uint64_t> serial_ = 0;
+  std::atomic<bool> complete_ = false;
+  const std::string* name_ = nullptr;
+  const detail::Batch* batch_ = nullptr;
+};
+
+/// Says, while it lives, that this thread is in the model's code. They do not nest.
+class ModelCall {
+ public:
+  /// For the rules of a batch, whose `cursor` it sets.
+  ModelCall(const Model& model, detail::Batch& batch);
+  /// For making the agents of a plot.
+  ModelCall(const Model& model, uint64_t step, uint64_t plot);
+  /// For a function that gives the value of one of the grid's voxels.
+  ModelCall(const GridSettings& grid, uint64_t step);
+  ModelCall(const ModelCall&) = delete;
+  ~ModelCall();
+
+  /// For work that the engine does for many agents inside one agent's rule, which is not that rule's time.
+  static void note_progress();
+
+ private:
+  static ThreadCalls& own_thread();
+  CallSite& prepare(uint64_t step, const std::string* name, const detail::Batch* batch);
+  void enter(const void* subject, CallSite::Code code);
+
+  ThreadCalls& thread_;
+};
+
+}  // namespace halo

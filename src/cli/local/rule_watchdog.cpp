@@ -1,0 +1,218 @@
+#include "cli/local/rule_watchdog.hpp"
+
+#include <google/protobuf/text_format.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include "cluster/memory.hpp"
+
+namespace halo::cli {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration usual_interval = 50ms;
+constexpr Duration interval_during_long_call = 10ms;
+constexpr Duration time_to_tell = 2s;
+/// How long a call of an earlier run may keep the present one from its threads.
+constexpr Duration longest_overstay = 1s;
+/// A call that uses no processor may only be waiting for a machine that is overloaded or swapping.
+constexpr int timeouts_while_blocked = 10;
+/// A call is blamed for a lack of memory only once it has computed and grown this much.
+constexpr Duration least_time_of_hog = 20ms;
+constexpr uint64_t least_bytes_of_hog = uint64_t{64} << 20;
+
+constexpr const char* death_variable = "HALO_LAST_DEATH";
+constexpr int stop_signal = SIGUSR2;
+
+std::atomic<int> crash_signal = 0;
+std::atomic<const ThreadCalls*> crashed_thread = nullptr;
+std::atomic<bool> ending = false;
+
+[[noreturn]] void sleep_for_ever() {
+  while (true) pause();
+}
+
+ThreadCalls* own_call() {
+  ThreadCalls* thread = ThreadCalls::own();
+  if (thread == nullptr || thread->progress().subject == nullptr) return nullptr;
+  thread->complete_site();
+  return thread;
+}
+
+void stop_in_model(int) {
+  if (ending && own_call() != nullptr) sleep_for_ever();
+}
+
+void report_crash(int signal, siginfo_t* cause, void*) {
+  const bool own_fault = cause->si_code > 0 || cause->si_pid == getpid();
+  constexpr std::string_view last_words = "halo: this node has crashed\n";
+  std::ignore = write(STDERR_FILENO, last_words.data(), last_words.size());
+  const ThreadCalls* call = own_call();
+  // Outside the model, a crash of a thread that computes may still be due to memory that the model damaged.
+  if (own_fault && (call != nullptr || gettid() != getpid())) {
+    if (call != nullptr) crashed_thread = call;
+    crash_signal = signal;
+    for (unsigned left = 10; left != 0;) left = sleep(left);  // in case the watchdog cannot act
+  }
+  std::signal(signal, SIG_DFL);
+  std::raise(signal);
+}
+
+uint64_t resident_bytes() {
+  uint64_t mapped_pages = 0, resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
+  return resident_pages * sysconf(_SC_PAGESIZE);
+}
+
+Duration cpu_time_of(const ThreadCalls& thread) {
+  timespec time{};
+  clock_gettime(thread.cpu_clock(), &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+/// The process keeps its id, so whatever started it sees no change.
+[[noreturn]] void start_again(const Death& death, int signal_at_parents_death) {
+  std::vector<std::string> words;
+  std::ifstream command("/proc/self/cmdline");
+  for (std::string word; getline(command, word, '\0');) words.push_back(word);
+  std::vector<char*> arguments(words.size() + 1);
+  std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
+  setenv(death_variable, death.ShortDebugString().c_str(), 1);
+  prctl(PR_SET_PDEATHSIG, signal_at_parents_death);  // only the thread that began the process had it
+  close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+  execv("/proc/self/exe", arguments.data());
+  _exit(1);
+}
+
+/// Nothing unless start_again began this process, or if the call that it ended was of an earlier run.
+std::optional<Death> take_over() {
+  const char* text = std::getenv(death_variable);
+  if (text == nullptr) return std::nullopt;
+  Death death;
+  const bool read = google::protobuf::TextFormat::ParseFromString(text, &death);
+  unsetenv(death_variable);
+  prctl(PR_SET_NAME, "halo");
+  std::this_thread::sleep_for(200ms);  // etcd was killed by the end of the thread that had started it
+  while (waitpid(-1, nullptr, WNOHANG) > 0) {
+  }
+  return read && death.run() != 0 ? std::optional(death) : std::nullopt;
+}
+
+}  // namespace
+
+RuleWatchdog::RuleWatchdog(const std::filesystem::path& data_folder, const NodeOptions& node)
+    : memory_limit_bytes_(node.memory_limit_bytes),
+      trace_(data_folder, node.threads),
+      last_death_(trace_.take_death()) {
+  prctl(PR_GET_PDEATHSIG, &signal_at_parents_death_);
+  if (std::optional<Death> death = take_over()) last_death_ = std::move(death);
+  if (last_death_) spdlog::warn("the last process of this node ended thus: {}", last_death_->text());
+}
+
+void RuleWatchdog::start(std::function<void(const Death&)> dying) {
+  dying_ = std::move(dying);
+  struct sigaction action {};
+  action.sa_sigaction = report_crash;
+  action.sa_flags = SA_SIGINFO | SA_ONSTACK;
+  for (const int signal : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGABRT})
+    sigaction(signal, &action, nullptr);
+  std::signal(stop_signal, stop_in_model);
+  std::thread thread([this] { watch(); });
+  pthread_setname_np(thread.native_handle(), "halo-watchdog");
+  thread.detach();
+}
+
+void RuleWatchdog::note(const ModelWork& work) {
+  const std::scoped_lock lock(mutex_);
+  work_ = work;
+  work.traced ? trace_.begin(work) : trace_.end();
+}
+
+/// Intervals are added up, and no clock is read, so that a pause of the process is not held against a call.
+void RuleWatchdog::watch() {
+  for (Duration interval = usual_interval;;) {
+    std::this_thread::sleep_for(interval);
+    if (const int signal = crash_signal)
+      end_process(crashed_thread, Death::CRASHED, fmt::format("crashed ({})", strsignal(signal)));
+    std::unique_lock lock(mutex_);
+    std::optional<uint64_t> resident;
+    std::optional<std::pair<const ThreadCalls*, std::string>> runaway;
+    bool long_call = false;
+    ThreadCalls::for_each([&](const ThreadCalls& thread) {
+      Sighting& sighting = sightings_[&thread];
+      const ThreadCalls::Progress progress = thread.progress();
+      if (progress.subject == nullptr) return;
+      if (!resident) resident = resident_bytes();
+      if (progress != sighting.progress) {
+        sighting = {progress, cpu_time_of(thread), *resident};
+        return;
+      }
+      long_call = true;
+      sighting.waited += interval;
+      if (std::optional<std::string> what = judge(sighting, cpu_time_of(thread), *resident))
+        runaway.emplace(&thread, std::move(*what));
+    });
+    lock.unlock();
+    if (runaway) end_process(runaway->first, Death::RUNAWAY, runaway->second);
+    interval = long_call ? interval_during_long_call : usual_interval;
+  }
+}
+
+std::optional<std::string> RuleWatchdog::judge(const Sighting& call, Duration cpu_time,
+                                               uint64_t resident_bytes) const {
+  const Duration used = cpu_time - call.cpu_time;
+  if (!work_.model || !call.progress.is_in(*work_.model)) {
+    if (call.waited < longest_overstay) return std::nullopt;
+    return "has not returned, and its run is over";
+  }
+  if (used > work_.rule_timeout || call.waited > timeouts_while_blocked * work_.rule_timeout) {
+    return fmt::format(
+        "has not returned after {:.0f} s: look for a loop that never ends or, if it needs so long, start "
+        "the run with a larger --rule-timeout",
+        seconds_of(work_.rule_timeout));
+  }
+  const uint64_t grown = resident_bytes - std::min(resident_bytes, call.resident_bytes);
+  if (resident_bytes <= memory_limit_bytes_ || grown < least_bytes_of_hog || used < least_time_of_hog)
+    return std::nullopt;
+  return fmt::format(
+      "has taken {:.0f} MiB of memory or more in one call, and its node may use only {:.0f} MiB",
+      mebibytes(grown), mebibytes(memory_limit_bytes_));
+}
+
+void RuleWatchdog::end_process(const ThreadCalls* culprit, Death::Cause cause, const std::string& what) {
+  const ThreadCalls::Progress progress = culprit != nullptr ? culprit->progress() : ThreadCalls::Progress{};
+  ending = true;
+  ThreadCalls::for_each([](const ThreadCalls& thread) {
+    if (thread.progress().subject != nullptr) tgkill(getpid(), thread.thread_id(), stop_signal);
+  });
+  for (int wait = 0; wait < 500 && culprit != nullptr && !culprit->is_complete(); ++wait)
+    std::this_thread::sleep_for(10ms);
+
+  Death death;
+  death.set_cause(cause);
+  const bool named = culprit != nullptr && culprit->is_complete();
+  if (named) death.set_step(culprit->site().step);
+  death.set_text(fit_for_record(fmt::format("{} {}", named ? culprit->site().describe() : "a thread", what)));
+  {
+    const std::scoped_lock lock(mutex_);
+    if (work_.model && (culprit == nullptr || progress.is_in(*work_.model))) {
+      death.set_run(work_.run);
+      death.set_epoch(work_.epoch);
+    }
+    trace_.end();
+  }
+  spdlog::error("{}; this node will start again", death.text());
+  if (death.run() != 0) {
+    dying_(death);
+    std::this_thread::sleep_for(time_to_tell);
+  }
+  start_again(death, signal_at_parents_death_);
+}
+
+}  // namespace halo::cli

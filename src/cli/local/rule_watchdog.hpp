@@ -1,0 +1,56 @@
+// Ends a call into the model that has crashed, does not return, or is taking all the memory.
+//
+// A thread cannot safely be taken out of foreign code. So the threads in the model are stopped where they
+// are, the node is given a moment to tell the coordinator, and the process is replaced by a new one, which
+// repeats the message. That needs no supervisor, and gives back whatever the model had taken.
+#pragma once
+
+#include <mutex>
+#include <optional>
+
+#include "agents/model_call.hpp"
+#include "cli/local/call_trace.hpp"
+#include "cluster/node/node.hpp"
+
+namespace halo::cli {
+
+/// There is one in a process, and it must last as long as that.
+class RuleWatchdog {
+ public:
+  /// Make it before any other thread, on the one that will run the loop.
+  RuleWatchdog(const std::filesystem::path& data_folder, const NodeOptions& node);
+
+  /// What the last process on this folder died of, if the model was running then.
+  const std::optional<Death>& last_death() const { return last_death_; }
+
+  /// Starts to watch. `dying` is called on the watchdog's thread.
+  void start(std::function<void(const Death&)> dying);
+  /// See NodeOptions::model_work.
+  void note(const ModelWork& work);
+
+ private:
+  /// A call that has been seen at each look since the figures here were taken.
+  struct Sighting {
+    ThreadCalls::Progress progress;
+    Duration cpu_time{};
+    uint64_t resident_bytes = 0;
+    Duration waited{};
+  };
+
+  [[noreturn]] void watch();
+  /// What is wrong with the call, if anything.
+  std::optional<std::string> judge(const Sighting& call, Duration cpu_time, uint64_t resident_bytes) const;
+  [[noreturn]] void end_process(const ThreadCalls* culprit, Death::Cause cause, const std::string& what);
+
+  const uint64_t memory_limit_bytes_;
+  int signal_at_parents_death_ = 0;
+  CallTrace trace_;
+  std::optional<Death> last_death_;
+  std::function<void(const Death&)> dying_;
+  std::map<const ThreadCalls*, Sighting> sightings_;
+
+  std::mutex mutex_;
+  ModelWork work_;
+};
+
+}  // namespace halo::cli
