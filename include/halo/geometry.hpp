@@ -62,6 +62,10 @@ Vector<Real> at_most(Vector<Real> a, std::type_identity_t<Real> longest) {
   return dot(a, a) > longest * longest ? a * (longest / length(a)) : a;
 }
 
+/// A radius or a range that also takes in agents exactly `range` away, as on a lattice. It is longer by one
+/// part in 2^30, so that a rounding error in their positions does not leave them out either.
+constexpr double inclusive(double range) { return range + range * 0x1p-30; }
+
 /// The shortest difference that is the same round a periodic wall. `period` may be infinite.
 constexpr double nearest_image(double difference, double period) {
   const double half = 0.5 * period;

@@ -20,6 +20,7 @@
 #include "halo/geometry.hpp"
 #include "halo/math.hpp"
 #include "halo/parameters.hpp"
+#include "halo/places.hpp"
 #include "halo/plot.hpp"
 #include "halo/random.hpp"
 #include "halo/self.hpp"

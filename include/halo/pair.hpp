@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cmath>
+#include <concepts>
 #include <cstdint>
 #include <functional>
 #include <new>
@@ -11,6 +12,7 @@
 #include <vector>
 
 #include "halo/detail/abi.hpp"
+#include "halo/detail/errors.hpp"
 #include "halo/fields.hpp"
 
 namespace halo {
@@ -43,6 +45,12 @@ struct Sum {
   Vec3 vector;        ///< of terms that are vectors
   double number = 0;  ///< of terms that are numbers
   int64_t count = 0;  ///< how many neighbours gave a term, zero or not
+
+  /// Of terms that are integers or bools, exactly.
+  int64_t integer() const {
+    if (!(std::abs(number) < 0x1p63)) detail::throw_out_of_range("it read a sum that is no integer as one");
+    return static_cast<int64_t>(number);
+  }
 };
 
 namespace detail {
@@ -50,6 +58,7 @@ namespace detail {
 struct PairTerm {
   uint32_t self_kind = 0, other_kind = 0;
   double range = 0;  ///< 0 for the radius
+  bool gives_integers = false;
   std::function<void(const PairBatch&, Simd)> evaluate;
 
   double range_or(double radius) const { return range > 0 ? range : radius; }
@@ -78,6 +87,8 @@ template <std::floating_point Real>
 Vector<Real> as_vector(Real term) {
   return {term, 0, 0};
 }
+/// Any integer that is in range is a whole number of quanta, since the quantum is then at most 1.
+Vec3 as_vector(std::integral auto term) { return {static_cast<double>(term), 0, 0}; }
 
 /// Rounds to the nearest whole number, and halves away from zero, up to the rounding of one addition.
 template <class Real>
@@ -156,7 +167,8 @@ void evaluate_catching(const auto& evaluate, const PairBatch& batch) {
 template <class Function, class Result, class SelfKind, class OtherKind, class Real>
 PairTerm make_term(Function function, double range,
                    Result (Function::*)(const Pair<SelfKind, OtherKind, Real>&) const) {
-  return {index_of<SelfKind>, index_of<OtherKind>, range, [function](const PairBatch& batch, Simd simd) {
+  return {index_of<SelfKind>, index_of<OtherKind>, range, std::is_integral_v<Result>,
+          [function](const PairBatch& batch, Simd simd) {
             const auto evaluate = [&](const PairBatch& part) {
               with_simd(simd, [&] { evaluate_pairs<SelfKind, OtherKind, Real>(function, part); });
             };

@@ -36,6 +36,8 @@ class Agent : public Random {
   Vec3 position() const { return point_.vector(); }
   /// The number of the state that is being read: 0 in the first step.
   uint64_t step() const { return batch_.step; }
+  /// The run's, for what all agents must agree on, such as a random landscape.
+  uint64_t seed() const { return batch_.seed; }
 
   /// For slow processes: true in steps 0, `steps`, 2 `steps` and so on, for all agents at once.
   bool every(uint64_t steps) const { return step() % period(steps) == 0; }
@@ -52,8 +54,7 @@ class Agent : public Random {
   }
   template <class Other = Kind>
   Neighbours<Other> neighbours(double range) const {
-    if (!(range >= 0 && range <= world_.radius))
-      throw std::out_of_range("a range must be within world.radius");
+    if (!(range >= 0 && range <= world_.radius)) detail::throw_bad_range(range, world_.radius);
     const uint32_t kind = detail::listed_index<Other>();
     return {batch_.host->crowd(kind), batch_.host->neighbours(index_, kind, range)};
   }
@@ -104,8 +105,13 @@ class Agent : public Random {
   /// Makes an agent at `offset` from position(). It first acts in the next step.
   template <class Child>
   Id give_birth(Child child, Vec3 offset = {}) {
+    return give_birth_at(child, position() + offset);
+  }
+  /// Makes one exactly at `place`, which position() plus an offset may miss by a rounding error.
+  template <class Child>
+  Id give_birth_at(Child child, Vec3 place) {
     const Id child_id = next_child_id();
-    batch_.host->give_birth(index_, detail::listed_index<Child>(), child_id, position() + offset, &child);
+    batch_.host->give_birth(index_, detail::listed_index<Child>(), child_id, place, &child);
     return child_id;
   }
 

@@ -126,6 +126,9 @@ void validate_pair_sum(const World& world, size_t index) {
     require(term.range >= 0 && term.range <= world.radius,
             "pair sum {}: a term's range, {}, must be within world.radius = {}", index, term.range,
             world.radius);
+    require(!term.gives_integers || sum.quantum <= 1,
+            "pair sum {}: a term gives integers, which are exact only if largest_term is at most 2^30",
+            index);
     std::pair kinds{term.self_kind, term.other_kind};
     if (sum.antisymmetric && kinds.first > kinds.second) std::swap(kinds.first, kinds.second);
     require(seen.insert(kinds).second, "pair sum {} has two terms for {} and {}", index,

@@ -84,6 +84,7 @@ void Reference::Turn::run_rule(uint32_t kind, uint32_t agent) {
                       .count = 1,
                       .step = self_.step - 1,
                       .key = key_,
+                      .seed = reference_.seed_,
                       .readings = reference_.moment_.readings.data(),
                       .met_in = reference_.moment_.met_in.data(),
                       .ids = &self_.id,

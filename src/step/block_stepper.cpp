@@ -107,6 +107,7 @@ void BlockStepper::run_rules(size_t count) {
       .count = count,
       .step = state_,
       .key = key_,
+      .seed = seed_,
       .readings = moment_->readings.data(),
       .met_in = moment_->met_in.data(),
       .ids = agents.ids,

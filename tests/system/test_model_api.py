@@ -4,7 +4,8 @@ import re
 
 import pytest
 
-from harness import ROOT, halo, plugin_for_tests, processes_using
+from checks import check_equals_reference
+from harness import ROOT, Scenario, halo, plugin_for_tests, processes_using, reference, run
 
 KIND_TEMPLATE = """
 #include <halo/halo.hpp>
@@ -58,3 +59,16 @@ def test_check_finds_the_step_in_which_a_static_variable_matters(tmp_path):
 
 def test_check_asks_for_a_smaller_case():
     assert "--set" in halo("check", "spheres", code=2).errors
+
+
+@pytest.mark.parametrize("start", ["lattice", "places", "numbered"])
+def test_each_way_to_populate_makes_every_agent_once(start, run_dir):
+    scenario = Scenario(plugin_for_tests("settlers"), 3, f"start={start}", seed=77)
+    check_equals_reference(scenario, run(scenario, run_dir, "--nodes=3", "--block-agents=100"))
+    (state,) = reference(scenario).events("state")
+    assert [row["agents"] for row in state["ledger"]] == [1728, 2 * 1728, 2 * 1728]
+    first = {name: series[0] for name, series in state["observables"].items()}
+    assert first["total"] == sum(number**2 for number in range(1728))
+    assert first["seed"] == 77
+    if start == "lattice":
+        assert first["fewest"] == first["most"] == 6, "the radius includes the lattice's spacing"

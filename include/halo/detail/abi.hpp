@@ -132,8 +132,9 @@ struct Batch {
   Host* host = nullptr;
   uint32_t kind = 0;
   size_t count = 0;
-  uint64_t step = 0;                 ///< the state that is read
-  uint64_t key = 0;                  ///< step_key(seed, step + 1)
+  uint64_t step = 0;  ///< the state that is read
+  uint64_t key = 0;   ///< step_key(seed, step + 1)
+  uint64_t seed = 0;
   const double* readings = nullptr;  ///< for each of World::readings
   const uint64_t* met_in = nullptr;  ///< for each of World::conditions: the step in which it was first met
   const Id* ids = nullptr;

@@ -19,6 +19,14 @@ namespace halo::detail {
   throw std::out_of_range(text);
 }
 
+[[noreturn, gnu::cold, gnu::noinline]] inline void throw_bad_range(double range, double radius) {
+  char text[192];
+  std::snprintf(
+      text, sizeof text, "it asked for a range of %.12g, which must be from 0 to world.radius = %.12g%s",
+      range, radius, range > radius && range < radius * (1 + 1e-8) ? "; make the radius inclusive too" : "");
+  throw std::out_of_range(text);
+}
+
 [[noreturn, gnu::cold, gnu::noinline]] inline void throw_bad_sum(uint32_t index, double quantum) {
   char text[256];
   std::snprintf(text, sizeof text,

@@ -56,6 +56,10 @@ TEST(Validate, FixedPointMustHoldTheFarWallAndThePeriod) {
 
 TEST(Validate, NamesWhatIsWrongWithPairSums) {
   expect_refusal("largest_term", [](World& world) { world.pair_sum({.largest_term = 0}); });
+  expect_refusal("exact only if", [](World& world) {
+    world.pair_sum({.largest_term = 0x1p30 + 1});
+    world.pair_sums[1].terms = {{.gives_integers = true}};
+  });
   expect_refusal("8 pair sums", [](World& world) { world.pair_sums.resize(9, world.pair_sums[0]); });
   expect_refusal("HALO_MODEL",
                  [](World& world) { world.pair_sums[0].terms[0].other_kind = detail::unlisted; });
