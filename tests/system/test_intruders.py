@@ -12,7 +12,7 @@ import subprocess
 from checks import check_equals_reference
 from harness import Scenario, halo, processes_using, start_run, wait_until
 
-ENDLESS = Scenario("jumpers", 10**9, "side=12 jump=4")
+ENDLESS = Scenario("jumpers", 10**9, "side=18 jump=6")
 
 
 def listening_addresses(folder):

@@ -14,7 +14,7 @@ import pytest
 from checks import check_equals_reference, joined
 from harness import HALO, Process, Scenario, halo, processes_using, reference, run, start_run, wait_until
 
-SHORT = Scenario("jumpers", 20, "side=12 jump=4")
+SHORT = Scenario("jumpers", 20, "side=18 jump=6")
 ENDLESS = dataclasses.replace(SHORT, steps=10**9)
 
 
@@ -159,6 +159,18 @@ def test_a_finished_run_is_extended_on_other_node_counts(counts, run_dir):
     assert len(again.events("node")) == counts[-1]
     assert (again.events("saved"), again.done["digest"]) == ([], outcomes[-1].done["digest"])
     assert "40" in halo("resume", run_dir, "--steps", 10, code=2).errors
+
+
+@pytest.mark.parametrize("node", [0, 1])
+def test_a_half_written_copy_keeps_no_node_from_being_dropped(node, run_dir):
+    """A run can end while a copy is on its way."""
+    run(SHORT, run_dir, "--nodes", 2)
+    for piece in (run_dir / "nodes" / str(node)).rglob("*.piece"):
+        os.truncate(piece, piece.stat().st_size // 2)
+    later = resume(run_dir, "--nodes", 1, "--steps", 30)
+    assert not any(event["from_step"] < 20 for event in later.events("recovery"))
+    assert later.done["digest"] == reference(with_steps(30)).done["digest"]
+    assert len(resume(run_dir).events("node")) == 1
 
 
 def test_a_run_whose_nodes_have_lost_everything_is_recomputed(run_dir):

@@ -28,21 +28,30 @@ bool is_there(const fs::path& path) {
   return fs::exists(path, unreadable);
 }
 
-/// Links `file` into the first of `folders`, from `start` round, that has none of that name.
-/// False if all have one, and none has the same bytes: this copy may then be the only sound one.
+/// True of two equal files, and of a copy that was cut off while it was being made.
+bool is_prefix_of(const fs::path& part, const fs::path& whole) {
+  return fs::file_size(part) <= fs::file_size(whole) &&
+         text_of(read_file(whole)).starts_with(text_of(read_file(part)));
+}
+
+/// Links `file` into the first of `folders`, from `start` round, that has none of that name, or only a
+/// shorter beginning of it. False if all have one, and none has all its bytes: this copy may then be the
+/// only sound one.
 bool rehome(const fs::path& file, const fs::path& name, std::span<const fs::path> folders, size_t start) {
   for (size_t i = 0; i < folders.size(); ++i) {
     const fs::path& folder = folders[(start + i) % folders.size()];
     const fs::path target = folder / name;
-    if (fs::exists(target)) continue;
+    if (fs::exists(target)) {
+      if (fs::file_size(target) >= fs::file_size(file) || !is_prefix_of(target, file)) continue;
+      fs::remove(target);
+    }
     fs::create_directories(target.parent_path());
     fs::create_hard_link(file, target);
     for (fs::path made = target; made != folder.parent_path(); made = made.parent_path()) sync_path(made);
     return true;
   }
-  return std::ranges::any_of(folders, [&](const fs::path& folder) {
-    return std::ranges::equal(read_file(file), read_file(folder / name));
-  });
+  return std::ranges::any_of(folders,
+                             [&](const fs::path& folder) { return is_prefix_of(file, folder / name); });
 }
 
 }  // namespace
