@@ -82,8 +82,32 @@ Longest gap between saves after the removal, on four nodes saving many times a s
 | 18 to 20 s, our first fix, which made it worse | over 3 s in seven trials of eleven, up to 14.8 s |
 | 93 to 95 s | 0.2 to 0.4 s in four trials of four |
 
-So a silent member stays for 90 s. That is cheap, since a second loss meanwhile only costs a generation.
+So a silent member stayed for 90 s. That seemed cheap, since a second loss meanwhile only costs a generation.
 A member whose machine refuses connections has no such streams, and is removed at once.
+
+## Replacing a silent member in seconds
+
+The 90 s broke a test that cut three machines' power 25 s apart, and [the test was eased](fault-test-review.md). With the
+test restored, the streams had to fail sooner. etcd 3.4 has no flag for that. But it writes them on connections that it has
+accepted, and the node is its parent. So the node borrows the listening socket with `pidfd_getfd` and sets `TCP_USER_TIMEOUT` to 3 s,
+which every accepted connection inherits. Each member reports whether that worked. If all the running ones say so, a silent
+member goes 5 s after its node is counted as down. Otherwise the 90 s remain: before Linux 5.6, or where tracing a child is forbidden.
+
+`experiments/silent_member.py`, on four nodes that save every fifth step, at a load of 40 to 120 on 32 cores:
+
+| | Trials | Replaced after | Longest gap between saves | Trials with a second rollback |
+| --- | --- | --- | --- | --- |
+| Wait 90 s | 3 | 94 to 95 s | 0.7 to 0.9 s | 0 |
+| Remove early, with no timeout | 9 | 9 to 16 s | 0.3 to 17.2 s | 4 |
+| **Remove early, with the timeout** | 9 | 9 to 11 s | 0.1 to 1.4 s | 0 |
+| The same, with the machine frozen in place of a power cut | 3 | 9 to 12 s | 0.3 to 0.5 s | 0 |
+| The same, saving every 50th or 2,000th step | 3 and 3 | 9 to 11 s | 0.2 to 0.8 s, and 2.1 to 3.2 s | 0 |
+
+Two other ways were thought through and not built. Adding the replacement first makes four voters, of which the next loss leaves
+only half. Watching how full the sockets are, through `sock_diag`, needs no permission, but a full one must still be waited out.
+
+The simulated etcd does not freeze, so only `test_replacing_a_silent_etcd_member_costs_no_second_rollback` can show that a member
+went too early, and by the table it does so in about half of its runs. A quarter of the simulated schedules have no timeout.
 
 ## Start-up
 

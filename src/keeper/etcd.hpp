@@ -1,6 +1,7 @@
 // All that the keepers' protocol does to etcd, so that it can also run without the real one.
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <memory>
 #include <string>
@@ -10,6 +11,9 @@
 #include "platform/store.hpp"
 
 namespace halo::keeping {
+
+/// How long a member's stream to a peer may go unacknowledged, where Health says that this is enforced.
+constexpr std::chrono::seconds stream_timeout{3};
 
 class Etcd {
  public:

@@ -1,6 +1,7 @@
 #include "keeper/real_etcd.hpp"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <boost/asio/io_context.hpp>
@@ -11,6 +12,7 @@
 #include <sstream>
 
 #include "base/error.hpp"
+#include "keeper/stream_timeout.hpp"
 
 namespace halo::keeping {
 namespace {
@@ -190,6 +192,8 @@ void RealEtcd::start(const Member& member, uint64_t token, std::function<void(co
     fs::create_directories(folder_ / "etcd");
     child_.emplace(command(member, token), folder_ / "etcd.log");
     own_member_.emplace(loop_, EtcdStore::Options{keys_, {member.urls().client()}});
+    peer_port_ = static_cast<uint16_t>(std::stoul(port_of(member.urls().peer())));
+    has_stream_timeout_.reset();
     watch_child(std::move(ended));
   } catch (const std::exception& error) {
     const std::string why = fmt::format("cannot start etcd on {}: {}", host_, error.what());
@@ -222,14 +226,26 @@ void RealEtcd::probe(Store::Reply<Health> reply) {
   static const json never = json::parse(R"({
     "compare": [{"key": "AA==", "target": "VERSION", "result": "LESS", "version": 0}],
     "success": [{"request_put": {"key": "AA=="}}]})");
-  own_member_->call(
-      "/v3/kv/txn", never, [this, reply = std::move(reply)](const std::optional<json>& written) {
-        if (!succeeded(written)) return reply(std::nullopt);
-        own_member_->call("/v3/cluster/member/list", json::object(),
-                          [reply](const std::optional<json>& list) {
-                            reply(succeeded(list) ? std::optional(health_from(*list)) : std::nullopt);
-                          });
-      });
+  own_member_->call("/v3/kv/txn", never,
+                    [this, reply = std::move(reply)](const std::optional<json>& written) {
+                      if (!succeeded(written)) return reply(std::nullopt);
+                      own_member_->call("/v3/cluster/member/list", json::object(),
+                                        [this, reply](const std::optional<json>& list) {
+                                          if (!succeeded(list)) return reply(std::nullopt);
+                                          Health health = health_from(*list);
+                                          health.set_has_stream_timeout(ensure_stream_timeout());
+                                          reply(std::move(health));
+                                        });
+                    });
+}
+
+bool RealEtcd::ensure_stream_timeout() {
+  if (!has_stream_timeout_) {
+    has_stream_timeout_ = child_ && set_stream_timeout(child_->pid(), peer_port_, stream_timeout);
+    if (!*has_stream_timeout_ && !alone_)
+      spdlog::info("cannot set a timeout on etcd's sockets, so a silent member will be replaced late");
+  }
+  return *has_stream_timeout_;
 }
 
 void RealEtcd::change(const std::string& endpoint, const Change& change, std::function<void(bool)> done) {

@@ -28,6 +28,8 @@ class RealEtcd final : public Etcd {
  private:
   std::vector<std::string> command(const Member& member, uint64_t token) const;
   void watch_child(std::function<void(const std::string&)> ended);
+  /// Tries once for each member, which must be listening by then.
+  bool ensure_stream_timeout();
 
   RealLoop& loop_;
   const std::filesystem::path program_;
@@ -39,6 +41,8 @@ class RealEtcd final : public Etcd {
   EtcdPorts ports_;
 
   std::optional<ChildProcess> child_;
+  uint16_t peer_port_ = 0;
+  std::optional<bool> has_stream_timeout_;
   std::optional<EtcdStore> own_member_;
   std::optional<EtcdStore> changer_;
   Lifetime running_;

@@ -47,6 +47,7 @@ class SimulatedEtcd::Host final : public Etcd {
     }
     Health health;
     health.set_store_id(token_);
+    health.set_has_stream_timeout(etcd_.has_stream_timeout);
     for (const Peer& other : etcd_.clusters_[token_].peers) *health.add_listed() = other.listed;
     later([reply, health] { reply(health); });
   }

@@ -31,6 +31,9 @@ class SimulatedEtcd {
   size_t foundings() const { return clusters_.size(); }
   size_t promotions() const { return promotions_; }
 
+  /// What members report in their Health. False stands for kernels that refuse set_stream_timeout().
+  bool has_stream_timeout = true;
+
  private:
   class Host;
   struct Peer {

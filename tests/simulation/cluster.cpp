@@ -69,6 +69,7 @@ Cluster::Cluster(const Scenario& scenario, const Truth& truth, Findings& finding
       findings_(findings),
       file_{.identity = "simulated", .etcd_members = scenario.keepers - 1 + scenario.keepers % 2},
       nodes_(scenario.nodes) {
+  etcd.has_stream_timeout = scenario.seed % 4 != 0;
   for (size_t node = 0; node < scenario.keepers; ++node) file_.keepers.push_back({address_of(node)});
   for (size_t node = 0; node < scenario.nodes; ++node)
     machines.push_back(&world.add_machine(address_of(node)));

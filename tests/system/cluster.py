@@ -140,8 +140,8 @@ class Cluster:
         self.network.close()
 
     def _via(self, first=()):
-        others = sorted(self.nodes, key=lambda node: not node.running())
-        return [f"--via={node.address}" for node in dict.fromkeys([*first, *others])]
+        """Dead nodes keep their places in the list, so that clients have to get past them."""
+        return [f"--via={node.address}" for node in dict.fromkeys([*first, *self.nodes])]
 
     def command(self, *words, via=(), on=None):
         """Starts a client that tries the nodes `via` first, then all. It runs on the machine `on`, if any."""

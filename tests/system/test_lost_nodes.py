@@ -64,10 +64,11 @@ def test_coordinator_dies_during_a_recovery(make_cluster):
     cluster.finish()
 
 
-def test_copies_are_restored_so_that_machines_can_go_one_by_one(make_cluster):
+@pytest.mark.parametrize("fault", ["cut_power", *long("kill")])
+def test_copies_are_restored_so_that_machines_can_go_one_by_one(make_cluster, fault):
     cluster = make_cluster(5).begin(JUMPERS, "--keep", 5)
     for count, node in enumerate(cluster.nodes[:3], start=1):
-        node.kill()
+        getattr(node, fault)()
         node.swap_disk()
         left = cluster.nodes[count:]
         cluster.goes_on(left)
@@ -79,8 +80,7 @@ def test_copies_are_restored_so_that_machines_can_go_one_by_one(make_cluster):
 
 
 @needs_root
-@pytest.mark.long
-@pytest.mark.parametrize("save_every", [5, 2000])
+@pytest.mark.parametrize("save_every", [5, *long(2000)])
 def test_replacing_a_silent_etcd_member_costs_no_second_rollback(make_cluster, save_every):
     cluster = make_cluster(4).begin(Scenario("epidemic", ENDLESS), save_every=save_every)
     gone = cluster.role("keeper")
@@ -88,6 +88,7 @@ def test_replacing_a_silent_etcd_member_costs_no_second_rollback(make_cluster, s
     wait_until(lambda: cluster.logged(f"{cluster.nodes[3].address} is serving"), "its replacement")
     cluster.goes_on(cluster.without(gone))
     assert len(cluster.heard("recovery")) == 1
+    assert not cluster.logged("founding generation 2")
     cluster.finish()
 
 

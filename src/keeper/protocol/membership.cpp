@@ -8,9 +8,14 @@
 namespace halo::keeping {
 namespace {
 
-/// etcd 3.4 applies nothing while it closes its streams to a removed member, and one to a silent machine
-/// can block for half a minute before it fails. So such a member stays until its streams have failed.
-constexpr Duration silent_member_patience = 90s;
+/// etcd 3.4 applies nothing while it closes its streams to a removed member. So a silent member stays until
+/// those streams have failed, which without a stream timeout can take more than half a minute.
+/// Both times run from when its node is counted as down.
+constexpr Duration silence_with_stream_timeout = stream_timeout + 2s;
+constexpr Duration silence_without_stream_timeout = 90s;
+
+/// How long a member may take to report that it commits, once etcd has promoted it.
+constexpr Duration news_of_promotion = 3s;
 
 std::string initial_cluster(const auto& members) {
   std::string text;
@@ -37,7 +42,15 @@ bool Membership::plan(Record& record) {
   }
   healthy_at_ = std::move(healthy_at);
 
-  if (lost(record)) return found(record);
+  if (stalled(record)) return found(record);
+  if (!has_majority(record, Learner::ignored)) {
+    // A learner that etcd has just promoted may complete the majority, and the store then still works.
+    if (!majority_lost_at_) majority_lost_at_ = context_.loop.now();
+    const bool awaits_news =
+        has_majority(record, Learner::counted) && context_.since(*majority_lost_at_) <= news_of_promotion;
+    return !awaits_news && found(record);
+  }
+  majority_lost_at_.reset();
   if (tidy(record)) return true;
   if (!requesting_ && context_.loop.now() >= next_request_at_) reconfigure(record);
   return false;
@@ -62,17 +75,32 @@ bool Membership::may_run(const Member& member) const {
 
 Duration Membership::patience() const { return 10s * std::clamp(failed_foundings_, 1, 4); }
 
-bool Membership::lost(const Record& record) const {
+Duration Membership::silence_allowed(const Record& record) const {
+  const bool streams_time_out = std::ranges::all_of(record.members(), [&](const Member& member) {
+    return !may_run(member) || (health_of(member) != nullptr && health_of(member)->has_stream_timeout());
+  });
+  return streams_time_out ? silence_with_stream_timeout : silence_without_stream_timeout;
+}
+
+bool Membership::is_known_voter(const Member& member) const {
+  return !member.joins() || member.serving() || health_of(member) != nullptr;
+}
+
+bool Membership::stalled(const Record& record) const {
+  return std::ranges::none_of(record.members(), [&](const Member& member) {
+    return is_known_voter(member) && context_.since(healthy_at_.at(member.ticket())) <= patience();
+  });
+}
+
+bool Membership::has_majority(const Record& record, Learner learner) const {
   int voters = 0;
   int running = 0;
-  bool working = false;
   for (const Member& member : record.members()) {
-    if (member.joins() && !member.serving()) continue;
+    if (learner == Learner::ignored && !is_known_voter(member)) continue;
     ++voters;
     if (may_run(member)) ++running;
-    working |= context_.since(healthy_at_.at(member.ticket())) <= patience();
   }
-  return 2 * running <= voters || !working;
+  return 2 * running > voters;
 }
 
 std::vector<Member> Membership::volunteers(const Record& record) {
@@ -117,7 +145,7 @@ bool Membership::tidy(Record& record) {
   bool changed = added_.has_value();
   google::protobuf::RepeatedPtrField<Member> kept;
   for (Member member : record.members()) {
-    const Duration allowed = may_run(member) ? 2 * patience() : silent_member_patience;
+    const Duration allowed = may_run(member) ? 2 * patience() : silence_allowed(record);
     if (ended(member) || context_.since(healthy_at_.at(member.ticket())) > allowed) {
       spdlog::info("the etcd member on {} is lost", member.seat().address());
       changed = true;

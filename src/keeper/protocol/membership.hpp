@@ -21,12 +21,20 @@ class Membership {
   bool plan(Record& record);
 
  private:
+  enum class Learner : uint8_t { ignored, counted };
+
   const Health* health_of(const Member& member) const;
   bool ended(const Member& member) const;
   bool may_run(const Member& member) const;
   /// How long the store may commit nothing.
   Duration patience() const;
-  bool lost(const Record& record) const;
+  /// How long a member on a silent machine stays in etcd.
+  Duration silence_allowed(const Record& record) const;
+  /// False of a member that joined as a learner and has not yet been seen to commit.
+  bool is_known_voter(const Member& member) const;
+  /// No voter has committed anything for longer than patience().
+  bool stalled(const Record& record) const;
+  bool has_majority(const Record& record, Learner learner) const;
   std::vector<Member> volunteers(const Record& record);
 
   bool found(Record& record);
@@ -39,6 +47,7 @@ class Membership {
   const Peers& peers_;
   Loop::Task changed_;
   std::map<uint64_t, Duration> healthy_at_;  ///< by ticket; at first, when the member was first seen
+  std::optional<Duration> majority_lost_at_;
   int failed_foundings_ = 0;
   bool requesting_ = false;
   Duration next_request_at_{};

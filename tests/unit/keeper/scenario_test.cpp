@@ -54,7 +54,6 @@ TEST_P(Scenario, RestartedMemberRejoinsAsLearnerInTheSameGeneration) {
     cluster[node(i)].start();
     EXPECT_TRUE(cluster.world.run_until([&] { return cluster.etcd.promotions() == i + 1; }, 30s));
     EXPECT_TRUE(cluster.progresses(node(i)));
-    cluster.world.run_for(2s);  // The steward has to hear of the promotion too.
   }
   EXPECT_EQ(cluster.etcd.foundings(), 1U);
   EXPECT_THAT(cluster.etcd.voters(), SizeIs(3));
@@ -69,6 +68,21 @@ TEST_P(Scenario, SecuresWithOneKeeperOfThreeDead) {
 
 TEST_P(Scenario, KeepersGoneForGoodAreReplacedOneAfterAnother) {
   SimulatedCluster& cluster = begin(9);
+  for (size_t i = 0; i < 3; ++i) {
+    cluster[node(i)].cut_power();
+    cluster.world.run_for(25s);
+    EXPECT_THAT(cluster.etcd.voters(), SizeIs(3));
+  }
+  EXPECT_EQ(cluster.etcd.foundings(), 1U);
+
+  cluster.cut_all_power();
+  for (size_t i = 3; i < 9; ++i) cluster[i].start();
+  for (size_t i = 3; i < 9; ++i) EXPECT_TRUE(cluster.progresses(i));
+}
+
+TEST_P(Scenario, WithoutAStreamTimeoutOnlyACrashedMemberIsReplacedAtOnce) {
+  SimulatedCluster& cluster = begin(9);
+  cluster.etcd.has_stream_timeout = false;
   for (size_t i = 0; i < 3; ++i) {
     const bool silently = i == 1;
     silently ? cluster[node(i)].cut_power() : cluster[node(i)].crash();
@@ -105,6 +119,7 @@ TEST_P(Scenario, PowerCutEverywhereWithOneDiskOldOrEmpty) {
     EXPECT_GT(cluster.nodes[0].generation, dead_generation);
     EXPECT_TRUE(cluster.progresses(node(0)));
   }
+  EXPECT_GE(cluster.nodes[node(0)].generation, 3U);
 }
 
 TEST_P(Scenario, PowerCutEverywhereWithOneMachineGoneAndOneDiskOld) {
@@ -179,8 +194,8 @@ TEST_P(Scenario, MinoritySecuresNothingEvenWithEtcdsMajority) {
   cluster.world.partition({&cluster[node(0)], &cluster[node(1)]});
   cluster.world.run_for(1s);
   const size_t secured_before = cluster.nodes[node(0)].secured;
-  cluster.world.run_for(20s);
   EXPECT_TRUE(cluster.progresses(4));
+  cluster.world.run_for(20s);
   EXPECT_EQ(cluster.nodes[4].generation, 2U);
   EXPECT_EQ(cluster.nodes[node(0)].secured, secured_before);
   EXPECT_THAT(cluster.nodes[node(0)].waiting, Not(IsEmpty()));
@@ -247,7 +262,7 @@ TEST_P(Scenario, NewWitnessesCannotOutvoteTheOldOnesWhoNeverHeardOfThem) {
   for (size_t i = 0; i < 5; ++i) EXPECT_TRUE(cluster.progresses(i, 60s));
 }
 
-TEST(ManyNodes, AllLearnEachGeneration) {
+TEST(ManyNodes, AllLearnEachGenerationAndNoneHasConnectionsToAll) {
   SimulatedCluster cluster(1, 2000);
   for (size_t i = 1; i < cluster.nodes.size(); ++i) cluster.nodes[i].secures = false;
   const auto all_know = [&](uint64_t generation) {
@@ -261,6 +276,7 @@ TEST(ManyNodes, AllLearnEachGeneration) {
   cluster.world.run_for(20s);
   cluster.nodes[0].generation = cluster.nodes[1].generation = 2;
   EXPECT_TRUE(all_know(2));
+  for (auto& node : cluster.nodes) EXPECT_LT(node.machine->process().network().connections(), 1900U);
   EXPECT_THAT(cluster.violations, IsEmpty());
 }
 

@@ -14,7 +14,9 @@ class Schedule {
   explicit Schedule(uint64_t seed)
       : cluster(seed, 2 + seed % 7, seed / 7 % 3 == 0 ? 5 : 3, 1 + 2 * (seed / 21 % 3)),
         random_(cluster.world.random()),
-        images_(cluster.nodes.size(), {sim::Drive::Image()}) {}
+        images_(cluster.nodes.size(), {sim::Drive::Image()}) {
+    cluster.etcd.has_stream_timeout = seed % 4 != 0;
+  }
 
   void run() {
     for (int fault = 0; fault < 60; ++fault) {
@@ -109,7 +111,7 @@ class Schedule {
 
 TEST(Schedules, NoAnchorIsLostAndAllGoOnOnceTheFaultsEnd) {
   unsigned long first = 0;
-  unsigned long count = 200;
+  unsigned long count = 250;
   if (const char* seeds = std::getenv("HALO_KEEPER_SEEDS")) {
     ASSERT_EQ(std::sscanf(seeds, "%lu:%lu", &first, &count), 2);
   }
