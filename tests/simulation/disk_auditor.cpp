@@ -88,6 +88,13 @@ std::vector<Piece> DiskAuditor::needed_pieces() const {
   return pieces;
 }
 
+bool DiskAuditor::has_lost_chapter() const {
+  return std::ranges::any_of(files_.chapters, [&](const Piece& chapter) {
+    return std::ranges::none_of(world_.machines(),
+                                [&](sim::Machine& machine) { return has_sound_copy(machine, chapter.name); });
+  });
+}
+
 bool DiskAuditor::is_damaged(const std::shared_ptr<const Bytes>& bytes, const std::string& path) const {
   // A file that was damaged when half written stays so as it grows.
   const auto begins_with = [&](const auto& damaged) {

@@ -29,6 +29,8 @@ class DiskAuditor {
   std::vector<Piece> needed_pieces() const;
   const Piece& model() const { return files_.model; }
   const std::vector<Piece>& chapters() const { return files_.chapters; }
+  /// Whether one of those chapters has no sound copy on any disk.
+  bool has_lost_chapter() const;
 
   /// Whether losing this file, or without one the whole disk, leaves enough for the promises to apply.
   bool can_spare(sim::Machine& machine, const std::string& path = "") const;

@@ -16,7 +16,8 @@ constexpr Duration time_to_recover = 3min;
 constexpr Duration time_to_hear = 5s;
 /// The faults may have left fewer machines, and each then has more to do.
 constexpr int most_slowdown = 2;
-/// However slow its usual pace, a run that takes longer than this must save a step in every minute.
+/// However slow its usual pace, a run that takes longer than this must save a step in every minute, but
+/// for those in which lost history is being recomputed.
 constexpr Duration time_before_overtime = 20min;
 constexpr Duration longest_gap_in_overtime = 1min;
 
@@ -54,6 +55,7 @@ class Play {
 
   void through() {
     endure_faults("after the faults");
+    disturb_at_once();
     wait(10s);  // until the coordinator no longer has chapters in memory
     if (nemesis_.lose_chapters()) {
       findings_.count("a finished run loses history");
@@ -89,6 +91,15 @@ class Play {
     expect_end(afterwards, time_to_recover, &UsualPace::run);
   }
 
+  /// Just after the end, copies are still being made and deleted. Reading mends damaged ones, so most
+  /// schedules leave it until the late watcher has met them.
+  void disturb_at_once() {
+    if (!findings_.violation.empty()) return;
+    const bool cuts_power = cluster_.world.random().chance(0.2);
+    if (cuts_power) nemesis_.cut_power_everywhere();
+    if (cuts_power || cluster_.world.random().chance(0.25)) expect_sound_disks();
+  }
+
   /// The usual pace costs a second run, so it is measured only if the slack is not enough.
   void expect_end(const char* when, Duration slack, Duration UsualPace::*part) {
     const auto finished = [&] { return users_.are_satisfied(); };
@@ -100,17 +111,14 @@ class Play {
     const auto elapsed = [&] { return cluster_.world.now() - start; };
     while (!finished() && findings_.violation.empty() && elapsed() < limit) {
       const size_t saved_before = users_.saved_steps();
+      const bool history_was_lost = cluster_.auditor.has_lost_chapter();
       run_until(finished, std::min(longest_gap_in_overtime, limit - elapsed()));
-      if (finished() || elapsed() < time_before_overtime || may_be_recomputing_history()) continue;
+      if (finished() || elapsed() < time_before_overtime || history_was_lost) continue;
       findings_.count("a run goes into overtime");
       findings_.expect(users_.saved_steps() > saved_before, "{}, the run stalled in overtime", when);
     }
     findings_.expect(finished(), "{}, the run did not finish in {:.0f} s; with no faults it takes {:.0f} s",
                      when, seconds_of(limit), seconds_of(usual));
-  }
-
-  bool may_be_recomputing_history() const {
-    return scenario_.loses_saves && !cluster_.auditor.chapters().empty();
   }
 
   void expect_sound_disks() {
