@@ -78,5 +78,6 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [fuzzing.md](fuzzing.md) | A fuzzer for every reader of bytes, and what they found |
 | [sampled-verification.md](sampled-verification.md) | Checking a run that no one machine can hold |
 | [independent-check.md](independent-check.md) | What clients saw of 985 faults on real processes, checked from the documents alone |
+| [fault-test-review.md](fault-test-review.md) | Which fault tests had been made milder, and the three defects behind them |
 | [planted-bugs.md](planted-bugs.md) | Which check catches which bug, and which got away at first |
 | [bugs.md](bugs.md) | Every bug that a fault test or a simulation found: symptom, cause and fix |

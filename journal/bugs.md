@@ -10,7 +10,10 @@
 | With every disk 400 times slower, a save failed: "does not answer" | A holder that waited 8 s for its syncs looked like a dead one | A holder whose disk is finishing operations says so to those who wait ([more](save-path.md)) |
 | After three disks were lost one after another, with saved steps in between, the model was on none and the run waited for ever (`test_rounds_of_random_faults`, seed 2) | Steps were announced at once, but the model's lost copy was made again only after the members had settled | No step is announced while the model or the history lacks a copy, and those repairs do not wait |
 | After a power cut everywhere, nodes were first given the dead generation of the store and its outdated anchor | A new steward begins by repeating the record that it found, and witnesses passed that on | Followers hear only of a steward's second record |
-| A second rollback, some seconds after a machine that ran etcd had lost power | Removing the member froze etcd, which was waiting to close its streams to it | A silent member stays for 90 s ([more](etcd-old-disks.md)) |
+| A second rollback, some seconds after a machine that ran etcd had lost power | Removing the member froze etcd, which was waiting to close its streams to it | Its streams get a timeout of 3 s, or else it stays for 90 s ([more](etcd-old-disks.md)) |
+| Two machines that ran etcd lost power 25 s apart, and the store was founded anew ([a test that had been eased](fault-test-review.md)) | The first fix for the row above was the 90 s alone | With the timeout, a silent member is replaced in about 10 s |
+| A node restarted just after a learner's promotion, and a store that still worked was founded anew (another such test) | The steward had not yet heard of the promotion, and counted one voter of two | If the learner would complete the majority, the steward waits up to 3 s for its report |
+| After `halo resume --nodes 1`, the next resume started two nodes; or the run went back past its last saved step (a third such test) | A run had ended with a copy half written. That differed from the whole one, so a dropped node's folder was kept, and its whole copy was not moved | Of two files of one name, one that is a prefix of the other gives way to it |
 | Clients stayed with a coordinator on the minority side, or were given a wrong reason for the wait | With etcd's quorum on its side it kept its lease, and answered although it could secure nothing | A node that has lost the keepers sends clients on, with the keepers' reason |
 | In an even split, `halo watch` never said why it waited | A reason was told once it had lasted 3 s, and the two sides gave different ones in turn | The time counts from the start of the wait |
 | With one disk hanging, a save took 64 s instead of passing that disk over after 8 s | A repair's "busy" replies from that node counted as signs that its disk was working | They no longer count |

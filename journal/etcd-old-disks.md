@@ -93,7 +93,7 @@ accepted, and the node is its parent. So the node borrows the listening socket w
 which every accepted connection inherits. Each member reports whether that worked. If all the running ones say so, a silent
 member goes 5 s after its node is counted as down. Otherwise the 90 s remain: before Linux 5.6, or where tracing a child is forbidden.
 
-`experiments/silent_member.py`, on four nodes that save every fifth step, at a load of 40 to 120 on 32 cores:
+`experiments/silent_member.py`, on four nodes that save every fifth step, at loads of up to 120 on 32 cores:
 
 | | Trials | Replaced after | Longest gap between saves | Trials with a second rollback |
 | --- | --- | --- | --- | --- |

@@ -176,3 +176,4 @@ Each was read by someone who had not written the change.
 | The stepper's tests get their equal boxes from `first_layout` | Yes. The assertions are the same, and cases were added |
 
 The simulation's later changes are reviewed in [its own entry](simulation.md#the-changes-to-the-test-reviewed).
+This list was not complete: [a later review](fault-test-review.md) of the whole history found more.
