@@ -68,6 +68,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [wheel.md](wheel.md) | Programs that run on an older glibc than they were built with, and bringing our own compiler |
 | [live-page.md](live-page.md) | Looking at a run without slowing it, and planning one |
 | [cortex-model.md](cortex-model.md) | The design of the main model |
+| [cell-library.md](cell-library.md) | Nested structs, and libraries of cells and neurites as plain model code |
 | [clustering.md](clustering.md) | Whether the published figures of `clustering` make clusters |
 
 ## Checking it

@@ -58,6 +58,15 @@ Cell bodies of 7.5 need a radius of 8, within which an agent has 51 neighbours o
 percentile and at most 228 (a fifth of the agents at scale 2). But 93% of agents are segments, which touch only
 within 2. So each two kinds have a term with its own range, and the cost is in how well the engine uses that.
 
+## Parameters
+
+22 constants became parameters, each with the type that it had, so that the defaults give the same bits. Those that the
+proof about links rests on (the radius, the longest move, the sizes, the stiffnesses) stayed constants, and the speeds are
+limited to the longest move. The fear was that loading them would slow the rules. It did not: at scale 0.1, 1,000 steps on one
+thread took 5.24, 5.22, 5.27, 5.33 and 5.27 s of processor time before, and in turn 5.28, 5.21, 5.19, 5.30 and 5.27 s after.
+
+A `float` default of 0.4 was listed as 0.4000000059604645, so `Parameters` now shows the shortest decimal that gives the float.
+
 ## What is simplified
 
 Segments push as beads at their far ends, not as cylinders, so two neurites can slip through each other between

@@ -1,6 +1,8 @@
 // The settings of a model that `--set KEY=VALUE` and `--config FILE.toml` may change.
 #pragma once
 
+#include <array>
+#include <charconv>
 #include <cstdint>
 #include <functional>
 #include <initializer_list>
@@ -66,6 +68,15 @@ class Parameters {
  private:
   using Type = detail::Parameter::Type;
 
+  static double as_written(auto number) { return static_cast<double>(number); }
+  /// 0.4F becomes 0.4, and not 0.4000000059604645.
+  static double as_written(float number) {
+    std::array<char, 32> text{};
+    double value = number;
+    std::from_chars(text.data(), std::to_chars(text.data(), text.data() + text.size(), number).ptr, value);
+    return value;
+  }
+
   template <class T>
   void bind(std::string name, T& member, Type type, Range range, std::string help) {
     using Number = std::conditional_t<std::is_enum_v<T>, int64_t, T>;
@@ -74,7 +85,7 @@ class Parameters {
                     type,
                     range,
                     {},
-                    static_cast<double>(static_cast<Number>(member)),
+                    as_written(static_cast<Number>(member)),
                     [&member](double value) { member = static_cast<T>(static_cast<Number>(value)); }});
   }
 };

@@ -92,6 +92,16 @@ class Agent : public Random {
     return scaled(exact, exact.terms < 0 ? std::numeric_limits<double>::quiet_NaN() : which.quantum);
   }
 
+  /// A vector of length 1 in which the agent can move: uniform over the sphere, or in a flat world the
+  /// circle.
+  Vec3 random_heading() {
+    Vec3 direction = random_direction();
+    for (size_t axis = 0; axis < 3; ++axis) {
+      if (world_.size[axis] == 0) direction[axis] = 0;
+    }
+    return unit(direction);
+  }
+
   /// Moves add up, and take effect when the step ends.
   void move_by(Vec3 offset) { move_to(target() + offset); }
   void move_to(Vec3 position) {

@@ -17,20 +17,24 @@ struct Cortex {
 
   void parameters(halo::Parameters& parameters) {
     parameters.add("scale", scale, {0.002, 10'000}, "about how many million agents there are at step 1,000");
+    tissue.add_to(parameters);
   }
 
   void setup(halo::World& world) {
+    if (tissue.layer_height(layers - 1) > tuft_height) {
+      throw std::invalid_argument("the last layer would be above 288: lower first_layer or layer_spacing");
+    }
     tissue.side = std::round(halo::sqrt(scale * area_per_million));
     world.size = {tissue.side, tissue.side, thickness};
     world.walls = {halo::Wall::periodic, halo::Wall::periodic, halo::Wall::closed};
     world.radius = radius;
     world.longest_move = longest_move;
     world.fixed_point_bits = 16;
-    world.populated = {{0, 0, sheet_height}, {tissue.side, tissue.side, layer_height(0) + 10}};
+    world.populated = {{0, 0, sheet_height}, {tissue.side, tissue.side, tissue.layer_height(0) + 10}};
     world.plot_side = 96;
 
-    tissue.tuft_cue = undisturbed_cue(thickness - 32);
-    tissue.cue = world.grid(cue_settings(tissue.side));
+    tissue.tuft_cue = tissue.undisturbed_cue(tuft_height);
+    tissue.cue = world.grid(tissue.cue_settings());
     tissue.contact = add_contacts(world);
     world.message<Uptake>();
 
@@ -49,12 +53,12 @@ struct Cortex {
     for (uint64_t i = 0; i < progenitors; ++i) {
       Vec3 position = plot.random_position();
       position.z = sheet_height;
-      plot.add(new_progenitor(plot, position, tissue.side), position);
+      plot.add(new_progenitor(plot, position, tissue), position);
     }
     for (auto n = plot.share(std::llround(area / area_per_pioneer)); n > 0; --n) {
       Vec3 position = plot.random_position();
-      position.z = layer_height(0) + plot.uniform(-20, 5);
-      plot.add(new_neuron(plot, {1}), position);
+      position.z = tissue.layer_height(0) + plot.uniform(-20, 5);
+      plot.add(new_neuron(plot, {1}, tissue), position);
     }
   }
 

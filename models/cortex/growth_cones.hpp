@@ -6,28 +6,22 @@
 namespace cortex {
 
 inline constexpr float segment_length = 2;
-inline constexpr float apical_speed = 1;
-inline constexpr float basal_speed = 0.5;
-inline constexpr double apical_branching = 0.038;
-inline constexpr double basal_forking = 0.006;
-/// How far each sort of branch goes, on average, with an ordinary supply and no signals.
-inline constexpr float basal_reach = 50;
-inline constexpr float oblique_reach = 30;
 
 inline bool on_main_shaft(const Segment& segment) {
   return segment.type == NeuriteType::apical && segment.order == 0;
 }
 
-inline float speed_of(const Segment& cone) {
-  return cone.type == NeuriteType::apical ? apical_speed : basal_speed;
+inline float speed_of(const Segment& cone, const Tissue& tissue) {
+  return cone.type == NeuriteType::apical ? tissue.apical_speed : tissue.basal_speed;
 }
 
 /// Grows a cone by one step along its heading, and returns how far its far end moves.
-inline Vec3 advance(Segment& cone) {
-  const Vec3f growth = speed_of(cone) * cone.heading;
+inline Vec3 advance(Segment& cone, const Tissue& tissue) {
+  const float speed = speed_of(cone, tissue);
+  const Vec3f growth = speed * cone.heading;
   cone.shaft += growth;
-  cone.length += speed_of(cone);
-  cone.reach -= speed_of(cone) / cone.supply;
+  cone.length += speed;
+  cone.reach -= speed / cone.supply;
   return widen(growth);
 }
 
@@ -46,8 +40,8 @@ inline Segment successor(Self<Segment> cone) {
 }
 
 /// Hands the growth cone on to a daughter.
-inline void sprout(Self<Segment> self, Segment daughter) {
-  const Vec3 offset = advance(daughter);
+inline void sprout(Self<Segment> self, Segment daughter, const Tissue& tissue) {
+  const Vec3 offset = advance(daughter, tissue);
   self->daughters[self->daughters[0] ? 1 : 0] = self.give_birth(daughter, offset);
   self->is_cone = false;
 }
@@ -58,25 +52,27 @@ inline Vec3f sideways(Self<Segment> self) {
 }
 
 /// Starts a branch of the next order, turned aside by `turn`.
-inline void branch(Self<Segment> self, Vec3f turn) {
+inline void branch(Self<Segment> self, Vec3f turn, const Tissue& tissue) {
   Segment daughter = successor(self);
   daughter.heading = unit(self->heading + turn);
   ++daughter.order;
-  if (on_main_shaft(*self)) daughter.reach = oblique_reach * static_cast<float>(self.uniform(0.5, 1.5));
-  sprout(self, daughter);
+  if (on_main_shaft(*self))
+    daughter.reach = tissue.oblique_reach * static_cast<float>(self.uniform(0.5, 1.5));
+  sprout(self, daughter, tissue);
 }
 
-inline void fork(Self<Segment> self, float spread) {
+inline void fork(Self<Segment> self, float spread, const Tissue& tissue) {
   const Vec3f turn = spread * sideways(self);
-  branch(self, turn);
-  branch(self, -turn);
+  branch(self, turn, tissue);
+  branch(self, -turn, tissue);
 }
 
 /// Cones keep their course, waver, and turn towards signals. Apical ones also climb the cue.
 inline void steer(Self<Segment> self, const Tissue& tissue) {
-  Vec3 course = widen(self->heading + 0.3F * self->attraction) + self.jitter(0.15);
+  Vec3 course =
+      widen(self->heading + tissue.signal_attraction * self->attraction) + self.jitter(tissue.waver);
   if (self->type == NeuriteType::apical) {
-    course += (on_main_shaft(*self) ? 0.2 : 0.015) * unit(self.gradient(tissue.cue));
+    course += (on_main_shaft(*self) ? tissue.apical_guidance : 0.015) * unit(self.gradient(tissue.cue));
   }
   self->heading = narrow(unit(course));
   self->attraction *= 0.8F;
@@ -89,16 +85,16 @@ inline Vec3 grow(Self<Segment> self, const Tissue& tissue) {
   if (self->reach <= 0) {
     self->is_cone = false;
   } else if (main_shaft && self.concentration(tissue.cue) > tissue.tuft_cue) {
-    fork(self, 1.5F);
-  } else if (main_shaft && self.chance(apical_branching)) {
-    sprout(self, successor(self));
-    branch(self, 2 * sideways(self));
-  } else if (self->type == NeuriteType::basal && self.chance(basal_forking)) {
-    fork(self, 0.5F);
-  } else if (self->length + speed_of(*self) > self->full_length) {
-    sprout(self, successor(self));
+    fork(self, 1.5F, tissue);
+  } else if (main_shaft && self.chance(tissue.apical_branching)) {
+    sprout(self, successor(self), tissue);
+    branch(self, 2 * sideways(self), tissue);
+  } else if (self->type == NeuriteType::basal && self.chance(tissue.basal_forking)) {
+    fork(self, 0.5F, tissue);
+  } else if (self->length + speed_of(*self, tissue) > self->full_length) {
+    sprout(self, successor(self), tissue);
   } else {
-    return advance(*self);
+    return advance(*self, tissue);
   }
   return {};
 }

@@ -1,11 +1,14 @@
 // Forces: whatever touches pushes, and links pull. Motion is overdamped, so a force is a move per step.
 #pragma once
 
-#include <stdexcept>
+#include <halo/neurite/links.hpp>
 
 #include "tissue.hpp"
 
 namespace cortex {
+
+using halo::neurite::linked;
+using halo::neurite::Links;
 
 inline constexpr float largest_soma = 7.5;
 inline constexpr float thickest_segment = 1.5;
@@ -18,9 +21,8 @@ inline constexpr double longest_link = 7.5;
 
 template <class Kind, class Other>
 constexpr auto contact_push = [](const halo::Pair<Kind, Other, float>& pair) {
-  const float touching = (pair.self.diameter + pair.other.diameter) / 2 + clearance;
-  const float per_length = contact_stiffness * std::min(pair.distance - touching, 0.0F) / pair.distance;
-  return (pair.distance > 0 ? per_length : 0) * pair.offset;
+  return halo::neurite::push(pair, (pair.self.diameter + pair.other.diameter) / 2 + clearance,
+                             contact_stiffness);
 };
 
 inline halo::PairSum add_contacts(halo::World& world) {
@@ -31,34 +33,7 @@ inline halo::PairSum add_contacts(halo::World& world) {
   return sum;
 }
 
-/// The agent at the other end of a link.
-template <class Other, class Kind>
-halo::Neighbour<Other> linked(Self<Kind> self, Id id) {
-  const auto other = self.template find<Other>(id);
-  if (!other) throw std::logic_error("a link has broken");
-  return *other;
-}
-
-/// The springs that hold one agent.
-class Links {
- public:
-  /// The other end is at `offset`, and would be at `at_rest` if nothing pulled.
-  void add(Vec3 offset, Vec3f at_rest) {
-    stretch_ += offset - widen(at_rest);
-    longest_squared_ = std::max(longest_squared_, dot(offset, offset));
-  }
-
-  Vec3 pull() const { return link_stiffness * stretch_; }
-
-  /// Each end of a link may use half of its slack, so not even both together can break it.
-  Vec3 allowed(Vec3 move) const {
-    const double slack = longest_link - halo::sqrt(longest_squared_);
-    return at_most(move, std::clamp(slack / 2, 0.0, longest_move));
-  }
-
- private:
-  Vec3 stretch_;
-  double longest_squared_ = 0;
-};
+/// What is left of a move, so that no link can break.
+inline Vec3 allowed(const Links& links, Vec3 move) { return links.allowed(move, longest_link, longest_move); }
 
 }  // namespace cortex

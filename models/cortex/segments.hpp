@@ -7,20 +7,15 @@
 
 namespace cortex {
 
-/// The part of its parent's supply that reaches a segment.
-inline constexpr float supply_passed_on = 0.998F;
-/// How much farther one signal takes a cone that is near its end. Were there no such limit, a cone beside
-/// a cell body could store up reach, and its forks would multiply it.
-inline constexpr float reach_per_signal = 2;
 inline constexpr float background_signal = 0.01F;
 /// A segment that is held farther than this from its shaft slowly takes the new shape.
 inline constexpr float yield_strain = 0.25;
 
 template <class Parent>
-void follow_parent(Self<Segment> self, Links& links) {
+void follow_parent(Self<Segment> self, Links& links, const Tissue& tissue) {
   const halo::Neighbour<Parent> parent = linked<Parent>(self, self->parent);
   links.add(parent.offset(), -self->shaft);
-  self->supply = supply_passed_on * parent->supply;
+  self->supply = tissue.supply_passed_on * parent->supply;
 
   const Vec3f displacement = -narrow(parent.offset()) - self->shaft;
   relax(self->strain, std::max(length(displacement), yield_strain / 2), 0.1F);
@@ -48,7 +43,8 @@ inline void take_up_signals(Self<Segment> self, const Tissue& tissue) {
     const float affinity = self->receptors[uptake->layer];
     self->bound[uptake->layer] += affinity;
     self->attraction += affinity * uptake->bearing;
-    if (self->reach < oblique_reach) self->reach += affinity * reach_per_signal;
+    // Only near its end: a cone beside a cell body could otherwise store up reach, and its forks multiply it.
+    if (self->reach < tissue.oblique_reach) self->reach += affinity * tissue.reach_per_signal;
     ++self->signals_taken;
     self.observe(tissue.signals_taken_up);
   }
@@ -66,16 +62,16 @@ inline void tend_spines(Segment& segment) {
 inline void step_segment(Self<Segment> self, const Tissue& tissue) {
   Links links;
   if (self->parent == self->neuron) {
-    follow_parent<Soma>(self, links);
+    follow_parent<Soma>(self, links, tissue);
   } else {
-    follow_parent<Segment>(self, links);
+    follow_parent<Segment>(self, links, tissue);
   }
   follow_daughters(self, links);
   take_up_signals(self, tissue);
   tend_spines(*self);
 
   const Vec3 growth = self->is_cone ? grow(self, tissue) : Vec3{};
-  self.move_by(links.allowed(growth + links.pull() + self.sum(tissue.contact).vector));
+  self.move_by(allowed(links, growth + links.pull(link_stiffness) + self.sum(tissue.contact).vector));
 }
 
 }  // namespace cortex

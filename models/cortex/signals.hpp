@@ -7,13 +7,11 @@
 namespace cortex {
 
 inline constexpr double signal_wander = 1.1;
-inline constexpr double signal_decay = 0.02;
-inline constexpr double capture_range = 3;
 
 /// The nearest growth cone in range that is not of the neuron that released the signal.
-inline std::optional<halo::Neighbour<Segment>> nearest_cone(Self<Signal> self) {
+inline std::optional<halo::Neighbour<Segment>> nearest_cone(Self<Signal> self, double range) {
   std::optional<halo::Neighbour<Segment>> nearest;
-  for (const auto segment : self.neighbours<Segment>(capture_range)) {
+  for (const auto segment : self.neighbours<Segment>(range)) {
     if (!segment->is_cone || segment->neuron == self->source) continue;
     if (!nearest || segment.distance() < nearest->distance()) nearest = segment;
   }
@@ -24,10 +22,10 @@ inline void step_signal(Self<Signal> self, const Tissue& tissue) {
   self.observe(tissue.signals_alive);
   if (self->caught) {
     self.die();
-  } else if (self.chance(signal_decay)) {
+  } else if (self.chance(tissue.signal_decay)) {
     self.observe(tissue.signals_decayed);
     self.die();
-  } else if (const auto cone = nearest_cone(self)) {
+  } else if (const auto cone = nearest_cone(self, tissue.capture_range)) {
     self.send(*cone, Uptake{narrow(unit(-cone->offset())), self->layer});
     self->caught = true;
   } else {

@@ -1,5 +1,6 @@
 """Each shipped model does what its README says, and still gives the bits that it gave when it was frozen."""
 
+import re
 import subprocess
 import sys
 
@@ -20,6 +21,8 @@ PINNED = {
     Scenario("epidemic", 120): "0d8f29bd9b6da2d51f69ba5bf6cc44ab",
     Scenario("clustering", 20, "scale=0.1"): "9ae71fe4e05afe3a5c006bf9bf410bb1",
     Scenario("cortex", 400, "scale=0.005"): "1cc1233be9155e03eee0ac971be2625c",
+    Scenario("monolayer", 3000, "minutes=0.5"): "d302b29a1a17f4d814d29baa874bb48a",
+    Scenario("network", 220, "neurons=20"): "76b1c4549c1f58e5008477f6f93862df",
     Scenario("wide_spheres", 10, "side=12"): "50df596575377f5807f2971a82b4a99f",
     Scenario("churning_spheres", 10, "side=12"): "dc09bb597f35fea4cc12f6a0d8f531f7",
     Scenario("plain_spheres", 10, "side=12"): "fa976650cc3120dd85a37d26852d508a",
@@ -112,6 +115,34 @@ def test_cortex_reaches_its_size_and_loses_no_signal(scale, seed, run_dir):
     assert series["signals_taken_up"].sum() > 0
     gone = series["signals_taken_up"] + series["signals_decayed"]
     assert np.array_equal(np.cumsum(series["signals_released"] - gone)[:-1], series["signals_alive"][1:])
+
+
+def cortex_parameters():
+    found = re.findall(
+        r"^parameter (\w+) = (\S+):.* from (\S+) to (\S+)\)", halo("describe", "cortex").output, re.M
+    )
+    return {name: values for name, *values in found if name != "scale"}
+
+
+def small_cortex(settings):
+    return reference(Scenario("cortex", 200, f"scale=0.01 {settings}")).done["digest"]
+
+
+def test_each_parameter_of_cortex_matters_and_its_stated_default_is_exact():
+    parameters = cortex_parameters()
+    assert len(parameters) > 20
+    usual = small_cortex("")
+    assert small_cortex(" ".join(f"{name}={default}" for name, (default, *_) in parameters.items())) == usual
+    for name, (default, lowest, _) in parameters.items():
+        assert small_cortex(f"{name}={(float(default) + float(lowest)) / 2}") != usual, name
+
+
+def test_cortex_breaks_no_link_at_its_highest_speeds():
+    small_cortex("apical_speed=2 basal_speed=2 migration_speed=2 waver=1 signal_attraction=1 capture_range=8")
+
+
+def test_cortex_refuses_layers_above_its_surface():
+    assert "lower first_layer" in halo("describe", "cortex", "--set", "layer_spacing=45", code=2).errors
 
 
 def test_cortex_can_be_drawn(run_dir, tmp_path):

@@ -20,6 +20,10 @@ VARIANTS = [
     Scenario("jumpers", 20, "side=24 jump=0"),
     Scenario(plugin_for_tests("medley"), 15),
 ]
+ON_LIBRARIES = [
+    Scenario("monolayer", 600, "minutes=0.5 cycle=30 side=400 gamma=0.1"),
+    Scenario("network", 240, "neurons=20"),
+]
 every_scenario = pytest.mark.parametrize("scenario", SHIPPED + VARIANTS, ids=str)
 
 
@@ -49,7 +53,7 @@ def test_one_node(scenario, options, run_dir):
     check(scenario, run_dir, options)
 
 
-@pytest.mark.parametrize("scenario", SHIPPED, ids=str)
+@pytest.mark.parametrize("scenario", SHIPPED + ON_LIBRARIES, ids=str)
 def test_compiled_by_clang(scenario, run_dir):
     from_source = dataclasses.replace(scenario, model=ROOT / f"models/{scenario.model}/{scenario.model}.cpp")
     check_equals_reference(scenario, run(from_source, run_dir, "--threads", 2, env={"CXX": "clang++"}))
@@ -69,6 +73,16 @@ def test_many_nodes(scenario, nodes, codec, run_dir):
 def test_random_layouts(scenario, run_dir):
     outcome = check(scenario, run_dir, "--nodes 5 --threads 2 --block-agents 300 --random-layout-every 4")
     assert outcome.done["rebalances"] >= 2
+
+
+@pytest.mark.smoke
+@pytest.mark.parametrize("scenario", ON_LIBRARIES, ids=str)
+@pytest.mark.parametrize(
+    "options",
+    ["--threads 3 --block-agents 100 --simd scalar", "--nodes 5 --simd avx2 --random-layout-every 20"],
+)
+def test_models_on_the_libraries(scenario, options, run_dir):
+    check(scenario, run_dir, options)
 
 
 @pytest.mark.long

@@ -59,7 +59,8 @@ void expect_layers(const Snapshot& state) {
   for (const auto& [id, soma] : state.somata) {
     if (soma.stage != Stage::settled) continue;
     found.insert(soma.layer);
-    EXPECT_NEAR(soma.position.z, cortex::layer_height(soma.layer) + 8, 17) << "layer " << int{soma.layer};
+    EXPECT_NEAR(soma.position.z, cortex::Tissue{}.layer_height(soma.layer) + 8, 17)
+        << "layer " << int{soma.layer};
   }
   EXPECT_EQ(found.size(), cortex::layers);
 }
@@ -91,7 +92,7 @@ TEST(Cortex, BothEndsOfALinkCanPullAwayForeverWithoutBreakingIt) {
   for (int step = 0; step < 100; ++step) {
     cortex::Links links;
     links.add({apart, 0, 0}, {});
-    apart -= 2 * links.allowed({-1000, 0, 0}).x;
+    apart -= 2 * cortex::allowed(links, {-1000, 0, 0}).x;
     ASSERT_LE(apart, cortex::longest_link + 1e-9);
   }
   static_assert(cortex::longest_link < cortex::radius);

@@ -1,0 +1,50 @@
+// A cell takes hold of another, and a spring pulls the two together. A cell holds at most one other, and may
+// be held by any number. Only the holder keeps the link, so the two can never disagree about it.
+#pragma once
+
+#include "halo/halo.hpp"
+
+namespace halo::cell {
+
+struct Attachment {
+  Id partner;
+  HALO_VISIBLE(partner)
+};
+
+struct AttachmentModel {
+  double rate = 0.2;     ///< of taking hold, for each suitable neighbour
+  double range = 18;     ///< between the centres; at most world.radius
+  double lifetime = 60;  ///< the mean time until it lets go
+
+  /// Lets `minutes` pass, and returns the partner if there is one. `suits(neighbour)` says which cells it
+  /// wants. It lets go of one that no longer suits, is gone, or is beyond world.radius.
+  template <class Other, class Kind>
+  Found<Other> advance(Agent<Kind>& self, Attachment& attachment, double minutes, auto suits) const {
+    if (attachment.partner) {
+      const Found<Other> partner = self.template find<Other>(attachment.partner);
+      if (partner && suits(*partner) && !self.chance(minutes / lifetime)) return partner;
+      attachment = {};
+      return {};
+    }
+    for (const Neighbour<Other> other : self.template neighbours<Other>(range)) {
+      if (!suits(other) || !self.chance(minutes * rate)) continue;
+      attachment.partner = other.id();
+      return self.template find<Other>(other.id());
+    }
+    return {};
+  }
+};
+
+/// A force for Mechanics::add. Name first the kind that has a visible field `attachment`.
+struct Spring {
+  float stiffness = 0.01F;
+
+  Vec3f operator()(const auto& pair) const {
+    bool attached = pair.self.attachment.partner == pair.other_id;
+    if constexpr (requires { pair.other.attachment; })
+      attached |= pair.other.attachment.partner == pair.self_id;
+    return (attached ? stiffness : 0) * pair.offset;
+  }
+};
+
+}  // namespace halo::cell

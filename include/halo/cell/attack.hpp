@@ -1,0 +1,37 @@
+// One cell damages another. The model decides what damage does, for example by a cue for apoptosis.
+#pragma once
+
+#include "halo/halo.hpp"
+
+namespace halo::cell {
+
+/// Declare it in setup, with world.message<Hit>().
+struct Hit {
+  float damage = 0;
+  HALO_FIELDS(damage)
+};
+
+struct Damage {
+  float level = 0;
+  HALO_FIELDS(level)
+};
+
+struct AttackModel {
+  double damage_rate = 1;  ///< for each attacker
+  double repair_rate = 0;  ///< the share of its damage that a cell repairs in a minute
+
+  /// The target is damaged in the next step.
+  template <class Kind, class Other>
+  void attack(Agent<Kind>& self, const Neighbour<Other>& target, double minutes) const {
+    self.send(target, Hit{static_cast<float>(damage_rate * minutes)});
+  }
+
+  /// A cell that can be attacked calls this in every step, since a message lasts for only one.
+  template <class Kind>
+  void suffer(Agent<Kind>& self, Damage& damage, double minutes) const {
+    if (damage.level > 0) damage.level /= static_cast<float>(1 + repair_rate * minutes);
+    for (const auto hit : self.template messages<Hit>()) damage.level += hit->damage;
+  }
+};
+
+}  // namespace halo::cell

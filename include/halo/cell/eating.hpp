@@ -1,0 +1,65 @@
+// One cell swallows another. Several may want the same prey, so the prey chooses, and is eaten only once:
+//
+//   1. An eater sends a Bite.
+//   2. The prey sends its body, as a Meal, to one of the biters that are still beside it, and is gone.
+//   3. That eater adds the meal to its own body.
+//
+// The total volume is conserved, unless the eater is itself removed in the second of these steps.
+#pragma once
+
+#include "halo/cell/body.hpp"
+
+namespace halo::cell {
+
+struct Bite {};
+
+struct Meal {
+  Body body;
+  HALO_FIELDS(body)
+};
+
+/// Call it in setup.
+inline void declare_eating(World& world) {
+  world.message<Bite>();
+  world.message<Meal>();
+}
+
+struct EatingModel {
+  double rate = 0.1;  ///< of biting, for each edible neighbour
+  double range = 18;  ///< between the centres; at most world.radius
+
+  /// The eater's part, in every step. `edible(neighbour)` says which cells it wants. The prey's fluid and
+  /// solids join its fluid and its cytoplasm, from where its VolumeModel removes them. Returns how many it
+  /// swallowed.
+  template <class Prey, class Kind>
+  int eat(Agent<Kind>& self, Body& body, double minutes, auto edible) const {
+    int meals = 0;
+    for (const auto meal : self.template messages<Meal>()) {
+      const double solid = double{meal->body.nuclear_solid} + meal->body.cytoplasmic_solid;
+      body = Body::of(body.fluid + meal->body.fluid, body.nuclear_solid, body.cytoplasmic_solid + solid);
+      ++meals;
+    }
+    for (const Neighbour<Prey> prey : self.template neighbours<Prey>(range)) {
+      if (edible(prey) && self.chance(minutes * rate)) self.send(prey, Bite{});
+    }
+    return meals;
+  }
+};
+
+/// The prey's part, first thing in every step. If it returns true the cell is gone, and its rule should
+/// return.
+template <class Eater, class Kind>
+[[nodiscard]] bool is_eaten(Agent<Kind>& self, const Body& body) {
+  Found<Eater> winner;
+  uint64_t biters = 0;
+  for (const auto bite : self.template messages<Bite>()) {
+    const Found<Eater> biter = self.template find<Eater>(bite.sender());
+    if (biter && self.pick(++biters) == 0) winner = biter;  // so that each has the same chance
+  }
+  if (!winner) return false;
+  self.send(*winner, Meal{body});
+  self.die();
+  return true;
+}
+
+}  // namespace halo::cell

@@ -1,0 +1,65 @@
+// Cells stick to and push each other. Drag is so strong that a force is a velocity.
+#pragma once
+
+#include <stdexcept>
+
+#include "halo/halo.hpp"
+
+namespace halo::cell {
+
+/// A kind shows its size as `body.radius`, or as `radius`.
+float radius_of(const auto& cell) {
+  if constexpr (requires { cell.body.radius; }) {
+    return cell.body.radius;
+  } else {
+    return cell.radius;
+  }
+}
+
+/// With R the sum of the radii, cells at the distance d < R part at repulsion * (1 - d / R)^2, and cells at
+/// d < reach * R approach at adhesion * (1 - d / (reach * R))^2. For two sorts of cell, give the geometric
+/// means of their strengths. Nothing acts beyond world.radius, so make that at least reach * R.
+struct Contact {
+  float repulsion = 10;
+  float adhesion = 0.4F;
+  float reach = 1.25F;
+
+  Vec3f operator()(const auto& pair) const {
+    const float touching = radius_of(pair.self) + radius_of(pair.other);
+    const float apart = pair.distance / touching;
+    const float squeeze = std::max(1 - apart, 0.0F);
+    const float hold = std::max(1 - apart * (1 / reach), 0.0F);
+    const float per_length = (adhesion * hold * hold - repulsion * squeeze * squeeze) / pair.distance;
+    return (pair.distance > 0 ? per_length : 0) * pair.offset;
+  }
+};
+
+/// The velocity that other cells give to a cell.
+class Mechanics {
+ public:
+  /// The most that one neighbour may add, in micrometres a minute.
+  static constexpr double strongest = 256;
+
+  /// Says what acts between two kinds, equally and oppositely: a Contact, a Spring, or any function that
+  /// takes a Pair<Kind, Other, float> and returns the velocity of its `self`. Call it once for each two
+  /// kinds.
+  template <class Kind, class Other = Kind>
+  void add(World& world, auto... forces) {
+    if (sum_.index == detail::unlisted)
+      sum_ = world.pair_sum({.largest_term = strongest, .antisymmetric = true});
+    world.add_term(sum_, [forces...](const Pair<Kind, Other, float>& pair) { return (forces(pair) + ...); });
+  }
+
+  template <class Kind>
+  Vec3 velocity(const Agent<Kind>& self) const {
+    const Vec3 velocity = self.sum_or_nan(sum_).vector;
+    if (std::isnan(velocity.x))
+      throw std::range_error("a force between two cells is NaN or above 256: weaken it");
+    return velocity;
+  }
+
+ private:
+  PairSum sum_;
+};
+
+}  // namespace halo::cell

@@ -1,0 +1,108 @@
+// How the tip of a neurite steers, advances, branches and stops. The segments' kind needs a field `cone`.
+//
+// A cone lengthens its own segment. When that is full, a daughter takes over, with a copy of the model's own
+// fields.
+#pragma once
+
+#include <stdexcept>
+
+#include "halo/neurite/segment.hpp"
+
+namespace halo::neurite {
+
+struct Cone {
+  Vec3f heading;
+  float full_length = 0;  ///< at which a new segment takes over
+  float reach = 0;        ///< how much farther the cone can go
+  HALO_FIELDS(heading, full_length, reach)
+};
+
+/// One sort of neurite.
+struct Growth {
+  Type type = Type::dendrite;
+  float speed = 0.5;  ///< at most Mechanics::longest_move
+  float segment_length = 2;
+  double waver = 0.15;   ///< the largest random turn in a step, on each axis
+  double reach = 50;     ///< the mean length from the cell's centre to a tip; each gets 0.7 to 1.3 of it
+  double forking = 0;    ///< the chance in a step of splitting into two, which both go on as far
+  double branching = 0;  ///< the chance in a step that the main shaft puts out a branch to the side
+  double branch_reach = 30;
+
+  /// Starts a neurite from a cell body. Its first segment grows from the centre, so it is longer by the
+  /// radius.
+  template <class SegmentKind, class SomaKind>
+  Id start(Agent<SomaKind>& self, Vec3 direction, SegmentKind root = {}) const {
+    const auto slot = std::ranges::find(self->soma.neurites, Id{});
+    if (slot == self->soma.neurites.end()) throw std::length_error("a cell body can have 8 neurites at most");
+    root.segment = {.neuron = self.id(), .type = type, .parent = self.id()};
+    root.cone = {narrow(unit(direction)), self->soma.diameter / 2 + segment_length, drawn(self, reach)};
+    const Vec3 offset = advance(root);
+    return *slot = self.give_birth(root, offset);
+  }
+
+  /// One step of a growth cone. `guidance` is added to its heading, whose length is 1.
+  /// Returns how far it moves by growing, for Mechanics::move.
+  template <class Kind>
+  Vec3 grow(Agent<Kind>& self, Vec3 guidance = {}) const {
+    self->cone.heading = narrow(unit(widen(self->cone.heading) + guidance + self.jitter(waver)));
+    if (self->cone.reach <= 0) {
+      self->segment.is_cone = false;
+    } else if (self.chance(forking)) {
+      fork(self, 0.5F);
+    } else if (self->segment.order == 0 && self.chance(branching)) {
+      const Vec3f turn = 2 * sideways(self);
+      sprout(self, {}, 0, self->cone.reach);
+      sprout(self, turn, 1, drawn(self, branch_reach));
+    } else if (self->segment.length + speed > self->cone.full_length) {
+      sprout(self, {}, 0, self->cone.reach);
+    } else {
+      return advance(*self);
+    }
+    return {};
+  }
+
+  /// Splits a cone into two, in place of `grow`. `spread` is the tangent of each one's turn.
+  template <class Kind>
+  void fork(Agent<Kind>& self, float spread) const {
+    const Vec3f turn = spread * sideways(self);
+    sprout(self, turn, 1, self->cone.reach);
+    sprout(self, -turn, 1, self->cone.reach);
+  }
+
+ private:
+  static float drawn(Random& random, double mean) {
+    return static_cast<float>(mean * random.uniform(0.7, 1.3));
+  }
+
+  /// A random direction at right angles to the cone's heading.
+  static Vec3f sideways(auto& self) {
+    return unit(cross(self->cone.heading, narrow(self.random_direction())));
+  }
+
+  Vec3 advance(auto& agent) const {
+    const Vec3f growth = speed * agent.cone.heading;
+    agent.segment.shaft += growth;
+    agent.segment.length += speed;
+    agent.segment.path += speed;
+    agent.cone.reach -= speed;
+    return widen(growth);
+  }
+
+  /// Hands the growth cone on to a daughter.
+  template <class Kind>
+  void sprout(Agent<Kind>& self, Vec3f turn, int orders, float new_reach) const {
+    Segment& segment = self->segment;
+    Kind daughter = *self;
+    daughter.segment = {.neuron = segment.neuron,
+                        .type = segment.type,
+                        .parent = self.id(),
+                        .path = segment.path,
+                        .order = static_cast<uint16_t>(segment.order + orders)};
+    daughter.cone = {unit(self->cone.heading + turn), segment_length, new_reach};
+    const Vec3 offset = advance(daughter);
+    segment.daughters[segment.daughters[0] ? 1 : 0] = self.give_birth(daughter, offset);
+    segment.is_cone = false;
+  }
+};
+
+}  // namespace halo::neurite

@@ -1,0 +1,142 @@
+// A neuron as a tree of agents: a cell body, and segments that each hang from a parent by a spring.
+//
+// A model has one kind with a visible field `soma`, and one with a visible field `segment`.
+#pragma once
+
+#include "halo/neurite/links.hpp"
+
+namespace halo::neurite {
+
+/// The values are those of the SWC format.
+enum class Type : uint8_t { axon = 2, dendrite = 3, apical_dendrite = 4 };
+
+struct Soma {
+  float diameter = 7.5;
+  std::array<Id, 8> neurites{};  ///< their first segments, with no gaps
+  HALO_VISIBLE(diameter)
+  HALO_PRIVATE(neurites)
+};
+
+/// A segment's position is its far end. Its near end is its parent's position.
+struct Segment {
+  Id neuron;    ///< the cell body at the root of its tree
+  Vec3f shaft;  ///< from the parent to here, when nothing pulls
+  float diameter = 0.5;
+  uint16_t tips = 1;  ///< how many lie beyond it, itself included
+  Type type = Type::dendrite;
+  bool is_cone = true;  ///< a growth cone: a tip that still advances
+
+  Id parent;
+  std::array<Id, 2> daughters{};
+  float length = 0;    ///< that it has grown so far
+  float path = 0;      ///< along the neurite, from the cell's centre to its far end
+  float strain = 0;    ///< a running mean of how far it is pulled from its shaft
+  uint16_t order = 0;  ///< of branching; 0 on the main shaft
+
+  HALO_VISIBLE(neuron, shaft, diameter, tips, type, is_cone)
+  HALO_PRIVATE(parent, daughters, length, path, strain, order)
+};
+
+/// Calls visit(neighbour) for a segment's parent, which is of one of two kinds. A value that each segment
+/// takes from its parent travels outwards, one segment a step.
+template <class SomaKind, class Kind>
+void visit_parent(const Agent<Kind>& self, auto visit) {
+  const Id parent = self->segment.parent;
+  if (parent == self->segment.neuron) {
+    visit(linked<SomaKind>(self, parent));
+  } else {
+    visit(linked<Kind>(self, parent));
+  }
+}
+
+/// Calls visit(neighbour) for each of a segment's `daughters`, or of a cell body's `neurites`. A sum over
+/// them travels inwards.
+template <class SegmentKind, class Kind>
+void visit_children(const Agent<Kind>& self, const auto& children, auto visit) {
+  for (const Id child : children) {
+    if (!child) break;
+    visit(linked<SegmentKind>(self, child));
+  }
+}
+
+/// Holds the trees together, and keeps their parts from passing through each other.
+template <class SomaKind, class SegmentKind>
+struct Mechanics {
+  double link_stiffness = 0.2;
+  float contact_stiffness = 0.2F;
+  float clearance = 0.5;  ///< membranes repel from this far apart
+  float largest_soma = 7.5;
+  float tip_diameter = 0.5, thickest_segment = 1.5;
+  /// A cell body gives way to a force this much less than a segment does.
+  double soma_mobility = 0.3;
+  /// A segment that is held farther than this from its shaft slowly takes the new shape.
+  float yield_strain = 0.25;
+  double longest_move = 2;
+  PairSum contact;
+
+  /// Call it once the settings above are final. It sets world.radius and world.longest_move.
+  void setup(World& world) {
+    world.radius = largest_soma + clearance;
+    world.longest_move = longest_move;
+    contact = world.pair_sum({.largest_term = world.radius * contact_stiffness, .antisymmetric = true});
+    add_contact<SomaKind, SomaKind>(world, largest_soma);
+    add_contact<SomaKind, SegmentKind>(world, (largest_soma + thickest_segment) / 2);
+    add_contact<SegmentKind, SegmentKind>(world, thickest_segment);
+  }
+
+  /// Moves a cell body by the forces on it and by `crawl`. Call it in every step, before starting any
+  /// neurite.
+  void move(Agent<SomaKind>& self, Vec3 crawl = {}) const {
+    Links links;
+    visit_children<SegmentKind>(self, self->soma.neurites,
+                                [&](auto root) { links.add(root.offset(), root->segment.shaft); });
+    self.move_by(allowed(links, crawl + soma_mobility * force(self, links)));
+  }
+
+  /// Moves a segment by the forces on it and by what `grow()` returns. Call it in every step.
+  void move(Agent<SegmentKind>& self, auto grow) const {
+    Links links;
+    visit_parent<SomaKind>(self, [&](auto parent) { follow_parent(self->segment, parent.offset(), links); });
+    int tips = 0;
+    visit_children<SegmentKind>(self, self->segment.daughters, [&](auto daughter) {
+      links.add(daughter.offset(), daughter->segment.shaft);
+      tips += daughter->segment.tips;
+    });
+    // Its cross-section is in proportion to the tips that it feeds.
+    self->segment.tips = static_cast<uint16_t>(std::clamp(tips, 1, UINT16_MAX));
+    self->segment.diameter =
+        std::min(tip_diameter * sqrt(static_cast<float>(self->segment.tips)), thickest_segment);
+    const Vec3 growth = self->segment.is_cone ? grow() : Vec3{};
+    self.move_by(allowed(links, growth + force(self, links)));
+  }
+
+ private:
+  static float diameter_of(const Visible<SomaKind>& agent) { return agent.soma.diameter; }
+  static float diameter_of(const Visible<SegmentKind>& agent) { return agent.segment.diameter; }
+
+  template <class Kind, class Other>
+  void add_contact(World& world, float farthest) const {
+    const auto term = [gap = clearance, stiffness = contact_stiffness](const Pair<Kind, Other, float>& pair) {
+      return push(pair, (diameter_of(pair.self) + diameter_of(pair.other)) / 2 + gap, stiffness);
+    };
+    world.add_term(contact, term, farthest + clearance);
+  }
+
+  void follow_parent(Segment& segment, Vec3 offset, Links& links) const {
+    links.add(offset, -segment.shaft);
+    const Vec3f displacement = -narrow(offset) - segment.shaft;
+    segment.strain += 0.1F * (std::max(length(displacement), yield_strain / 2) - segment.strain);
+    if (segment.strain > yield_strain)
+      segment.shaft = at_most(segment.shaft + 0.05F * displacement, segment.length);
+  }
+
+  Vec3 force(const auto& self, const Links& links) const {
+    return links.pull(link_stiffness) + self.sum(contact).vector;
+  }
+
+  Vec3 allowed(const Links& links, Vec3 move) const {
+    return links.allowed(move, (largest_soma + clearance) * 15 / 16, longest_move);
+  }
+};
+
+}  // namespace halo::neurite

@@ -1,0 +1,118 @@
+"""The models that are built on the libraries do what their READMEs and docs/validation.md say."""
+
+import dataclasses
+import os
+import shutil
+import signal
+import subprocess
+import sys
+
+import matplotlib.image
+import numpy as np
+import pandas as pd
+import pytest
+
+import halosim
+from checks import check_equals_reference, joined
+from harness import HALO, ROOT, Scenario, halo, reference, run, start_run
+
+
+@pytest.fixture(autouse=True)
+def this_build(monkeypatch):
+    monkeypatch.setenv("HALO", str(HALO))
+
+
+def observables(outcome, kind="saved"):
+    return {name: np.array(values) for name, values in joined(outcome.events(kind), "observables").items()}
+
+
+@pytest.mark.parametrize("model", ["monolayer", "network"])
+def test_a_model_on_a_library_is_short(model):
+    assert len((ROOT / f"models/{model}/{model}.cpp").read_text().splitlines()) < 100
+
+
+@pytest.mark.parametrize("scenario", [Scenario("network", 240, "neurons=20")], ids=str)
+def test_a_lost_node_changes_no_bit(scenario, run_dir):
+    """The run has no end until it has recovered, so that it cannot finish before the fault."""
+    endless = dataclasses.replace(scenario, steps=10**6)
+    with start_run(endless, run_dir, "--nodes", 3, "--save-every", 20) as first:
+        first.wait_for("saved", lambda event: event["step"] >= scenario.steps // 2)
+        os.kill(first.node_pid(1), signal.SIGKILL)
+        back_to = first.wait_for("recovery")["from_step"]
+        first.wait_for("saved", lambda event: event["step"] > back_to)
+        first.popen.terminate()
+        first.finish(code=1)
+    steps = max(scenario.steps, first.events("saved")[-1]["step"] + 20)
+    rest = halo("resume", run_dir, "--steps", steps, "--nodes", 2, "--threads", 1, "--json")
+    check_equals_reference(dataclasses.replace(scenario, steps=steps), first, rest, save_every=20)
+
+
+def test_eleven_cells_relax_in_openvts_time():
+    half_width = observables(reference(Scenario("monolayer", 1000, "experiment=relaxation")), "state")[
+        "radius"
+    ]
+    assert 0.1 * np.argmax(half_width >= 45) == pytest.approx(88.7, abs=0.3)
+
+
+def test_a_monolayer_without_chance_doubles_in_each_cycle_and_ends_the_run(run_dir):
+    outcome = run(Scenario("monolayer", 10**6, "spread=0 minutes=0.5"), run_dir)
+    cells = observables(outcome)["cells"]
+    assert list(cells[440::890]) == [2**cycles for cycles in range(10)]
+    assert (outcome.done["agents"], outcome.done["step"]) == (1024, pytest.approx(8900, abs=20))
+
+
+def test_contact_inhibition_leaves_only_the_rim_growing(run_dir):
+    run(Scenario("monolayer", 9000, "minutes=0.5 gamma=0.5 beta=0.9"), run_dir)
+    cells = halosim.open_run(run_dir).agents()
+    distance = np.linalg.norm(cells["position"][:, :2] - 1500, axis=1)
+    growing = (cells["free_outline"] >= 0.5) & (cells["free_area"] >= 0.9)
+    assert 50 < len(distance) < 300
+    assert distance[growing].mean() > 1.1 * distance[~growing].mean()
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("network")
+    run(Scenario("network", 320, "neurons=60"), folder, "--nodes", 2)
+    yield folder
+    shutil.rmtree(folder)
+
+
+def test_each_synapse_joins_an_axon_to_another_neurons_dendrite(network):
+    saved = halosim.open_run(network)
+    neurons, segments, synapses = (saved.agents(kind) for kind in ("Neuron", "Neurite", "Synapse"))
+    assert not segments["segment.is_cone"].any()
+    assert len(synapses["id"]) > 300
+    for end, neuron, code in (("axon", "pre", 2), ("dendrite", "post", 3)):
+        rows = halosim.rows_of(synapses[end], segments)
+        assert rows.min() >= 0
+        assert len(set(rows)) == len(rows), "a segment has one synapse at most"
+        assert set(segments["segment.type"][rows]) == {code}
+        assert np.array_equal(segments["segment.neuron"][rows], synapses[neuron])
+        assert np.array_equal(segments["segment.path"][rows], synapses[f"{end}_path"])
+    assert (segments["site.used"] & (segments["segment.type"] == 3)).sum() == len(synapses["id"])
+    assert np.median(np.linalg.norm(segments["position"][rows] - synapses["position"], axis=1)) < 0.1
+    pre, post = (halosim.rows_of(synapses[end], neurons) for end in ("pre", "post"))
+    assert (pre != post).all()
+    assert not neurons["upper"][pre].any()
+    assert neurons["upper"][post].mean() > 0.8
+
+
+def test_connections_and_trees_can_be_exported(network, tmp_path):
+    table = tmp_path / "edges.csv"
+    halo("export", network, "--format", "csv", "--kinds", "Synapse", "--fields", "pre,post", "--out", table)
+    edges = pd.read_csv(table, dtype=str)
+    halo("export", network, "--format", "swc", "--out", tmp_path / "trees")
+    trees = {file.stem: np.loadtxt(file) for file in (tmp_path / "trees").iterdir()}
+    assert len(trees) == 60
+    assert {*edges.pre, *edges.post} <= set(trees)
+    assert all(set(trees[neuron][:, 1]) == {1, 2, 3} for neuron in edges.pre)
+    assert all(tree[0, 5] == 3.75 for tree in trees.values())
+    assert sum(map(len, trees.values())) == 60 + len(halosim.open_run(network).agents("Neurite")["id"])
+
+
+def test_the_network_can_be_drawn(network, tmp_path):
+    command = [sys.executable, ROOT / "models/network/draw.py", network, tmp_path / "network.png"]
+    subprocess.run(command, check=True, env=os.environ | {"PYTHONPATH": str(ROOT / "python")})
+    red, _, blue = np.moveaxis(matplotlib.image.imread(tmp_path / "network.png")[..., :3], -1, 0)
+    assert (red - blue > 0.4).sum() > 200, "axons are orange"
