@@ -56,3 +56,4 @@
 | Steps were announced while the model was on no disk (an independent test) | "Too few copies" was tested only for files that had at least one | No copy is too few, and nodes store the model from memory |
 | Of 40 forgotten runs, 8 stayed on the disks, and so did every interrupted import | Nodes were told the last 32 forgotten runs | They are told which ids are in use, and delete the others that have been given out |
 | A rule that looped for ever, got its node killed, or threw 6 MB of text made the cluster useless | Nothing watched a call into the model, a kill left no trace, and any text went into the record | [runaway-rules.md](runaway-rules.md) |
+| With thousands of kept steps, etcd took over 1 GiB and each save took longer than the last (an independent test) | Every commit wrote the whole record, and every save parsed every manifest | [Patches](record-size.md) |

@@ -7,6 +7,7 @@
 
 #include <array>
 #include <charconv>
+#include <memory>
 
 #include "base/checksum.hpp"
 #include "checkpoint/piece_format.hpp"
@@ -87,7 +88,10 @@ Manifest Manifest::parse(ByteView bytes) {
   if (size > max_manifest_bytes) throw Corrupt("a manifest has an impossible length");
   Bytes plain(size);
   vault_wire::Manifest wire;
-  if (ZSTD_decompress(plain.data(), size, frame.data(), frame.size()) != size ||
+  // Making a context takes longer than a small manifest does, and a run may keep thousands.
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
+                                                                                  &ZSTD_freeDCtx);
+  if (ZSTD_decompressDCtx(context.get(), plain.data(), size, frame.data(), frame.size()) != size ||
       !wire.ParseFromArray(plain.data(), static_cast<int>(size))) {
     throw Corrupt("a manifest cannot be read");
   }

@@ -23,6 +23,12 @@ std::function<void()> after_calls(size_t count, std::function<void()> done) {
   };
 }
 
+/// Erases a file's name, or the names of all files in a folder.
+void erase_below(auto& names, const std::string& path) {
+  names.erase(path);
+  names.erase(names.lower_bound(path + '/'), names.upper_bound(path + "/~"));
+}
+
 struct Served {
   Reply reply = vault_wire::reply_of(Reply::DONE);
   Bytes payload;
@@ -89,6 +95,7 @@ void Shelf::examine(const std::string& name, std::function<void(Reply::Status, c
 }
 
 void Shelf::add(const Piece& piece) {
+  files_.insert(piece.name);
   whole_[piece.name] = piece;
   damaged_.erase(piece.name);
 }
@@ -178,7 +185,9 @@ std::vector<Piece> Shelf::held() const {
 /// the folder.
 void Shelf::recognise(const Disk::Entry& file, std::function<void()> done) {
   const std::string name = file.path;
-  if (whole_.contains(name) || damaged_.contains(name) || !id_in_name(name)) return done();
+  if (!id_in_name(name)) return done();
+  files_.insert(name);
+  if (whole_.contains(name) || damaged_.contains(name)) return done();
   load_index(name, file.bytes, [=, this](Reply::Status status, const PieceIndex& index) {
     if (status != Reply::DONE) return done();
     disk_.sync(name, from_disk([this, piece = describe(name, index), done](std::error_code error) {
@@ -188,41 +197,37 @@ void Shelf::recognise(const Disk::Entry& file, std::function<void()> done) {
   });
 }
 
-void Shelf::remove_if(uint64_t run, std::function<bool(const std::string&)> unwanted,
+void Shelf::remove_if(uint64_t run, const std::function<bool(const std::string&)>& unwanted,
                       std::function<void()> done) {
-  disk_.list(run_folder(run), from_disk([=, this](std::error_code, std::vector<Disk::Entry> files) {
-               std::erase_if(files, [&](const Disk::Entry& file) { return !unwanted(file.path); });
-               const auto removed = after_calls(files.size() + 1, done);
-               for (const Disk::Entry& file : files) {
-                 disk_.remove(file.path, from_disk([this, name = file.path, removed](std::error_code) {
-                                whole_.erase(name);
-                                damaged_.erase(name);
-                                removed();
-                              }));
-               }
-               removed();
-             }));
+  const std::string folder = run_folder(run);
+  std::vector<std::string> paths;
+  for (auto file = files_.lower_bound(folder); file != files_.end() && file->starts_with(folder); ++file) {
+    if (unwanted(*file)) paths.push_back(*file);
+  }
+  remove(paths, std::move(done));
 }
 
-void Shelf::remove_runs(std::function<bool(uint64_t)> unwanted, std::function<void()> done) {
-  const auto listed = [=, this](std::error_code, const std::vector<Disk::Entry>& files) {
-    std::set<uint64_t> runs;
-    for (const Disk::Entry& file : files) {
-      if (const std::optional<SaveId> id = id_in_name(file.path)) runs.insert(id->run);
-    }
-    std::erase_if(runs, std::not_fn(unwanted));
-    const auto removed = after_calls(runs.size() + 1, done);
-    for (const uint64_t run : runs) {
-      disk_.remove(run_folder(run), from_disk([this, folder = run_folder(run), removed](std::error_code) {
-                     std::erase_if(whole_,
-                                   [&](const auto& known) { return known.first.starts_with(folder); });
-                     std::erase_if(damaged_, [&](const auto& name) { return name.starts_with(folder); });
-                     removed();
-                   }));
-    }
-    removed();
-  };
-  disk_.list(std::string(vault_folder), from_disk(listed));
+void Shelf::remove_runs(const std::function<bool(uint64_t)>& unwanted, std::function<void()> done) {
+  std::vector<std::string> folders;
+  for (auto file = files_.begin(); file != files_.end();) {
+    const std::string folder = file->substr(0, file->rfind('/'));
+    if (unwanted(id_in_name(*file)->run)) folders.push_back(folder);
+    file = files_.upper_bound(folder + "/~");
+  }
+  remove(folders, std::move(done));
+}
+
+void Shelf::remove(const std::vector<std::string>& paths, std::function<void()> done) {
+  const auto removed = after_calls(paths.size() + 1, std::move(done));
+  for (const std::string& path : paths) {
+    erase_below(files_, path);
+    disk_.remove(path, from_disk([this, path, removed](std::error_code) {
+                   erase_below(whole_, path);
+                   erase_below(damaged_, path);
+                   removed();
+                 }));
+  }
+  calls_.loop().after({}, lifetime_.guard(removed));
 }
 
 Piece Shelf::describe(const std::string& name, const PieceIndex& index) const {

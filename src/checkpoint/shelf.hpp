@@ -26,10 +26,10 @@ class Shelf {
   bool hangs() const { return hang_watch_.hangs(); }
 
   /// Removes the run's files whose names are `unwanted`.
-  void remove_if(uint64_t run, std::function<bool(const std::string& name)> unwanted,
+  void remove_if(uint64_t run, const std::function<bool(const std::string& name)>& unwanted,
                  std::function<void()> done);
   /// Removes the folders of the runs that are `unwanted`.
-  void remove_runs(std::function<bool(uint64_t run)> unwanted, std::function<void()> done);
+  void remove_runs(const std::function<bool(uint64_t run)>& unwanted, std::function<void()> done);
 
   /// Reads the index of the file with this name. The piece is given if the status is DONE.
   void examine(const std::string& name, std::function<void(vault_wire::Reply::Status, const Piece&)> done);
@@ -52,12 +52,14 @@ class Shelf {
 
   void load_index(const std::string& name, uint64_t file_bytes, IndexDone done);
   void recognise(const Disk::Entry& file, std::function<void()> done);
+  void remove(const std::vector<std::string>& paths, std::function<void()> done);
   vault_wire::Reply report(const std::string& name, vault_wire::Reply::Status fault);
 
   Calls& calls_;
   Disk& disk_;
   HangWatch hang_watch_{calls_.loop()};
 
+  std::set<std::string> files_;  ///< all that have been seen, sound or not, and are not being removed
   std::map<std::string, Piece> whole_;
   std::set<std::string> damaged_;
 

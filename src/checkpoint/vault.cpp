@@ -142,18 +142,15 @@ std::vector<Piece> Vault::held() const { return parts_->shelf.value().held(); }
 
 bool Vault::disk_hangs() const { return parts_->shelf.value().hangs(); }
 
-void Vault::keep_only(KeepOrder order, std::function<void()> done) {
-  const uint64_t run = order.moment.run;
-  auto unwanted = [order = std::make_shared<const KeepOrder>(std::move(order))](const std::string& name) {
-    return !still_needed(*order, name);
-  };
+void Vault::keep_only(const KeepOrder& order, std::function<void()> done) {
+  const auto unwanted = [&](const std::string& name) { return !still_needed(order, name); };
   parts_->intake.value().cancel_if(unwanted);
-  parts_->shelf.value().remove_if(run, std::move(unwanted), std::move(done));
+  parts_->shelf.value().remove_if(order.moment.run, unwanted, std::move(done));
 }
 
-void Vault::forget(std::function<bool(uint64_t run)> unwanted, std::function<void()> done) {
+void Vault::forget(const std::function<bool(uint64_t run)>& unwanted, std::function<void()> done) {
   parts_->intake.value().cancel_if([&](const std::string& name) { return unwanted(id_in_name(name)->run); });
-  parts_->shelf.value().remove_runs(std::move(unwanted), std::move(done));
+  parts_->shelf.value().remove_runs(unwanted, std::move(done));
 }
 
 }  // namespace halo

@@ -170,9 +170,9 @@ class Vault {
   bool disk_hangs() const;
 
   /// Deletes from this node's disk what the run no longer needs.
-  void keep_only(KeepOrder order, std::function<void()> done);
+  void keep_only(const KeepOrder& order, std::function<void()> done);
   /// Deletes all of the runs that are `unwanted` from this node's disk.
-  void forget(std::function<bool(uint64_t run)> unwanted, std::function<void()> done);
+  void forget(const std::function<bool(uint64_t run)>& unwanted, std::function<void()> done);
 
  private:
   struct Parts;

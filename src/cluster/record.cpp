@@ -13,7 +13,6 @@ namespace halo {
 namespace {
 
 constexpr char format_version = 1;
-constexpr size_t max_plain_bytes = size_t{64} << 20;
 constexpr size_t most_text_bytes = 1000;
 
 }  // namespace
@@ -37,8 +36,11 @@ std::string fit_for_record(std::string_view text) {
   return text.size() > most_text_bytes ? valid + " [...]" : valid;
 }
 
-std::string encode_record(const Record& record) {
-  const std::string plain = canonical_bytes(record);
+std::string encode_record(const Record& record) { return compress_record(canonical_bytes(record)); }
+
+Record decode_record(const std::string& value) { return parse_record(expand_record(value)); }
+
+std::string compress_record(const std::string& plain) {
   std::string value(1 + ZSTD_compressBound(plain.size()), format_version);
   const size_t size = ZSTD_compress(value.data() + 1, value.size() - 1, plain.data(), plain.size(), 3);
   HALO_CHECK(!ZSTD_isError(size));
@@ -46,17 +48,20 @@ std::string encode_record(const Record& record) {
   return value;
 }
 
-Record decode_record(const std::string& value) {
-  Record record;
-  if (value.empty()) return record;
+std::string expand_record(const std::string& value) {
+  if (value.empty()) return {};
   if (value[0] != format_version) throw Corrupt("the cluster's record was written by another version");
   const auto size = ZSTD_getFrameContentSize(value.data() + 1, value.size() - 1);
-  if (size > max_plain_bytes) throw Corrupt("the cluster's record has no sound size");
+  if (size > max_plain_record_bytes) throw Corrupt("the cluster's record has no sound size");
   std::string plain(size, '\0');
-  if (ZSTD_decompress(plain.data(), plain.size(), value.data() + 1, value.size() - 1) != size ||
-      !record.ParseFromString(plain)) {
+  if (ZSTD_decompress(plain.data(), plain.size(), value.data() + 1, value.size() - 1) != size)
     throw Corrupt("the cluster's record is damaged");
-  }
+  return plain;
+}
+
+Record parse_record(const std::string& plain) {
+  Record record;
+  if (!record.ParseFromString(plain)) throw Corrupt("the cluster's record is damaged");
   return record;
 }
 
@@ -68,10 +73,15 @@ const RunRecord* find_run(const Record& record, uint64_t id) {
 }
 
 RunFiles RunFiles::of(const RunRecord& run) {
-  RunFiles files;
-  files.model = parse_piece(view_of(run.model()));
+  RunFiles files = blobs_of(run);
   if (!run.imported().empty()) files.imported = Manifest::parse(view_of(run.imported()));
   for (const std::string& save : run.saves()) files.saves.push_back(Manifest::parse(view_of(save)));
+  return files;
+}
+
+RunFiles RunFiles::blobs_of(const RunRecord& run) {
+  RunFiles files;
+  files.model = parse_piece(view_of(run.model()));
   for (const auto& chapter : run.history().chapters()) {
     files.chapters.push_back(parse_piece(view_of(chapter.blob())));
   }

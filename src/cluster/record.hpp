@@ -13,6 +13,7 @@ namespace halo {
 
 /// The keepers take no larger anchor.
 constexpr size_t max_record_bytes = 1000 * 1000;
+constexpr size_t max_plain_record_bytes = size_t{64} << 20;
 
 /// The same bytes for the same message: otherwise the order of a map differs from process to process.
 std::string canonical_bytes(const google::protobuf::MessageLite& message);
@@ -23,6 +24,10 @@ std::string fit_for_record(std::string_view text);
 std::string encode_record(const Record& record);
 /// An empty value is a new cluster's record. Throws Corrupt.
 Record decode_record(const std::string& value);
+/// The same, from and to a record's canonical bytes.
+std::string compress_record(const std::string& plain);
+std::string expand_record(const std::string& value);
+Record parse_record(const std::string& plain);
 
 /// The run with this id, or the latest if `id` is 0. Null if there is none.
 const RunRecord* find_run(const Record& record, uint64_t id = 0);
@@ -36,6 +41,8 @@ struct RunFiles {
 
   /// Throws Corrupt.
   static RunFiles of(const RunRecord& run);
+  /// The model and the chapters only.
+  static RunFiles blobs_of(const RunRecord& run);
   void write_to(RunRecord& run) const;
 
   /// Every piece of all the above.

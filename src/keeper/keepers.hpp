@@ -40,4 +40,7 @@ std::optional<Anchor> newest_anchor(std::span<const std::filesystem::path> data_
 ClusterFile found_local_cluster(const std::filesystem::path& path, const std::vector<Address>& nodes,
                                 std::span<const std::filesystem::path> data_folders);
 
+/// Deletes what etcd has left in a node's data folder, which nothing reads again. The node must have ended.
+void remove_etcd_files(const std::filesystem::path& data_folder);
+
 }  // namespace halo

@@ -175,7 +175,8 @@ std::vector<std::string> RealEtcd::command(const Member& member, uint64_t token)
 
   set("auto-compaction-mode", "periodic");
   set("auto-compaction-retention", "30s");
-  set("snapshot-count", 5000);
+  // etcd holds this many writes in memory, and 5,000 more.
+  set("snapshot-count", 1000);
   set("max-snapshots", 2);
   set("max-wals", 2);
   set("quota-backend-bytes", 1 << 30);
@@ -265,3 +266,8 @@ std::unique_ptr<Etcd::Client> RealEtcd::connect(const View& view) {
 }
 
 }  // namespace halo::keeping
+
+void halo::remove_etcd_files(const std::filesystem::path& data_folder) {
+  std::error_code ignored;
+  std::filesystem::remove_all(data_folder / "keeper" / "etcd", ignored);
+}

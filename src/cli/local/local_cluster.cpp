@@ -50,6 +50,7 @@ LocalCluster::~LocalCluster() {
   seats_.clear();
   while (wait(nullptr) > 0 || errno == EINTR) {
   }
+  for (size_t node = 0; node < resources_.nodes; ++node) remove_etcd_files(folder_.data_folder(node));
 }
 
 void LocalCluster::found() {

@@ -39,5 +39,34 @@ TEST(Registry, ACoordinatorThatHasNotHeardOfItsSuccessorChangesNothing) {
   EXPECT_EQ(decode_record(store.list(record_key).entries.at(0).value).epoch(), 1);
 }
 
+TEST(RecordLog, ALargeRecordChangesBySmallWritesAndIsReadBackAtAnyTime) {
+  sim::World world(1);
+  StoreState& store = world.newest_store().state();
+  RecordLog log;
+  Record record;
+  RunRecord& run = *record.add_runs();
+  size_t written_bytes = 0, whole_bytes = 0;
+  for (uint64_t version = 1; version <= 1000; ++version) {
+    record.set_version(version);
+    Bytes save;
+    while (save.size() < 200) put(save, world.random().bits());
+    run.add_saves(string_of(save));
+    const std::string plain = canonical_bytes(record), snapshot = compress_record(plain);
+    const Store::Transaction change = log.change_to(plain, snapshot);
+    ASSERT_LE(change.conditions.size() + change.puts.size() + change.removals.size(), 127);
+    const Store::Outcome outcome = store.commit(change);
+    ASSERT_TRUE(outcome.applied);
+    ASSERT_FALSE(store.commit(change).applied) << "a repeated write must not be applied twice";
+    log.applied(change, plain, outcome.revision);
+    written_bytes += change.puts[0].value.size();
+    whole_bytes += snapshot.size();
+    if (version % 37 != 0) continue;
+    log = RecordLog(store.list(record_key));
+    ASSERT_EQ(log.plain(), plain);
+    ASSERT_EQ(log.revision(), outcome.revision);
+  }
+  EXPECT_LT(50 * written_bytes, whole_bytes);
+}
+
 }  // namespace
 }  // namespace halo

@@ -106,7 +106,7 @@ bool Custodian::can_spare(const std::string& node) {
 }
 
 bool Custodian::insist_on_blobs(const RunRecord& run) {
-  RunFiles files = RunFiles::of(run);
+  RunFiles files = RunFiles::blobs_of(run);
   const Redundancy wanted = redundancy_of(run.definition(), room().copies);
   // A chapter with no copy is recomputed. The model is stored again by the nodes, which have it loaded.
   const auto lacking = [&](Piece& blob) { return locate(blob) && !count(blob).meets(wanted); };
@@ -226,10 +226,11 @@ void Custodian::credit_new_copies(const std::vector<Piece>& before, std::vector<
 void Custodian::keep_house() {
   const Record& record = registry_.record();
   const Duration now = services_.loop.now();
+  if (now < tidied_at_ + tick_period) return;
   const bool unpinned = std::erase_if(pins_, [&](const auto& pin) { return pin.second < now; }) > 0;
   const bool changed = std::exchange(tidied_version_, record.version()) != record.version();
-  if (!changed && !unpinned && now < next_tidying_) return;
-  next_tidying_ = now + tidying_period;
+  if (!changed && !unpinned && now < tidied_at_ + tidying_period) return;
+  tidied_at_ = now;
   wire::Housekeeping housekeeping;
   *housekeeping.mutable_run_ids() = run_ids_of(record);
   for (const RunRecord& run : record.runs()) {

@@ -84,7 +84,7 @@ class Custodian {
   uint64_t replayed_run_ = 0;
   std::optional<SaveId> replayed_;
   std::optional<uint64_t> tidied_version_;
-  Duration next_tidying_{};
+  Duration tidied_at_ = -tick_period;
 
   uint64_t checked_version_ = 0;
   Duration next_check_{};

@@ -17,30 +17,30 @@ const RunRecord* Registry::active_run() const {
 void Registry::read() {
   office_.store.list(record_key, lifetime_.guard([this](std::optional<Store::Listing> listing) {
     if (!listing) return retry(&Registry::read);
-    const bool stored = !listing->entries.empty();
-    if (stored) revision_ = listing->entries.front().revision;
-    const std::string& value = stored ? listing->entries.front().value : office_.carried;
-    if (value.empty()) {
-      ready_ = true;
-      return changed_();
-    }
     try {
-      change_ = prepare([&](Record& record) { record = decode_record(value); }, {});
+      log_ = RecordLog(*listing);
+      const std::string plain = log_.empty() ? expand_record(office_.carried) : log_.plain();
+      if (plain.empty()) {
+        ready_ = true;
+        return changed_();
+      }
+      change_ = prepare([&](Record& record) { record = parse_record(plain); }, {});
     } catch (const Corrupt& error) {
-      spdlog::error("{}: cannot coordinate: {}", services_.name, error.what());
-      deposed_ = true;
-      return;
+      return give_up(error);
     }
     commit();
   }));
 }
 
 Registry::Change Registry::prepare(const Edit& edit, std::function<void()> done) const {
-  Change change{record_, {}, std::move(done)};
+  Change change{record_, std::move(done)};
   edit(change.record);
   change.record.set_version(change.record.version() + 1);
   change.record.set_author(office_.term.revision());
-  change.value = encode_record(change.record);
+  change.plain = canonical_bytes(change.record);
+  change.value = compress_record(change.plain);
+  change.transaction = log_.change_to(change.plain, change.value);
+  change.transaction.conditions.push_back({coordinator_key, office_.term.revision()});
   return change;
 }
 
@@ -60,31 +60,35 @@ bool Registry::grow(const Edit& edit, std::function<void()> done) {
 }
 
 void Registry::commit() {
-  office_.store.commit({.conditions = {{coordinator_key, office_.term.revision()}, {record_key, revision_}},
-                        .puts = {{record_key, change_->value}}},
-                       lifetime_.guard([this](std::optional<Store::Outcome> outcome) {
-                         if (!outcome) return retry(&Registry::commit);
-                         if (!outcome->applied) return find_out();
-                         revision_ = outcome->revision;
-                         secure();
-                       }));
+  office_.store.commit(change_->transaction, lifetime_.guard([this](std::optional<Store::Outcome> outcome) {
+    if (!outcome) return retry(&Registry::commit);
+    if (!outcome->applied) return find_out();
+    log_.applied(change_->transaction, change_->plain, outcome->revision);
+    secure();
+  }));
 }
 
 /// A refusal may only mean that an earlier attempt, whose answer was lost, has been applied.
 void Registry::find_out() {
   office_.store.list(record_key, lifetime_.guard([this](std::optional<Store::Listing> listing) {
     if (!listing) return retry(&Registry::find_out);
-    if (listing->entries.empty() || listing->entries.front().value != change_->value) {
-      deposed_ = true;
-      return;
+    try {
+      log_ = RecordLog(*listing);
+    } catch (const Corrupt& error) {
+      return give_up(error);
     }
-    revision_ = listing->entries.front().revision;
-    secure();
+    deposed_ |= log_.plain() != change_->plain;
+    if (log_.plain() == change_->plain) secure();
   }));
 }
 
+void Registry::give_up(const Corrupt& error) {
+  spdlog::error("{}: cannot coordinate: {}", services_.name, error.what());
+  deposed_ = true;
+}
+
 void Registry::secure() {
-  office_.keeper.secure({office_.term.generation(), revision_, change_->value},
+  office_.keeper.secure({office_.term.generation(), log_.revision(), change_->value},
                         lifetime_.guard([this](bool secured) {
                           if (!secured) return retry(&Registry::secure);
                           Change change = *std::exchange(change_, std::nullopt);

@@ -8,6 +8,7 @@
 #include <functional>
 #include <optional>
 
+#include "cluster/coordinator/facts/record_log.hpp"
 #include "cluster/services.hpp"
 #include "cluster/wire.hpp"
 #include "keeper/keeper.hpp"
@@ -15,7 +16,6 @@
 namespace halo {
 
 inline const std::string coordinator_key = "coordinator";
-inline const std::string record_key = "record";
 
 /// What winning an election gives.
 struct Office {
@@ -55,14 +55,17 @@ class Registry {
  private:
   struct Change {
     Record record;
-    std::string value;
     std::function<void()> done;
+    std::string plain;  ///< the record's canonical bytes
+    std::string value;  ///< those, compressed
+    Store::Transaction transaction;
   };
 
   Change prepare(const Edit& edit, std::function<void()> done) const;
   void read();
   void commit();
   void find_out();
+  void give_up(const Corrupt& error);
   void secure();
   void look_at_office();
   void retry(void (Registry::*attempt)());
@@ -71,7 +74,7 @@ class Registry {
   Office office_;
   std::function<void()> changed_;
   Record record_;
-  Store::Revision revision_ = 0;
+  RecordLog log_;
   std::optional<Change> change_;
   bool ready_ = false;
   bool deposed_ = false;
