@@ -11,7 +11,9 @@ target_compile_definitions(halo_model PRIVATE HALO_FLOAT_FLAGS="${float_flags}")
 
 halo_add_layer(grid halo_agents)
 
-halo_add_layer(step halo_grid PkgConfig::hwy)
+halo_add_layer(solver halo_grid)
+
+halo_add_layer(step halo_solver PkgConfig::hwy)
 
 halo_add_layer(reference halo_agents)
 

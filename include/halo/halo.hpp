@@ -24,4 +24,5 @@
 #include "halo/plot.hpp"
 #include "halo/random.hpp"
 #include "halo/self.hpp"
+#include "halo/substance.hpp"
 #include "halo/world.hpp"

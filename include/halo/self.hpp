@@ -147,6 +147,31 @@ class Agent : public Random {
   /// The concentration of the agent's voxel is divided by one plus the sum of these rates.
   void take_up(Grid grid, double rate) { batch_.host->deposit(checked(grid.index), position(), 0, rate); }
 
+  double concentration(Substance substance) const { return concentration(Grid{substance.index}); }
+  Vec3 gradient(Substance substance) const { return gradient(Grid{substance.index}); }
+  /// Adds this mass for each unit of time, throughout the step.
+  void produce(Substance substance, double mass_per_time) { set_rates(substance, mass_per_time, 0); }
+  /// Takes `clearance` times the concentration for each unit of time. A clearance is a volume over time: an
+  /// uptake rate times the agent's volume.
+  void consume(Substance substance, double clearance) { set_rates(substance, 0, clearance); }
+  /// Adds `clearance` * (`saturation` - concentration) for each unit of time.
+  void produce_towards(Substance substance, double clearance, double saturation) {
+    set_rates(substance, clearance * saturation, clearance);
+  }
+  /// The same two, for a metered substance. They return the mass that the call with this meter took, or
+  /// gave, in the step before. So a meter that is used in one step must be used in the next.
+  double consume(Substance substance, double clearance, Meter& meter) {
+    return 0 - produce_towards(substance, clearance, 0, meter);
+  }
+  double produce_towards(Substance substance, double clearance, double saturation, Meter& meter) {
+    const double given = read(substance, meter);
+    produce_towards(substance, clearance, saturation);
+    meter = substance.advances_in(step()) && clearance != 0
+                ? Meter{position(), clearance, saturation, step() + 1, id().low}
+                : Meter{};
+    return given;
+  }
+
   /// Adds a value to this step's entry in a time series. A count needs none.
   void observe(Observable observable, double value = 1) {
     batch_.host->observe(checked(observable.index), value);
@@ -192,6 +217,24 @@ class Agent : public Random {
     const Vec3 total = quantum * Vec3{static_cast<double>(exact.x), static_cast<double>(exact.y),
                                       static_cast<double>(exact.z)};
     return {total, total.x, exact.terms & INT32_MAX};
+  }
+
+  void set_rates(Substance substance, double mass_per_time, double clearance) {
+    if (substance.advances_in(step()))
+      batch_.host->deposit(checked(substance.index), position(), mass_per_time, clearance);
+  }
+
+  double read(Substance substance, const Meter& meter) const {
+    if (substance.mean == detail::unlisted)
+      throw std::logic_error("a meter was used on a substance that is not metered; set .metered = true");
+    if (meter.due == 0 || meter.owner != id().low) return 0;
+    if (meter.due != step()) {
+      throw std::logic_error(
+          "a meter was used twice in a step, or not in the step after its last use; use each meter once in "
+          "every step, with a clearance of 0 for no exchange");
+    }
+    const double mean = batch_.host->concentration(substance.mean, meter.place);
+    return substance.advance_time * (meter.clearance * (meter.saturation - mean));
   }
 
   template <class Other>

@@ -14,28 +14,16 @@
 #include "halo/fields.hpp"
 #include "halo/geometry.hpp"
 #include "halo/pair.hpp"
+#include "halo/substance.hpp"
 #include "halo/triggers.hpp"
+#include "halo/walls.hpp"
 
 namespace halo {
 
 class Plot;
 
-enum class Wall : uint8_t {
-  closed,     ///< an agent that would pass it stops on it
-  absorbing,  ///< an agent that passes it dies
-  periodic,   ///< an agent that passes it comes in at the other side
-};
-
-enum class GridWall : uint8_t { no_flux, fixed, periodic };
-
-/// One value for each axis, or one for all three.
-template <class T>
-struct PerAxis : std::array<T, 3> {
-  constexpr PerAxis(T all) : std::array<T, 3>{all, all, all} {}  // NOLINT(google-explicit-constructor)
-  constexpr PerAxis(T x, T y, T z) : std::array<T, 3>{x, y, z} {}
-};
-
-/// A substance that diffuses through the whole world, held as one concentration for each voxel.
+/// A signal that diffuses slowly, held as one concentration for each voxel. Agents change it once a step.
+/// For fast diffusion, or rates that act throughout a step, see SubstanceSettings.
 struct GridSettings {
   std::string name;
   PerAxis<int> voxels = 1;
@@ -142,6 +130,20 @@ struct World {
     return {static_cast<uint32_t>(grids.size() - 1)};
   }
 
+  Substance substance(SubstanceSettings settings) {
+    const auto add_grid = [&](std::string name) {
+      return grid({.name = std::move(name), .voxels = settings.voxels, .walls = settings.walls}).index;
+    };
+    Substance handle{.index = add_grid(settings.name),
+                     .every = static_cast<uint32_t>(settings.every),
+                     .advance_time = settings.every * settings.time_step};
+    if (settings.metered) handle.mean = add_grid(settings.name + "_mean");
+    substances.push_back({std::move(settings), handle});
+    return handle;
+  }
+
+  void reaction(Reaction settings) { reactions.push_back(std::move(settings)); }
+
   /// Declares a struct that agents send to each other.
   template <class Message>
   void message() {
@@ -195,13 +197,19 @@ struct World {
   void change_grid(Trigger trigger, Grid grid, Box box, std::function<double(double, Vec3)> new_value) {
     grid_changes.push_back({trigger, grid.index, box, std::move(new_value)});
   }
+  void change_grid(Trigger trigger, Substance substance, Box box,
+                   std::function<double(double, Vec3)> new_value) {
+    change_grid(trigger, Grid{substance.index}, box, std::move(new_value));
+  }
   /// The step in which it fires is the run's last.
   void end_run(Trigger trigger) { endings.push_back(trigger); }
 
   // The rest is for the engine.
   std::vector<detail::Schema> kinds;
   std::vector<detail::Schema> messages;
-  std::vector<GridSettings> grids;
+  std::vector<GridSettings> grids;  ///< also one or two for each substance, which hold its values
+  std::vector<detail::SubstanceSpec> substances;
+  std::vector<Reaction> reactions;
   std::vector<detail::PairSumSpec> pair_sums;
   std::vector<detail::ObservableSpec> observables;
   std::vector<detail::ReadingSpec> readings;

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "agents/model_call.hpp"
+#include "agents/substance_rule.hpp"
 #include "base/error.hpp"
 
 namespace halo {
@@ -161,6 +162,8 @@ double changed_value(const World& world, const detail::GridChange& change, uint6
     throw failure(fmt::format("threw: {}", error.what()));
   }
   if (!std::isfinite(value)) throw failure("gave a value that is NaN or infinite");
+  if (value < 0 && belongs_to_substance(world, change.grid))
+    throw failure("gave a negative concentration; use std::max(0.0, ...)");
   return value;
 }
 

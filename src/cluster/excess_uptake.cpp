@@ -43,7 +43,10 @@ std::string warning_of(const ExcessUptake& excess) {
   return fmt::format(
       "grid '{}' cannot be trusted: in step {} the uptake rates in one voxel added up to {:.3g}, and above "
       "{:g} the result depends on the length of the step.\n"
-      "A time_step of {:g} in place of {:g}, with rates to match, would do. If the uptake is meant to come "
+      "Make it with world.substance and call self.consume, whose rates act throughout a step of any length "
+      "(docs/substances.md). "
+      "A time_step of {:g} in place of {:g}, with rates to match, would do too. If the uptake is meant to "
+      "come "
       "in jumps, raise the grid's uptake_warning.",
       excess.grid(), excess.step(), excess.rate(), excess.limit(), advised_time_step(excess),
       excess.time_step());

@@ -10,7 +10,7 @@
 namespace halo {
 
 /// The rounds that can lead to one state, in the order in which they happen. See stepper.hpp.
-enum class Round : uint8_t { step, tally_up, tally_down, forward, hand_over, introduce, reintroduce };
+enum class Round : uint8_t { step, tally_up, tally_down, forward, hand_over, introduce, reintroduce, solve };
 
 struct FrameHeader {
   static constexpr uint16_t current_version = 1;

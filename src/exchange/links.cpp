@@ -54,7 +54,23 @@ void Links::receive(Bytes frame) {
   } else {
     joined.append(body);
   }
-  if (header.last != 0) pending.whole.insert(pending.partial.extract(header.sender));
+  if (header.last == 0) return;
+  if (header.round != Round::solve)
+    return static_cast<void>(pending.whole.insert(pending.partial.extract(header.sender)));
+  solver_frames_.insert(pending.partial.extract(header.sender));
+  if (pending.partial.empty()) rounds_.erase({header.step, header.round});
+}
+
+std::vector<NodeIndex> Links::missing_solver_frames(std::vector<NodeIndex> senders) const {
+  std::erase_if(senders, [&](NodeIndex node) { return solver_frames_.contains(node); });
+  return senders;
+}
+
+Links::Arrived Links::take_solver_frames(const std::vector<NodeIndex>& senders) {
+  Arrived frames;
+  for (const NodeIndex node : senders)
+    frames.insert(solver_frames_.extract(solver_frames_.lower_bound(node)));
+  return frames;
 }
 
 Links::Arrived Links::take(Round round, uint64_t step) {

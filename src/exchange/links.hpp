@@ -34,6 +34,10 @@ class Links {
   std::vector<Bytes> take_pieces(uint64_t step) {
     return std::exchange(rounds_[{step, Round::hand_over}].pieces, {});
   }
+  /// The solver's frames are not filed by step: each sender's wait in line. Take one only from nodes that
+  /// are not missing.
+  std::vector<NodeIndex> missing_solver_frames(std::vector<NodeIndex> senders) const;
+  Arrived take_solver_frames(const std::vector<NodeIndex>& senders);
 
  private:
   struct Pending {
@@ -46,6 +50,7 @@ class Links {
   Send send_;
   std::map<NodeIndex, uint64_t> sent_, received_;
   std::map<std::pair<uint64_t, Round>, Pending> rounds_;
+  std::multimap<NodeIndex, Bytes> solver_frames_;  ///< oldest first
 };
 
 }  // namespace halo

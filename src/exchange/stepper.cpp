@@ -43,6 +43,7 @@ class Stepper::Rounds : public std::enable_shared_from_this<Rounds> {
   void generate(bool agents, uint64_t most_bytes) {
     run(&StepTimes::hand_over, [this, agents, most_bytes] {
       region_.grids().generate();
+      region_.solver().generate();
       if (agents) region_.populate(most_bytes);
     });
   }
@@ -81,11 +82,20 @@ class Stepper::Rounds : public std::enable_shared_from_this<Rounds> {
   uint64_t working_on() const { return step_ + (stepping_ahead_ ? 1 : 0); }
 
   std::vector<NodeIndex> waiting_for() {
+    if (solving_) return links_.missing_solver_frames(solving_->round.await);
     return arrivals_ ? arrivals_->waiting_for(links_) : std::vector<NodeIndex>();
   }
 
  private:
   using Frames = std::map<NodeIndex, Bytes>;
+
+  /// From the arrival of a state's frames to its report.
+  struct Settling {
+    Links::Arrived frames, forwarded;
+    Tally tally;
+    uint64_t agents = 0, memory_bytes = 0, ghosts_sent = 0;
+    Solver::Round round;  ///< its messages are frames
+  };
 
   void guarded(const auto& action) {
     const auto alive = shared_from_this();
@@ -136,6 +146,7 @@ class Stepper::Rounds : public std::enable_shared_from_this<Rounds> {
 
   void advance() {
     if (resting_ && step_ < agenda_.through_step) take_step();
+    if (solving_ && links_.missing_solver_frames(solving_->round.await).empty()) resume_solver();
     if (!arrivals_) return;
     if (round_ == Round::hand_over) {
       for (Bytes& piece : links_.take_pieces(step_)) load(std::move(piece), sizeof(FrameHeader), {});
@@ -218,26 +229,61 @@ class Stepper::Rounds : public std::enable_shared_from_this<Rounds> {
   }
 
   void settle() {
-    struct Settling {
-      Links::Arrived frames, forwarded;
-      Tally tally;
-      uint64_t agents = 0, memory_bytes = 0, ghosts_sent = 0;
-    };
     auto held =
         std::make_shared<Settling>(Settling{links_.take(round_, step_), links_.take(Round::forward, step_)});
     run(
         round_ == Round::step ? &StepTimes::compute : &StepTimes::hand_over,
-        [this, held] {
+        [this, held, round = round_, step = step_.load()] {
           held->tally = halo_->settle(std::move(held->frames), held->forwarded);
           held->agents = region_.agents();
-          held->memory_bytes = region_.memory_bytes();
           held->ghosts_sent = halo_->take_ghosts_sent();
+          call_solver(*held, [&](Solver& solver) -> Solver::Round {
+            if (!solver.has_grids()) return {.last = true};
+            if (round == Round::step) return region_.begin_solving();
+            return round == Round::introduce ? solver.introduce(step) : solver.adopt(step, region_.layout());
+          });
         },
+        [this, held] { after_solver(held); });
+  }
+
+  /// On the compute thread.
+  void call_solver(Settling& held, const std::function<Solver::Round(Solver&)>& call) {
+    const double began = settings_.clock_seconds();
+    held.round = call(region_.solver());
+    for (auto& [node, message] : held.round.send) {
+      Bytes frame = new_frame();
+      frame.append(message);
+      message = std::move(frame);
+    }
+    if (region_.solver().has_grids()) region_.add_grid_seconds(settings_.clock_seconds() - began);
+    if (!held.round.last) return;
+    held.memory_bytes = region_.memory_bytes();
+    region_.solver().record_uptakes(held.tally.observations);
+  }
+
+  void after_solver(const std::shared_ptr<Settling>& held) {
+    for (auto& [node, frame] : held->round.send)
+      report_.halo_bytes_sent += links_.send(node, Round::solve, step_, std::move(frame));
+    if (!held->round.last) {
+      solving_ = held;
+      return advance();
+    }
+    report_.ghosts_sent += held->ghosts_sent;
+    if (round_ != Round::reintroduce) report(held->agents, held->memory_bytes, std::move(held->tally));
+    finish_state();
+  }
+
+  void resume_solver() {
+    const std::shared_ptr<Settling> held = std::move(solving_);
+    held->frames = links_.take_solver_frames(held->round.await);
+    run(
+        round_ == Round::step ? &StepTimes::compute : &StepTimes::hand_over,
         [this, held] {
-          report_.ghosts_sent += held->ghosts_sent;
-          if (round_ != Round::reintroduce) report(held->agents, held->memory_bytes, std::move(held->tally));
-          finish_state();
-        });
+          for (auto& [node, frame] : held->frames)
+            frame = Bytes(ByteView(frame).subspan(sizeof(FrameHeader)));
+          call_solver(*held, [&](Solver& solver) { return solver.resume(std::move(held->frames)); });
+        },
+        [this, held] { after_solver(held); });
   }
 
   void report(uint64_t agents, uint64_t memory_bytes, Tally tally) {
@@ -332,6 +378,7 @@ class Stepper::Rounds : public std::enable_shared_from_this<Rounds> {
   Round round_ = Round::introduce;
   std::vector<NodeIndex> peers_;
   std::optional<Arrivals> arrivals_;
+  std::shared_ptr<Settling> solving_;  ///< while the solver waits for frames
   StepReport report_;
   double reported_at_ = 0;
 };

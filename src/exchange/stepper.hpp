@@ -9,6 +9,8 @@
 //   forward     Only if the model has messages, and only where migrants went: their letters follow them.
 //   hand_over   Only if a new layout starts here. Parcels go from old owners to new.
 //   introduce   Only at the start, and as `reintroduce` after a hand-over. Peers swap their first ghosts.
+//   solve       After step, introduce or reintroduce, only if the solver acts: its rounds
+//   (solver/solver.hpp).
 // No node can be more than one step ahead of a peer, which bounds every queue. No block that a frame can
 // concern is stepped before all frames of the last state are in, so a lost one can stall a run but not
 // falsify it.

@@ -7,6 +7,7 @@
 
 #include "grid/deposit_table.hpp"
 #include "grid/patch.hpp"
+#include "grid/solved.hpp"
 
 namespace halo {
 namespace {
@@ -55,7 +56,7 @@ struct GridSet::Grids {
   ModelPtr model;
   std::vector<Box> boxes;
   std::vector<GridRule> rules;
-  std::vector<std::vector<GridPatch>> patches;  ///< by grid, then box
+  std::vector<std::vector<GridPatch>> patches;  ///< by grid, then box; none for a grid that is solved
   std::vector<LocalCopy> local_copies;
   std::map<NodeIndex, Peer> peers;
   DepositTable deposits;
@@ -115,6 +116,7 @@ void GridSet::Grids::meet_peers(const Layout& layout, NodeIndex self) {
     Peer& peer = peers[leaf->value];
     peer.extents.resize(rules.size());
     for (uint32_t grid = 0; grid < rules.size(); ++grid) {
+      if (patches[grid].empty()) continue;
       peer.extents[grid].emplace_back(model->world, grid, rules[grid], leaf->box);
     }
   }
@@ -139,6 +141,7 @@ GridSet::GridSet(ModelPtr model, const Layout& layout, NodeIndex self) : grids_(
   for (uint32_t grid = 0; grid < world.grids.size(); ++grid) {
     const GridRule& rule = all.rules.emplace_back(grid_rule(world, grid));
     std::vector<GridPatch>& patches = all.patches.emplace_back();
+    if (is_solved(world, grid)) continue;
     for (const Box& box : all.boxes)
       patches.emplace_back(world.grids[grid], rule, Extent(world, grid, rule, box));
     all.plan_local_copies(grid);
@@ -151,6 +154,7 @@ GridSet::~GridSet() = default;
 double GridSet::reach(const World& world) {
   double reach = 0;
   for (uint32_t grid = 0; grid < world.grids.size(); ++grid) {
+    if (is_solved(world, grid)) continue;
     const GridRule rule = grid_rule(world, grid);
     // A box holds voxels that end up to 2 beyond it for its agents, and sub_steps + 1/2 for the stencil.
     const double voxels = std::max(2.0, rule.sub_steps + 0.5);
@@ -186,7 +190,7 @@ std::vector<Bytes> GridSet::parcels() const {
   const World& world = grids_->model->world;
   std::vector<Bytes> parcels;
   for (uint32_t grid = 0; grid < grids_->rules.size(); ++grid) {
-    for (size_t box = 0; box < grids_->boxes.size(); ++box) {
+    for (size_t box = 0; box < grids_->patches[grid].size(); ++box) {
       const GridPatch& patch = grids_->patches[grid][box];
       std::vector<VoxelRange> parts;
       split_for_parcels(patch.extent().owned, parts);

@@ -3,6 +3,8 @@
 #include <cmath>
 #include <cstring>
 
+#include "grid/reading.hpp"
+
 namespace halo {
 namespace {
 
@@ -27,26 +29,6 @@ struct Stencil {
     }
   }
 };
-
-/// On one axis: the next voxel on the side where a position lies, and its share in a reading.
-struct Lean {
-  ptrdiff_t step;
-  double weight;
-
-  // No branch: the side cannot be predicted.
-  Lean(double fraction, ptrdiff_t stride)
-      : step(stride - 2 * stride * ptrdiff_t{fraction < 0.5}), weight(std::abs(fraction - 0.5)) {}
-};
-
-double mix(double own, double other, double weight) { return own + weight * (other - own); }
-
-template <class Read>
-double bilinear(const double* at, Lean first, Lean second, Read read) {
-  const auto line = [&](const double* start) {
-    return mix(read(start), read(start + first.step), first.weight);
-  };
-  return mix(line(at), line(at + second.step), second.weight);
-}
 
 }  // namespace
 
@@ -77,23 +59,12 @@ uint64_t GridPatch::memory_bytes() const {
 
 double GridPatch::concentration(const Vec3& position) const {
   const Spot spot(rule_, position);
-  const double* at = &present_[index(spot.voxel)];
-  const Lean x(spot.fraction[0], 1), y(spot.fraction[1], strides_[1]), z(spot.fraction[2], strides_[2]);
-  const auto value = [](const double* voxel) { return *voxel; };
-  return mix(bilinear(at, x, y, value), bilinear(at + z.step, x, y, value), z.weight);
+  return read_concentration(spot, &present_[index(spot.voxel)], strides_);
 }
 
 Vec3 GridPatch::gradient(const Vec3& position) const {
   const Spot spot(rule_, position);
-  const double* at = &present_[index(spot.voxel)];
-  const Lean x(spot.fraction[0], 1), y(spot.fraction[1], strides_[1]), z(spot.fraction[2], strides_[2]);
-  const auto along = [&](size_t axis, Lean first, Lean second) {
-    const auto slope = [stride = strides_[axis], fraction = spot.fraction[axis]](const double* voxel) {
-      return mix(voxel[0] - voxel[-stride], voxel[stride] - voxel[0], fraction);
-    };
-    return rule_.spacing[axis] == 0 ? 0 : bilinear(at, first, second, slope) / rule_.spacing[axis];
-  };
-  return {along(0, y, z), along(1, x, z), along(2, x, y)};
+  return read_gradient(spot, &present_[index(spot.voxel)], strides_, rule_.spacing);
 }
 
 bool GridPatch::holds_whole(size_t axis) const {

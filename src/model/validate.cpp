@@ -9,6 +9,7 @@
 
 #include "agents/feedback.hpp"
 #include "agents/grid_rule.hpp"
+#include "agents/substance_rule.hpp"
 #include "base/error.hpp"
 
 namespace halo {
@@ -159,6 +160,7 @@ void validate_world(const World& world) {
   for (const detail::Schema& kind : world.kinds) require_unique_names(kind.fields, "field");
   require_unique_names(world.grids, "grid");
   for (uint32_t grid = 0; grid < world.grids.size(); ++grid) grid_rule(world, grid);
+  substance_rules(world);
   require_unique_names(world.observables, "observable");
   validate_feedback(world);
 }

@@ -23,8 +23,9 @@ double exact_sum(const std::vector<double>& terms) {
 
 }  // namespace
 
-PlainGrid::PlainGrid(const World& world, uint32_t index, const std::vector<Box>& part)
-    : settings_(&world.grids[index]), index_(index), rule_(grid_rule(world, index)) {
+PlainGrid::PlainGrid(const World& world, uint32_t index, const std::vector<Box>& part,
+                     const SubstanceRule* substance)
+    : settings_(&world.grids[index]), index_(index), rule_(grid_rule(world, index)), substance_(substance) {
   for (size_t axis = 0; axis < 3; ++axis) {
     for (int32_t i = 0; i < rule_.voxels[axis]; ++i) {
       const double centre = rule_.centre({i, i, i})[axis];
@@ -54,7 +55,11 @@ size_t PlainGrid::slot(Voxel voxel) const {
 }
 
 void PlainGrid::generate() {
-  for_each_held([&](Voxel voxel) { values_[slot(voxel)] = initial_value(*settings_, rule_, voxel); });
+  if (holds_means()) return;
+  for_each_held([&](Voxel voxel) {
+    values_[slot(voxel)] =
+        substance_ != nullptr ? substance_->initial(voxel) : initial_value(*settings_, rule_, voxel);
+  });
 }
 
 void PlainGrid::load(const GridPart& part) {
@@ -66,17 +71,20 @@ void PlainGrid::load(const GridPart& part) {
 }
 
 double PlainGrid::value(Voxel voxel) const {
-  int fixed_walls = 0;
+  std::array<FaceRule, 3> crossed{};
   for (size_t axis = 0; axis < 3; ++axis) {
     const int32_t last = rule_.voxels[axis] - 1;
     if (voxel[axis] >= 0 && voxel[axis] <= last) continue;
     const bool periodic = rule_.walls[axis] == GridWall::periodic;
+    crossed[axis] = substance_ != nullptr ? substance_->faces[axis][voxel[axis] < 0 ? 0 : 1]
+                                          : FaceRule{rule_.walls[axis], rule_.wall_value};
     voxel[axis] = (voxel[axis] < 0) == periodic ? last : 0;
-    if (rule_.walls[axis] == GridWall::fixed) ++fixed_walls;
   }
   const size_t at = slot(voxel);
   double result = at == not_held ? 0 : values_[at];
-  for (; fixed_walls > 0; --fixed_walls) result = 2 * rule_.wall_value - result;
+  for (const FaceRule& face : crossed) {
+    if (face.wall == GridWall::fixed) result = 2 * face.value - result;
+  }
   return result;
 }
 
@@ -98,6 +106,7 @@ double PlainGrid::blend_along(size_t axis, const Location& at, Voxel from, Read 
 }
 
 double PlainGrid::concentration(Vec3 position) const {
+  if (holds_means()) return value(locate(position).voxel);
   const Location at = locate(position);
   const auto on_point = [&](Voxel voxel) { return value(voxel); };
   const auto on_line = [&](Voxel voxel) { return blend_along(0, at, voxel, on_point); };
@@ -122,11 +131,18 @@ Vec3 PlainGrid::gradient(Vec3 position) const {
 }
 
 void PlainGrid::deposit(Vec3 position, double amount, double uptake) {
+  if (substance_ != nullptr) substance_->check_rates(amount, uptake);
   check_deposit(amount, uptake);
   const size_t at = slot(locate(position).voxel);
   if (at == not_held) return;
   deposits_[at].amounts.push_back(amount);
   deposits_[at].uptakes.push_back(uptake);
+}
+
+std::pair<double, double> PlainGrid::take_deposits(Voxel voxel) {
+  const auto taken = deposits_.extract(slot(voxel));
+  if (taken.empty()) return {};
+  return {exact_sum(taken.mapped().amounts), exact_sum(taken.mapped().uptakes)};
 }
 
 double PlainGrid::sub_step(Voxel voxel) const {
@@ -140,7 +156,7 @@ double PlainGrid::sub_step(Voxel voxel) const {
 
 double PlainGrid::step(const World& world, const Moment& moment) {
   std::vector<double> next;
-  for (int i = 0; i < rule_.sub_steps; ++i) {
+  for (int i = 0; i < rule_.sub_steps && substance_ == nullptr; ++i) {
     next.clear();
     for_each_held([&](Voxel voxel) { next.push_back(sub_step(voxel)); });
     values_.swap(next);

@@ -8,13 +8,16 @@
 #include "agents/feedback.hpp"
 #include "agents/grid_rule.hpp"
 #include "agents/parcel.hpp"
+#include "agents/substance_rule.hpp"
 
 namespace halo {
 
 class PlainGrid {
  public:
-  /// Holds at least the voxels whose centres are in `part`. Any other reads as 0. `world` must outlive this.
-  PlainGrid(const World& world, uint32_t index, const std::vector<Box>& part);
+  /// Holds at least the voxels whose centres are in `part`. Any other reads as 0. `world` must outlive this,
+  /// and so must `substance`, if the grid has the values or the means of one.
+  PlainGrid(const World& world, uint32_t index, const std::vector<Box>& part,
+            const SubstanceRule* substance = nullptr);
 
   void generate();
   void load(const GridPart& part);
@@ -29,6 +32,9 @@ class PlainGrid {
   /// Returns the highest total uptake of any voxel.
   double step(const World& world, const Moment& moment);
 
+  /// For a substance, which advances before step(): removes a voxel's deposits, and gives their two sums.
+  std::pair<double, double> take_deposits(Voxel voxel);
+
   /// Only if all of it is held.
   GridPart whole() const { return {index_, {{}, rule_.voxels}, values_.data()}; }
 
@@ -42,6 +48,7 @@ class PlainGrid {
   };
   static constexpr size_t not_held = ~size_t{0};
 
+  bool holds_means() const { return substance_ != nullptr && substance_->handle.mean == index_; }
   Location locate(Vec3 position) const;
   size_t slot(Voxel voxel) const;
   template <class Visit>
@@ -53,6 +60,7 @@ class PlainGrid {
   const GridSettings* settings_;
   uint32_t index_;
   GridRule rule_;
+  const SubstanceRule* substance_;
   std::array<std::vector<int32_t>, 3> held_;  ///< the coordinates held on each axis, rising
   std::array<std::vector<size_t>, 3> ranks_;  ///< each coordinate's place in `held_`
   std::vector<double> values_, sources_;

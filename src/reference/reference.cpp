@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "reference/plain_substances.hpp"
 #include "reference/turn.hpp"
 
 namespace halo {
@@ -36,7 +37,9 @@ Reference::Reference(ModelPtr model, uint64_t seed, std::vector<Box> part)
     : model_(std::move(model)), seed_(seed), part_(std::move(part)), observations_(model_->world) {
   const World& world = model_->world;
   for (const Schema& schema : world.kinds) kinds_.push_back({.record_bytes = schema.bytes});
-  for (uint32_t grid = 0; grid < world.grids.size(); ++grid) grids_.emplace_back(world, grid, part_);
+  substances_ = std::make_shared<const std::vector<SubstanceRule>>(substance_rules(world));
+  for (uint32_t grid = 0; grid < world.grids.size(); ++grid)
+    grids_.emplace_back(world, grid, part_, substance_of(*substances_, grid));
 }
 
 void Reference::generate(bool agents, uint64_t most_agents) {
@@ -100,6 +103,7 @@ void Reference::step_within(const std::vector<Box>& boxes, std::span<const doubl
   Founders newcomers(*this);
   add_agents(*model_, seed_, moment_, part_, newcomers);
   ledger_.births += newcomers.added;
+  advance_substances(world, *substances_, moment_.step, grids_);
   for (uint32_t grid = 0; grid < grids_.size(); ++grid)
     observations_.record_uptake(grid, grids_[grid].step(world, moment_));
   if (!world.readings.empty()) {

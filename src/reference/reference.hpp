@@ -66,6 +66,7 @@ class Reference {
   std::vector<Box> part_;
   std::vector<Population> kinds_;
   Bytes letters_;
+  std::shared_ptr<const std::vector<SubstanceRule>> substances_;
   std::vector<PlainGrid> grids_;
   std::vector<GlobalValue> globals_;
   Moment moment_;

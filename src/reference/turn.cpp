@@ -201,6 +201,8 @@ void Reference::Turn::give_birth(size_t /*agent*/, uint32_t kind, Id child, Vec3
 }
 
 double Reference::Turn::concentration(uint32_t grid, Vec3 position) {
+  if (!model_.domain.box().contains(position))
+    throw std::out_of_range("a meter names a place where its agent has not just been");
   return reference_.grids_[grid].concentration(position);
 }
 

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
+#include <limits>
 #include <map>
 
 #include "agents/moves.hpp"
@@ -105,8 +107,17 @@ std::vector<Box> and_globals(const World& world, std::vector<Box> boxes) {
   return boxes;
 }
 
-void check_size(const Reference& reference, const SampleWindow& window) {
+[[noreturn]] void refuse_to_sample(const World& world, std::string_view advice) {
+  throw BadInput(fmt::format(
+      "substance '{}' is solved over the whole world at once, so a window cannot be recomputed by itself; {}",
+      world.substances[0].settings.name, advice));
+}
+
+void check_size(const World& world, const Reference& reference, const SampleWindow& window) {
   if (reference.ledger().agents <= window.most_agents) return;
+  if (!world.substances.empty())
+    refuse_to_sample(world,
+                     "the world does not fit in memory, so compare the digests of two layouts instead");
   throw BadInput(fmt::format(
       "a window with a margin of {:g} holds more than {} agents; check fewer steps, or narrow the margin",
       window.margin, window.most_agents));
@@ -123,11 +134,11 @@ Contents recompute(const Stretch& stretch, const SampleWindow& window, uint64_t&
   if (stretch.earlier) {
     stretch.earlier(and_globals(model.world, grown_by(window.margin)), [&](ByteView parcel) {
       reference.load(unpack(model.world, parcel), stretch.from_step);
-      check_size(reference, window);
+      check_size(model.world, reference, window);
     });
   }
   for (uint64_t left = stretch.to_step - stretch.from_step; left > 0; --left) {
-    check_size(reference, window);
+    check_size(model.world, reference, window);
     const double sees_all = static_cast<double>(left) * influence_per_step(model) - sight(model);
     std::span<const double> observed;
     if (!model.world.readings.empty()) {
@@ -155,6 +166,7 @@ Contents recompute(const Stretch& stretch, const SampleWindow& window, uint64_t&
 
 double influence_per_step(const Model& model) {
   const World& world = model.world;
+  if (!world.substances.empty()) return std::numeric_limits<double>::infinity();
   // How far from its agent a rule has an effect. A letter goes to a neighbour, which then moves.
   double effect = model.domain.longest_move() + (world.messages.empty() ? 0 : world.radius);
   double diffusion = 0;
@@ -190,6 +202,8 @@ std::vector<Box> cube_around(const Domain& domain, Vec3 centre, double reach) {
 WindowResult check_window(const Stretch& stretch, const SampleWindow& window) {
   HALO_CHECK(stretch.from_step < stretch.to_step);
   const World& world = stretch.model->world;
+  if (!world.substances.empty() && std::isfinite(window.margin))
+    refuse_to_sample(world, "leave out --margin to recompute the whole world");
   const std::vector<Box> boxes = cube_around(stretch.model->domain, window.centre, window.half_side);
   Contents saved(world, boxes);
   stretch.later(and_globals(world, boxes), [&](ByteView parcel) { saved.add(unpack(world, parcel)); });

@@ -16,7 +16,7 @@
 
 namespace halo {
 
-/// Infinite if the model declares no longest move.
+/// Infinite if the model declares no longest move, or has a substance.
 double influence_per_step(const Model& model);
 
 /// The points within `reach` of `centre` on every axis, also round periodic walls. No two boxes overlap.

@@ -45,12 +45,13 @@ BlockStepper::BlockStepper(const Model& model, const Kernels& kernels, uint64_t 
       habits_(model.world.kinds.size()) {}
 
 void BlockStepper::step(Block& block, uint64_t state, const Moment& moment, const GridSet& grids,
-                        Outbox& outbox) {
+                        const Values& solved, Outbox& outbox) {
   block.clear_rim(state + 1);
   if (block.agents() == 0) return;
   block_ = &block;
   moment_ = &moment;
   grids_ = &grids;
+  solved_ = &solved;
   outbox_ = &outbox;
   state_ = state;
   key_ = detail::step_key(seed_, state + 1);
@@ -275,12 +276,15 @@ void BlockStepper::give_birth(size_t agent, uint32_t kind, Id child, Vec3 target
 }
 
 double BlockStepper::concentration(uint32_t grid, Vec3 position) {
-  return grids_->concentration(grid, position);
+  return solved_->has(grid) ? solved_->concentration(grid, position) : grids_->concentration(grid, position);
 }
 
-Vec3 BlockStepper::gradient(uint32_t grid, Vec3 position) { return grids_->gradient(grid, position); }
+Vec3 BlockStepper::gradient(uint32_t grid, Vec3 position) {
+  return solved_->has(grid) ? solved_->gradient(grid, position) : grids_->gradient(grid, position);
+}
 
 void BlockStepper::deposit(uint32_t grid, Vec3 position, double amount, double uptake) {
+  if (solved_->has(grid)) return solved_->note(grid, position, amount, uptake, outbox_->solver_deposits);
   grids_->note({grid, position, amount, uptake}, outbox_->deposits);
 }
 

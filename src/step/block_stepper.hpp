@@ -6,6 +6,7 @@
 
 #include "agents/moves.hpp"
 #include "grid/grid_set.hpp"
+#include "solver/values.hpp"
 #include "step/neighbour_lists.hpp"
 #include "step/outbox.hpp"
 #include "step/pair_sums.hpp"
@@ -18,7 +19,8 @@ class BlockStepper final : detail::Host {
 
   /// Takes the block from `state` to the next, but for the agents that will arrive. Those that leave
   /// go to `outbox`. Throws ModelFailure.
-  void step(Block& block, uint64_t state, const Moment& moment, const GridSet& grids, Outbox& outbox);
+  void step(Block& block, uint64_t state, const Moment& moment, const GridSet& grids, const Values& solved,
+            Outbox& outbox);
 
  private:
   static constexpr size_t batch_agents = detail::batch_agents;
@@ -64,6 +66,7 @@ class BlockStepper final : detail::Host {
   Block* block_ = nullptr;
   const Moment* moment_ = nullptr;
   const GridSet* grids_ = nullptr;
+  const Values* solved_ = nullptr;
   Outbox* outbox_ = nullptr;
   uint64_t state_ = 0, key_ = 0;
   uint32_t kind_ = 0;

@@ -48,7 +48,7 @@ class Outbox {
 
   std::map<NodeIndex, Shipment> shipments;
   Array<Departure> departures;  ///< kept only if the model has messages
-  DepositTable deposits;
+  DepositTable deposits, solver_deposits;
   Observations observations;
   uint64_t births = 0, deaths = 0, letters = 0;
 

@@ -42,7 +42,8 @@ Region::Region(ModelPtr model, std::shared_ptr<const Layout> layout, Workers& wo
       settings_(std::move(settings)),
       formats_(row_formats(*model_)),
       blocks_(*model_, settings_.self, settings_.block_agents, workers.threads()),
-      grids_(std::make_unique<GridSet>(model_, *layout_, settings_.self)) {
+      grids_(std::make_unique<GridSet>(model_, *layout_, settings_.self)),
+      solver_(model_, *layout_, settings_.self, {workers, kernels_for(settings_.simd).simd}) {
   const Kernels kernels = kernels_for(settings_.simd);
   for (size_t thread = 0; thread < workers.threads(); ++thread) {
     steppers_.push_back(std::make_unique<BlockStepper>(*model_, kernels, settings_.seed));
@@ -53,7 +54,7 @@ Region::Region(ModelPtr model, std::shared_ptr<const Layout> layout, Workers& wo
 }
 
 uint64_t Region::memory_bytes() const {
-  uint64_t bytes = grids_->memory_bytes();
+  uint64_t bytes = grids_->memory_bytes() + solver_.memory_bytes();
   for (const auto& block : blocks_.all()) bytes += block->memory_bytes();
   return bytes;
 }
@@ -95,7 +96,7 @@ void Region::step_interior() {
 }
 
 void Region::step_ahead(const std::function<bool()>& enough) {
-  if (!model_->world.readings.empty() || enough() || replan_is_due() ||
+  if (!model_->world.readings.empty() || solver_.changes_values(moment_) || enough() || replan_is_due() ||
       std::ranges::all_of(blocks_.all(), &Block::border))
     return;
   const uint64_t agents = blocks_.agents();
@@ -130,7 +131,7 @@ void Region::for_each_due(Part part, const std::function<void(Block&, size_t)>& 
 void Region::step_block(Block& block, size_t thread, Outbox& outbox, const AfterBlock& after_block) {
   const double modelled = settings_.modelled_seconds_per_agent * static_cast<double>(block.agents());
   const double began = settings_.clock_seconds();
-  steppers_[thread]->step(block, state_, moment_, *grids_, outbox);
+  steppers_[thread]->step(block, state_, moment_, *grids_, *solver_.values(), outbox);
   if (after_block) after_block(block);
   block.seconds += modelled + settings_.clock_seconds() - began;
 }
@@ -181,6 +182,12 @@ Tally Region::settle(std::vector<Delivery> deliveries) {
     outbox.clear();
   });
   return tally;
+}
+
+Solver::Round Region::begin_solving() {
+  if (!solver_.changes_values(moment_)) return {.last = true};
+  for_each_outbox([&](Outbox& outbox) { solver_deposits_.take_all(outbox.solver_deposits); });
+  return solver_.begin(moment_, *layout_, *layout_, solver_deposits_);
 }
 
 /// Once the part has all its migrants and letters. Blocks take turns to be sorted,
@@ -284,6 +291,7 @@ std::vector<BlockLoad> Region::survey() {
   double region_volume = 0;
   for (const auto& block : blocks_.all()) region_volume += volume(block->box);
   const double grid_seconds = std::exchange(grid_seconds_, 0) * static_cast<double>(workers_.threads());
+  const uint64_t grid_bytes = grids_->memory_bytes() + solver_.memory_bytes();
 
   std::vector<BlockLoad> loads(blocks_.all().size());
   workers_.for_each(loads.size(), [&](size_t index, size_t) {
@@ -291,8 +299,7 @@ std::vector<BlockLoad> Region::survey() {
     const double grid_share = volume(block.box) / region_volume;
     BlockLoad& load = loads[index];
     load = {block.box, block.agents(),
-            block.memory_bytes() +
-                static_cast<uint64_t>(grid_share * static_cast<double>(grids_->memory_bytes())),
+            block.memory_bytes() + static_cast<uint64_t>(grid_share * static_cast<double>(grid_bytes)),
             (std::exchange(block.seconds, 0) + grid_share * grid_seconds) / steps};
     for (size_t axis = 0; axis < 3 && load.agents != 0; ++axis) load.spread[axis] = spread_along(block, axis);
   });

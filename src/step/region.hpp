@@ -10,6 +10,7 @@
 #include <memory>
 #include <vector>
 
+#include "solver/solver.hpp"
 #include "step/block_set.hpp"
 #include "step/block_stepper.hpp"
 #include "step/post.hpp"
@@ -43,6 +44,7 @@ class Region {
   const BlockSet& blocks() const { return blocks_; }
   GridSet& grids() { return *grids_; }
   const GridSet& grids() const { return *grids_; }
+  Solver& solver() { return solver_; }
   uint64_t state() const { return state_; }
   uint64_t agents() const { return blocks_.agents() + left_ahead_; }
   uint64_t memory_bytes() const;
@@ -72,6 +74,11 @@ class Region {
   /// Takes in other nodes' migrants, loose ghosts and letters. The grids must have read
   /// from every peer. Blocks' `remote_ghosts` are the caller's to set afterwards. Throws Corrupt.
   Tally settle(std::vector<Delivery> deliveries);
+
+  /// After settle(), which takes no account of the solver: the first round of its part of the step.
+  Solver::Round begin_solving();
+  /// Counts in the next survey, spread over the region by volume.
+  void add_grid_seconds(double seconds) { grid_seconds_ += seconds; }
 
   /// Gets an equal share of the memory that the next capture still lacks. Fresh pages cost four times as much
   /// as the copy itself, which would make one step much slower than the rest.
@@ -107,6 +114,8 @@ class Region {
   std::vector<RowFormat> formats_;
   BlockSet blocks_;
   std::unique_ptr<GridSet> grids_;
+  Solver solver_;
+  DepositTable solver_deposits_;
   std::vector<std::unique_ptr<BlockStepper>> steppers_;  ///< this and the outboxes: one for each thread
   std::vector<Outbox> border_outboxes_, interior_outboxes_, ahead_outboxes_;
   AddressBook addresses_;  ///< of the step that is being settled

@@ -146,7 +146,10 @@ void Region::load(const ParcelView& parcel) {
     const ByteView letter = parcel.letters.subspan(at, letter_bytes);
     if (blocks_.at(halo::load<Letter>(letter.data()).place) != nullptr) loaded_letters_.append(letter);
   }
-  for (const GridPart& part : parcel.grids) grids_->load(part);
+  for (const GridPart& part : parcel.grids) {
+    grids_->load(part);
+    solver_.load(part);
+  }
   cut_overfull_blocks();
 }
 
@@ -167,6 +170,7 @@ std::vector<Bytes> Region::capture() {
     pack_block(model_->world, *blocks_.all()[index], by_block[index], std::move(memory[index]));
   });
   std::vector<Bytes> parcels = grids_->parcels();
+  by_block.push_back(solver_.values()->parcels(*layout_));
   for (std::vector<Bytes>& some : by_block) std::ranges::move(some, std::back_inserter(parcels));
   return parcels;
 }

@@ -32,9 +32,10 @@ namespace halo::detail {
 /// The version, mixed with the sizes of what is shared, which catches most changes that forget to raise it.
 inline constexpr uint32_t abi_stamp = [] {
   uint32_t stamp = abi_version;
-  for (const size_t size : {sizeof(Batch), sizeof(PairBatch), sizeof(PairTerm), sizeof(Crowd),
-                            sizeof(Sighting), sizeof(ExactSum), sizeof(Outcomes), sizeof(Letter),
-                            sizeof(World), sizeof(GridSettings), sizeof(Field), sizeof(Parameter)}) {
+  for (const size_t size :
+       {sizeof(Batch), sizeof(PairBatch), sizeof(PairTerm), sizeof(Crowd), sizeof(Sighting), sizeof(ExactSum),
+        sizeof(Outcomes), sizeof(Letter), sizeof(World), sizeof(GridSettings), sizeof(SubstanceSettings),
+        sizeof(Reaction), sizeof(Field), sizeof(Parameter)}) {
     stamp = stamp * 1021 + static_cast<uint32_t>(size);
   }
   return stamp;

@@ -210,6 +210,21 @@ TEST(Stepper, RulesThatLookFartherThanUsualEqualTheReference) {
   expect_same(model, expected, {.nodes = 5, .settings = {.simd = Simd::avx2}, .layout_seed = 500});
 }
 
+TEST(Stepper, SubstancesEqualTheReference) {
+  for (const char* every : {"1", "2"}) {
+    const ModelPtr model = load_model(HALO_BUILD_DIR "/lib/halo/test_models/culture.so", {{"every", every}});
+    const std::vector<State> expected = reference_states(model, 8);
+    expect_same(model, expected, {.threads = 3, .settings = {.block_agents = 40, .simd = Simd::scalar}});
+    expect_same(model, expected, {.nodes = 19, .steps_per_layout = 2, .unevenness = 0.3});
+    expect_same(model, expected, {.nodes = 5, .layout_seed = 600, .steps_per_layout = 1});
+    Nodes before(model, {.nodes = 4, .layout_seed = 300});
+    before.run(5);
+    Nodes after(model, {.nodes = 3});
+    after.run(8, 5, before.saved[5]);
+    EXPECT_EQ(after.states[8].text(), expected[8].text());
+  }
+}
+
 ModelPtr small_spheres() {
   return load_model(HALO_BUILD_DIR "/lib/halo/models/spheres.so", {{"side", "48"}});
 }

@@ -5,7 +5,6 @@
 #include <cmath>
 #include <numbers>
 #include <numeric>
-#include <random>
 
 #include "agents/grid_rule.hpp"
 #include "grid/grid_set.hpp"
@@ -56,58 +55,6 @@ class OneGrid {
   Workers workers_{1};
   GridSet set_;
 };
-
-/// Root mean squares, over random points.
-struct Errors {
-  double value = 0, gradient = 0;
-};
-
-/// A wave that suits a fixed wall on x, no flux on y and periodic z. It keeps its shape, and fades.
-Errors errors_of_fading_wave(int voxels) {
-  constexpr double diffusion = 0.01, wall = 3;
-  const auto wave = [](Vec3 at) {
-    return std::sin(pi * at.x) * std::cos(pi * at.y) * std::sin(2 * pi * at.z + 1);
-  };
-  constexpr double decay = 0.2;
-  OneGrid grid(world_with({.name = "wave",
-                           .voxels = voxels,
-                           .diffusion = diffusion,
-                           .decay = decay,
-                           .sub_steps = voxels * voxels / 8,
-                           .walls = {GridWall::fixed, GridWall::no_flux, GridWall::periodic},
-                           .wall_value = wall,
-                           .initial = [&](Vec3 at) { return wall + wave(at); },
-                           .source = [](Vec3) { return decay * wall; }}));
-  grid.step();
-
-  const auto exact = [&](Vec3 at) { return wall + std::exp(-6 * pi * pi * diffusion - decay) * wave(at); };
-  constexpr int points = 20000;
-  std::mt19937 random(1);
-  const auto uniform = [&] { return static_cast<double>(random()) * 0x1p-32; };
-  Errors squares;
-  for (int i = 0; i < points; ++i) {
-    const Vec3 at{uniform(), uniform(), uniform()};
-    squares.value += std::pow(grid.set().concentration(0, at) - exact(at), 2);
-    for (size_t axis = 0; axis < 3; ++axis) {
-      Vec3 nudge;
-      nudge[axis] = 1e-6;
-      const double slope = (exact(at + nudge) - exact(at - nudge)) / 2e-6;
-      squares.gradient += std::pow(grid.set().gradient(0, at)[axis] - slope, 2);
-    }
-  }
-  return {std::sqrt(squares.value / points), std::sqrt(squares.gradient / points)};
-}
-
-TEST(Diffusion, MatchesAFadingWaveToSecondOrder) {
-  const Errors coarse = errors_of_fading_wave(16), middle = errors_of_fading_wave(32);
-  const Errors fine = errors_of_fading_wave(64);
-  for (const auto& [from, to] : {std::pair{coarse, middle}, std::pair{middle, fine}}) {
-    EXPECT_NEAR(std::log2(from.value / to.value), 2, 0.05);
-    EXPECT_NEAR(std::log2(from.gradient / to.gradient), 2, 0.05);
-  }
-  EXPECT_LT(fine.value, 3e-4);     // of an amplitude of 0.45
-  EXPECT_LT(fine.gradient, 3e-3);  // of 2.8
-}
 
 TEST(Diffusion, SpreadsADepositIntoAGaussianInAFlatWorld) {
   OneGrid grid(world_with({.name = "spot", .voxels = {101, 101, 1}, .diffusion = 0.9}, {101, 101, 0}));

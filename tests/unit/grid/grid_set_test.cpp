@@ -44,7 +44,7 @@ GridSettings random_grid(const World& world, Dice& dice, int most_voxels) {
     grid.walls[axis] = static_cast<GridWall>(dice.below(world.walls[axis] == Wall::periodic ? 3 : 2));
     finest = std::min(finest, world.size[axis] / grid.voxels[axis]);
   }
-  grid.diffusion = finest * finest * std::array{0.0, 0.05, 0.3, 0.6, 3.0}[dice.below(5)];
+  grid.diffusion = finest * finest * std::array{0.0, 0.05, 0.15, 0.25, 0.3}[dice.below(5)];
   grid.initial = [](Vec3 at) { return 1 + at.x * at.y - at.z; };
   if (dice.below(2) == 0) grid.source = [](Vec3 at) { return 0.1 * at.x + 0.2 * at.y + 0.3 * at.z; };
   return grid;

@@ -1,0 +1,283 @@
+#include "agents/substance_rule.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <halo/math.hpp>
+#include <stdexcept>
+
+#include "agents/model_call.hpp"
+#include "base/error.hpp"
+
+namespace halo {
+namespace {
+
+constexpr int most_sub_steps = 10000;
+constexpr double largest_value = 1e100;  // the solver sums products of two
+constexpr double tightest_tolerance = 1e-9, loosest_tolerance = 0.1;
+
+bool usable(double value) { return value >= 0 && value <= largest_value; }
+
+void require(bool condition, const SubstanceSettings& substance, std::string_view advice) {
+  if (!condition) throw BadInput(fmt::format("substance '{}': {}", substance.name, advice));
+}
+
+void require(bool condition, const Reaction& reaction, std::string_view advice) {
+  if (!condition) throw BadInput(fmt::format("reaction '{}': {}", reaction.name, advice));
+}
+
+void check_settings(const World& world, const SubstanceSettings& settings) {
+  require(usable(settings.diffusion), settings, "diffusion must be from 0 to 1e100");
+  require(usable(settings.decay), settings, "decay must be from 0 to 1e100");
+  require(usable(settings.time_step) && usable(1 / settings.time_step), settings,
+          "time_step must be from 1e-100 to 1e100");
+  require(settings.every >= 1, settings, "every must be at least 1");
+  require(settings.sub_steps >= 0 && settings.sub_steps <= most_sub_steps, settings,
+          fmt::format("sub_steps must be from 1 to {}, or 0 to have them chosen", most_sub_steps));
+  require(settings.tolerance >= tightest_tolerance && settings.tolerance <= loosest_tolerance, settings,
+          fmt::format("tolerance must be from {} to {}", tightest_tolerance, loosest_tolerance));
+  require(usable(settings.wall_value), settings, "wall_value must be from 0 to 1e100");
+  require(!settings.metered || std::isfinite(world.longest_move), settings,
+          "it is metered, so world.longest_move must be set");
+  for (size_t axis = 0; axis < 3 && settings.metered; ++axis) {
+    require(world.walls[axis] != Wall::periodic || world.size[axis] == 0 ||
+                settings.walls[axis] == GridWall::periodic,
+            settings, "it is metered, so its walls must be periodic wherever the world's are");
+  }
+}
+
+FaceRules face_rules(const World& world, const SubstanceSettings& settings, const GridRule& grid) {
+  FaceRules faces;
+  for (size_t axis = 0; axis < 3; ++axis) faces[axis].fill({grid.walls[axis], settings.wall_value});
+  for (const FaceCondition& condition : settings.faces) {
+    const auto face = static_cast<size_t>(condition.face);
+    require(face < 6 && world.size[face / 2] != 0, settings,
+            "the world has no faces on its flat axis; remove that one from `faces`");
+    require(condition.wall != GridWall::periodic && grid.walls[face / 2] != GridWall::periodic, settings,
+            "both faces of an axis are periodic or neither is; set that in `walls`, and not in `faces`");
+    require(usable(condition.value), settings, "a face's value must be from 0 to 1e100");
+    faces[face / 2][face % 2] = {condition.wall, condition.value};
+  }
+  return faces;
+}
+
+/// The fewest sub-steps with which the empty grid's slowest mode is off by at most a sixteenth of its
+/// amplitude after an advance. That is never more than five.
+int sub_steps_for_accuracy(const World& world, const SubstanceRule& rule) {
+  double rate = rule.settings->decay;
+  for (size_t axis = 0; axis < 3; ++axis) {
+    const auto fixed = std::ranges::count(rule.faces[axis], GridWall::fixed, &FaceRule::wall);
+    if (fixed == 0) continue;
+    const double wave_number = pi / 2 * static_cast<double>(fixed) / world.size[axis];
+    rate += rule.settings->diffusion * wave_number * wave_number;
+  }
+  const double exponent = rate * rule.handle.advance_time;
+  for (int count = 1;; ++count) {
+    if (!(halo::pow(1 + exponent / count, -count) - halo::exp(-exponent) > 1.0 / 16)) return count;
+  }
+}
+
+int units_in(const std::vector<Substance>& side, const SubstanceRule& rule) {
+  return static_cast<int>(std::ranges::count(side, rule.handle.index, &Substance::index));
+}
+
+std::vector<SubstanceRule*> parties_to(const Reaction& reaction, std::vector<SubstanceRule>& rules) {
+  std::vector<SubstanceRule*> parties;
+  size_t known = 0;
+  for (SubstanceRule& rule : rules) {
+    const int units = units_in(reaction.reactants, rule) + units_in(reaction.products, rule);
+    if (units != 0) parties.push_back(&rule);
+    known += units;
+  }
+  require(known == reaction.reactants.size() + reaction.products.size(), reaction,
+          "it names a substance that world.substance has not made yet");
+  return parties;
+}
+
+std::array<bool, 3> periodic_axes(const SubstanceRule& rule) {
+  const auto& [x, y, z] = rule.grid.walls;
+  return {x == GridWall::periodic, y == GridWall::periodic, z == GridWall::periodic};
+}
+
+void add_yields(const World& world, size_t index, std::vector<SubstanceRule>& rules) {
+  const Reaction& reaction = world.reactions[index];
+  require(!reaction.reactants.empty(), reaction, "it needs a reactant; without one, use `source`");
+  require(usable(reaction.rate), reaction, "rate must be from 0 to 1e100");
+  require(!reaction.law || reaction.rate == 0, reaction, "give either a rate or a law");
+  const std::vector<SubstanceRule*> parties = parties_to(reaction, rules);
+  for (SubstanceRule* rule : parties) {
+    const SubstanceSettings &own = *rule->settings, &first = *parties[0]->settings;
+    require(own.voxels == first.voxels && own.time_step == first.time_step && own.every == first.every,
+            reaction,
+            fmt::format("give '{}' and '{}' the same voxels, time_step and every", first.name, own.name));
+    require(periodic_axes(*rule) == periodic_axes(*parties[0]), reaction,
+            fmt::format("make '{}' and '{}' periodic on the same axes", first.name, own.name));
+    const int units = units_in(reaction.products, *rule) - units_in(reaction.reactants, *rule);
+    require(
+        units >= 0 || !own.steady, reaction,
+        fmt::format("it uses up '{}', which is steady and so has no store; set .steady = false", own.name));
+    if (units != 0) rule->yields.push_back({index, units});
+  }
+}
+
+/// Reactions are explicit, so none may take all that a voxel holds in one sub-step. Only for those of first
+/// order is that known in advance.
+int choose_sub_steps(const World& world, const SubstanceRule& rule) {
+  const SubstanceSettings& settings = *rule.settings;
+  double taken = 0;
+  for (const SubstanceRule::Yield& yield : rule.yields) {
+    const Reaction& reaction = world.reactions[yield.reaction];
+    if (yield.units < 0 && reaction.reactants.size() == 1) taken += reaction.rate * rule.handle.advance_time;
+  }
+  require(2 * taken <= most_sub_steps, settings,
+          fmt::format("its reactions are unstable unless a step has more than {} sub-steps; lower their "
+                      "rates, or time_step",
+                      std::floor(taken)));
+  require(settings.sub_steps == 0 || settings.sub_steps > taken, settings,
+          fmt::format("its reactions are unstable with sub_steps = {}; set at least {}, or 0 to have them "
+                      "chosen, or lower their rates",
+                      settings.sub_steps, std::floor(taken) + 1));
+  if (settings.sub_steps != 0) return settings.sub_steps;
+  return settings.steady ? 1 : std::max(sub_steps_for_accuracy(world, rule), int(std::ceil(2 * taken)));
+}
+
+/// Substances that are linked by reactions all take the most sub-steps that any of them needs.
+void share_sub_steps(const World& world, std::vector<SubstanceRule>& rules) {
+  for (size_t pass = 0; pass < rules.size(); ++pass) {
+    for (const Reaction& reaction : world.reactions) {
+      const std::vector<SubstanceRule*> parties = parties_to(reaction, rules);
+      const int most = std::ranges::max(parties, {}, &SubstanceRule::sub_steps)->sub_steps;
+      for (SubstanceRule* rule : parties) rule->sub_steps = most;
+    }
+  }
+}
+
+std::optional<double> evaluate(const SubstanceRule& rule, std::string_view name, Voxel voxel,
+                               const auto& function) {
+  const Vec3 at = rule.grid.centre(voxel);
+  std::string problem;
+  try {
+    const ModelCall call(*rule.values, 0);
+    const std::optional<double> value = function(at);
+    if (!value || usable(*value)) return value;
+    problem = fmt::format("must be from 0 to 1e100, not {:g}", *value);
+  } catch (const std::exception& error) {
+    problem = fmt::format("threw: {}", error.what());
+  }
+  throw ModelFailure(fmt::format("substance '{}': {}({:g}, {:g}, {:g}) {}", rule.settings->name, name, at.x,
+                                 at.y, at.z, problem));
+}
+
+}  // namespace
+
+std::vector<SubstanceRule> substance_rules(const World& world) {
+  std::vector<SubstanceRule> rules;
+  for (const auto& [settings, handle] : world.substances) {
+    check_settings(world, settings);
+    SubstanceRule& rule = rules.emplace_back();
+    rule.settings = &settings;
+    rule.values = &world.grids[handle.index];
+    rule.handle = handle;
+    rule.grid = grid_rule(world, handle.index);
+    rule.faces = face_rules(world, settings, rule.grid);
+    rule.varying = settings.fixed || settings.relative_diffusion;
+    double volume = 1;
+    for (size_t axis = 0; axis < 3; ++axis) {
+      const double spacing = rule.grid.spacing[axis];
+      if (spacing == 0) continue;
+      volume *= spacing;
+      rule.coupling[axis] = settings.diffusion / (spacing * spacing);
+      require(usable(rule.coupling[axis]), settings, "diffusion is too fast for its voxels; use other units");
+    }
+    rule.per_volume = 1 / volume;
+  }
+  for (size_t reaction = 0; reaction < world.reactions.size(); ++reaction) add_yields(world, reaction, rules);
+  for (SubstanceRule& rule : rules) rule.sub_steps = choose_sub_steps(world, rule);
+  share_sub_steps(world, rules);
+  for (SubstanceRule& rule : rules) {
+    rule.storage = rule.settings->steady ? 0 : rule.sub_steps / rule.handle.advance_time;
+    // Where diffusion varies, nothing bounds it in advance.
+    const double least_loss = rule.settings->relative_diffusion ? 0 : rule.storage + rule.settings->decay;
+    rule.levels = multigrid_levels(rule.grid.voxels, rule.coupling, rule.faces, least_loss);
+  }
+  return rules;
+}
+
+bool belongs_to_substance(const World& world, uint32_t grid) {
+  return std::ranges::any_of(world.substances, [&](const detail::SubstanceSpec& substance) {
+    return substance.handle.index == grid || substance.handle.mean == grid;
+  });
+}
+
+const SubstanceRule* substance_of(const std::vector<SubstanceRule>& rules, uint32_t grid) {
+  const auto found = std::ranges::find_if(rules, [&](const SubstanceRule& rule) {
+    return rule.handle.index == grid || rule.handle.mean == grid;
+  });
+  return found != rules.end() ? &*found : nullptr;
+}
+
+double SubstanceRule::initial(Voxel voxel) const {
+  if (const std::optional<double> held = fixed(voxel)) return *held;
+  return settings->initial ? evaluate(*this, "initial", voxel, settings->initial).value_or(0) : 0;
+}
+
+double SubstanceRule::source(Voxel voxel) const {
+  return settings->source ? evaluate(*this, "source", voxel, settings->source).value_or(0) : 0;
+}
+
+double SubstanceRule::relative_diffusion(Voxel voxel) const {
+  if (!settings->relative_diffusion) return 1;
+  return evaluate(*this, "relative_diffusion", voxel, settings->relative_diffusion).value_or(1);
+}
+
+std::optional<double> SubstanceRule::fixed(Voxel voxel) const {
+  return settings->fixed ? evaluate(*this, "fixed", voxel, settings->fixed) : std::nullopt;
+}
+
+void SubstanceRule::check_rates(double mass_per_time, double clearance) const {
+  if (usable(mass_per_time) && usable(clearance)) return;
+  throw std::out_of_range(fmt::format(
+      "substance '{}' needs rates from 0 to 1e100, not a production of {:g} and a clearance of {:g}",
+      settings->name, mass_per_time, clearance));
+}
+
+void SubstanceRule::fail_as_unstable(const World& world, Voxel voxel, double value, double loss) const {
+  std::vector<std::string> names;
+  for (const Yield& yield : yields) {
+    if (yield.units < 0) names.push_back(world.reactions[yield.reaction].name);
+  }
+  const Vec3 at = grid.centre(voxel);
+  const std::string advice =
+      value > 0 ? fmt::format("set its sub_steps to at least {:g}, or lower the rate or time_step",
+                              std::ceil(2 * loss * handle.advance_time / value))
+                : "a law must give 0 where a substance that it uses up is 0";
+  throw ModelFailure(fmt::format(
+      "reaction '{}' is unstable: in one sub-step it takes more '{}' than there is at ({:g}, {:g}, {:g}); {}",
+      fmt::join(names, "' or '"), settings->name, at.x, at.y, at.z, advice));
+}
+
+void SubstanceRule::fail_as_unsolved() const {
+  throw ModelFailure(fmt::format(
+      "substance '{}': the solver found no answer; {}", settings->name,
+      settings->steady ? "a steady substance needs a way out wherever it is produced: give it decay, a fixed "
+                         "wall or agents that consume it, or set .steady = false"
+                       : "look for values that grow beyond 1e100, or raise tolerance, or the lowest "
+                         "relative_diffusion"));
+}
+
+double SubstanceRule::law(const Reaction& reaction, std::span<const double> reactants) const {
+  std::string problem;
+  try {
+    const ModelCall call(*values, 0);
+    const double speed = reaction.law(reactants);
+    if (usable(speed)) return speed;
+    problem = fmt::format("must be from 0 to 1e100, not {:g}", speed);
+  } catch (const std::exception& error) {
+    problem = fmt::format("threw: {}", error.what());
+  }
+  throw ModelFailure(
+      fmt::format("reaction '{}': law({:g}) {}", reaction.name, fmt::join(reactants, ", "), problem));
+}
+
+}  // namespace halo

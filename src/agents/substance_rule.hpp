@@ -1,0 +1,66 @@
+// The numbers that define a substance's step, and the checks on its settings. As with grid_rule.hpp, the
+// engine and the reference share these, and no arithmetic on voxels.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "agents/multigrid_levels.hpp"
+
+namespace halo {
+
+struct SubstanceRule {
+  /// Sums over the grid are taken over bricks of this many voxels a side, in a fixed order within each.
+  static constexpr int32_t brick = 4;
+  static constexpr int most_cycles = 500;
+  /// A smaller total supply need not balance, since its voxels may all be rounded to 0.
+  static constexpr double negligible_supply = 0x1p-800;
+
+  /// A reaction that changes the substance, and by how many units.
+  struct Yield {
+    size_t reaction = 0;
+    int units = 0;
+  };
+
+  const SubstanceSettings* settings = nullptr;
+  const GridSettings* values = nullptr;  ///< the grid that holds them
+  Substance handle;
+  GridRule grid;  ///< its voxels and their spacing
+  FaceRules faces;
+  Vec3 coupling;          ///< diffusion / spacing^2; 0 on a flat axis
+  double per_volume = 0;  ///< of a voxel
+  int sub_steps = 1;
+  double storage = 0;    ///< 1 / a sub-step's time, or 0 if the substance is steady
+  bool varying = false;  ///< it has fixed voxels, or diffusion that varies
+  std::vector<Yield> yields;
+  std::vector<Level> levels;
+
+  // Each calls the model's function at the voxel's centre, and throws ModelFailure if that throws or gives
+  // what is negative or not finite.
+  double initial(Voxel voxel) const;
+  double source(Voxel voxel) const;
+  double relative_diffusion(Voxel voxel) const;
+  std::optional<double> fixed(Voxel voxel) const;
+  /// Likewise, for a reaction that changes the substance.
+  double law(const Reaction& reaction, std::span<const double> reactants) const;
+
+  /// Throws std::out_of_range unless an agent may set these rates.
+  void check_rates(double mass_per_time, double clearance) const;
+
+  // Both throw ModelFailure.
+  /// Reactions take `loss` for each unit of time from a voxel that holds only `value`.
+  [[noreturn]] void fail_as_unstable(const World& world, Voxel voxel, double value, double loss) const;
+  [[noreturn]] void fail_as_unsolved() const;
+};
+
+/// One for each of the world's substances. They point into it. Throws BadInput, naming the substance or the
+/// reaction and what to change.
+std::vector<SubstanceRule> substance_rules(const World& world);
+
+/// Whether the grid holds a substance's values or its means.
+bool belongs_to_substance(const World& world, uint32_t grid);
+/// That substance's rule, or null.
+const SubstanceRule* substance_of(const std::vector<SubstanceRule>& rules, uint32_t grid);
+
+}  // namespace halo

@@ -1,0 +1,15 @@
+// The step of a world's substances, a voxel at a time, as docs/semantics.md defines it.
+#pragma once
+
+#include <vector>
+
+#include "reference/plain_grid.hpp"
+
+namespace halo {
+
+/// Advances the substances that do so in the step that reads state `state`, with the deposits that their
+/// grids have taken. `grids` are all of the world's, each held whole. Throws ModelFailure.
+void advance_substances(const World& world, const std::vector<SubstanceRule>& rules, uint64_t state,
+                        std::vector<PlainGrid>& grids);
+
+}  // namespace halo

@@ -1,0 +1,277 @@
+#include "solver/equations.hpp"
+
+#include <cmath>
+
+namespace halo {
+namespace {
+
+constexpr size_t column_count = size_t{Totals::sum_count} + Totals::maximum_count;
+
+/// Calls visit(voxel) on all threads. It is for calls to the model, which vector code cannot help.
+void for_each_voxel(const Processors& processors, const VoxelRange& range, const auto& visit) {
+  const Processors plain{processors.workers, Simd::scalar};
+  plain.for_each_slab(range, [&](const VoxelRange& slab, size_t) { halo::for_each_voxel(slab, visit); });
+}
+
+/// `columns` has `width` sums and maxima of each kind, and is left as zeros.
+void add_bricks(std::vector<double>& columns, size_t width, Totals& totals) {
+  for (size_t sum = 0; sum < Totals::sum_count; ++sum) {
+    for (const double* at = &columns[sum * width]; at != &columns[(sum + 1) * width];
+         at += SubstanceRule::brick) {
+      const double brick = ((at[0] + at[1]) + at[2]) + at[3];
+      if (brick != 0) totals.sums[sum].add(brick);
+    }
+  }
+  std::fill_n(columns.begin(), Totals::sum_count * width, 0.0);
+}
+
+}  // namespace
+
+/// The terms of the equations along a row.
+template <bool varying>
+struct Equations::Row {
+  Row(const Equations& all, size_t tile, Voxel first, const TileArrays& starts)
+      : stencil(all.multigrid_.finest_constants(tile), all.multigrid_.finest(), tile, first),
+        storage(all.rule_.storage),
+        least_loss(all.rule_.storage + all.rule_.settings->decay),
+        start(starts[tile].at(first)),
+        production(all.rates_[tile].production(first)),
+        clearance(all.rates_[tile].clearance(first)),
+        zeros(all.rates_[tile].values.data()),
+        residual(all.multigrid_.finest().residual[tile].at(first)) {
+    const auto row_of = [&](const TileArrays& arrays) {
+      return arrays.empty() ? zeros : arrays[tile].at(first);
+    };
+    source = row_of(all.source_);
+    to_fixed = row_of(all.to_fixed_);
+    fixed = row_of(all.fixed_);
+    reacted = row_of(all.reacted_);
+  }
+
+  double loss(size_t i) const {
+    if constexpr (!varying) return least_loss + clearance[i];
+    const double free = (least_loss + to_fixed[i]) + clearance[i];
+    return fixed[i] >= 0 ? 0 : free;
+  }
+  double gain(size_t i) const {
+    const double free =
+        (((storage * start[i] + reacted[i]) + source[i]) + production[i]) + stencil.gain_from_walls(i);
+    return varying && fixed[i] >= 0 ? 0 : free;
+  }
+
+  RowStencil<varying> stencil;
+  double storage, least_loss;
+  const double *start, *production, *clearance, *zeros, *residual, *source, *to_fixed, *fixed, *reacted;
+};
+
+Equations::Equations(const SubstanceRule& rule, const Partition& partition, Multigrid& multigrid,
+                     Processors processors)
+    : rule_(rule), partition_(partition), multigrid_(multigrid), processors_(processors) {
+  const Mesh& mesh = partition.shape.mesh;
+  for (size_t tile = 0; tile < partition.own.size(); ++tile) {
+    const VoxelRange range = mesh.widened(partition.own[tile], Multigrid::margin);
+    const VoxelRange held = mesh.around(partition.own[tile], partition.shape.margin);
+    const auto fill = [&](VoxelArray& array, const auto& value) {
+      for_each_voxel(processors, array.range(), [&](Voxel at) { *array.at(at) = value(mesh.wrap(at)); });
+    };
+    rates_.push_back({range});
+    if (!rule.yields.empty()) reacted_.emplace_back(mesh, range);
+    if (rule.settings->source || rule.varying)
+      fill(source_.emplace_back(mesh, range), [&](Voxel at) { return rule.source(at); });
+    if (!rule.varying) continue;
+
+    fill(fixed_.emplace_back(mesh, held), [&](Voxel at) { return rule.fixed(at).value_or(-1); });
+    VoxelArray relative(mesh, mesh.widened(range, 1));
+    fill(relative, [&](Voxel at) { return rule.relative_diffusion(at); });
+    to_fixed_.emplace_back(mesh, range);
+    for_each_voxel(processors, range, [&](Voxel at) { open_faces(tile, at, relative); });
+  }
+}
+
+/// A face to a fixed voxel stays shut, and becomes a source and a rate of loss.
+void Equations::open_faces(size_t tile, Voxel voxel, const VoxelArray& relative) {
+  if (*fixed_[tile].at(voxel) >= 0) return;
+  for (size_t face = 0; face < 6; ++face) {
+    const size_t axis = face / 2;
+    const double link = multigrid_.finest_constants(tile).cell(axis, voxel[axis]).link[face % 2];
+    Voxel next = voxel;
+    if (link != 0) next[axis] += face % 2 == 0 ? -1 : 1;
+    const double own = *relative.at(voxel), other = *relative.at(next), fixed = *fixed_[tile].at(next);
+    const double openness = own == other ? own : 2 * (own * other) / (own + other);
+    if (fixed >= 0) {
+      *to_fixed_[tile].at(voxel) += link * openness;
+      *source_[tile].at(voxel) += (link * openness) * fixed;
+    } else {
+      *multigrid_.finest().openness[face][tile].at(voxel) = openness;
+    }
+  }
+}
+
+void Equations::clear_rates() {
+  for (Rates& rates : rates_) {
+    if (rates.range.count() == 0) continue;
+    rates.rows.assign(rates.range.count() / rates.width(), 0);
+    rates.values.assign(2 * rates.width(), 0);
+  }
+}
+
+void Equations::set_rates(const VoxelDeposit& total) {
+  for (Rates& rates : rates_) {
+    partition_.shape.mesh.for_each_copy(total.voxel, rates.range, [&](Voxel voxel) {
+      size_t& row = rates.rows[rates.row_of(voxel)];
+      if (row == 0) {
+        row = rates.values.size();
+        rates.values.resize(row + 2 * rates.width(), 0);
+      }
+      const size_t at = row + (voxel[0] - rates.range.low[0]);
+      rates.values[at] = total.amount * rule_.per_volume;
+      rates.values[at + rates.width()] = total.uptake * rule_.per_volume;
+    });
+  }
+}
+
+void Equations::react(const World& world, const std::vector<SharedArrays>& values) {
+  for (size_t tile = 0; tile < reacted_.size(); ++tile) {
+    const auto row_of = [&](Substance substance, Voxel first) {
+      return (*values[substance.index])[tile].at(first);
+    };
+    processors_.for_each_slab(reacted_[tile].range(), [&](const VoxelRange& slab, size_t) {
+      std::vector<double> speeds, reactants;
+      for_each_row(slab, [&](Voxel first, size_t width) {
+        double* const net = reacted_[tile].at(first);
+        std::fill_n(net, width, 0.0);
+        for (const SubstanceRule::Yield yield : rule_.yields) {
+          const Reaction& reaction = world.reactions[yield.reaction];
+          speeds.assign(width, reaction.rate);
+          for (const Substance& reactant : reaction.reactants) {
+            const double* row = row_of(reactant, first);
+            for (size_t i = 0; i < width; ++i) speeds[i] *= row[i];
+          }
+          for (size_t i = 0; reaction.law && i < width; ++i) {
+            reactants.clear();
+            for (const Substance& reactant : reaction.reactants)
+              reactants.push_back(row_of(reactant, first)[i]);
+            speeds[i] = rule_.law(reaction, reactants);
+          }
+          for (size_t i = 0; i < width; ++i) net[i] += yield.units * speeds[i];
+        }
+        const double* start = row_of(rule_.handle, first);
+        for (size_t i = 0; i < width; ++i, ++first[0]) {
+          if (net[i] >= 0 || rule_.storage * start[i] + net[i] >= 0) continue;
+          if (!rule_.varying || *fixed_[tile].at(first) < 0)
+            rule_.fail_as_unstable(world, partition_.shape.mesh.wrap(first), start[i], -net[i]);
+        }
+      });
+    });
+  }
+}
+
+void Equations::set_residual(const TileArrays& start, const TileArrays& values) {
+  LevelArrays& finest = multigrid_.finest();
+  for (size_t tile = 0; tile < rates_.size(); ++tile) {
+    with_constant(rule_.varying, [&](auto varying) {
+      processors_.for_each_row(rates_[tile].range, [&](Voxel first, size_t width) {
+        const Row<varying()> row(*this, tile, first, start);
+        const RowAndNeighbours rows = RowAndNeighbours::in(values[tile], first);
+        double *const loss = finest.loss[tile].at(first), *const residual = finest.residual[tile].at(first);
+        HALO_INDEPENDENT
+        for (size_t i = 0; i < width; ++i) {
+          const double own_loss = row.loss(i);
+          residual[i] = row.gain(i) - row.stencil.apply(i, own_loss, rows);
+          loss[i] = own_loss;
+        }
+      });
+    });
+  }
+}
+
+template <bool varying>
+void Equations::measure_row(const Row<varying>& row, size_t width, const double* values,
+                            const RowAndNeighbours& correction, const double* direction,
+                            double* columns) const {
+  const size_t stride = round_up(width, SubstanceRule::brick);
+  double* const maxima = columns + Totals::sum_count * stride;
+  const auto raise = [&](size_t maximum, size_t i, double value) {
+    const double most = maxima[maximum * stride + i];
+    maxima[maximum * stride + i] = most < value ? value : most;
+  };
+  HALO_INDEPENDENT
+  for (size_t i = 0; i < width; ++i) {
+    const double own = correction.own[i], start = row.start[i], sum = values[i] + own;
+    const double result = sum < 0 ? 0 : sum;
+    columns[Totals::supply * stride + i] += row.gain(i);
+    columns[Totals::demand * stride + i] += (row.loss(i) + row.stencil.loss_to_walls(i)) * result;
+    raise(Totals::largest, i, start < result ? result : start);
+    raise(Totals::change, i, std::abs(result - start));
+    raise(Totals::last_change, i, std::abs(own));
+  }
+  HALO_INDEPENDENT
+  for (size_t i = 0; i < width; ++i) {
+    const double response = row.stencil.apply(i, row.loss(i), correction);
+    columns[Totals::slope * stride + i] += correction.own[i] * row.residual[i];
+    columns[Totals::curvature * stride + i] += correction.own[i] * response;
+    columns[Totals::overlap * stride + i] += direction[i] * response;
+  }
+}
+
+Totals Equations::measure(const TileArrays& start, const TileArrays& values, const TileArrays& correction,
+                          const TileArrays* direction) const {
+  constexpr int32_t brick = SubstanceRule::brick;
+  static_assert(tile_alignment % brick == 0);
+  std::vector<Totals> by_thread(processors_.workers.threads());
+  for (size_t tile = 0; tile < rates_.size(); ++tile) {
+    with_constant(rule_.varying, [&](auto varying) {
+      const auto measure_slab = [&](const VoxelRange& slab, size_t thread) {
+        const size_t stride = round_up(slab.high[0] - slab.low[0], brick);
+        std::vector<double> columns(column_count * stride);
+        Totals& totals = by_thread[thread];
+        for (int32_t z = slab.low[2]; z < slab.high[2]; z += brick) {
+          for (int32_t y = slab.low[1]; y < slab.high[1]; y += brick) {
+            const VoxelRange bricks =
+                intersection(slab, {{slab.low[0], y, z}, {slab.high[0], y + brick, z + brick}});
+            for_each_row(bricks, [&](Voxel first, size_t width) {
+              const Row<varying()> row(*this, tile, first, start);
+              measure_row(row, width, values[tile].at(first), RowAndNeighbours::in(correction[tile], first),
+                          direction != nullptr ? (*direction)[tile].at(first) : row.zeros, columns.data());
+            });
+            add_bricks(columns, stride, totals);
+          }
+        }
+        for (size_t i = 0; i < Totals::maximum_count * stride; ++i)
+          totals.maxima[i / stride] =
+              std::max(totals.maxima[i / stride], columns[Totals::sum_count * stride + i]);
+      };
+      processors_.for_each_slab(partition_.own[tile], measure_slab, brick);
+    });
+  }
+  for (size_t thread = 1; thread < by_thread.size(); ++thread) by_thread[0].merge(by_thread[thread]);
+  return by_thread[0];
+}
+
+void Equations::finish(const TileArrays& values, double scale, TileArrays& correction) const {
+  for (size_t tile = 0; tile < values.size(); ++tile) {
+    processors_.for_each_row(values[tile].range(), [&, scale](Voxel first, size_t width) {
+      const double* guess = values[tile].at(first);
+      double* const to = correction[tile].at(first);
+      HALO_INDEPENDENT
+      for (size_t i = 0; i < width; ++i) {
+        const double sum = guess[i] + to[i], value = scale * (sum < 0 ? 0 : sum);
+        to[i] = value < GridRule::negligible ? 0 : value;
+      }
+      if (!rule_.varying) return;
+      const double* fixed = fixed_[tile].at(first);
+      for (size_t i = 0; i < width; ++i) {
+        if (fixed[i] >= 0) to[i] = fixed[i] < GridRule::negligible ? 0 : fixed[i];
+      }
+    });
+  }
+}
+
+uint64_t Equations::memory_bytes() const {
+  uint64_t bytes = memory_bytes_of(source_) + memory_bytes_of(to_fixed_) + memory_bytes_of(fixed_) +
+                   memory_bytes_of(reacted_);
+  for (const Rates& rates : rates_) bytes += sizeof(double) * (rates.rows.size() + rates.values.capacity());
+  return bytes;
+}
+
+}  // namespace halo

@@ -1,0 +1,197 @@
+// Setting up, loading and handing over. A step is in solver_step.cpp.
+#include "solver/solver.hpp"
+
+#include <cmath>
+
+#include "grid/solved.hpp"
+
+namespace halo {
+namespace {
+
+/// A meter is read where its agent was before its last move.
+int32_t margin_for_meters(const Model& model, const GridRule& rule) {
+  double voxels = 0;
+  for (size_t axis = 0; axis < 3; ++axis) {
+    if (rule.spacing[axis] == 0) continue;
+    const double moved = std::ceil((model.domain.longest_move() + model.domain.slack()) / rule.spacing[axis]);
+    voxels = std::max(voxels, std::min<double>(moved, rule.voxels[axis]));
+  }
+  return Partition::agent_margin + static_cast<int32_t>(voxels);
+}
+
+GridShape shape_of(const Model& model, uint32_t grid, const SubstanceRule* substance) {
+  GridShape shape{grid, grid_rule(model.world, grid)};
+  shape.mesh = Mesh(shape.rule, shape.rule.voxels);
+  if (substance == nullptr) {
+    for (size_t axis = 0; axis < 3; ++axis)
+      shape.faces[axis].fill({shape.rule.walls[axis], shape.rule.wall_value});
+    shape.margin = shape.deposit_margin =
+        std::clamp(shape.rule.sub_steps, Partition::agent_margin + 1, ExplicitGrid::widest_margin);
+    return shape;
+  }
+  shape.faces = substance->faces;
+  shape.margin = ImplicitGrid::margin;
+  if (substance->settings->metered)
+    shape.margin = std::max(shape.margin, margin_for_meters(model, shape.rule));
+  shape.deposit_margin = Multigrid::margin;
+  return shape;
+}
+
+}  // namespace
+
+Solver::Solver(ModelPtr model, const Layout& layout, NodeIndex self, Processors processors,
+               SolverTuning tuning)
+    : world_(model->world),
+      processors_(processors),
+      tuning_(tuning),
+      mail_(self),
+      loaded_(world_.grids.size()),
+      workspaces_(world_.grids.size()),
+      highest_uptakes_(world_.grids.size()) {
+  next_.model_ = std::move(model);
+  next_.substances_ = std::make_shared<const std::vector<SubstanceRule>>(substance_rules(world_));
+  next_.grids_.resize(world_.grids.size());
+  for (const SubstanceRule& rule : *next_.substances_) {
+    next_.grids_[rule.handle.index].substance = &rule;
+    if (rule.settings->metered) next_.grids_[rule.handle.mean] = {.substance = &rule, .means = true};
+  }
+  for (uint32_t grid = 0; grid < world_.grids.size(); ++grid) {
+    if (!is_solved(world_, grid)) continue;
+    Values::Entry& entry = next_.grids_[grid];
+    set_partition(shapes_.emplace_back(shape_of(*next_.model_, grid, entry.substance)),
+                  aligned_tiling(world_, grid, layout));
+    entry.arrays = workspaces_[grid].next = entry.partition->new_arrays();
+    loaded_[grid] = exact_tiling(world_, grid, layout);
+  }
+  values_ = std::make_shared<const Values>(next_);
+}
+
+void Solver::set_partition(const GridShape& shape, Tiling tiles) {
+  workspaces_[shape.grid] = {};
+  next_.grids_[shape.grid].partition =
+      std::make_shared<const Partition>(shape, std::move(tiles), mail_.self());
+}
+
+void Solver::generate() {
+  const Processors plain{processors_.workers, Simd::scalar};
+  for (const GridShape& shape : shapes_) {
+    const Values::Entry& entry = next_.grids_[shape.grid];
+    if (entry.means) continue;
+    const std::vector<VoxelRange> ranges = ranges_of(loaded_[shape.grid], mail_.self());
+    for (size_t tile = 0; tile < ranges.size(); ++tile) {
+      plain.for_each_row(ranges[tile], [&](Voxel voxel, size_t width) {
+        double* values = (*workspaces_[shape.grid].next)[tile].at(voxel);
+        for (size_t i = 0; i < width; ++i, ++voxel[0]) {
+          values[i] = entry.substance != nullptr ? entry.substance->initial(voxel)
+                                                 : initial_value(world_.grids[shape.grid], shape.rule, voxel);
+        }
+      });
+    }
+  }
+}
+
+void Solver::load(const GridPart& part) {
+  const Voxel low = part.range.low;
+  const ptrdiff_t row = part.range.high[0] - low[0], plane = row * (part.range.high[1] - low[1]);
+  const std::vector<VoxelRange> ranges = ranges_of(loaded_[part.grid], mail_.self());
+  for (size_t tile = 0; tile < ranges.size(); ++tile) {
+    for_each_row(intersection(part.range, ranges[tile]), [&](Voxel first, size_t width) {
+      const ptrdiff_t at = (first[0] - low[0]) + (first[1] - low[1]) * row + (first[2] - low[2]) * plane;
+      std::copy_n(part.values + at, width, (*workspaces_[part.grid].next)[tile].at(first));
+    });
+  }
+}
+
+Solver::Round Solver::introduce(uint64_t state) { return start(state, fill_margins()); }
+
+Task Solver::fill_margins() {
+  std::vector<Transfer> transfers;
+  for (const GridShape& shape : shapes_) {
+    transfers.emplace_back(shape.mesh, std::exchange(loaded_[shape.grid], {}),
+                           next_.grids_[shape.grid].partition->held, mail_.self(), true);
+    transfers.back().send(mail_, *workspaces_[shape.grid].next);
+  }
+  co_yield next_round;
+  for (size_t i = 0; i < shapes_.size(); ++i) {
+    const std::shared_ptr<TileArrays> arrays = std::move(workspaces_[shapes_[i].grid].next);
+    transfers[i].receive(mail_, *arrays);
+    next_.grids_[shapes_[i].grid].partition->fill_beyond_walls(*arrays);
+  }
+}
+
+bool Solver::acts_in(const Moment& moment, const Layout& before, const Layout& after) const {
+  const auto moves = [&](const GridShape& shape) {
+    return aligned_tiling(world_, shape.grid, before) != aligned_tiling(world_, shape.grid, after);
+  };
+  return changes_values(moment) || (&before != &after && std::ranges::any_of(shapes_, moves));
+}
+
+Solver::Round Solver::begin(const Moment& moment, const Layout& before, const Layout& after,
+                            DepositTable& deposits) {
+  return start(moment.step + 1, step(moment, before, after, deposits));
+}
+
+Solver::Round Solver::adopt(uint64_t state, const Layout& after) { return start(state, hand_over(after)); }
+
+Task Solver::hand_over(const Layout& after) {
+  std::vector<std::pair<uint32_t, Transfer>> transfers;
+  for (const GridShape& shape : shapes_) {
+    Values::Entry& entry = next_.grids_[shape.grid];
+    const std::shared_ptr<const Partition> last = entry.partition;
+    Tiling tiles = aligned_tiling(world_, shape.grid, after);
+    if (tiles == last->tiles) continue;
+    set_partition(shape, std::move(tiles));
+    transfers.emplace_back(shape.grid,
+                           Transfer(shape.mesh, last->tiles, entry.partition->held, mail_.self(), false));
+    transfers.back().second.send(mail_, *entry.arrays);
+  }
+  co_yield next_round;
+  for (const auto& [grid, transfer] : transfers) {
+    Values::Entry& entry = next_.grids_[grid];
+    const std::shared_ptr<TileArrays> arrays = entry.partition->new_arrays();
+    transfer.receive(mail_, *arrays);
+    entry.partition->fill_beyond_walls(*arrays);
+    entry.arrays = arrays;
+  }
+}
+
+Solver::Round Solver::start(uint64_t step, Task task) {
+  mail_.stamp_with(step);
+  task_ = std::move(task);
+  return proceed();
+}
+
+Solver::Round Solver::resume(std::map<NodeIndex, Bytes> received) {
+  mail_.deliver(std::move(received));
+  return proceed();
+}
+
+Solver::Round Solver::proceed() {
+  for (;; mail_.deliver({})) {
+    const bool more = task_.run();
+    Round round{mail_.take_outgoing(), mail_.awaited(), !more};
+    if (round.last) values_ = std::make_shared<const Values>(next_);
+    if (round.last || !round.send.empty() || !round.await.empty()) return round;
+  }
+}
+
+void Solver::record_uptakes(Observations& observations) {
+  for (const GridShape& shape : shapes_) {
+    if (const double rate = std::exchange(highest_uptakes_[shape.grid], 0); rate > 0)
+      observations.record_uptake(shape.grid, rate);
+  }
+}
+
+uint64_t Solver::memory_bytes() const {
+  uint64_t bytes = 0;
+  for (const GridShape& shape : shapes_) {
+    const Values::Entry& entry = next_.grids_[shape.grid];
+    const Workspace& workspace = workspaces_[shape.grid];
+    bytes += memory_bytes_of(*entry.arrays) + entry.partition->spare_bytes();
+    if (workspace.explicit_grid) bytes += workspace.explicit_grid->memory_bytes();
+    if (workspace.implicit_grid) bytes += workspace.implicit_grid->memory_bytes();
+  }
+  return bytes;
+}
+
+}  // namespace halo

@@ -1,0 +1,101 @@
+// One node's part of the grids that nodes step together: substances, and grids with many sub-steps.
+//
+// Each operation is a collective without I/O. It returns a Round; the caller sends its messages, and unless
+// it is the last, calls resume() with the next message from each awaited node. Messages between two nodes
+// must stay in order, and need no other label: both ends know which is next. Nodes do not return equally many
+// rounds. All calls come from one thread at a time, and use all the workers.
+//
+// A step in which the solver acts:
+//   1. Deposits go to every node whose tile they are near.
+//   2. Each substance takes its sub-steps (implicit_grid.hpp), and each other grid its own
+//      (explicit_grid.hpp), all in the same rounds.
+//   3. Every holder of a voxel applies the changes that fire.
+//   4. If the layout's change moves a tile, voxels go to their new holders.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "agents/feedback.hpp"
+#include "solver/explicit_grid.hpp"
+#include "solver/implicit_grid.hpp"
+#include "solver/values.hpp"
+
+namespace halo {
+
+class Solver {
+ public:
+  struct Round {
+    std::map<NodeIndex, Bytes> send;
+    std::vector<NodeIndex> await;  ///< in order; may be none even if this is not the last round
+    bool last = false;             ///< values() is up to date
+  };
+
+  /// Every value starts as 0. A node that `layout` gives nothing needs no introduce().
+  Solver(ModelPtr model, const Layout& layout, NodeIndex self, Processors processors,
+         SolverTuning tuning = {});
+
+  /// False if the model has no such grids. Nothing else need then be called.
+  bool has_grids() const { return !shapes_.empty(); }
+
+  /// Sets the voxels whose centres are in our region to the first state's. Throws ModelFailure.
+  void generate();
+  /// Copies those voxels of `part` whose centres are in our region. Ignores a part of any other grid.
+  void load(const GridPart& part);
+  /// After those two, on all nodes: fills the margins of state `state`.
+  Round introduce(uint64_t state);
+
+  /// Whether values change in this step. If not, rules leave no deposits for the solver in it either.
+  bool changes_values(const Moment& moment) const;
+  /// Whether to call begin(). It is the same on all nodes.
+  bool acts_in(const Moment& moment, const Layout& before, const Layout& after) const;
+  /// Once all rules of the step have run here. `deposits` has what they gave Values::note, and is emptied.
+  /// It and the layouts must last until the last round. Throws ModelFailure, as resume() does.
+  Round begin(const Moment& moment, const Layout& before, const Layout& after, DepositTable& deposits);
+  /// Only stage 4, for a change of layout between steps.
+  Round adopt(uint64_t state, const Layout& after);
+  /// Throws Corrupt for bytes that no node could have sent. After any exception the solver is of no use.
+  Round resume(std::map<NodeIndex, Bytes> received);
+
+  /// Of the state after the last operation that has ended.
+  const std::shared_ptr<const Values>& values() const { return values_; }
+  /// Records the highest uptake that each explicit grid has had since the last call.
+  void record_uptakes(Observations& observations);
+  uint64_t memory_bytes() const;
+
+ private:
+  /// What a grid has besides its entry in Values. Both are made when first needed under a partition.
+  struct Workspace {
+    std::unique_ptr<ExplicitGrid> explicit_grid;
+    std::unique_ptr<ImplicitGrid> implicit_grid;
+    std::shared_ptr<TileArrays> next;    ///< values that are being loaded, diffused or handed over
+    std::vector<VoxelDeposit> deposits;  ///< totals, for an explicit grid
+  };
+
+  Round start(uint64_t step, Task task);
+  Round proceed();
+  void set_partition(const GridShape& shape, Tiling tiles);
+  bool is_due(const GridShape& shape, uint64_t step) const;
+
+  Task fill_margins();
+  Task step(Moment moment, const Layout& before, const Layout& after, DepositTable& deposits);
+  Task share_deposits(uint64_t step, DepositTable& deposits);
+  Task advance_substances(uint64_t step);
+  void finish_grid(const GridShape& shape, const Moment& moment);
+  Task hand_over(const Layout& after);
+
+  const World& world_;
+  Processors processors_;
+  SolverTuning tuning_;
+  Mail mail_;
+  std::vector<GridShape> shapes_;  ///< of the grids that we step. A grid of means has its substance's
+  std::vector<Tiling> loaded_;     ///< by grid, until introduce()
+  Values next_;
+  std::shared_ptr<const Values> values_;
+  std::vector<Workspace> workspaces_;  ///< by grid
+  std::vector<double> highest_uptakes_;
+  Task task_;
+};
+
+}  // namespace halo

@@ -1,0 +1,184 @@
+// The stages of a step, which solver.hpp lists.
+#include <cmath>
+
+#include "grid/extent.hpp"
+#include "solver/solver.hpp"
+
+namespace halo {
+namespace {
+
+void write_deposits(const Partition& partition, const DepositTable& deposits, Mail& mail) {
+  const std::vector<NodeIndex>& peers = partition.deposit_peers;
+  std::vector<std::vector<VoxelDeposit>> lists(peers.size());
+  std::vector<size_t> list_of, last_added(peers.size());
+  for (const Tile& taker : partition.deposit_takers)
+    list_of.push_back(std::ranges::lower_bound(peers, taker.node) - peers.begin());
+  size_t number = 0;
+  deposits.for_each_shared([&](const VoxelDeposit& deposit) {
+    if (deposit.grid != partition.shape.grid) return;
+    ++number;
+    for (size_t taker = 0; taker < list_of.size(); ++taker) {
+      partition.shape.mesh.for_each_copy(deposit.voxel, partition.deposit_takers[taker].range, [&](Voxel) {
+        if (std::exchange(last_added[list_of[taker]], number) != number)
+          lists[list_of[taker]].push_back(deposit);
+      });
+    }
+  });
+  for (size_t peer = 0; peer < peers.size(); ++peer) {
+    put(mail.to(peers[peer]), uint64_t{lists[peer].size()});
+    mail.to(peers[peer]).append(std::as_bytes(std::span(lists[peer])));
+    mail.expect(peers[peer]);
+  }
+}
+
+void read_deposits(const Partition& partition, Mail& mail, DepositTable& deposits) {
+  for (const NodeIndex peer : partition.deposit_peers) {
+    for (auto left = mail.from(peer).get<uint64_t>(); left > 0; --left) {
+      const auto deposit = mail.from(peer).get<VoxelDeposit>();
+      if (deposit.grid != partition.shape.grid ||
+          !contains({{}, partition.shape.rule.voxels}, deposit.voxel) || !std::isfinite(deposit.amount) ||
+          !std::isfinite(deposit.uptake)) {
+        throw Corrupt("a solver's message holds a deposit that no agent could have made");
+      }
+      deposits.add(deposit, false);
+    }
+  }
+}
+
+/// Adds one sub-step's values to the means, which are whole after the last.
+void add_to_means(const Processors& processors, const TileArrays& values, int sub_step, int sub_steps,
+                  TileArrays& means) {
+  const double divisor = sub_step + 1 == sub_steps ? sub_steps : 1;
+  for (size_t tile = 0; tile < means.size(); ++tile) {
+    processors.for_each_row(means[tile].range(), [&](Voxel first, size_t width) {
+      const double* row = values[tile].at(first);
+      double* const sums = means[tile].at(first);
+      if (sub_step == 0) std::fill_n(sums, width, 0.0);
+      for (size_t i = 0; i < width; ++i) sums[i] = (sums[i] + row[i]) / divisor;
+    });
+  }
+}
+
+}  // namespace
+
+/// Whether the grid takes deposits and diffuses in the step that reads state `step`.
+bool Solver::is_due(const GridShape& shape, uint64_t step) const {
+  const Values::Entry& entry = next_.grids_[shape.grid];
+  return entry.substance == nullptr || (!entry.means && entry.substance->handle.advances_in(step));
+}
+
+bool Solver::changes_values(const Moment& moment) const {
+  return std::ranges::any_of(shapes_, [&](const GridShape& shape) { return is_due(shape, moment.step); }) ||
+         std::ranges::any_of(world_.grid_changes, [&](const detail::GridChange& change) {
+           return next_.has(change.grid) && moment.fires(change.trigger);
+         });
+}
+
+Task Solver::step(Moment moment, const Layout& before, const Layout& after, DepositTable& deposits) {
+  if (!next_.grids_[shapes_[0].grid].partition->own.empty()) {
+    std::vector<Task> tasks;
+    tasks.push_back(share_deposits(moment.step, deposits));
+    tasks.push_back(advance_substances(moment.step));
+    for (const GridShape& shape : shapes_) {
+      if (!is_due(shape, moment.step)) continue;
+      const Values::Entry& entry = next_.grids_[shape.grid];
+      Workspace& workspace = workspaces_[shape.grid];
+      if (entry.substance == nullptr) {
+        if (!workspace.explicit_grid)
+          workspace.explicit_grid =
+              std::make_unique<ExplicitGrid>(world_.grids[shape.grid], entry.partition, processors_);
+        tasks.push_back(workspace.explicit_grid->diffuse(mail_, *entry.arrays, workspace.next));
+      } else if (!workspace.implicit_grid) {
+        workspace.implicit_grid = std::make_unique<ImplicitGrid>(world_, *entry.substance, before,
+                                                                 entry.partition, processors_, tuning_);
+      }
+    }
+    while (run_all(tasks)) co_yield next_round;
+    for (const GridShape& shape : shapes_) finish_grid(shape, moment);
+  }
+  if (&before == &after) co_return;
+  for (Task task = hand_over(after); task.run();) co_yield next_round;
+}
+
+/// Every node that needs a voxel's deposits gets them all, and their sums are exact, so all agree.
+Task Solver::share_deposits(uint64_t step, DepositTable& deposits) {
+  for (const GridShape& shape : shapes_) {
+    if (is_due(shape, step)) write_deposits(*next_.grids_[shape.grid].partition, deposits, mail_);
+  }
+  co_yield next_round;
+  for (const GridShape& shape : shapes_) {
+    if (!is_due(shape, step)) continue;
+    read_deposits(*next_.grids_[shape.grid].partition, mail_, deposits);
+    if (workspaces_[shape.grid].implicit_grid)
+      workspaces_[shape.grid].implicit_grid->equations().clear_rates();
+  }
+  for (size_t i = 0; i < deposits.size(); ++i) {
+    const VoxelDeposit total = deposits.total(i);
+    Workspace& workspace = workspaces_[total.grid];
+    if (workspace.implicit_grid) workspace.implicit_grid->equations().set_rates(total);
+    if (workspace.explicit_grid) workspace.deposits.push_back(total);
+  }
+  deposits.clear();
+}
+
+Task Solver::advance_substances(uint64_t step) {
+  co_yield next_round;  // for the deposits
+  for (int sub_step = 0;; ++sub_step) {
+    std::vector<const SubstanceRule*> due;
+    for (const SubstanceRule& rule : *next_.substances_) {
+      if (rule.handle.advances_in(step) && sub_step < rule.sub_steps) due.push_back(&rule);
+    }
+    if (due.empty()) co_return;
+
+    std::vector<SharedArrays> start;
+    for (const Values::Entry& entry : next_.grids_) start.push_back(entry.arrays);
+    std::vector<Task> tasks;
+    for (const SubstanceRule* rule : due) {
+      ImplicitGrid& grid = *workspaces_[rule->handle.index].implicit_grid;
+      grid.equations().react(world_, start);
+      tasks.push_back(grid.sub_step(mail_, next_.grids_[rule->handle.index].arrays));
+    }
+    while (run_all(tasks)) co_yield next_round;
+
+    for (const SubstanceRule* rule : due) {
+      if (!rule->settings->metered) continue;
+      std::shared_ptr<TileArrays>& means = workspaces_[rule->handle.mean].next;
+      if (sub_step == 0) means = next_.grids_[rule->handle.mean].partition->new_arrays();
+      add_to_means(processors_, *next_.grids_[rule->handle.index].arrays, sub_step, rule->sub_steps, *means);
+    }
+  }
+}
+
+/// Applies the changes that fire, and then an explicit grid's deposits.
+void Solver::finish_grid(const GridShape& shape, const Moment& moment) {
+  Values::Entry& entry = next_.grids_[shape.grid];
+  Workspace& workspace = workspaces_[shape.grid];
+  std::shared_ptr<TileArrays> arrays = std::move(workspace.next);
+  for (const detail::GridChange& change : world_.grid_changes) {
+    if (change.grid != shape.grid || !moment.fires(change.trigger)) continue;
+    if (!arrays) *(arrays = entry.partition->new_arrays()) = *entry.arrays;
+    for (VoxelArray& array : *arrays) {
+      shape.mesh.for_each_image(
+          voxels_changed(world_, change), array.range(), [&](const VoxelRange& part, Voxel) {
+            for_each_voxel(part, [&](Voxel voxel) {
+              const Vec3 centre = shape.rule.centre(shape.mesh.wrap(voxel));
+              *array.at(voxel) = changed_value(world_, change, moment.step, *array.at(voxel), centre);
+            });
+          });
+    }
+  }
+  if (!arrays) return;
+  for (const VoxelDeposit& total : workspace.deposits) {
+    for (VoxelArray& array : *arrays) {
+      shape.mesh.for_each_copy(total.voxel, array.range(), [&](Voxel voxel) {
+        *array.at(voxel) = (*array.at(voxel) + total.amount) / (1 + total.uptake);
+        highest_uptakes_[shape.grid] = std::max(highest_uptakes_[shape.grid], total.uptake);
+      });
+    }
+  }
+  workspace.deposits.clear();
+  entry.partition->fill_beyond_walls(*arrays);
+  entry.arrays = std::move(arrays);
+}
+
+}  // namespace halo

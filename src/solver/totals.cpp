@@ -1,0 +1,73 @@
+#include "solver/totals.hpp"
+
+#include <algorithm>
+
+namespace halo {
+namespace {
+
+void write(const Totals& totals, Bytes& out) {
+  for (const ExactTotal& sum : totals.sums) sum.write(out);
+  put(out, totals.maxima);
+}
+
+Totals read(Reader& in) {
+  Totals totals;
+  for (ExactTotal& sum : totals.sums) sum = ExactTotal::read(in);
+  totals.maxima = in.get<decltype(totals.maxima)>();
+  return totals;
+}
+
+/// One round of the reduction, for one node.
+struct Exchange {
+  std::vector<NodeIndex> to, from;
+  bool replaces = false;  ///< what arrives is the whole, and not a part
+};
+
+std::vector<Exchange> plan(const std::vector<NodeIndex>& nodes, size_t rank, size_t fan_out) {
+  // The other members of our group, among the nodes whose rank is a multiple of `stride`.
+  const auto group = [&](size_t stride) {
+    std::vector<NodeIndex> members;
+    const size_t first = rank - rank % (stride * fan_out);
+    for (size_t other = first; other < std::min(nodes.size(), first + stride * fan_out); other += stride) {
+      if (other != rank && rank % stride == 0) members.push_back(nodes[other]);
+    }
+    return members;
+  };
+  std::vector<Exchange> rounds;
+  size_t stride = 1;
+  for (; stride * fan_out < nodes.size(); stride *= fan_out) {
+    Exchange& up = rounds.emplace_back();
+    if (rank % (stride * fan_out) == 0) {
+      up.from = group(stride);
+    } else if (rank % stride == 0) {
+      up.to = {group(stride).front()};
+    }
+  }
+  const size_t levels = rounds.size();
+  rounds.push_back({group(stride), group(stride)});
+  for (size_t level = levels; level-- > 0;) rounds.push_back({rounds[level].from, rounds[level].to, true});
+  return rounds;
+}
+
+}  // namespace
+
+void Totals::merge(const Totals& other) {
+  for (size_t i = 0; i < sums.size(); ++i) sums[i].add(other.sums[i]);
+  for (size_t i = 0; i < maxima.size(); ++i) maxima[i] = std::max(maxima[i], other.maxima[i]);
+}
+
+Task all_reduce(Mail& mail, const std::vector<NodeIndex>& nodes, size_t fan_out, Totals& totals) {
+  const std::vector<Exchange> rounds =
+      plan(nodes, std::ranges::lower_bound(nodes, mail.self()) - nodes.begin(), fan_out);
+  for (const Exchange& round : rounds) {
+    for (const NodeIndex node : round.to) write(totals, mail.to(node));
+    for (const NodeIndex node : round.from) mail.expect(node);
+    co_yield next_round;
+    for (const NodeIndex node : round.from) {
+      if (round.replaces) totals = {};
+      totals.merge(read(mail.from(node)));
+    }
+  }
+}
+
+}  // namespace halo
