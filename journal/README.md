@@ -56,6 +56,8 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [placement-of-copies.md](placement-of-copies.md) | The size of a piece, and where its copies go |
 | [failure-detection.md](failure-detection.md) | Telling a lost node from a busy one |
 | [runaway-rules.md](runaway-rules.md) | Ending a rule that loops, takes all the memory or gets its node killed |
+| [founding.md](founding.md) | Why wiped keepers cannot found a second cluster, though a first start needs no extra step |
+| [draining.md](draining.md) | Releasing witnesses and etcd's members, and finding a cluster whose first machines are gone |
 | [etcd-old-disks.md](etcd-old-disks.md) | What etcd does with an old disk, and the witnesses that make up for it |
 
 ## Using it

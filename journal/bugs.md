@@ -57,3 +57,10 @@
 | Of 40 forgotten runs, 8 stayed on the disks, and so did every interrupted import | Nodes were told the last 32 forgotten runs | They are told which ids are in use, and delete the others that have been given out |
 | A rule that looped for ever, got its node killed, or threw 6 MB of text made the cluster useless | Nothing watched a call into the model, a kill left no trace, and any text went into the record | [runaway-rules.md](runaway-rules.md) |
 | With thousands of kept steps, etcd took over 1 GiB and each save took longer than the last (an independent test) | Every commit wrote the whole record, and every save parsed every manifest | [Patches](record-size.md) |
+| Three wiped keepers founded an empty cluster, and the two surviving witnesses joined it (an independent test) | Nothing outside the data folders knew of a founding, and records of different origin were compared by ballot | [Lineages](founding.md) |
+| Drained witnesses were shut down, and the run stood; wiped, and the record was gone (the same) | A drain asked only the coordinator's parts, and the keepers knew nothing of it | [The steward releases a node](draining.md) |
+| `halo verify` failed for some seconds after a drained node was switched off (`test_draining.py`) | The catalogue named its surplus copies until it was dropped for silence | It names no copy on a drained node |
+| A node whose disk hung was called drained and wiped, and a piece had one copy (simulation, seeds 900001822 and 900003147) | Such a node lists no copies, so none seemed to need it | It is released only when every piece has its copies elsewhere |
+| A node never rejoined, having been away while all that it knew were replaced (six seeds, such as 900000923) | Only nodes looked for the cluster, and never the cluster for a node | [The steward calls on absent nodes](draining.md#finding-the-cluster) |
+| A client that had started before the first submission was served by an empty cluster (seed 900002302) | It had read its files once | It reads them again whenever a node fails to answer |
+| A recomputed step was committed with one copy, after a drained node was wiped (seed 900000186) | The drain waited for the run's epochs, but not for the historian's | It waits for those too, and for a commit that is under way |

@@ -63,7 +63,8 @@ These were found by reasoning, before any code:
   may still sit in a candidate's tally while the others have not yet promised. Treating it as a new witness
   closes that, and needs no mechanism of its own.
 - *Keepers that are all empty are a new cluster.* They may be three replacements, beside two surviving
-  witnesses. They now wait 1.5 s, in which a survivor's call reaches them. This is a guard, not a proof.
+  witnesses. We had them wait 1.5 s, in which a survivor's call would reach them. That was a guard and no proof,
+  and it lost a run: see [founding.md](founding.md).
 
 The tests with real etcd found one more: after a power cut, nodes were first handed the dead generation,
 with its long outdated anchor, because a new steward begins by repeating the record that it found.

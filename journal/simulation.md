@@ -157,5 +157,26 @@ No schedule showed a wrong bit.
 
 Each of the three changes to the test was read by someone who had not written it, and found as strict. The 21 seeds now pass.
 
+## Operators
+
+An independent test lost a whole run twice with nothing but `halo drain` and `rm`, after 60,000 schedules had passed.
+The simulation had been built from the same assumptions as the engine, and so stayed inside them:
+
+| It assumed | So it never |
+| --- | --- |
+| A drain is an event, like a fault | Acted on the answer. The drained node kept running, and kept voting |
+| The faults must stay within docs/faults.md | Wiped two witnesses together. That page excluded the loss of all keepers, and we had written both |
+| Every client knows every machine, and the machines are fixed | Asked how anyone finds the cluster |
+
+A command's answer is a promise, and the only test of it is to rely on it. Seeds from 900,000,000 have an operator
+(`operator.hpp`) who drains up to all but two machines at once, or replaces each in turn, among the usual faults, and wipes each the moment
+that it is released. No copy that goes that way is excused. A third kind wipes all keepers, with the other machines paused, off, cut off or running,
+and then calls `halo cluster recover`. Nodes and clients know only what their files say, which are shared, their own, or read-only.
+Earlier seeds draw the same scenarios and faults as before.
+
+The first 4,000 such schedules, on an engine that already passed the new tests with real processes, had 9 failures
+of three kinds ([draining.md](draining.md), [founding.md](founding.md)). One of the nine also showed a wrong premise in the new test: its operator replaced
+every keeper before one of the first nodes had ever been in touch, which no cluster could find. The operator now waits until each has been listed once.
+
 **Not simulated:** etcd's own Raft (a store works while most of its members do), TLS and TCP, threads, memory
 limits, a model that crashes, and nodes that share a machine. Other tests cover those.

@@ -32,9 +32,10 @@ ClusterFile cluster_named(const std::string& path) {
 ClientOptions completed(ClientOptions options, const ClusterFile& cluster,
                         std::function<void(const std::string&)> waiting) {
   for (const Address& address : options.nodes) host_of(address);
-  for (const ClusterFile::Keeper& keeper : cluster.keepers) {
-    if (std::ranges::count(options.nodes, keeper.address) == 0) options.nodes.push_back(keeper.address);
+  for (const Address& contact : cluster.contacts()) {
+    if (std::ranges::count(options.nodes, contact) == 0) options.nodes.push_back(contact);
   }
+  options.recall = [cluster] { return read_known_cluster(cluster.keys, cluster.identity); };
   options.waiting = std::move(waiting);
   return options;
 }
@@ -56,8 +57,18 @@ void ClusterOptions::add_to(CLI::App& command, bool positional) {
 }
 
 Connection::Connection(const ClusterOptions& options, Reporter& reporter)
-    : Connection(cluster_named(options.cluster),
-                 {.nodes = options.via, .patience = std::chrono::seconds(options.timeout_s)}, reporter) {
+    : Connection(options, reporter, cluster_named(options.cluster)) {}
+
+Connection::Connection(const ClusterOptions& options, Reporter& reporter, const ClusterFile& cluster)
+    : Connection(cluster,
+                 ClientOptions{.nodes = options.via,
+                               .patience = std::chrono::seconds(options.timeout_s),
+                               // A client may well have keys that it can only read.
+                               .learned =
+                                   [cluster](const KnownCluster& known) {
+                                     update_known_cluster(cluster.keys, cluster.identity, known);
+                                   }},
+                 reporter) {
   if (std::filesystem::is_directory(options.cluster)) {
     keep_requiring_going_on(loop_, RunFolder::existing(options.cluster));
   }

@@ -65,6 +65,7 @@ class Connection {
   void follow(WatchOrder order);
 
  private:
+  Connection(const ClusterOptions& options, Reporter& reporter, const ClusterFile& cluster);
   [[noreturn]] static void raise(const Refusal& refusal);
   /// A hold-up is told only if it lasts, since every start has a few short ones.
   void tell_if_it_lasts(const std::string& reason);

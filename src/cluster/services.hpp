@@ -9,6 +9,8 @@
 
 #include "checkpoint/vault.hpp"
 #include "cluster/record.hpp"
+#include "cluster/wire.hpp"
+#include "keeper/known_cluster.hpp"
 
 namespace halo {
 
@@ -46,6 +48,14 @@ struct Services {
   Vault& vault;
   ModelCache& models;
   const std::string& store_trouble;  ///< why the keepers have no usable store, if they have none
+  KnownCluster known = {};
+
+  /// Every answer tells the client where the cluster is to be found.
+  void answer(const Address& client, wire::Response response) const {
+    response.set_founded(known.founded);
+    response.mutable_witnesses()->Assign(known.witnesses.begin(), known.witnesses.end());
+    wire::send(network, client, std::move(response));
+  }
 
   template <class... Arguments>
   void log(fmt::format_string<Arguments...> format, Arguments&&... arguments) const {

@@ -27,7 +27,7 @@ void send(Network& network, const Address& to, Message message) {
 Envelope open(ByteView bytes);
 
 inline bool operator==(const Term& a, const Term& b) {
-  return a.generation() == b.generation() && a.revision() == b.revision();
+  return a.lineage() == b.lineage() && a.generation() == b.generation() && a.revision() == b.revision();
 }
 
 SaveId encode(const halo::SaveId& id);

@@ -91,6 +91,14 @@ ClusterFile from_toml(const toml::table& table) {
 
 }  // namespace
 
+std::vector<Address> ClusterFile::contacts() const {
+  std::vector<Address> addresses = known.witnesses;
+  for (const Keeper& keeper : keepers) {
+    if (std::ranges::count(addresses, keeper.address) == 0) addresses.push_back(keeper.address);
+  }
+  return addresses;
+}
+
 std::string host_of(const Address& address) {
   const size_t colon = address.rfind(':');
   const char* end = address.data() + address.size();
@@ -138,6 +146,7 @@ ClusterFile read_cluster_file(const fs::path& path) {
   try {
     ClusterFile file = from_toml(toml::parse_file(path.string()));
     file.keys = fs::absolute(path).parent_path() / file.keys;
+    file.known = read_known_cluster(file.keys, file.identity);
     return file;
   } catch (const toml::parse_error& error) {
     throw BadInput(

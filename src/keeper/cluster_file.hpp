@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "keeper/known_cluster.hpp"
 #include "platform/network.hpp"
 
 namespace halo {
@@ -29,6 +30,10 @@ struct ClusterFile {
   size_t etcd_members = 3;     ///< how many nodes run etcd, when there are that many
   bool encrypt_bulk = true;    ///< halos and checkpoints; all else is always encrypted
   std::filesystem::path keys;  ///< the folder of the cluster's keys
+  KnownCluster known;          ///< from the file beside the keys
+
+  /// Where to look for the cluster: the known witnesses, then the keepers.
+  std::vector<Address> contacts() const;
 };
 
 /// Where init_cluster puts the keys, beside the file.

@@ -1,4 +1,7 @@
 // The keepers' protocol on a real disk and real etcd.
+#include <spdlog/spdlog.h>
+
+#include <future>
 #include <random>
 
 #include "keeper/keepers.hpp"
@@ -17,16 +20,38 @@ uint64_t fresh_seed() {
 class ClusterKeeper final : public Keeper {
  public:
   ClusterKeeper(RealLoop& loop, Network& network, const ClusterFile& file, const KeeperOptions& options)
-      : disk_(loop, options.data_folder),
+      : file_(file),
+        disk_(loop, options.data_folder),
         etcd_(loop, network.address(), file, options),
         protocol_(make_agreed_keeper(loop, network, disk_, etcd_, file, fresh_seed())) {}
 
-  void start(Listener listener) override { protocol_->start(std::move(listener)); }
+  void start(Listener listener) override {
+    listener.learned = [this, also = std::move(listener.learned)](const KnownCluster& known) {
+      write_down(known);
+      if (also) also(known);
+    };
+    protocol_->start(std::move(listener));
+  }
   void secure(Anchor anchor, std::function<void(bool)> done) override {
     protocol_->secure(std::move(anchor), std::move(done));
   }
+  uint64_t lineage() const override { return protocol_->lineage(); }
+  void heard_of_founding(uint64_t lineage) override { protocol_->heard_of_founding(lineage); }
+  void leave(const std::function<void()>& released) override { protocol_->leave(released); }
 
  private:
+  /// On a thread of its own, since the keys may be on a shared file system that is slow or hangs.
+  void write_down(const KnownCluster& known) {
+    writing_ = std::async(std::launch::async, [this, known, earlier = std::move(writing_)]() mutable {
+      const std::string failed_before = earlier.valid() ? earlier.get() : "";
+      std::string failure = update_known_cluster(file_.keys, file_.identity, known);
+      if (!failure.empty() && failure != failed_before) spdlog::warn("{}; see docs/faults.md", failure);
+      return failure;
+    });
+  }
+
+  const ClusterFile file_;
+  std::future<std::string> writing_;
   RealDisk disk_;  ///< not the node's, whose queue may hold a whole checkpoint
   keeping::RealEtcd etcd_;
   std::unique_ptr<Keeper> protocol_;

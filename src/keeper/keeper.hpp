@@ -4,12 +4,16 @@
 // When the quorum is lost for good, as after a power cut everywhere, the store is built anew, empty,
 // as the next *generation*, and only the *anchor* is carried over. The anchor is one value that the
 // coordinator has had synced on the keepers' own disks before it told any client of what it holds.
+//
+// Keepers that are all empty begin a *lineage* of records, named by a random number. The first anchor with
+// a value *founds* the cluster in that lineage. Whoever learns of that never takes part in another.
 #pragma once
 
 #include <cstdint>
 #include <functional>
 #include <string>
 
+#include "keeper/known_cluster.hpp"
 #include "platform/store.hpp"
 
 namespace halo {
@@ -31,6 +35,8 @@ class Keeper {
     std::function<void(uint64_t generation, Store& store, const Anchor& carried)> ready;
     /// Why there is no usable store at present, in words for the operator; empty once there is one.
     std::function<void(const std::string& reason)> waiting;
+    /// Called when it changes, and before any `secure` succeeds that founds the cluster. May be empty.
+    std::function<void(const KnownCluster& known)> learned;
   };
   virtual ~Keeper() = default;
 
@@ -40,6 +46,15 @@ class Keeper {
   /// Always answers. Fails if too few can be reached, or if its generation has been fenced.
   /// An anchor older than one already secured changes nothing, and succeeds or fails in the same way.
   virtual void secure(Anchor anchor, std::function<void(bool secured)> done) = 0;
+
+  /// The lineage of the last store that was ready. Generations are ordered only within one.
+  virtual uint64_t lineage() const { return 0; }
+  /// A client knows the cluster to have been founded in `lineage`.
+  virtual void heard_of_founding(uint64_t /*lineage*/) {}
+
+  /// Hands this node's duties to others, until it restarts. Calls `released` once it is agreed that the
+  /// node neither holds the anchor nor runs etcd, so that it and its disk may vanish. Call it once.
+  virtual void leave(const std::function<void()>& released) { released(); }
 };
 
 }  // namespace halo

@@ -5,12 +5,14 @@
 namespace halo {
 
 Recovery::Recovery(Loop& loop, Network& network, const std::vector<Address>& contacts,
-                   std::vector<std::string> gone, std::function<void(const std::string&)> progress)
+                   std::vector<std::string> gone, std::function<void(const std::string&)> progress,
+                   uint64_t founded)
     : loop_(loop),
       network_(network),
       contacts_(contacts.begin(), contacts.end()),
       gone_(std::move(gone)),
-      progress_(std::move(progress)) {
+      progress_(std::move(progress)),
+      founded_(founded) {
   network_.listen(
       Lane::keeper,
       {lifetime_.guard([this](const Address&, const Bytes& bytes) { heard(bytes); }), [](const Address&) {}});
@@ -19,6 +21,7 @@ Recovery::Recovery(Loop& loop, Network& network, const std::vector<Address>& con
 
 void Recovery::declare() {
   keeping::Envelope envelope;
+  envelope.set_founded(founded_);
   envelope.mutable_declare()->mutable_gone()->Assign(gone_.begin(), gone_.end());
   for (const Address& contact : contacts_) {
     network_.send(contact, Lane::keeper, bytes_of(envelope.SerializeAsString()));
@@ -29,6 +32,9 @@ void Recovery::declare() {
 void Recovery::heard(ByteView message) {
   keeping::Envelope envelope;
   if (!envelope.ParseFromArray(message.data(), static_cast<int>(message.size()))) return;
+  // Once one node has told of the founding, a store that was formed without it is no success.
+  if (founded_ == 0) founded_ = envelope.founded();
+  if (envelope.founded() != founded_) return;
   const keeping::View& view = envelope.view();
   contacts_.insert(view.witnesses().begin(), view.witnesses().end());
   if (view.generation() != 0) {

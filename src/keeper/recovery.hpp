@@ -17,9 +17,10 @@ namespace halo {
 class Recovery {
  public:
   /// Tells `contacts`, and the witnesses that they know of, until the store works again. `gone` has
-  /// addresses or hosts. `progress` hears each new obstacle, and at last an empty one.
+  /// addresses or hosts. `progress` hears each new obstacle, and at last an empty one. `founded` is as in
+  /// KnownCluster.
   Recovery(Loop& loop, Network& network, const std::vector<Address>& contacts, std::vector<std::string> gone,
-           std::function<void(const std::string& obstacle)> progress);
+           std::function<void(const std::string& obstacle)> progress, uint64_t founded = 0);
 
  private:
   void declare();
@@ -30,6 +31,7 @@ class Recovery {
   std::set<Address> contacts_;
   std::vector<std::string> gone_;
   std::function<void(const std::string&)> progress_;
+  uint64_t founded_;
   std::set<std::string> reported_;
   Lifetime lifetime_;
 };

@@ -27,17 +27,29 @@ Moment moment_of(Lane lane, ByteView message) {
 class Cluster::TappedKeeper final : public Keeper {
  public:
   TappedKeeper(Cluster& cluster, sim::Process& process)
-      : cluster_(cluster), process_(process), keeper_(cluster.etcd.make_keeper(process, cluster.file_)) {}
+      : cluster_(cluster),
+        process_(process),
+        keeper_(cluster.etcd.make_keeper(process, cluster.file_with(cluster.known_to(process.machine())))) {}
 
   void start(Listener listener) override {
     listener.ready = [this, ready = listener.ready](uint64_t generation, Store& store,
                                                     const Anchor& carried) {
-      cluster_.auditor.audit_founding(generation, carried);
+      if (cluster_.founded_ == 0 || lineage() == cluster_.founded_) {
+        cluster_.auditor.audit_founding(generation, carried);
+      } else {
+        cluster_.findings_.expect(cluster_.may_form_anew,
+                                  "an empty cluster took the place of the founded one");
+        cluster_.findings_.count("keepers with no trace of the cluster form an empty one");
+      }
       ready(generation, store, carried);
     };
     listener.waiting = [this, waiting = listener.waiting](const std::string& reason) {
       cluster_.keepers_waiting[&process_.machine()] = reason;
       waiting(reason);
+    };
+    listener.learned = [this, learned = listener.learned](const KnownCluster& known) {
+      if (cluster_.scenario_.files != Files::read_only) cluster_.known_to(process_.machine()).update(known);
+      learned(known);
     };
     keeper_.start(std::move(listener));
   }
@@ -45,8 +57,10 @@ class Cluster::TappedKeeper final : public Keeper {
   void secure(Anchor anchor, std::function<void(bool)> done) override {
     if (anchor.value.empty()) return keeper_.secure(std::move(anchor), std::move(done));
     cluster_.reach(Moment::commit, process_.machine());
-    keeper_.secure(anchor, [this, anchor, done](bool secured) {
+    keeper_.secure(anchor, [this, anchor, done, lineage = lineage()](bool secured) {
       if (secured) {
+        const uint64_t earlier = std::exchange(cluster_.founded_, lineage);
+        cluster_.findings_.expect(earlier == 0 || earlier == lineage, "the cluster was founded twice");
         cluster_.auditor.audit(anchor);
         cluster_.reach(Moment::secured, process_.machine());
       }
@@ -54,6 +68,10 @@ class Cluster::TappedKeeper final : public Keeper {
       process_.loop().after({}, [done, secured] { done(secured); });
     });
   }
+
+  uint64_t lineage() const override { return keeper_.lineage(); }
+  void heard_of_founding(uint64_t lineage) override { keeper_.heard_of_founding(lineage); }
+  void leave(const std::function<void()>& released) override { keeper_.leave(released); }
 
  private:
   Cluster& cluster_;
@@ -68,7 +86,7 @@ Cluster::Cluster(const Scenario& scenario, const Truth& truth, Findings& finding
       truth_(truth),
       findings_(findings),
       file_{.identity = "simulated", .etcd_members = scenario.keepers - 1 + scenario.keepers % 2},
-      nodes_(scenario.nodes) {
+      nodes_(2 * scenario.nodes) {
   etcd.has_stream_timeout = scenario.seed % 4 != 0;
   for (size_t node = 0; node < scenario.keepers; ++node) file_.keepers.push_back({address_of(node)});
   for (size_t node = 0; node < scenario.nodes; ++node)
@@ -76,6 +94,12 @@ Cluster::Cluster(const Scenario& scenario, const Truth& truth, Findings& finding
   for (sim::Machine* machine : machines) {
     if (machine->index() >= scenario.nodes - scenario.late_nodes) machine->cut_power();
     machine->install([this](sim::Process& process) { start_node(process); });
+  }
+  while (scenario.operation == Operation::replace_all && spare_machines.size() < scenario.nodes) {
+    sim::Machine& spare = world.add_machine(address_of(scenario.nodes + spare_machines.size()));
+    spare.cut_power();
+    spare.install([this](sim::Process& process) { start_node(process); });
+    spare_machines.push_back(&spare);
   }
   world.on_send = [this](sim::Machine& from, const Address& /*to*/, Lane lane, ByteView message) {
     if (from.listens() && lane != Lane::keeper) reach(moment_of(lane, message), from);
@@ -116,6 +140,20 @@ std::vector<Address> Cluster::addresses() const {
   std::vector<Address> all;
   for (const sim::Machine* machine : machines) all.push_back(machine->address());
   return all;
+}
+
+ClusterFile Cluster::file_with(const KnownCluster& known) const {
+  ClusterFile file = file_;
+  file.known = known;
+  return file;
+}
+
+std::vector<Address> Cluster::contacts(const KnownCluster& known) const {
+  return file_with(known).contacts();
+}
+
+KnownCluster& Cluster::known_to(const sim::Machine& machine) {
+  return scenario_.files == Files::shared ? clients_know : nodes_know[&machine];
 }
 
 void Cluster::reach(Moment moment, sim::Machine& actor) const {

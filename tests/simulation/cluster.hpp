@@ -30,6 +30,11 @@ class Cluster {
   /// Whether any node that is running has this run's model in memory.
   bool has_loaded(uint64_t run) const;
   std::vector<Address> addresses() const;
+  /// Where one who knows this looks for the cluster.
+  std::vector<Address> contacts(const KnownCluster& known) const;
+  /// What the machine's copy of the cluster's files says.
+  KnownCluster& known_to(const sim::Machine& machine);
+  bool is_operated() const { return scenario_.operation != Operation::none; }
   void reach(Moment moment, sim::Machine& actor) const;
 
   std::function<void(Moment, sim::Machine& actor)> on_moment;
@@ -38,17 +43,23 @@ class Cluster {
   sim::World world;
   keeping::SimulatedEtcd etcd{world};
   DiskAuditor auditor;
-  std::vector<sim::Machine*> machines;
+  std::vector<sim::Machine*> machines;        ///< in service
+  std::vector<sim::Machine*> spare_machines;  ///< off, until an operator sets them up
+  KnownCluster clients_know;
+  std::map<const sim::Machine*, KnownCluster> nodes_know;
+  bool may_form_anew = false;  ///< every keeper has lost every trace of the founding
   std::map<const sim::Machine*, std::string> keepers_waiting;  ///< why, as each last said
 
  private:
   class TappedKeeper;
   void start_node(sim::Process& process);
+  ClusterFile file_with(const KnownCluster& known) const;
 
   const Scenario& scenario_;
   const Truth& truth_;
   Findings& findings_;
   ClusterFile file_;
+  uint64_t founded_ = 0;            ///< the lineage of the first record that was secured
   std::vector<const Node*> nodes_;  ///< by machine; valid while it is running
 };
 

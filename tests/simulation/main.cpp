@@ -132,7 +132,8 @@ int main(int count, char** arguments) {
   CLI::App app("Runs the cluster under seeded schedules of faults, and checks its promises.");
   app.add_option_function<std::string>(
       "--seeds", [&](const std::string& range) { add_range(range, options.seeds); },
-      "A..B; seeds from 1000000000 have 1,000 nodes, and from 2000000000 have 2,000");
+      "A..B; seeds from 900000000 have an operator, from 1000000000 1,000 nodes, and from 2000000000 have "
+      "2,000");
   app.add_option_function<std::string>(
          "--seed-file", [&](const std::string& path) { add_file(path, options.seeds); },
          "more seeds; # starts a comment")

@@ -84,7 +84,8 @@ sim::Machine& Nemesis::anyone() { return *random_.pick(cluster_.machines); }
 void Nemesis::later(Loop::Task undo) { world_.after(outage(), std::move(undo)); }
 
 void Nemesis::start(Machine& machine) {
-  if (&machine == destroyed_ || machine.running()) return;
+  if (&machine == destroyed_ || machine.running() || std::ranges::count(cluster_.machines, &machine) == 0)
+    return;
   spdlog::debug("FAULT ENDS: {} starts", machine.address());
   machine.start();
 }
@@ -131,6 +132,7 @@ void Nemesis::strike_again() {
 }
 
 size_t Nemesis::spare_machines() const {
+  if (cluster_.is_operated()) return 0;  // The operator takes those.
   const size_t unusable = users_.drains() + (destroyed_ != nullptr ? 1 : 0);
   return cluster_.machines.size() - std::min(cluster_.machines.size(), machines_needed_ + unusable);
 }

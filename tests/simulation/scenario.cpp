@@ -43,6 +43,21 @@ RunDefinition draw_definition(sim::Random& random, size_t nodes) {
   return definition;
 }
 
+void draw_operation(sim::Random& random, Scenario& scenario) {
+  scenario.operation = static_cast<Operation>(1 + random.below(3));
+  scenario.files = static_cast<Files>(random.below(3));
+  scenario.late_nodes = scenario.encores = 0;
+  scenario.nodes =
+      std::clamp<size_t>(scenario.nodes, scenario.operation == Operation::replace_all ? 2 : 4, 8);
+  if (scenario.operation == Operation::wipe_keepers) {
+    scenario.nodes = std::max<size_t>(scenario.nodes, 5);
+    scenario.keepers = 3;
+    if (!scenario.loses_saves) scenario.definition.set_copies(4);
+  }
+  if (scenario.node_options.expected_nodes != 0) scenario.node_options.expected_nodes = scenario.nodes;
+  scenario.conditions.compute = {100ms, 300ms};  // so that the run lasts while the operator works
+}
+
 }  // namespace
 
 Scenario::Scenario(uint64_t chosen_seed) : seed(chosen_seed) {
@@ -79,6 +94,7 @@ Scenario::Scenario(uint64_t chosen_seed) : seed(chosen_seed) {
   if (random.chance(imports ? 0.7 : 0.2)) submitters = 2 + random.below(2);
   if (random.chance(imports ? 0.7 : 0.2)) upload_mishaps = 1 + random.below(4);
   abandons_upload = !is_large && random.chance(0.2);
+  if (!is_large && seed >= first_operated_seed) draw_operation(random, *this);
 }
 
 std::string Scenario::describe() const {

@@ -12,7 +12,14 @@ using namespace std::chrono_literals;
 /// Seeds from here on have 1,000 nodes, and from twice this 2,000.
 constexpr uint64_t first_large_seed = 1'000'000'000;
 
+/// Seeds from here to the large ones have an operator who changes the machines.
+constexpr uint64_t first_operated_seed = 900'000'000;
+
 constexpr uint64_t encore_steps = 10;
+
+enum class Operation : uint8_t { none, drain, replace_all, wipe_keepers };
+/// Where the nodes' copies of the cluster's files are. The clients have one between them.
+enum class Files : uint8_t { read_only, own, shared };
 
 struct Scenario {
   explicit Scenario(uint64_t seed);
@@ -33,6 +40,9 @@ struct Scenario {
   size_t encores = 0;            ///< further extensions, which are timed, once the faults are long over
   NodeOptions node_options;
   sim::Conditions conditions;
+
+  Operation operation = Operation::none;
+  Files files = Files::read_only;
 
   size_t faults = 0;
   /// Whether faults may take the last copy of a saved piece, so that it must be recomputed.

@@ -3,6 +3,7 @@
 #include <spdlog/sinks/base_sink.h>
 
 #include "nemesis.hpp"
+#include "operator.hpp"
 #include "usual_pace.hpp"
 
 namespace halo::simulation {
@@ -51,9 +52,11 @@ class Play {
         cluster_(cluster),
         users_(users),
         nemesis_(nemesis),
-        findings_(findings) {}
+        findings_(findings),
+        operator_(scenario, cluster, users, findings) {}
 
   void through() {
+    if (cluster_.is_operated()) operate();
     endure_faults("after the faults");
     disturb_at_once();
     wait(10s);  // until the coordinator no longer has chapters in memory
@@ -82,6 +85,21 @@ class Play {
 
   void wait(Duration time) {
     run_until([] { return false; }, time);
+  }
+
+  /// Drains meet every other fault. The loss of all keepers is as much as a cluster can bear, so it comes
+  /// alone.
+  void operate() {
+    if (scenario_.operation == Operation::wipe_keepers) {
+      wait(cluster_.world.random().within({0s, 20s}));
+      nemesis_.relent();
+    }
+    operator_.begin();
+    run_until([&] { return operator_.is_done() || nemesis_.is_spent(); }, longest_time_under_faults);
+    run_until([&] { return operator_.is_done(); }, cluster_.world.random().within({0s, 40s}));
+    nemesis_.relent();
+    findings_.expect(run_until([&] { return operator_.is_done(); }, time_to_tidy),
+                     "the operator's commands did not end");
   }
 
   void endure_faults(const char* afterwards) {
@@ -168,6 +186,7 @@ class Play {
   Users& users_;
   Nemesis& nemesis_;
   Findings& findings_;
+  Operator operator_;
   std::optional<UsualPace> usual_;
 };
 

@@ -24,6 +24,7 @@ class Users {
   void drain(const sim::Machine& machine);
   /// As `halo cluster recover` does.
   void declare_gone(const sim::Machine& machine);
+  bool has_run() const { return run_ != 0; }
   size_t saved_steps() const { return history_.size(); }
   size_t drains() const { return drains_; }
 

@@ -3,13 +3,17 @@
 namespace halo::simulation {
 
 Client& make_client(Cluster& cluster, sim::Process& process) {
-  std::vector<Address> nodes = cluster.addresses();
+  std::vector<Address> nodes =
+      cluster.is_operated() ? cluster.contacts(cluster.clients_know) : cluster.addresses();
   const auto first = static_cast<ptrdiff_t>(cluster.world.random().below(nodes.size()));
   std::rotate(nodes.begin(), nodes.begin() + first, nodes.end());
-  nodes.resize(std::min<size_t>(nodes.size(), 5));
+  if (!cluster.is_operated()) nodes.resize(std::min<size_t>(nodes.size(), 5));
   const auto waiting = [](const std::string& reason) { spdlog::debug("waiting: {}", reason); };
-  return process.emplace<Client>(process.loop(), process.network(),
-                                 ClientOptions{.nodes = nodes, .waiting = waiting});
+  const auto recall = [&cluster] { return cluster.clients_know; };
+  const auto learned = [&cluster](const KnownCluster& known) { cluster.clients_know.update(known); };
+  return process.emplace<Client>(
+      process.loop(), process.network(),
+      ClientOptions{.nodes = nodes, .waiting = waiting, .recall = recall, .learned = learned});
 }
 
 Watcher::Watcher(const Address& name, Cluster& cluster, const Truth& truth, std::vector<uint64_t>& history,

@@ -36,6 +36,7 @@ class Node:
         self.cluster, self.name = cluster, name
         self.host, self.prefix = cluster.network.add_machine()
         self.address = f"{self.host}:{PORT}"
+        self.file = cluster.file
         self.data = cluster.folder / name
         self.log = cluster.folder / f"{name}.log"
         self.options, self.wrapper, self.env = [], [], {}
@@ -44,7 +45,7 @@ class Node:
 
     def start(self):
         self.cluster.network.plug(self.host, True)
-        command = [*self.prefix, *self.wrapper, HALO, "node", f"--cluster={self.cluster.file}"]
+        command = [*self.prefix, *self.wrapper, HALO, "node", f"--cluster={self.file}"]
         command += [f"--data={self.data}", f"--address={self.address}", f"--name={self.name}"]
         command += [f"--machine={self.name}", "--threads=1", *self.options]
         with self.log.open("a") as log:
@@ -138,6 +139,15 @@ class Cluster:
         for node in self.nodes:
             node.kill()
         self.network.close()
+
+    def add_node(self):
+        self.nodes.append(Node(self, f"n{len(self.nodes)}"))
+        return self.nodes[-1]
+
+    def copy_files(self, name):
+        """The cluster file and keys as they are now, in a folder of their own. Returns the file."""
+        shutil.copytree(self.folder / "keys", self.folder / name / "keys")
+        return shutil.copy(self.file, self.folder / name)
 
     def _via(self, first=()):
         """Dead nodes keep their places in the list, so that clients have to get past them."""

@@ -97,7 +97,8 @@ void drain(const DrainOptions& options) {
   Connection(options.cluster, reporter).ask<ClusterStatus>([&](Client& client, auto done) {
     client.drain(options.node, done);
   });
-  fmt::print("{} has no region and no copy that is needed. It may be shut down.\n", options.node);
+  fmt::print("{} holds nothing that the cluster needs. It may be shut down, and its disk wiped.\n",
+             options.node);
 }
 
 void add_submit(CLI::App& app) {

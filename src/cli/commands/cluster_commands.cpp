@@ -41,15 +41,18 @@ void recover(const RecoverOptions& options) {
   const ClusterFile file = read_cluster_file(options.cluster.cluster);
   std::vector<Address> contacts = options.cluster.via;
   for (const Address& contact : contacts) host_of(contact);
-  for (const ClusterFile::Keeper& keeper : file.keepers) contacts.push_back(keeper.address);
+  std::ranges::copy(file.contacts(), std::back_inserter(contacts));
 
   RealLoop loop;
   TcpNetwork network(loop, {.keys = keys_in(file.keys)});
   std::string obstacle = "no node answers; name one that is running with --via";
-  const Recovery recovery(loop, network, contacts, options.gone, [&](const std::string& latest) {
-    obstacle = latest;
-    if (obstacle.empty()) loop.stop();
-  });
+  const Recovery recovery(
+      loop, network, contacts, options.gone,
+      [&](const std::string& latest) {
+        obstacle = latest;
+        if (obstacle.empty()) loop.stop();
+      },
+      file.known.founded);
   loop.after(std::chrono::seconds(options.cluster.timeout_s), [&] { loop.stop(); });
   loop.run();
   if (!obstacle.empty()) throw std::runtime_error("the cluster is still waiting: " + obstacle);

@@ -200,9 +200,11 @@ void examine_cluster(const Options& options, Examination& examination) {
   if (!options.data_folder.empty())
     examination.check("ports", [&] { return check_own_ports(cluster, options); });
   bool is_up = false;
-  for (const ClusterFile::Keeper& keeper : cluster.keepers) {
+  // Once the witnesses are known, a keeper that is none of them may have been replaced.
+  for (const Address& contact :
+       cluster.known.witnesses.empty() ? cluster.contacts() : cluster.known.witnesses) {
     examination.check("keeper", [&] {
-      Finding finding = check_keeper(keeper.address);
+      Finding finding = check_keeper(contact);
       is_up |= !finding.warning;
       return finding;
     });

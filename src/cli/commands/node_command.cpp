@@ -22,6 +22,7 @@ namespace {
 struct Options {
   std::string cluster_file, data_folder;
   Address address;
+  std::vector<Address> via;
   std::string listen_host;
   EtcdPorts etcd;
   NodeOptions node{.machine = machine_name(), .threads = 0};
@@ -45,7 +46,9 @@ std::string host_to_bind(const Options& options, const Address& address) {
 }
 
 [[noreturn]] void run_node(const Options& options) {
-  const ClusterFile cluster = read_cluster_file(options.cluster_file);
+  ClusterFile cluster = read_cluster_file(options.cluster_file);
+  for (const Address& node : options.via) host_of(node);
+  cluster.known.witnesses.insert(cluster.known.witnesses.begin(), options.via.begin(), options.via.end());
   const Address address = options.address.empty() ? own_address(cluster) : options.address;
   const std::string host = host_to_bind(options, address);
   const std::string port = address.substr(address.rfind(':'));
@@ -99,6 +102,9 @@ void add_node_command(CLI::App& app) {
   command
       .add_option("--address", options.address, "How others reach this node (default: from the cluster file)")
       ->type_name("HOST:PORT");
+  command.add_option("--via", options.via, "Also look for the cluster at this running node")
+      ->type_name("HOST:PORT")
+      ->allow_extra_args(false);
   command.add_option("--listen", options.listen_host, "The IP address to bind, if not that of --address");
   add_number(command, "--etcd-client-port", options.etcd.client, "If this node comes to run etcd", 0, 65535);
   add_number(command, "--etcd-peer-port", options.etcd.peer, "Likewise", 0, 65535);

@@ -93,13 +93,15 @@ std::string bytes_text(double bytes) {
 Address own_address(const ClusterFile& cluster) {
   std::vector<Address> listed;
   Address routed;
-  for (const ClusterFile::Keeper& keeper : cluster.keepers) {
-    const std::string host = host_of(keeper.address);
+  const std::string port = cluster.keepers[0].address.substr(cluster.keepers[0].address.rfind(':'));
+  for (const Address& contact : cluster.contacts()) {
+    const bool is_keeper = std::ranges::count(cluster.keepers, contact, &ClusterFile::Keeper::address) > 0;
+    const std::string host = host_of(contact);
     const std::optional<Route> route = route_to(host);
     if (host == machine_name() || (route && route->from.s_addr == route->to.s_addr)) {
-      listed.push_back(keeper.address);
+      if (is_keeper) listed.push_back(contact);
     } else if (route && routed.empty()) {
-      routed = inet_ntoa(route->from) + keeper.address.substr(keeper.address.rfind(':'));
+      routed = inet_ntoa(route->from) + port;
     }
   }
   if (listed.size() > 1) {

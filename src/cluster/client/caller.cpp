@@ -18,6 +18,7 @@ Caller::Caller(Loop& loop, Network& network, ClientOptions options)
       clock_(loop),
       ticker_(loop, tick_period, [this] { tick(); }) {
   HALO_CHECK(!options_.nodes.empty());
+  if (options_.recall) take_in(options_.recall());
   target_ = options_.nodes[next_node_++];
   const auto received = [this](const Address& from, const Bytes& bytes) {
     wire::Envelope message;
@@ -48,6 +49,7 @@ void Caller::tell_waiting(const std::string& reason) {
 void Caller::receive(const Address& from, const wire::Response& response) {
   const auto found = calls_.find(response.id());
   if (found == calls_.end() || from != target_) return;
+  learn(response);
   if (response.outcome() == wire::Response::ELSEWHERE) {
     if (!response.text().empty()) tell_waiting(obstacle_ = response.text());
     const bool leads_on = !response.coordinator().empty() && response.coordinator() != from;
@@ -67,10 +69,29 @@ void Caller::receive(const Address& from, const wire::Response& response) {
   call.done({.refusal = Refusal{response.outcome() == wire::Response::BAD_INPUT, response.text()}});
 }
 
+/// A client may outlast every node that it was given, so it tries first those that it hears of later.
+void Caller::take_in(const KnownCluster& known) {
+  if (founded_ == 0) founded_ = known.founded;
+  if (known.founded != founded_) return;
+  for (const Address& witness : known.witnesses) {
+    if (std::ranges::count(options_.nodes, witness) > 0) continue;
+    options_.nodes.insert(options_.nodes.begin(), witness);
+    next_node_ = 0;
+  }
+}
+
+void Caller::learn(const wire::Response& response) {
+  const KnownCluster known{response.founded(), {response.witnesses().begin(), response.witnesses().end()}};
+  take_in(known);
+  if (response.outcome() == wire::Response::ELSEWHERE || known.founded != founded_) return;
+  if (std::exchange(known_, known) != known && options_.learned) options_.learned(known);
+}
+
 void Caller::send(const Call& call) {
   if (target_.empty()) return;
   wire::Request request = call.request;
   request.set_record_version(record_version_);
+  request.set_founded(founded_);
   wire::send(network_, target_, std::move(request));
 }
 
@@ -85,7 +106,10 @@ void Caller::turn_to(Address node) {
   }));
 }
 
-void Caller::turn_to_next() { turn_to(options_.nodes[next_node_++ % options_.nodes.size()]); }
+void Caller::turn_to_next() {
+  if (options_.recall) take_in(options_.recall());
+  turn_to(options_.nodes[next_node_++ % options_.nodes.size()]);
+}
 
 void Caller::tick() {
   const Duration now = clock_.now();

@@ -28,6 +28,8 @@ class Caller {
   };
 
   void receive(const Address& from, const wire::Response& response);
+  void take_in(const KnownCluster& known);
+  void learn(const wire::Response& response);
   void send(const Call& call);
   void turn_to(Address node);
   void turn_to_next();
@@ -49,6 +51,8 @@ class Caller {
   Duration coordinator_heard_{};
   std::string obstacle_;  ///< why there is no coordinator, if a node has said
   std::string told_;
+  uint64_t founded_ = 0;
+  KnownCluster known_;  ///< as the coordinator last told it
 
   Ticker ticker_;
   Lifetime lifetime_;

@@ -13,6 +13,7 @@
 
 #include "checkpoint/vault.hpp"
 #include "cluster/record.hpp"
+#include "keeper/known_cluster.hpp"
 
 namespace halo {
 
@@ -64,6 +65,11 @@ struct ClientOptions {
   Duration patience = std::chrono::seconds(60);
   /// Tells, when it changes, why a request or the watched run is being held up; empty once it is not.
   std::function<void(const std::string& reason)> waiting;
+  /// What the cluster's files say. It is asked again whenever a node has failed to answer, since other
+  /// clients may have learned more. Once a founding is known, no cluster of another lineage answers.
+  std::function<KnownCluster()> recall;
+  /// Tells what the coordinator knows, when that changes, and before the answer that came with it.
+  std::function<void(const KnownCluster& known)> learned;
 };
 
 class Client {

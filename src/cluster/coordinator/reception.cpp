@@ -1,5 +1,7 @@
 #include "cluster/coordinator/reception.hpp"
 
+#include <set>
+
 namespace halo {
 namespace {
 
@@ -11,6 +13,18 @@ constexpr Duration time_to_prove_office = 3s;
 
 Response::Outcome hold_out(const Historian::Prospect& prospect, Response& response) {
   return say(response, prospect.hopeless ? Response::REFUSED : Response::NOT_YET, prospect.text);
+}
+
+/// The record needs two nodes, and two machines if it has had them.
+bool can_keep_record_without(const Roster& roster, const Member& leaver) {
+  size_t nodes = 0;
+  std::set<std::string> machines;
+  for (const auto& [name, member] : roster.members()) {
+    if (member.leaving || &member == &leaver) continue;
+    ++nodes;
+    machines.insert(member.status().machine());
+  }
+  return nodes >= 2 && (machines.size() >= 2 || machines.contains(leaver.status().machine()));
 }
 
 }  // namespace
@@ -47,7 +61,7 @@ void Reception::advance() {
     }
     if (response.text().empty()) response.set_text(services_.store_trouble);
     response.set_id(held.request.id());
-    wire::send(services_.network, held.client, std::move(response));
+    services_.answer(held.client, std::move(response));
     return true;
   });
   admission_.advance();
@@ -172,7 +186,8 @@ Response::Outcome Reception::drain(const std::string& node, Response& response) 
   if (!roster_.settled()) return Response::NOT_YET;
   const Member* member = roster_.find(node) ? roster_.find(node) : roster_.at(node);
   if (!member) return say(response, Response::BAD_INPUT, fmt::format("no node {} is in the cluster", node));
-  if (is_drained(*member)) return tell_of_cluster(response);
+  // A change that is under way may list pieces that count on the node.
+  if (registry_.idle() && is_drained(*member)) return tell_of_cluster(response);
   if (!member->leaving) {
     for (const RunRecord& run : registry_.record().runs()) {
       const auto is_it = [&](const std::string& name) { return name == member->name(); };
@@ -181,15 +196,22 @@ Response::Outcome Reception::drain(const std::string& node, Response& response) 
                  fmt::format("without node {} too few machines would be left for the copies of run {}", node,
                              run.id()));
     }
+    if (!can_keep_record_without(roster_, *member)) {
+      return say(response, Response::REFUSED,
+                 fmt::format("without node {} too few machines would be left for the record of runs", node));
+    }
     roster_.ask_to_leave(member->name());
   }
-  return say(response, Response::NOT_YET, fmt::format("moving the work and the copies of node {}", node));
+  return say(response, Response::NOT_YET,
+             fmt::format("moving the work and the copies of node {}{}", node,
+                         member->latest.released() ? "" : ", and its part in keeping the record of runs"));
 }
 
 /// Until a roll call is answered, the inventories may lack the copies of the last save.
 bool Reception::is_drained(const Member& member) {
-  return roster_.roll_answered() && member.leaving && member.name() != services_.name &&
-         !director_.needs(member.name()) && custodian_.can_spare(member.name());
+  return roster_.roll_answered() && member.leaving && member.latest.released() &&
+         member.name() != services_.name && !director_.needs(member.name()) && !historian_.has_work() &&
+         custodian_.can_spare(member.name());
 }
 
 Response::Outcome Reception::catalogue(const RunRecord& run, Response& response) {
@@ -198,6 +220,11 @@ Response::Outcome Reception::catalogue(const RunRecord& run, Response& response)
       std::ranges::none_of(files.pieces(), [](const Piece* piece) { return piece->holders.empty(); });
   if (!whole && !(roster_.settled() && roster_.roll_answered())) return Response::NOT_YET;
   for (const Manifest& save : files.saves) custodian_.pin(save.id);
+  // A drained node may have been switched off, and then stays a member for some seconds.
+  for (const auto& [name, member] : roster_.members()) {
+    if (!member.leaving || !custodian_.can_spare(name)) continue;
+    for (Piece* piece : files.pieces()) std::erase(piece->holders, name);
+  }
   files.write_to(*response.mutable_run_record() = run);
   *response.mutable_holders() = wire::encode(*custodian_.holders());
   // To a reader, a copy on a node that is being drained is as good as any.

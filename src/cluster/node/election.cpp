@@ -20,8 +20,13 @@ const std::string complaint_prefix = "unheard/";
 
 }  // namespace
 
-Election::Election(Loop& loop, Store& store, uint64_t generation, Address self, Hooks hooks)
-    : loop_(loop), store_(store), generation_(generation), self_(std::move(self)), hooks_(std::move(hooks)) {
+Election::Election(Loop& loop, Store& store, uint64_t lineage, uint64_t generation, Address self, Hooks hooks)
+    : loop_(loop),
+      store_(store),
+      lineage_(lineage),
+      generation_(generation),
+      self_(std::move(self)),
+      hooks_(std::move(hooks)) {
   seen_since_ = loop_.now();
   look();
 }
@@ -143,6 +148,7 @@ void Election::step_down() {
 
 wire::Term Election::term_at(Store::Revision revision) const {
   wire::Term term;
+  term.set_lineage(lineage_);
   term.set_generation(generation_);
   term.set_revision(revision);
   return term;

@@ -27,7 +27,7 @@ class Election {
   };
 
   /// Starts in doubt.
-  Election(Loop& loop, Store& store, uint64_t generation, Address self, Hooks hooks);
+  Election(Loop& loop, Store& store, uint64_t lineage, uint64_t generation, Address self, Hooks hooks);
 
   /// The coordinator is not being heard: looks in the store until `trust` is called.
   void doubt();
@@ -65,6 +65,7 @@ class Election {
 
   Loop& loop_;
   Store& store_;
+  uint64_t lineage_;
   uint64_t generation_;
   Address self_;
   Hooks hooks_;

@@ -45,13 +45,15 @@ class Node::Parts {
         ticker_(loop, tick_period, [this] { tick(); }) {
     listen(Lane::control, &Parts::receive_control);
     listen(Lane::halo, &Parts::receive_frame);
-    keeper.start({.ready = lifetime_.guard([this](uint64_t generation, Store& store, const Anchor& carried) {
-                    use_store(generation, store, carried);
-                  }),
-                  .waiting = lifetime_.guard([this](const std::string& reason) {
-                    if (!reason.empty()) services_.log("waiting: {}", reason);
-                    store_trouble_ = reason;
-                  })});
+    keeper.start(
+        {.ready = lifetime_.guard([this](uint64_t generation, Store& store, const Anchor& carried) {
+           use_store(generation, store, carried);
+         }),
+         .waiting = lifetime_.guard([this](const std::string& reason) {
+           if (!reason.empty()) services_.log("waiting: {}", reason);
+           store_trouble_ = reason;
+         }),
+         .learned = lifetime_.guard([this](const KnownCluster& known) { services_.known = known; })});
   }
 
   void note_crash(Death death) {
@@ -94,7 +96,8 @@ class Node::Parts {
               coordinator_.reset();
               follower_.leave();
             }};
-    election_.emplace(services_.loop, store, generation, services_.network.address(), std::move(hooks));
+    election_.emplace(services_.loop, store, keeper_.lineage(), generation, services_.network.address(),
+                      std::move(hooks));
   }
 
   void take_office(const Office& office) {
@@ -108,9 +111,13 @@ class Node::Parts {
     if (message.has_pulse()) return follower_.receive(message.pulse());
     if (message.has_begin()) return begin(message.begin());
     if (message.has_probe()) return probed(from, message.probe());
-    // A coordinator that is cut off from the keepers may keep its lease, but another may have the run.
-    const bool serves = coordinator_ && store_trouble_.empty();
-    if (message.has_request() && !serves) return redirect(from, message.request());
+    if (message.has_request()) {
+      keeper_.heard_of_founding(message.request().founded());
+      // A coordinator that is cut off from the keepers may keep its lease, but another may have the run.
+      const bool serves = coordinator_ && store_trouble_.empty() && !is_foreign(message.request()) &&
+                          (services_.known.founded == 0 || services_.known.founded == keeper_.lineage());
+      if (!serves) return redirect(from, message.request());
+    }
     if (message.has_plan() && participant_) return participant_->follow(message.plan());
     if (message.has_report() && parent_of(message.report().sender())) {
       if (participant_) participant_->relay(message.report());
@@ -149,7 +156,7 @@ class Node::Parts {
 
   void obey(const wire::Pulse& pulse) {
     if (election_) election_->trust(pulse.nodes());
-    leaving_ |= pulse.leave();
+    if (pulse.leave() && !std::exchange(leaving_, true)) keeper_.leave([this] { released_ = true; });
     if (leaving_ && election_) election_->stand_back();
     latest_epoch_ = std::max(latest_epoch_, pulse.ended_epoch());
     if (early_epoch_ <= pulse.ended_epoch()) early_frames_.clear();
@@ -169,13 +176,22 @@ class Node::Parts {
     if (participant_) participant_->probe_answered(from);
   }
 
+  bool is_foreign(const wire::Request& request) const {
+    return request.founded() != 0 && services_.known.founded != 0 &&
+           request.founded() != services_.known.founded;
+  }
+
   void redirect(const Address& client, const wire::Request& request) {
     wire::Response response;
     response.set_id(request.id());
     response.set_outcome(wire::Response::ELSEWHERE);
     if (store_trouble_.empty()) response.set_coordinator(follower_.coordinator());
     response.set_text(store_trouble_);
-    wire::send(services_.network, client, std::move(response));
+    if (is_foreign(request)) {
+      response.clear_coordinator();
+      response.set_text(options_.name + " is in another cluster, founded from the same cluster file");
+    }
+    services_.answer(client, std::move(response));
   }
 
   void tick() {
@@ -186,6 +202,7 @@ class Node::Parts {
   void describe(wire::Heartbeat& heartbeat) const {
     heartbeat.set_incarnation(incarnation_);
     heartbeat.set_leaving(leaving_);
+    heartbeat.set_released(released_);
     heartbeat.set_loaded_run(models_.run());
     NodeStatus& status = *heartbeat.mutable_status();
     status.set_name(options_.name);
@@ -209,9 +226,10 @@ class Node::Parts {
   Vault vault_;
   ModelCache models_;
   std::string store_trouble_;
-  const Services services_;
+  Services services_;
   std::shared_ptr<Workers> workers_;
   bool leaving_ = false;
+  bool released_ = false;
   std::optional<Death> death_ = options_.last_death;
   bool dying_ = false;
 

@@ -30,6 +30,9 @@ class AgreedKeeper final : public Keeper {
     follower_.emplace(context_, listener);
     witness_.load([this, waiting = std::move(listener.waiting)](const std::string& refusal) {
       if (!refusal.empty()) return waiting(refusal);
+      started_ = true;
+      heard_of_founding(context_.file.known.founded);
+      follower_->note_founding();
       context_.network.listen(
           Lane::keeper, {lifetime_.guard([this](const Address& from, Bytes bytes) { received(from, bytes); }),
                          lifetime_.guard([this](const Address& peer) { broken(peer); })});
@@ -39,6 +42,31 @@ class AgreedKeeper final : public Keeper {
 
   void secure(Anchor anchor, std::function<void(bool)> done) override {
     follower_->secure(std::move(anchor), std::move(done));
+  }
+
+  uint64_t lineage() const override { return follower_->lineage(); }
+
+  void heard_of_founding(uint64_t lineage) override {
+    if (!started_ || lineage == 0 || context_.founded != 0) return;
+    if (steward_ && steward_->lineage() != lineage) resign();
+    campaign_.reset();
+    if (witness_.commit_to(lineage)) {
+      spdlog::warn(
+          "the cluster was founded before this node's record began; that held nothing, and is dropped");
+      leader_.reset();
+      runner_.follow({});
+    }
+    witness_.sync([] {});
+    follower_->note_founding();
+  }
+
+  void leave(const std::function<void()>& released) override {
+    context_.leaving = true;
+    follower_->seek_release([this, released] {
+      spdlog::info("the keepers no longer need this node");
+      runner_.follow({});
+      released();
+    });
   }
 
  private:
@@ -55,6 +83,10 @@ class AgreedKeeper final : public Keeper {
     if (!gone_.empty() && context_.since(declared_at_) > declaration_lasts) {
       gone_.clear();
       campaign_.reset();
+    }
+    if (steward_ && steward_->relieved()) {
+      steward_->abdicate();
+      resign();
     }
     if (steward_ && steward_->deposed()) resign();
     if (steward_) {
@@ -86,7 +118,9 @@ class AgreedKeeper final : public Keeper {
   }
 
   View present_view() const {
-    return view_of_record(witness_.record(), informed() ? leader_->address : "", obstacle());
+    View view = view_of_record(witness_.record(), informed() ? leader_->address : "", obstacle());
+    if (!informed()) *view.mutable_referrals() = follower_->witnesses();
+    return view;
   }
 
   void publish() {
@@ -101,6 +135,7 @@ class AgreedKeeper final : public Keeper {
     if (!envelope.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
       return spdlog::warn("refused a malformed keeper's message from {}", from);
     }
+    if (!admits(from, envelope)) return;
     switch (envelope.body_case()) {
       case Envelope::kCanvass:
         return canvassed(from, envelope.canvass());
@@ -124,6 +159,22 @@ class AgreedKeeper final : public Keeper {
       case Envelope::BODY_NOT_SET:
         return;
     }
+  }
+
+  /// Once the cluster is founded, a record or a ballot is taken only from a node that knows of that founding.
+  bool admits(const Address& from, const Envelope& envelope) {
+    heard_of_founding(envelope.founded());
+    if (envelope.founded() == context_.founded) return true;
+    if (envelope.founded() != 0) {
+      if (strangers_.size() < max_witnesses && strangers_.insert(from).second)
+        spdlog::error("{} is in another cluster, founded from the same cluster file; see docs/faults.md",
+                      from);
+      return false;
+    }
+    if (envelope.has_ask() || envelope.has_secure() || envelope.has_status() || envelope.has_declare())
+      return true;
+    context_.send(from, Envelope());
+    return false;
   }
 
   void broken(const Address& peer) {
@@ -167,6 +218,7 @@ class AgreedKeeper final : public Keeper {
 
   void written(const Address& from, const Write& write) {
     if (!witness_.promise(write.ballot())) return send_status(from);
+    if (write.last()) return leader_.reset();
     call_ = write.call();
     const bool accepted = witness_.accept(write.record());
     leader_ = {from, context_.loop.now(), witness_.record().version().ballot() == write.ballot()};
@@ -191,6 +243,7 @@ class AgreedKeeper final : public Keeper {
     *status.mutable_promised() = witness_.promised();
     *status.mutable_accepted() = witness_.record().version();
     *status.mutable_synced() = witness_.synced();
+    status.set_leaving(context_.leaving);
     status.set_disk_failed(witness_.disk_failed());
     *status.mutable_member() = runner_.status();
     status.mutable_followers()->Assign(audience_.latest().begin(), audience_.latest().end());
@@ -231,6 +284,8 @@ class AgreedKeeper final : public Keeper {
   std::optional<Campaign> campaign_;
   std::optional<Steward> steward_;
   std::optional<Leader> leader_;
+  bool started_ = false;
+  std::set<Address> strangers_;
   uint64_t call_ = 0;
   uint64_t highest_round_ = 0;
   std::set<std::string> gone_;

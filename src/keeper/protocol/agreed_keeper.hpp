@@ -7,6 +7,7 @@
 //   witness        promises and accepts, and answers only once that is on its disk
 //   campaign       finds the newest record and makes this node the steward
 //   steward        writes the next record to a quorum; peers says who should witness
+//   directory      lists all nodes, so that the steward can call those that have lost their way
 //   membership     decides who runs etcd, and when it is founded anew
 //   member_runner  runs this node's etcd member, if the record says so
 //   audience       passes the generation and etcd's endpoints on to followers

@@ -13,9 +13,10 @@ View view_of_record(const Record& record, const Address& steward, const std::str
     return view;
   }
   view.set_generation(record.generation());
+  view.set_lineage(record.lineage());
   view.set_store_id(record.store_id());
   for (const Member& member : record.members()) {
-    if (member.serving() || !member.joins()) view.add_endpoints(member.urls().client());
+    if (is_voter(member)) view.add_endpoints(member.urls().client());
   }
   return view;
 }
@@ -34,7 +35,7 @@ void Audience::publish(View view, const StoredAnchor& carried) {
 void Audience::asked(const Address& from, const Ask& ask, const StoredAnchor& carried) {
   followers_[from] = {ask.generation(), context_.loop.now()};
   std::erase(latest_, from);
-  latest_.push_back(from);
+  if (!ask.leaving()) latest_.push_back(from);
   if (latest_.size() > max_witnesses) latest_.erase(latest_.begin());
   tell(from, ask.generation(), carried);
 }

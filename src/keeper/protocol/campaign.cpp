@@ -10,9 +10,6 @@ namespace {
 
 constexpr Duration ballot_patience = 10s;
 
-/// Keepers that are all empty may be a new cluster, or replacements that a surviving witness will call.
-constexpr Duration first_founding_delay = 1500ms;
-
 /// The declared witnesses may have known later rounds and generations than any survivor does.
 constexpr uint64_t overruling_leap = 1000;
 
@@ -29,11 +26,7 @@ bool strike(Seats& seats, const std::set<std::string>& gone) {
 }  // namespace
 
 Campaign::Campaign(Context& context, Witness& witness, std::set<std::string> gone, uint64_t highest_round)
-    : context_(context),
-      witness_(witness),
-      gone_(std::move(gone)),
-      stood_at_(context.loop.now()),
-      highest_round_(highest_round) {
+    : context_(context), witness_(witness), gone_(std::move(gone)), highest_round_(highest_round) {
   adopt(witness.record());
   begin_round(std::nullopt);
 }
@@ -69,6 +62,9 @@ void Campaign::ask(const Address& address) {
   context_.send(address, &Envelope::mutable_canvass, std::move(canvass));
 }
 
+/// A cluster that was founded has had a generation, so a record without one is not its newest.
+bool Campaign::lacks_the_record() const { return context_.founded != 0 && newest_.generation() == 0; }
+
 Answers Campaign::answers() const {
   Answers answers;
   for (const auto& [address, voter] : voters_) {
@@ -97,7 +93,7 @@ std::optional<Record> Campaign::count(const Address& from, const Vote& vote) {
   }
   voters_[from] = {{vote.incarnation(), vote.blank()}, context_.loop.now()};
   if (!is_quorum(newest_, answers())) return std::nullopt;
-  if (!newest_.has_version() && context_.since(stood_at_) < first_founding_delay) return std::nullopt;
+  if (lacks_the_record()) return std::nullopt;
 
   if (!ballot_) {
     Ballot ballot;
@@ -111,6 +107,7 @@ std::optional<Record> Campaign::count(const Address& from, const Vote& vote) {
   Record won = newest_;
   *won.mutable_version()->mutable_ballot() = *ballot_;
   won.mutable_version()->set_serial(1);
+  if (!newest_.has_version()) won.set_lineage(context_.draw());
   if (overruled_) {
     won.set_generation(won.generation() + overruling_leap);
     won.clear_store_id();
@@ -130,6 +127,12 @@ std::string Campaign::obstacle() const {
     } else if (found->second.blank) {
       blank.push_back(address);
     }
+  }
+  if (lacks_the_record()) {
+    return fmt::format(
+        "the cluster has been used, but the nodes that answer have no record of it{}. Start the other "
+        "machines. If every disk is lost, make a new cluster with `halo cluster init`",
+        silent.empty() ? "" : fmt::format(", and there is no answer from {}", fmt::join(silent, ", ")));
   }
   if (newest_.witnesses().empty())
     return "every node that held the newest saved step's record is declared gone";

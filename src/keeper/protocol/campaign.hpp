@@ -39,12 +39,12 @@ class Campaign {
 
   void begin_round(std::optional<Ballot> ballot);
   void adopt(Record record);
+  bool lacks_the_record() const;
   Answers answers() const;
 
   Context& context_;
   Witness& witness_;
   const std::set<std::string> gone_;
-  const Duration stood_at_;
   Record newest_;
   bool overruled_ = false;  ///< the operator has struck witnesses from `newest_`
   uint64_t highest_round_;

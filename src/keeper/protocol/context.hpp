@@ -44,6 +44,10 @@ class Context {
   void send(const Address& to, Body* (Envelope::*slot)(), Body body) {
     Envelope envelope;
     *(envelope.*slot)() = std::move(body);
+    send(to, std::move(envelope));
+  }
+  void send(const Address& to, Envelope envelope) {
+    envelope.set_founded(founded);
     network.send(to, Lane::keeper, bytes_of(envelope.SerializeAsString()));
   }
 
@@ -60,7 +64,9 @@ class Context {
   std::mt19937_64 random_;
 
  public:
-  const Seat seat;
+  Seat seat;
+  uint64_t founded = 0;  ///< as in Saved; only the Witness sets it
+  bool leaving = false;
 };
 
 }  // namespace halo::keeping

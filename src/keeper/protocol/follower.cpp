@@ -14,6 +14,7 @@ constexpr Duration quiet_trouble = 5s;  // Shorter trouble is not worth the oper
 constexpr Duration obstacle_lasts = 2 * max_witnesses * answer_patience;  // one turn of the contacts
 constexpr Duration secure_interval = 500ms;
 constexpr int secure_attempts = 20;
+constexpr size_t most_referrals = 4 * max_witnesses;
 
 }  // namespace
 
@@ -32,8 +33,10 @@ Follower::Follower(Context& context, Keeper::Listener listener)
 
 std::vector<Address> Follower::contacts() const {
   std::vector<Address> contacts(hints_.witnesses().begin(), hints_.witnesses().end());
-  for (const auto& keeper : context_.file.keepers) {
-    if (std::ranges::count(contacts, keeper.address) == 0) contacts.push_back(keeper.address);
+  for (const std::vector<Address>& others : {referrals_, context_.file.contacts()}) {
+    for (const Address& other : others) {
+      if (std::ranges::count(contacts, other) == 0) contacts.push_back(other);
+    }
   }
   return contacts;
 }
@@ -55,6 +58,7 @@ void Follower::ask() {
   ask_at_ = context_.loop.now() + answer_patience;
   Ask ask;
   ask.set_generation(generation_);
+  ask.set_leaving(context_.leaving);
   context_.send(contact_, &Envelope::mutable_ask, std::move(ask));
 }
 
@@ -75,8 +79,35 @@ void Follower::heard(const Address& from, const View& view) {
     unanswered_ = !led;  // A witness without a steward may be the one that is cut off.
     if (led) ask_at_ = context_.loop.now() + ask_interval;
   }
-  if (led) steward_ = view.steward();
-  if (view.generation() != 0 && view.generation() >= generation_) use_store(view);
+  if (led) {
+    steward_ = view.steward();
+    referrals_.clear();
+    known_.witnesses.assign(view.witnesses().begin(), view.witnesses().end());
+    tell_listener();
+  }
+  for (const Address& referral : view.referrals()) {
+    if (std::ranges::count(contacts(), referral) > 0) continue;
+    if (referrals_.size() == most_referrals) referrals_.erase(referrals_.begin());
+    referrals_.push_back(referral);
+  }
+  if (view.generation() == 0) return;
+  if (view.lineage() != lineage_) generation_ = 0;
+  if (view.generation() >= generation_) use_store(view);
+}
+
+void Follower::note_founding() {
+  if (lineage_ != context_.founded) {
+    generation_ = 0;
+    known_.witnesses.clear();
+  }
+  tell_listener();
+}
+
+void Follower::tell_listener() {
+  known_.founded = context_.founded;
+  if (known_ == told_) return;
+  told_ = known_;
+  if (listener_.learned) listener_.learned(known_);
 }
 
 void Follower::note_witnesses(const View& view) {
@@ -93,6 +124,7 @@ void Follower::use_store(const View& view) {
   if (view.generation() == generation_) {
     return client_->set_endpoints({view.endpoints().begin(), view.endpoints().end()});
   }
+  lineage_ = view.lineage();
   generation_ = view.generation();
   const std::unique_ptr<Etcd::Client> earlier = std::exchange(client_, context_.etcd.connect(view));
   listener_.ready(generation_, client_->store(), from_stored(view.carried()));
@@ -110,12 +142,27 @@ void Follower::report() {
 }
 
 void Follower::secure(Anchor anchor, std::function<void(bool)> done) {
+  Secure body;
+  body.set_lineage(lineage_);
+  *body.mutable_anchor() = to_stored(std::move(anchor));
+  request(std::move(body), std::move(done));
+}
+
+void Follower::seek_release(Loop::Task released) {
+  Secure body;
+  body.set_lineage(lineage_);
+  body.set_leaver(context_.seat.incarnation());
+  request(std::move(body), [this, released = std::move(released)](bool granted) {
+    if (granted) return released();
+    context_.loop.after(tick_interval, lifetime_.guard([this, released] { seek_release(released); }));
+  });
+}
+
+void Follower::request(Secure request, std::function<void(bool)> done) {
   const uint64_t id = context_.draw();
-  Pending& pending = pending_[id];
-  pending.request.set_id(id);
-  pending.request.set_origin(context_.address());
-  *pending.request.mutable_anchor() = to_stored(std::move(anchor));
-  pending.done = std::move(done);
+  request.set_id(id);
+  request.set_origin(context_.address());
+  pending_[id] = {std::move(request), std::move(done)};
   send_anchor(id);
 }
 
@@ -133,6 +180,7 @@ void Follower::send_anchor(uint64_t id) {
 }
 
 void Follower::heard(const Secured& reply) {
+  tell_listener();
   if (const auto pending = pending_.extract(reply.id())) pending.mapped().done(reply.secured());
 }
 

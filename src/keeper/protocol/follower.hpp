@@ -22,10 +22,17 @@ class Follower {
   void broken(const Address& address);
 
   void secure(Anchor anchor, std::function<void(bool)> done);
+  /// Asks the steward until it has released this node.
+  void seek_release(Loop::Task released);
   void heard(const Secured& reply);
 
+  /// Forgets the generation if it is of another lineage, and tells the listener.
+  void note_founding();
+
   uint64_t generation() const { return generation_; }
-  /// The witnesses last heard of, then the cluster file's keepers.
+  uint64_t lineage() const { return lineage_; }
+  const auto& witnesses() const { return hints_.witnesses(); }
+  /// The witnesses last heard of, then those that other nodes and the cluster's files name.
   std::vector<Address> contacts() const;
 
  private:
@@ -40,12 +47,18 @@ class Follower {
   void note_witnesses(const View& view);
   void use_store(const View& view);
   void report();
+  void tell_listener();
+  void request(Secure request, std::function<void(bool)> done);
   void send_anchor(uint64_t id);
 
   Context& context_;
   Keeper::Listener listener_;
   View hints_;  ///< the witnesses only; kept on disk, in case the cluster file's keepers are gone
   Address steward_;
+  std::vector<Address> referrals_;
+  KnownCluster known_;
+  KnownCluster told_;
+  uint64_t lineage_ = 0;
   uint64_t generation_ = 0;
   std::unique_ptr<Etcd::Client> client_;
 

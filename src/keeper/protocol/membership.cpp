@@ -25,8 +25,9 @@ std::string initial_cluster(const auto& members) {
   return text;
 }
 
-bool has_peer_url(const Record& record, const std::string& url) {
-  return std::ranges::any_of(record.members(), [&](const Member& m) { return m.urls().peer() == url; });
+bool wants_peer_url(const Record& record, const std::string& url) {
+  return std::ranges::any_of(record.members(),
+                             [&](const Member& m) { return m.urls().peer() == url && !m.retiring(); });
 }
 
 }  // namespace
@@ -52,8 +53,7 @@ bool Membership::plan(Record& record) {
   }
   majority_lost_at_.reset();
   if (tidy(record)) return true;
-  if (!requesting_ && context_.loop.now() >= next_request_at_) reconfigure(record);
-  return false;
+  return !requesting_ && context_.loop.now() >= next_request_at_ && reconfigure(record);
 }
 
 const Health* Membership::health_of(const Member& member) const {
@@ -96,7 +96,7 @@ bool Membership::has_majority(const Record& record, Learner learner) const {
   int voters = 0;
   int running = 0;
   for (const Member& member : record.members()) {
-    if (learner == Learner::ignored && !is_known_voter(member)) continue;
+    if (member.retiring() || (learner == Learner::ignored && !is_known_voter(member))) continue;
     ++voters;
     if (may_run(member)) ++running;
   }
@@ -107,7 +107,7 @@ std::vector<Member> Membership::volunteers(const Record& record) {
   std::vector<Member> members;
   for (const Seat& seat : peers_.fit(record.version().ballot())) {
     const MemberStatus& status = peers_.status(seat.address()).member();
-    if (!status.has_offer()) continue;
+    if (!status.has_offer() || peers_.leaving(seat.address())) continue;
     Member& member = members.emplace_back();
     *member.mutable_seat() = seat;
     *member.mutable_urls() = status.offer();
@@ -141,10 +141,23 @@ bool Membership::found(Record& record) {
   return true;
 }
 
+/// Whether etcd may still count `member`, by what the other members say.
+bool Membership::is_listed(const Record& record, const Member& member) const {
+  return std::ranges::any_of(record.members(), [&](const Member& other) {
+    const Health* health = health_of(other);
+    return is_voter(other) && (health == nullptr || std::ranges::count(health->listed(), member.urls().peer(),
+                                                                       &Listed::peer_url) > 0);
+  });
+}
+
 bool Membership::tidy(Record& record) {
   bool changed = added_.has_value();
   google::protobuf::RepeatedPtrField<Member> kept;
   for (Member member : record.members()) {
+    if (member.retiring() && !is_listed(record, member)) {
+      changed = true;
+      continue;
+    }
     const Duration allowed = may_run(member) ? 2 * patience() : silence_allowed(record);
     if (ended(member) || context_.since(healthy_at_.at(member.ticket())) > allowed) {
       spdlog::info("the etcd member on {} is lost", member.seat().address());
@@ -165,28 +178,36 @@ bool Membership::tidy(Record& record) {
   return changed;
 }
 
-void Membership::reconfigure(const Record& record) {
+bool Membership::reconfigure(Record& record) {
   // Every member must list exactly the recorded ones before one is added. Otherwise a newcomer might
   // ask one that lags, find its own URL there, and take over the identity of the member that ended.
   bool settled = true;
   for (const Member& member : record.members()) {
     const Health* health = health_of(member);
-    settled &= health != nullptr && health->listed_size() == record.members_size();
-    if (health == nullptr) continue;
+    settled &= health != nullptr && health->listed_size() == record.members_size() && !member.retiring();
+    if (health == nullptr || member.retiring()) continue;
     for (const Listed& listed : health->listed()) {
-      const std::string& endpoint = member.urls().client();
-      if (!has_peer_url(record, listed.peer_url()))
-        return request(endpoint, {Etcd::Change::Kind::remove, record.store_id(), listed});
-      if (listed.learner())
-        return request(endpoint, {Etcd::Change::Kind::promote, record.store_id(), listed});
+      const bool is_wanted = wants_peer_url(record, listed.peer_url());
+      if (is_wanted && !listed.learner()) continue;
+      const auto kind = is_wanted ? Etcd::Change::Kind::promote : Etcd::Change::Kind::remove;
+      request(member.urls().client(), {kind, record.store_id(), listed});
+      return false;
     }
   }
-  if (settled && std::cmp_less(record.members_size(), context_.file.etcd_members)) {
-    add_learner(record, record.members(0).urls().client());
-  }
+  if (!settled) return false;
+  const auto leaves = [&](const Member& member) { return peers_.leaving(member.seat().address()); };
+  const auto staying = std::ranges::count_if(record.members(), std::not_fn(leaves));
+  if (std::cmp_less(staying, context_.file.etcd_members) &&
+      add_learner(record, record.members(0).urls().client()))
+    return false;
+  const auto leaver = std::ranges::find_if(*record.mutable_members(), leaves);
+  if (leaver == record.mutable_members()->end() || staying == 0) return false;
+  spdlog::info("the etcd member on {} retires", leaver->seat().address());
+  leaver->set_retiring(true);
+  return true;
 }
 
-void Membership::add_learner(const Record& record, const std::string& endpoint) {
+bool Membership::add_learner(const Record& record, const std::string& endpoint) {
   for (Member& learner : volunteers(record)) {
     const auto same_node = [&](const Member& m) { return m.seat().address() == learner.seat().address(); };
     if (std::ranges::any_of(record.members(), same_node)) continue;
@@ -197,8 +218,10 @@ void Membership::add_learner(const Record& record, const std::string& endpoint) 
     Listed listed;
     listed.set_peer_url(learner.urls().peer());
     spdlog::info("adding an etcd member on {} as a learner", learner.seat().address());
-    return request(endpoint, {Etcd::Change::Kind::add_learner, record.store_id(), listed}, learner);
+    request(endpoint, {Etcd::Change::Kind::add_learner, record.store_id(), listed}, learner);
+    return true;
   }
+  return false;
 }
 
 void Membership::request(const std::string& endpoint, const Etcd::Change& change,

@@ -2,6 +2,8 @@
 //
 // A member that has ended, for whatever reason, is removed. Another joins as a learner and is promoted
 // once it has caught up. When etcd has no quorum to do that with, the next generation is founded.
+// The member of a node that is leaving gets its successor first, and is stopped only once etcd has removed
+// it.
 #pragma once
 
 #include <map>
@@ -39,8 +41,9 @@ class Membership {
 
   bool found(Record& record);
   bool tidy(Record& record);
-  void reconfigure(const Record& record);
-  void add_learner(const Record& record, const std::string& endpoint);
+  bool is_listed(const Record& record, const Member& member) const;
+  bool reconfigure(Record& record);
+  bool add_learner(const Record& record, const std::string& endpoint);
   void request(const std::string& endpoint, const Etcd::Change& change, std::optional<Member> learner = {});
 
   Context& context_;

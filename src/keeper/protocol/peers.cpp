@@ -34,11 +34,16 @@ void Peers::update(const Record& record) {
 void Peers::heard(const Address& from, const Status& status) {
   if (!peers_.contains(from)) return;
   peers_[from] = {status, context_.loop.now()};
+  const auto usable = [&](const auto& peer) { return !down(peer.first) && !leaving(peer.first); };
   for (const Address& follower : status.followers()) {
-    const auto beside = [&](const auto& peer) { return share_machine(peer.first, follower); };
-    const auto live = std::ranges::count_if(peers_, [&](const auto& peer) { return !down(peer.first); });
-    if (live < max_live_peers && std::ranges::none_of(peers_, beside)) add(follower);
+    const auto beside = [&](const auto& peer) { return share_machine(peer.first, follower) && usable(peer); };
+    const auto count = std::ranges::count_if(peers_, usable);
+    if (count < 2 || (count < max_live_peers && std::ranges::none_of(peers_, beside))) add(follower);
   }
+}
+
+bool Peers::leaving(const Address& address) const {
+  return status(address).leaving() || leavers_.contains(status(address).incarnation());
 }
 
 void Peers::broken(const Address& address) {
@@ -118,10 +123,23 @@ Seats next_witnesses(const Record& record, const Peers& peers) {
       *next.Add() = seat;
     }
   }
+  const auto leaves = [&](const Seat& seat) { return peers.leaving(seat.address()); };
+  Seats staying;
+  for (const Seat& seat : next) {
+    if (!leaves(seat)) *staying.Add() = seat;
+  }
+  const bool has_leavers = staying.size() < next.size();
   for (const Seat& seat : fit) {
     const auto beside = [&](const Seat& other) { return share_machine(seat.address(), other.address()); };
-    if (std::cmp_less(next.size(), max_witnesses) && std::ranges::none_of(next, beside)) *next.Add() = seat;
+    if (leaves(seat) || std::cmp_greater_equal(staying.size(), max_witnesses)) continue;
+    // The coordinator drains no node whose machine is needed. Its nodes may share an address all the same.
+    const bool is_needed = has_leavers && staying.size() < 2 && std::ranges::count(staying, seat) == 0;
+    if (is_needed || std::ranges::none_of(staying, beside)) *staying.Add() = seat;
   }
+  // A leaver can wait, so it stays while those who would remain are too few, or one of them is in doubt.
+  const auto is_fit = [&](const Seat& seat) { return std::ranges::count(fit, seat) > 0; };
+  if (!has_leavers || (staying.size() >= 2 && std::ranges::all_of(staying, is_fit)))
+    next = std::move(staying);
   return next.size() < std::min(2, record.witnesses_size()) ? record.witnesses() : next;
 }
 

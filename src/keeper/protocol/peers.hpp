@@ -16,10 +16,14 @@ class Peers {
   void update(const Record& record);
   void heard(const Address& from, const Status& status);
   void broken(const Address& address);
+  /// This life of some node, which need not be a peer yet, is leaving.
+  void note_leaver(uint64_t incarnation) { leavers_.insert(incarnation); }
 
   std::vector<Address> addresses() const;
   /// The last thing it said; empty if it has not answered yet.
   const Status& status(const Address& address) const;
+  /// Being drained, so it is given no new duty, and relieved of those that it has.
+  bool leaving(const Address& address) const;
   /// Silent for so long that it should be replaced.
   bool down(const Address& address) const;
   /// Down, on a machine that refuses each tick's connection at once instead of being silent.
@@ -43,10 +47,11 @@ class Peers {
 
   Context& context_;
   std::map<Address, Peer> peers_;
+  std::set<uint64_t> leavers_;
 };
 
-/// Who should witness next. The restarted are seated anew, the lost are dropped as long as two
-/// remain, and others are added up to the limit, each on a machine of its own.
+/// Who should witness next. The restarted are seated anew, the lost and the leaving are dropped as long
+/// as two remain, and others are added up to the limit, each on a machine of its own.
 Seats next_witnesses(const Record& record, const Peers& peers);
 
 }  // namespace halo::keeping

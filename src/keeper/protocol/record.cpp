@@ -49,6 +49,8 @@ std::set<Address> witnesses_of(const Record& record) {
   return addresses;
 }
 
+bool is_voter(const Member& member) { return (member.serving() || !member.joins()) && !member.retiring(); }
+
 size_t disk_quorum(size_t witnesses) {
   const size_t majority = witnesses / 2 + 1;
   return std::min(witnesses, witnesses - majority + 2);

@@ -28,6 +28,9 @@ Anchor from_stored(const StoredAnchor& stored);
 /// The witnesses' addresses, those of the outgoing ones included.
 std::set<Address> witnesses_of(const Record& record);
 
+/// Whether the etcd member counts towards etcd's quorum, and will go on doing so.
+bool is_voter(const Member& member);
+
 /// Who has answered, and from which of its lives.
 struct Answer {
   uint64_t incarnation = 0;

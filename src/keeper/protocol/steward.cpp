@@ -18,16 +18,43 @@ Steward::Steward(Context& context, Record won)
 void Steward::tick() {
   peers_.update(record_);
   for (const Address& address : peers_.addresses()) write(address);
+  call_on_an_absent_node();
   advance();
 }
 
+/// There is no need while a keeper is up, since every node knows those.
+void Steward::call_on_an_absent_node() {
+  const auto is_up = [&](const ClusterFile::Keeper& keeper) { return !peers_.down(keeper.address); };
+  if (std::ranges::any_of(context_.file.keepers, is_up)) return;
+  const std::optional<Address> absent = directory_.next_absent(record_);
+  if (!absent || context_.congested(*absent)) return;
+  View view;
+  for (const Address& witness : witnesses_of(record_)) view.add_referrals(witness);
+  context_.send(*absent, &Envelope::mutable_view, std::move(view));
+}
+
 bool Steward::deposed() const { return outvoted_by_ != 0 || !is_quorum(record_, peers_.in_touch(record_)); }
+
+bool Steward::needs(const Address& address) const {
+  const auto runs_there = [&](const Member& member) { return member.seat().address() == address; };
+  return witnesses_of(record_).contains(address) || std::ranges::any_of(record_.members(), runs_there);
+}
+
+bool Steward::relieved() const { return context_.leaving && agreed_ && !needs(context_.address()); }
+
+void Steward::abdicate() {
+  Write write;
+  *write.mutable_ballot() = record_.version().ballot();
+  write.set_last(true);
+  for (const Address& address : peers_.addresses()) context_.send(address, &Envelope::mutable_write, write);
+}
 
 void Steward::heard(const Address& from, const Status& status) {
   if (status.promised() > record_.version().ballot()) {
     outvoted_by_ = std::max(outvoted_by_, status.promised().round());
   }
   peers_.heard(from, status);
+  directory_.heard(from, status);
   advance();
 }
 
@@ -48,6 +75,7 @@ void Steward::advance() {
   changed |= plan_witnesses();
   changed |= membership_.plan(record_);
   changed |= record_.version().serial() == 1;  // Followers are told nothing of a first record.
+  changed |= directory_.plan(record_, changed);
   if (changed) record_.mutable_version()->set_serial(record_.version().serial() + 1);
   // An older anchor needs no disk, but a fresh quorum all the same, to show that it is not fenced.
   if (!changed && writing_.empty()) return;
@@ -60,7 +88,12 @@ bool Steward::take_requests() {
   bool changed = false;
   for (Request& request : std::exchange(queued_, {})) {
     const StoredAnchor& anchor = request.body.anchor();
-    if (anchor.generation() != record_.generation()) {
+    bool granted = anchor.generation() == record_.generation();
+    if (request.body.leaver() != 0) {
+      peers_.note_leaver(request.body.leaver());
+      granted = !needs(request.body.origin()) && request.body.origin() != context_.address();
+    }
+    if (!granted || request.body.lineage() != record_.lineage()) {
       answer(request, false);
       continue;
     }

@@ -3,11 +3,13 @@
 // Anchors, generations and the list of witnesses all change through this one sequence of records. So
 // an anchor that was secured is in every later record, and none is secured after its generation ended.
 // The witnesses change in two writes, of which the first needs a quorum of both the old and the new.
+// A node that is leaving is released by a fresh quorum for a record that does not name it.
 #pragma once
 
 #include <utility>
 #include <vector>
 
+#include "keeper/protocol/directory.hpp"
 #include "keeper/protocol/membership.hpp"
 #include "keeper/protocol/peers.hpp"
 
@@ -25,6 +27,11 @@ class Steward {
 
   /// True once a higher ballot has been promised, or no quorum answers. It should then be destroyed.
   bool deposed() const;
+  /// True once this node is leaving, and nothing but the steward's role is left to it.
+  bool relieved() const;
+  /// Tells the witnesses to choose another at once. It should then be destroyed.
+  void abdicate();
+  uint64_t lineage() const { return record_.lineage(); }
   /// The round of that higher ballot, or zero.
   uint64_t outvoted_by() const { return outvoted_by_; }
 
@@ -35,8 +42,10 @@ class Steward {
   };
 
   void advance();
+  bool needs(const Address& address) const;
   bool take_requests();
   bool plan_witnesses();
+  void call_on_an_absent_node();
   void write(const Address& to);
   void answer(const Request& request, bool secured);
 
@@ -47,6 +56,7 @@ class Steward {
   uint64_t outvoted_by_ = 0;
   Peers peers_;
   Membership membership_;
+  Directory directory_{context_};
   std::vector<Request> queued_;
   std::vector<Request> writing_;
 };

@@ -8,10 +8,22 @@ namespace halo::keeping {
 
 Witness::Witness(Context& context) : context_(context) {
   saved_.set_cluster(context.file.identity);
-  for (const auto& keeper : context.file.keepers) {
+  clear_record();
+  probe_disk_later();
+}
+
+void Witness::clear_record() {
+  saved_.clear_record();
+  for (const auto& keeper : context_.file.keepers) {
     *saved_.mutable_record()->add_witnesses() = make_seat(keeper.address, 0);
   }
-  probe_disk_later();
+}
+
+Bytes Witness::encoded() const {
+  if (!blank()) return encode_saved(saved_);
+  Saved without_record = saved_;
+  without_record.clear_record();
+  return encode_saved(without_record);
 }
 
 void Witness::load(std::function<void(const std::string&)> done) {
@@ -24,6 +36,10 @@ void Witness::load(std::function<void(const std::string&)> done) {
       }
       if (!found.record().has_version()) *found.mutable_record() = record();
       saved_ = std::move(found);
+      // A local run's folders, and those of version 0.1, have a record that no campaign began.
+      if (!blank() && record().lineage() == 0) saved_.mutable_record()->set_lineage(1);
+      if (!record().anchor().value().empty()) saved_.set_founded(record().lineage());
+      context_.founded = saved_.founded();
       dirty_ = true;  // What a killed process left behind may be readable without being durable.
     } catch (const Corrupt& damage) {
       spdlog::warn("{}; this node will catch up as if its disk were empty", damage.what());
@@ -45,6 +61,17 @@ bool Witness::accept(const Record& offered) {
   if (offered.version() <= record().version() || !promise(offered.version().ballot())) return false;
   *saved_.mutable_record() = offered;
   dirty_ = true;
+  if (context_.founded == 0 && !offered.anchor().value().empty()) commit_to(offered.lineage());
+  return true;
+}
+
+bool Witness::commit_to(uint64_t lineage) {
+  context_.founded = lineage;
+  saved_.set_founded(lineage);
+  dirty_ = true;
+  if (blank() || record().lineage() == lineage) return false;
+  clear_record();
+  context_.seat.set_incarnation(context_.draw());
   return true;
 }
 
@@ -72,7 +99,7 @@ void Witness::write() {
     if (dirty_) return write();
     for (const Loop::Task& task : std::exchange(waiting_, {})) task();
   };
-  context_.disk.replace(saved_path, encode_saved(saved_), lifetime_.guard(std::move(written)));
+  context_.disk.replace(saved_path, encoded(), lifetime_.guard(std::move(written)));
 }
 
 /// A disk that hangs while the record is at rest must be found out before another witness is lost.
@@ -82,7 +109,7 @@ void Witness::probe_disk_later() {
   context_.loop.after(probe_period, lifetime_.guard([this] {
     if (blank() || dirty_ || writing_) return probe_disk_later();
     hang_watch_.began();
-    context_.disk.replace(saved_path, encode_saved(saved_), lifetime_.guard([this](std::error_code) {
+    context_.disk.replace(saved_path, encoded(), lifetime_.guard([this](std::error_code) {
       hang_watch_.ended();
       probe_disk_later();
     }));

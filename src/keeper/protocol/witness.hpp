@@ -28,10 +28,16 @@ class Witness {
   /// True if `record` is newer than the one held, and no higher ballot has been promised.
   bool accept(const Record& record);
 
+  /// The cluster was founded in `lineage`, of which this node did not know. A record of another lineage holds
+  /// nothing that was confirmed, and is dropped. The node then has a new incarnation, and this returns true.
+  bool commit_to(uint64_t lineage);
+
   /// Calls `done` once all that has been promised and accepted is durable; never if the disk fails.
   void sync(Loop::Task done);
 
  private:
+  void clear_record();
+  Bytes encoded() const;
   void write();
   void probe_disk_later();
 

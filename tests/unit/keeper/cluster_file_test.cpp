@@ -29,6 +29,21 @@ TEST(ClusterFile, ReadsWhatInitWrote) {
   EXPECT_EQ(file.keepers[2].etcd.peer, 101);
 }
 
+TEST(ClusterFile, AFoundingIsNeverForgottenOrReplaced) {
+  const ScratchFolder scratch;
+  const ClusterFile file = init_cluster({.nodes = {"a:1", "b:1"}}, scratch / "cluster.toml");
+  const KnownCluster founded{~uint64_t{0}, {"c:1", "b:1"}};
+  for (const KnownCluster& news : {{0, {"x:1"}}, founded, {founded.founded, {}}, {0, {"y:1"}}, {7, {"z:1"}}})
+    EXPECT_EQ(update_known_cluster(file.keys, file.identity, news), "");
+  EXPECT_EQ(read_cluster_file(scratch / "cluster.toml").known, founded);
+  EXPECT_THAT(read_cluster_file(scratch / "cluster.toml").contacts(),
+              testing::ElementsAre("c:1", "b:1", "a:1"));
+
+  EXPECT_EQ(read_known_cluster(file.keys, "another"), KnownCluster());
+  std::ofstream(file.keys / "known.toml") << "identity = ";
+  EXPECT_EQ(read_cluster_file(scratch / "cluster.toml").known, KnownCluster());
+}
+
 TEST(ClusterFile, TwoNodesRunOneMember) {
   const ScratchFolder scratch;
   EXPECT_EQ(init_cluster({.nodes = {"a:1", "b:1"}}, scratch / "cluster.toml").etcd_members, 1U);

@@ -95,11 +95,13 @@ CopyCount Custodian::room() const {
 
 bool Custodian::can_spare(const std::string& node) {
   const uint32_t nodes = room().copies;
+  // A node whose disk hangs says that it has no room and no copy, and may have any.
+  const bool may_hold_any = roster_.find(node)->status().free_disk_bytes() == 0;
   for (const RunRecord& run : registry_.record().runs()) {
     RunFiles files = files_of(run);
     for (const Piece* piece : files.pieces()) {
       const bool enough = count(*piece).meets(redundancy_of(run.definition(), nodes));
-      if (!enough && std::ranges::count(piece->holders, node) > 0) return false;
+      if (!enough && (may_hold_any || std::ranges::count(piece->holders, node) > 0)) return false;
     }
   }
   return true;

@@ -1,0 +1,35 @@
+// What a node or a client has learned of its cluster since `halo cluster init`.
+//
+// It is kept beside the keys, in known.toml, and not in a data folder. So it outlives a wiped disk, and goes
+// along when the files are copied to a new machine. The file is a help and never needed: see
+// journal/founding.md for what holds without it.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "platform/network.hpp"
+
+namespace halo {
+
+struct KnownCluster {
+  /// The lineage in which the cluster was founded, by its first submission. Zero if none is known.
+  uint64_t founded = 0;
+  /// The witnesses last heard of, through which the cluster is found once its keepers are gone.
+  std::vector<Address> witnesses;
+
+  /// Takes in `news`, unless that is of another cluster or from before the founding.
+  void update(const KnownCluster& news);
+  bool operator==(const KnownCluster&) const = default;
+};
+
+/// Knows nothing if the file is missing, damaged or of another cluster.
+KnownCluster read_known_cluster(const std::filesystem::path& keys, const std::string& identity);
+
+/// Adds `news` to the file, durably. Any number of processes may do so at once. Returns why not, or "".
+std::string update_known_cluster(const std::filesystem::path& keys, const std::string& identity,
+                                 const KnownCluster& news);
+
+}  // namespace halo

@@ -1,0 +1,191 @@
+#include "operator.hpp"
+
+#include "keeper/recovery.hpp"
+#include "rescue.hpp"
+
+namespace halo::simulation {
+
+Operator::Operator(const Scenario& scenario, Cluster& cluster, Users& users, Findings& findings)
+    : scenario_(scenario),
+      cluster_(cluster),
+      users_(users),
+      findings_(findings),
+      random_(cluster.world.random()) {}
+
+void Operator::soon(Duration longest, Loop::Task task) {
+  ++tasks_;
+  cluster_.world.after(random_.within({0s, longest}), [this, task = std::move(task)] {
+    task();
+    --tasks_;
+  });
+}
+
+void Operator::begin() {
+  begun_ = true;
+  if (!users_.has_run()) return soon(1s, [this] { begin(); });
+  client_ = &make_client(cluster_, cluster_.world.add_client("administrator").process());
+  soon(5s, [this] {
+    if (scenario_.operation == Operation::drain) drain_several();
+    if (scenario_.operation == Operation::replace_all) replace_next();
+    if (scenario_.operation == Operation::wipe_keepers) wipe_keepers();
+  });
+}
+
+/// The first machines are the witnesses, so those are drained most often.
+void Operator::drain_several() {
+  const size_t spare = cluster_.machines.size() - std::max(scenario_.definition.copies(), 2U);
+  std::vector<Machine*> candidates = cluster_.machines;
+  for (size_t left = random_.chance(0.5) ? spare : 1 + random_.below(spare); left > 0; --left) {
+    Machine& machine = *(random_.chance(0.6) ? candidates.front() : random_.pick(candidates));
+    std::erase(candidates, &machine);
+    drain(machine, [this, &machine] {
+      if (random_.chance(0.6)) return;
+      findings_.count("operator: a wiped machine returns");
+      soon(20s, [this, &machine] { put_into_service(machine); });
+    });
+  }
+}
+
+void Operator::replace_next() {
+  if (replaced_ == cluster_.spare_machines.size())
+    return findings_.count("operator: every machine is replaced");
+  Machine& newcomer = *cluster_.spare_machines[replaced_++];
+  put_into_service(newcomer);
+  await_arrivals([this] { drain(*cluster_.machines.front(), [this] { replace_next(); }); });
+}
+
+/// A node that has never been in touch cannot find a cluster whose first machines are all gone.
+void Operator::await_arrivals(Loop::Task then) {
+  ++tasks_;
+  client_->status([this, then = std::move(then)](const Answer<ClusterStatus>& answer) {
+    for (const NodeStatus& node : answer.value.nodes()) arrived_.insert(node.address());
+    const bool all =
+        std::ranges::all_of(cluster_.addresses(), [&](const Address& one) { return arrived_.contains(one); });
+    soon(1s, [=, this] { all ? then() : await_arrivals(then); });
+    --tasks_;
+  });
+}
+
+/// A drain holds until its node restarts, so it is then repeated.
+void Operator::drain(Machine& machine, Loop::Task then) {
+  ++tasks_;
+  client_->drain(machine.address(), [this, &machine, life = &machine.process(),
+                                     then = std::move(then)](const Answer<ClusterStatus>& answer) {
+    soon(answer.refusal ? 2s : 0s, [=, this, &machine] {
+      if (answer.refusal || life != &machine.process()) return drain(machine, then);
+      findings_.count("operator: a drained machine is wiped");
+      take_out_of_service(machine);
+      then();
+    });
+    --tasks_;
+  });
+}
+
+void Operator::take_out_of_service(Machine& machine) {
+  spdlog::debug("OPERATOR: {} is shut down and wiped", machine.address());
+  std::erase(cluster_.machines, &machine);
+  if (random_.chance(0.5)) machine.crash();
+  machine.cut_power();
+  machine.drive().restore({});
+}
+
+void Operator::put_into_service(Machine& machine) {
+  spdlog::debug("OPERATOR: {} is set up", machine.address());
+  cluster_.machines.push_back(&machine);
+  cluster_.nodes_know[&machine] = cluster_.clients_know;
+  machine.start();
+}
+
+/// It waits for a moment at which nothing is lost by it, and gives up if none comes.
+void Operator::wipe_keepers() {
+  const std::vector<Machine*> keepers(cluster_.machines.begin(), cluster_.machines.begin() + 3);
+  if (!others_hold_the_newest_record(keepers) || !wipe_if_data_remains(keepers)) {
+    if (++refusals_ < 30) soon(2s, [this] { wipe_keepers(); });
+    return;
+  }
+  spdlog::debug("OPERATOR: every keeper is wiped");
+  findings_.count("operator: every keeper is wiped");
+  if (scenario_.files != Files::shared && random_.chance(0.5)) {
+    for (Machine* keeper : keepers) cluster_.nodes_know[keeper] = {};
+  }
+  const auto knows = [this](Machine* keeper) { return cluster_.known_to(*keeper).founded != 0; };
+  cluster_.may_form_anew = std::ranges::none_of(keepers, knows);
+
+  const uint64_t absence = random_.below(4);
+  for (Machine* machine : cluster_.machines) {
+    if (std::ranges::count(keepers, machine) > 0) {
+      soon(1s, [machine] { machine->start(); });
+      continue;
+    }
+    if (absence == 0) machine->pause();
+    if (absence == 1) machine->cut_power();
+    if (absence == 2) cluster_.world.partition({machine});
+    soon(30s, [this, machine] {
+      cluster_.world.heal();
+      machine->resume();
+      machine->start();
+    });
+  }
+  if (random_.chance(0.5)) {  // Clients tell the keepers of the founding too.
+    for (Machine& client : cluster_.world.machines()) {
+      if (client.listens()) continue;
+      client.pause();
+      soon(30s, [&client] { client.resume(); });
+    }
+  }
+  ++tasks_;
+  cluster_.world.after(1min, [this, keepers] { recover(keepers); });
+}
+
+bool Operator::others_hold_the_newest_record(const std::vector<Machine*>& keepers) const {
+  keeping::Record newest;
+  for (Machine* machine : cluster_.machines) {
+    keeping::Record record = witnessed_by(*machine).record();
+    if (record.version() > newest.version()) newest = std::move(record);
+  }
+  return newest.outgoing().empty() && std::ranges::any_of(cluster_.machines, [&](Machine* machine) {
+           return std::ranges::count(keepers, machine) == 0 &&
+                  keeping::witnesses_of(newest).contains(machine->address()) &&
+                  witnessed_by(*machine).record().version() == newest.version();
+         });
+}
+
+/// Otherwise it is a power cut.
+bool Operator::wipe_if_data_remains(const std::vector<Machine*>& keepers) {
+  std::vector<sim::Drive::Image> images;
+  bool remains = true;
+  for (Machine* keeper : keepers) {
+    keeper->cut_power();
+    images.push_back(keeper->drive().durable());
+    remains &= cluster_.auditor.can_spare(*keeper);
+    keeper->drive().restore({});
+  }
+  for (size_t index = 0; index < keepers.size(); ++index) {
+    Machine& keeper = *keepers[index];
+    keeper.drive().restore(images[index]);
+    if (remains) {
+      cluster_.auditor.note_loss(keeper);
+      keeper.drive().restore({});
+    } else {
+      keeper.start();
+    }
+  }
+  refusals_ += remains ? 0 : 10;
+  return remains;
+}
+
+void Operator::recover(const std::vector<Machine*>& keepers) {
+  std::vector<std::string> gone;
+  for (const Machine* keeper : keepers) gone.push_back(keeper->address());
+  Machine& terminal = cluster_.world.add_client("recoverer");
+  const auto progress = [this, &terminal](const std::string& obstacle) {
+    if (!obstacle.empty()) return;
+    --tasks_;
+    soon(0s, [&terminal] { terminal.crash(); });
+  };
+  terminal.process().emplace<Recovery>(terminal.process().loop(), terminal.process().network(),
+                                       cluster_.contacts(cluster_.clients_know), gone, progress,
+                                       cluster_.clients_know.founded);
+}
+
+}  // namespace halo::simulation

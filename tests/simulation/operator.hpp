@@ -1,0 +1,50 @@
+// An operator who changes a cluster's machines while the run goes on, and takes each command at its word.
+//
+// What `halo drain` has released is shut down or wiped at once. No loss is excused for that, and no
+// `halo cluster recover` follows. That command is used only after all the keepers have been wiped.
+#pragma once
+
+#include "cluster.hpp"
+#include "users.hpp"
+
+namespace halo::simulation {
+
+class Operator {
+ public:
+  Operator(const Scenario& scenario, Cluster& cluster, Users& users, Findings& findings);
+
+  /// Begins the scenario's operation, once the run has been accepted.
+  void begin();
+  bool is_done() const { return begun_ && tasks_ == 0; }
+
+ private:
+  using Machine = sim::Machine;
+
+  void drain_several();
+  void replace_next();
+  void await_arrivals(Loop::Task then);
+  void drain(Machine& machine, Loop::Task then);
+  void take_out_of_service(Machine& machine);
+  void put_into_service(Machine& machine);
+
+  void wipe_keepers();
+  bool others_hold_the_newest_record(const std::vector<Machine*>& keepers) const;
+  bool wipe_if_data_remains(const std::vector<Machine*>& keepers);
+  void recover(const std::vector<Machine*>& keepers);
+
+  void soon(Duration longest, Loop::Task task);
+
+  const Scenario& scenario_;
+  Cluster& cluster_;
+  Users& users_;
+  Findings& findings_;
+  sim::Random& random_;
+  bool begun_ = false;
+  size_t tasks_ = 0;
+  size_t replaced_ = 0;
+  size_t refusals_ = 0;
+  std::set<Address> arrived_;
+  Client* client_ = nullptr;
+};
+
+}  // namespace halo::simulation

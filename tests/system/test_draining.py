@@ -1,0 +1,85 @@
+"""What `halo drain` has released can be shut down or wiped at once, until no first machine is left."""
+
+import contextlib
+import json
+
+from cluster import JUMPERS, PORT
+from harness import halo
+
+
+def drain(cluster, nodes):
+    with contextlib.ExitStack() as stack:
+        for client in [stack.enter_context(cluster.command("drain", node.name)) for node in nodes]:
+            client.finish()
+
+
+def destroy(nodes):
+    for node in nodes:
+        node.cut_power()
+    for node in nodes:
+        node.swap_disk()
+
+
+def witnesses(cluster):
+    latest = max(cluster.logged("is kept on"))  # Lines begin with the time.
+    return [node for node in cluster.nodes if f"{node.host}:{PORT}" in latest]
+
+
+def test_two_of_four_are_drained_and_shut_down_with_no_rollback(make_cluster):
+    cluster = make_cluster(4).begin()
+    leavers = [cluster.role("coordinator"), cluster.role("keeper")]
+    recoveries = cluster.heard("recovery")
+    drain(cluster, leavers)
+    assert not any(node.etcd_pids() for node in leavers)
+    destroy(leavers)
+    cluster.goes_on(cluster.without(*leavers))
+    assert cluster.heard("recovery") == recoveries
+    cluster.finish()
+
+
+def test_all_five_witnesses_of_eight_are_drained_and_wiped(make_cluster):
+    cluster = make_cluster(8).begin()
+    leavers = witnesses(cluster)
+    assert len(leavers) == 5
+    drain(cluster, leavers)
+    cluster.cut_all_power()
+    for node in leavers:
+        node.swap_disk()
+    for node in cluster.without(*leavers):
+        node.start()
+    cluster.goes_on(cluster.without(*leavers))
+    cluster.finish()
+
+
+def test_every_machine_is_replaced_in_turn_and_newcomers_find_the_cluster(make_cluster):
+    """No files are shared: each machine gets a copy of the operator's when it is set up."""
+    cluster = make_cluster(3)
+    first_file = cluster.copy_files("first")
+    for node in cluster.nodes:
+        node.file = cluster.copy_files(f"files-of-{node.name}")
+    cluster.begin(JUMPERS)
+    first = list(cluster.nodes)
+
+    def add(file=None, *options):
+        node = cluster.add_node()
+        node.file, node.options = file or cluster.copy_files(f"files-of-{node.name}"), options
+        node.start()
+        cluster.goes_on([node for node in cluster.nodes if node.running()])
+
+    for node in first:
+        add()
+        drain(cluster, [node])
+        destroy([node])
+    status = halo("status", "--json", cluster.file, prefix=cluster.network.client_prefix)
+    assert len(json.loads(status.output)["runs"]) == 1
+    add()
+    add(first_file, f"--via={cluster.nodes[-1].address}")
+    cluster.finish()
+
+
+def test_the_record_keeps_two_machines_even_with_no_run(make_cluster):
+    cluster = make_cluster(2)
+    for node in cluster.nodes:
+        node.start()
+    with cluster.command("drain", "n0") as client:
+        assert "too few machines" in client.finish(code=1).errors
