@@ -55,6 +55,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [save-cost.md](save-cost.md) | What a save costs, stage by stage, and what made it cheaper |
 | [placement-of-copies.md](placement-of-copies.md) | The size of a piece, and where its copies go |
 | [failure-detection.md](failure-detection.md) | Telling a lost node from a busy one |
+| [unreliable-nodes.md](unreliable-nodes.md) | Nodes that keep failing, drop large packets, are too small or pause; and why the simulation missed them |
 | [runaway-rules.md](runaway-rules.md) | Ending a rule that loops, takes all the memory or gets its node killed |
 | [founding.md](founding.md) | Why wiped keepers cannot found a second cluster, though a first start needs no extra step |
 | [draining.md](draining.md) | Releasing witnesses and etcd's members, and finding a cluster whose first machines are gone |

@@ -64,3 +64,7 @@
 | A node never rejoined, having been away while all that it knew were replaced (six seeds, such as 900000923) | Only nodes looked for the cluster, and never the cluster for a node | [The steward calls on absent nodes](draining.md#finding-the-cluster) |
 | A client that had started before the first submission was served by an empty cluster (seed 900002302) | It had read its files once | It reads them again whenever a node fails to answer |
 | A recomputed step was committed with one copy, after a drained node was wiped (seed 900000186) | The drain waited for the run's epochs, but not for the historian's | It waits for those too, and for a commit that is under way |
+| With one node restarting every 10 s, no step was saved | It got a region again at once, each time | Probation ([more](unreliable-nodes.md)) |
+| With large packets to one node dropped, no step was saved, and clients advised declaring the other nodes gone | The coordinator, the steward and etcd's leader all proved their health with small messages | Those are padded now and then ([more](unreliable-nodes.md)) |
+| A small node that joined failed a run with `--balance off` | It was given an equal box | It is left out |
+| One pause cost two rollbacks and 10 s of silence, and `recovery_s` showed 0.14 s | A new store ended the epoch; the client went back to the paused node; a late commit counted as progress | [unreliable-nodes.md](unreliable-nodes.md) |

@@ -19,7 +19,7 @@ ModelFailure rule_threw(const Model& model, const Culprit& culprit) {
   } catch (const ModelFailure& failure) {
     return failure;
   } catch (const std::bad_alloc&) {
-    throw;
+    throw OutOfMemory(model_failure(model, culprit, "ran out of memory").what());
   } catch (const std::exception& error) {
     return model_failure(model, culprit, fmt::format("threw: {}", error.what()));
   } catch (...) {

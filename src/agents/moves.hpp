@@ -23,7 +23,7 @@ struct Culprit {
 
 ModelFailure model_failure(const Model& model, const Culprit& culprit, std::string_view what);
 
-/// Call it in a catch block: turns whatever a rule threw into a ModelFailure. Rethrows std::bad_alloc.
+/// Call it in a catch block: turns whatever a rule threw into a ModelFailure. Throws OutOfMemory for that.
 ModelFailure rule_threw(const Model& model, const Culprit& culprit);
 
 /// Where a move or a birth from `from` towards `target` ends, or nothing if a wall absorbs the agent.

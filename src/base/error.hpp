@@ -1,4 +1,4 @@
-// The three ways in which things go wrong, and the check that stays on in release builds.
+// The ways in which things go wrong, and the check that stays on in release builds.
 #pragma once
 
 #include <stdexcept>
@@ -17,6 +17,11 @@ struct Corrupt : std::runtime_error {
 
 /// A model broke a rule or threw. The text names the agent and the step. Trying again cannot help.
 struct ModelFailure : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+/// This node lacks the memory. A larger one may do.
+struct OutOfMemory : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 

@@ -23,6 +23,11 @@ void send(Network& network, const Address& to, Message message) {
   network.send(to, Lane::control, seal(std::move(message)));
 }
 
+template <class Message>
+void pad(Message& message) {
+  message.mutable_padding()->resize(padding_bytes);
+}
+
 /// Throws Corrupt, also for a message of another version.
 Envelope open(ByteView bytes);
 

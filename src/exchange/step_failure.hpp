@@ -24,6 +24,8 @@ struct StepFailure {
       throw;
     } catch (const Corrupt& error) {
       return {Cause::frame, error.what()};
+    } catch (const OutOfMemory& error) {
+      return {Cause::memory, error.what()};
     } catch (const std::bad_alloc&) {
       return {Cause::memory, "a node ran out of memory"};
     } catch (const std::exception& error) {

@@ -23,6 +23,7 @@ using nlohmann::json;
 using namespace std::chrono_literals;
 
 constexpr uintmax_t max_log_bytes = 4 << 20;
+constexpr Duration large_probe_period = 5s;
 
 std::string unbracketed(const std::string& host) {
   return host.starts_with('[') ? host.substr(1, host.size() - 2) : host;
@@ -227,9 +228,14 @@ void RealEtcd::probe(Store::Reply<Health> reply) {
   static const json never = json::parse(R"({
     "compare": [{"key": "AA==", "target": "VERSION", "result": "LESS", "version": 0}],
     "success": [{"request_put": {"key": "AA=="}}]})");
-  own_member_->call("/v3/kv/txn", never,
-                    [this, reply = std::move(reply)](const std::optional<json>& written) {
+  // Now and then it is large, since a leader that gets only small packets stays the leader.
+  const bool is_large = !alone_ && loop_.now() >= next_large_probe_;
+  json write = never;
+  if (is_large) write["success"][0]["request_put"]["value"] = std::string(padding_bytes / 3 * 4, 'A');
+  own_member_->call("/v3/kv/txn", write,
+                    [this, is_large, reply = std::move(reply)](const std::optional<json>& written) {
                       if (!succeeded(written)) return reply(std::nullopt);
+                      if (is_large) next_large_probe_ = loop_.now() + large_probe_period;
                       own_member_->call("/v3/cluster/member/list", json::object(),
                                         [this, reply](const std::optional<json>& list) {
                                           if (!succeeded(list)) return reply(std::nullopt);

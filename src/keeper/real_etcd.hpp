@@ -39,6 +39,7 @@ class RealEtcd final : public Etcd {
   const std::string listen_host_;
   const bool alone_;
   EtcdPorts ports_;
+  Duration next_large_probe_{};
 
   std::optional<ChildProcess> child_;
   uint16_t peer_port_ = 0;

@@ -30,6 +30,10 @@ constexpr size_t lane_count = 4;
 /// A longer message is refused by the receiver. Senders cut what may be longer.
 constexpr size_t max_message_bytes = size_t{64} << 20;
 
+/// More than the largest packet of any Ethernet. A faulty link may carry small packets and drop large ones,
+/// so what tests a link is padded with this many bytes.
+constexpr size_t padding_bytes = 10'000;
+
 class Network {
  public:
   struct Listener {

@@ -115,7 +115,7 @@ void Region::populate(uint64_t most_bytes) {
     cut_overfull_blocks();
     if (memory_bytes() <= most_bytes) continue;
     const double share_made = std::min(1.0, static_cast<double>(next) / static_cast<double>(plots.size()));
-    throw std::runtime_error(fmt::format(
+    throw OutOfMemory(fmt::format(
         "the first state does not fit: about {:.1f} times the memory is needed; add machines or memory",
         static_cast<double>(memory_bytes()) / static_cast<double>(most_bytes) / share_made));
   }

@@ -152,6 +152,37 @@ void Nemesis::stop_another_machine_for_good() {
               }});
 }
 
+void Nemesis::restart_a_node_for_ever() {
+  cause_only({"restarts for ever", 1, [this](Machine& victim) {
+                if (!victim.running()) return false;
+                keep_restarting(victim, random_.within({500ms, 12s}), Duration::max());
+                return true;
+              }});
+}
+
+void Nemesis::drop_large_packets_for_good() {
+  cause_only({"large packets dropped for good", 1, [this](Machine& victim) {
+                if (!victim.running()) return false;
+                drop_large_packets(victim);
+                return true;
+              }});
+}
+
+void Nemesis::keep_restarting(Machine& machine, Duration period, Duration until) {
+  if (world_.now() > until) return;
+  spdlog::debug("FAULT: {} restarts", machine.address());
+  machine.crash();
+  world_.after(random_.within({0s, period / 4}), [this, &machine] { start(machine); });
+  world_.after(period, long_hangs_.guard([=, this, &machine] { keep_restarting(machine, period, until); }));
+}
+
+void Nemesis::drop_large_packets(Machine& machine) {
+  constexpr size_t longest = 1500;
+  const uint64_t ways = 1 + random_.below(3);
+  if ((ways & 1) != 0) machine.faults.longest_in = longest;
+  if ((ways & 2) != 0) machine.faults.longest_out = longest;
+}
+
 void Nemesis::cause_only(Fault fault) {
   faults_ = {std::move(fault)};
   left_ = 1;

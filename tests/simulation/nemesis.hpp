@@ -34,6 +34,8 @@ class Nemesis {
   /// After relent(). Each is aimed like any other fault, and lasts until the next relent().
   void hang_a_disk_for_good();
   void stop_another_machine_for_good();
+  void restart_a_node_for_ever();
+  void drop_large_packets_for_good();
 
  private:
   using Machine = sim::Machine;
@@ -59,6 +61,8 @@ class Nemesis {
   Machine& anyone();
   void later(Loop::Task undo);
   void start(Machine& machine);
+  void keep_restarting(Machine& machine, Duration period, Duration until);
+  void drop_large_packets(Machine& machine);
   void call_operator_if_due();
   void cause_only(Fault fault);
   bool may_forget(Machine& machine);

@@ -21,6 +21,11 @@ void Nemesis::list_process_faults() {
   const auto restart = [this](Machine& victim) { start(victim); };
   add("crash", 6, &Machine::crash, restart);
   add("power cut", 6, &Machine::cut_power, restart);
+  add("restarts again and again", 2,
+      [this](Machine& victim) {
+        keep_restarting(victim, random_.within({500ms, 12s}), world_.now() + outage());
+      },
+      {});
   add("pause", 6, &Machine::pause, &Machine::resume);
   add("power cut everywhere", 3, [this](Machine&) { cut_power_everywhere(); }, {});
   add(
@@ -69,6 +74,9 @@ void Nemesis::list_network_faults() {
         victim.faults.delay = random_.within({0s, 4s});
       },
       [](Machine& victim) { victim.faults.delay = {}; });
+  add(
+      "large packets dropped", 3, [this](Machine& victim) { drop_large_packets(victim); },
+      [](Machine& victim) { victim.faults.longest_in = victim.faults.longest_out = SIZE_MAX; });
   add("garbled message", 4,
       [this](Machine& victim) { victim.faults.messages_to_garble = 1 + random_.below(3); }, {});
   add(

@@ -171,6 +171,18 @@ class Play {
     }
     nemesis_.relent();
     expect_sound_disks();
+
+    endure_for_good(&Nemesis::restart_a_node_for_ever, "while a node keeps restarting");
+    endure_for_good(&Nemesis::drop_large_packets_for_good, "while a link drops large packets");
+  }
+
+  /// The steps are slowed, so that the run cannot slip through between two failures.
+  void endure_for_good(void (Nemesis::*cause)(), const char* when) {
+    wait(time_to_recover);
+    for (sim::Machine* machine : cluster_.machines) machine->faults.lag[static_cast<size_t>(Lane::halo)] = 1s;
+    (nemesis_.*cause)();
+    encore(when, time_to_recover);
+    nemesis_.relent();
   }
 
   void encore(const char* when, Duration slack) {

@@ -47,6 +47,7 @@ void print_nodes(const ClusterStatus& cluster) {
     fmt::print(row, node.name(), node.machine(), in_words(NodeStatus::State_Name(node.state())), node.step(),
                node.agents(), rounded(static_cast<double>(node.memory_bytes()) / mebibyte),
                rounded(1e3 * node.recent_step().compute()), rounded(1e3 * node.recent_step().waiting()));
+    if (node.state() == NodeStatus::SET_ASIDE) fmt::print("  because {}\n", node.reason());
   }
 }
 

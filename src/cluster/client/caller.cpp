@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration longest_wait_for_node = longest_hold + 4s;
 constexpr Duration longest_pause = 250ms;
+constexpr Duration time_to_shun = 15s;
 constexpr Duration time_to_mention = 10s;
 
 }  // namespace
@@ -51,12 +52,12 @@ void Caller::receive(const Address& from, const wire::Response& response) {
   if (found == calls_.end() || from != target_) return;
   learn(response);
   if (response.outcome() == wire::Response::ELSEWHERE) {
-    if (!response.text().empty()) tell_waiting(obstacle_ = response.text());
+    note_obstacle(from, response.text());
     const bool leads_on = !response.coordinator().empty() && response.coordinator() != from;
     return leads_on ? turn_to(response.coordinator()) : turn_to_next();
   }
   attempts_ = 0;
-  obstacle_.clear();
+  note_obstacle(from, "");
   target_heard_ = coordinator_heard_ = clock_.now();
   record_version_ = std::max(record_version_, response.record_version());
   Call call = std::move(calls_.extract(found).mapped());
@@ -87,6 +88,17 @@ void Caller::learn(const wire::Response& response) {
   if (std::exchange(known_, known) != known && options_.learned) options_.learned(known);
 }
 
+/// A node that is cut off blames the others. So it is not believed while any other has no obstacle.
+void Caller::note_obstacle(const Address& node, const std::string& obstacle) {
+  silent_since_.erase(node);
+  if (!obstacle.empty()) {
+    if (turns_to_distrust_ == 0) tell_waiting(obstacle_ = obstacle);
+    return;
+  }
+  turns_to_distrust_ = options_.nodes.size();
+  if (!obstacle_.empty() && std::exchange(obstacle_, {}) == told_) tell_waiting("");
+}
+
 void Caller::send(const Call& call) {
   if (target_.empty()) return;
   wire::Request request = call.request;
@@ -106,9 +118,18 @@ void Caller::turn_to(Address node) {
   }));
 }
 
+/// Passes over nodes that have just been silent. If the coordinator is one, the others will name it.
 void Caller::turn_to_next() {
   if (options_.recall) take_in(options_.recall());
-  turn_to(options_.nodes[next_node_++ % options_.nodes.size()]);
+  std::erase_if(silent_since_, [&](const auto& entry) { return clock_.now() - entry.second > time_to_shun; });
+  const auto is_shunned = [&](const Address& node) { return silent_since_.contains(node); };
+  const std::vector<Address>& nodes = options_.nodes;
+  const bool shuns_all = std::ranges::all_of(nodes, is_shunned);
+  while (true) {
+    const Address& node = nodes[next_node_++ % nodes.size()];
+    if (turns_to_distrust_ != 0) --turns_to_distrust_;
+    if (shuns_all || !is_shunned(node)) return turn_to(node);
+  }
 }
 
 void Caller::tick() {
@@ -116,6 +137,7 @@ void Caller::tick() {
   if (calls_.empty()) return;
   if (!target_.empty() && now - target_heard_ > longest_wait_for_node) {
     network_.disconnect(target_, Lane::control);
+    silent_since_[target_] = now;
     turn_to_next();
   }
   if (now - coordinator_heard_ > time_to_mention && told_.empty()) tell_waiting("no coordinator answers");

@@ -30,6 +30,7 @@ class Caller {
   void receive(const Address& from, const wire::Response& response);
   void take_in(const KnownCluster& known);
   void learn(const wire::Response& response);
+  void note_obstacle(const Address& node, const std::string& obstacle);
   void send(const Call& call);
   void turn_to(Address node);
   void turn_to_next();
@@ -50,6 +51,8 @@ class Caller {
   Duration target_heard_{};
   Duration coordinator_heard_{};
   std::string obstacle_;  ///< why there is no coordinator, if a node has said
+  size_t turns_to_distrust_ = 0;
+  std::map<Address, Duration> silent_since_;
   std::string told_;
   uint64_t founded_ = 0;
   KnownCluster known_;  ///< as the coordinator last told it

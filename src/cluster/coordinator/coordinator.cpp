@@ -38,7 +38,7 @@ bool Coordinator::should_resign(const std::vector<Address>& complainants) const 
   const Member* self = roster_.find(services_.name);
   const bool others_can_lead =
       std::ranges::any_of(roster_.members(), [](const auto& entry) { return !entry.second.leaving; });
-  return registry_.deposed() || static_cast<size_t>(unheard) > roster_.members().size() ||
+  return registry_.superseded() || static_cast<size_t>(unheard) > roster_.members().size() ||
          (self && self->leaving && others_can_lead && director_.is_at_rest());
 }
 

@@ -27,6 +27,11 @@ class Coordinator {
   void receive(const Address& from, wire::Envelope message);
   void broken(const Address& peer);
 
+  /// See Registry.
+  void leave_store() { registry_.leave_store(); }
+  bool deposed() const { return registry_.deposed(); }
+  void move_to(const Office& office) { registry_.move_to(office); }
+
   /// `complainants` reach the store but not this coordinator. If they are the greater part, one of them
   /// would do better.
   bool should_resign(const std::vector<Address>& complainants) const;

@@ -56,7 +56,10 @@ void Director::launch(const RunRecord& run) {
   const uint64_t step = verdict.launch->opening.step;
   if (waypoint_ && waypoint_->manifest.id.step != step) set_waypoint(std::nullopt);
   verdict.launch->may_end_after = verdict.launch->opening.announced_step;
-  recovering_ |= !verdict.rollback.empty();
+  if (!verdict.rollback.empty()) {
+    recovering_ = true;
+    idle_since_ = std::min(*idle_since_, roster_.last_step_time(run.id()).value_or(*idle_since_));
+  }
   orderly_ = false;
   nodes_ = std::move(verdict.nodes);
   registry_.change(
@@ -164,7 +167,7 @@ void Director::replace_save(const RunRecord& run, const StoredState& state) {
         if (caught_up) *latest_run(record).mutable_ownership() = state.ownership;
       },
       [this, step, caught_up] {
-        if (caught_up) launcher_.note_progress();
+        if (caught_up) launcher_.note_progress(nodes_);
         set_waypoint(std::nullopt);
         after_save(step);
       });
@@ -183,7 +186,7 @@ void Director::commit_announcement() {
   };
   const bool fits = registry_.grow(edit, [this, step] {
     services_.log("step {} is saved", step);
-    launcher_.note_progress();
+    launcher_.note_progress(nodes_);
     set_waypoint(std::nullopt);
     registry_.active_run() ? after_save(step) : forget_run();
   });
@@ -197,9 +200,13 @@ void Director::after_save(uint64_t step) {
   if (!epoch_) return;
   if (!epoch_->halts_at(step) && step < registry_.active_run()->definition().steps())
     return historian_.has_work() ? fault(mending_history) : epoch_->release();
-  fatal_ = epoch_->shortage();
+  if (!epoch_->shortage().empty()) note_shortage(epoch_->shortage());
   orderly_ = true;
   end_epoch();
+}
+
+void Director::note_shortage(const std::string& text) {
+  if (!launcher_.note_shortage(registry_.active_run()->definition(), text)) fatal_ = text;
 }
 
 void Director::request_stop(bool at_once) {
@@ -241,7 +248,7 @@ bool Director::judge_deaths(const RunRecord& run) {
 
 void Director::broken(const Address& peer) {
   historian_.broken(peer);
-  if (epoch_ && epoch_->sends_to(peer)) fault(fmt::format("the link from the coordinator to {} broke", peer));
+  if (epoch_ && epoch_->sends_to(peer)) fault(services_.name, broken_link_to(peer));
 }
 
 void Director::fault(const std::string& text) { fault(services_.name, passing_trouble(text)); }
@@ -249,6 +256,7 @@ void Director::fault(const std::string& text) { fault(services_.name, passing_tr
 void Director::fault(const std::string& reporter, const wire::Trouble& trouble) {
   services_.log("epoch {} ends: {}", epoch_->number(), trouble.text());
   if (trouble.kind() == wire::Trouble::FATAL) fatal_ = trouble.text();
+  if (trouble.kind() == wire::Trouble::TOO_SMALL) note_shortage(trouble.text());
   launcher_.note_fault(nodes_, reporter, trouble);
   if (trouble.kind() == wire::Trouble::NOT_SAVED) launcher_.note_failed_save(epoch_->save_bytes());
   custodian_.forget_credits();
@@ -259,7 +267,7 @@ void Director::fault(const std::string& reporter, const wire::Trouble& trouble) 
 }
 
 void Director::end_epoch() {
-  if (!idle_since_) idle_since_ = epoch_->last_progress();
+  if (!idle_since_) idle_since_ = epoch_->last_step_time();
   roster_.end_epoch(epoch_->number());
   epoch_.reset();
   announcer_.reset();
@@ -280,7 +288,7 @@ void Director::finish(RunPhase phase, const std::string& reason) {
 void Director::forget_run() {
   if (epoch_) end_epoch();
   set_waypoint(std::nullopt);
-  launcher_.note_progress();
+  launcher_.forget_run();
   stop_requested_ = orderly_ = recovering_ = false;
   waiting_.clear();
   fatal_.clear();

@@ -31,7 +31,7 @@ class Director {
   std::optional<uint64_t> step() const { return epoch_ ? epoch_->reached_step() : std::nullopt; }
   /// Why the active run is not stepping, unless that will pass in a moment.
   const std::string& waiting() const { return waiting_; }
-  bool set_aside(const std::string& node) const { return launcher_.set_aside(node); }
+  std::string why_left_out(const std::string& node) const { return launcher_.why_left_out(node); }
   /// Whether the node has a region, or may be restored from although no saved step needs it.
   bool needs(const std::string& node) const;
   Custodian::Pace pace_of_repairs() const;
@@ -47,6 +47,7 @@ class Director {
   void replace_save(const RunRecord& run, const StoredState& state);
   void commit_announcement();
   void after_save(uint64_t step);
+  void note_shortage(const std::string& text);
   bool judge_deaths(const RunRecord& run);
 
   void fault(const std::string& reporter, const wire::Trouble& trouble);

@@ -256,7 +256,8 @@ Response::Outcome Reception::tell_of_cluster(Response& response) {
   for (const RunRecord& run : registry_.record().runs()) *cluster.add_runs() = live_status(run);
   for (const auto& [name, member] : roster_.members()) {
     NodeStatus& node = *cluster.add_nodes() = member.status();
-    if (director_.set_aside(name) && node.state() == NodeStatus::IDLE) node.set_state(NodeStatus::SET_ASIDE);
+    node.set_reason(director_.why_left_out(name));
+    if (!node.reason().empty() && node.state() == NodeStatus::IDLE) node.set_state(NodeStatus::SET_ASIDE);
     if (member.leaving) node.set_state(is_drained(member) ? NodeStatus::DRAINED : NodeStatus::DRAINING);
   }
   return Response::GRANTED;

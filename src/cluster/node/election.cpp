@@ -14,25 +14,48 @@ constexpr Duration renewal_period = 1s;
 constexpr Duration longest_without_renewal = 10s;
 /// Longer than the lease too, so that a dead coordinator does not draw a complaint from every node.
 constexpr Duration time_to_complain = 8s;
+/// Complaints are read even with no hint of new ones, since a link that loses them may lose the hints too.
+constexpr Duration complaints_period = 5s;
+constexpr Duration longest_without_complaints = 15s;
+constexpr Duration longest_without_keepers = 5s;
 constexpr Duration head_start_of_others = 3s;
 
 const std::string complaint_prefix = "unheard/";
 
+/// The key's value is the holder's address and, if its tenure began with an earlier term, a zero and that
+/// term.
+std::string value_for(const Address& self, const std::optional<wire::Term>& tenure) {
+  return tenure ? self + '\0' + tenure->SerializeAsString() : self;
+}
+
+Address address_in(const std::string& value) { return value.substr(0, value.find('\0')); }
+
+std::optional<wire::Term> tenure_in(const std::string& value) {
+  const size_t end = value.find('\0');
+  wire::Term term;
+  if (end == std::string::npos || !term.ParseFromString(value.substr(end + 1))) return std::nullopt;
+  return term;
+}
+
 }  // namespace
 
-Election::Election(Loop& loop, Store& store, uint64_t lineage, uint64_t generation, Address self, Hooks hooks)
+Election::Election(Loop& loop, Store& store, uint64_t lineage, uint64_t generation, Address self, Hooks hooks,
+                   std::optional<wire::Term> tenure)
     : loop_(loop),
       store_(store),
       lineage_(lineage),
       generation_(generation),
       self_(std::move(self)),
-      hooks_(std::move(hooks)) {
+      hooks_(std::move(hooks)),
+      clock_(loop),
+      tenure_(std::move(tenure)),
+      ticker_(loop, tick_period, [this] { tick(); }) {
   seen_since_ = loop_.now();
   look();
 }
 
 void Election::doubt() {
-  if (office_ || in_doubt_) return;
+  if (tenure_ || in_doubt_) return;
   in_doubt_ = true;
   looks_ = 0;
   seen_since_ = loop_.now();
@@ -44,10 +67,22 @@ void Election::trust(size_t nodes) {
   in_doubt_ = false;
 }
 
-void Election::resign() {
+void Election::defend() {
   if (!office_) return;
-  store_.revoke(office_->lease, [](std::optional<bool>) {});
-  resigned_until_ = loop_.now() + head_start_of_others;
+  office_.reset();
+  looks_ = 0;
+  if (!std::exchange(looking_, true)) look();
+}
+
+void Election::note_keepers(bool reached) {
+  if (reached) return keepers_lost_.reset();
+  if (!keepers_lost_) keepers_lost_ = clock_.now();
+  if (clock_.now() - *keepers_lost_ > longest_without_keepers) resign();
+}
+
+void Election::resign() {
+  if (!tenure_) return;
+  if (office_) store_.revoke(office_->lease, [](std::optional<bool>) {});
   step_down();
 }
 
@@ -59,7 +94,7 @@ void Election::look_later() {
 }
 
 void Election::look() {
-  if (office_ || !in_doubt_) {
+  if (office_ || !(in_doubt_ || tenure_)) {
     looking_ = false;
     return;
   }
@@ -73,14 +108,21 @@ void Election::consider(const Store::Listing& listing) {
   const Store::Entry* holder = listing.entries.empty() ? nullptr : &listing.entries.front();
   const Store::Revision term = holder ? holder->revision : 0;
   if (std::exchange(seen_term_, term) != term) seen_since_ = now;
-  if (holder && holder->value != self_) {
-    hooks_.found(term_at(term), holder->value);
+  if (holder && address_in(holder->value) != self_) {
+    if (tenure_) step_down();
+    yielding_ = false;
+    hooks_.found(tenure_in(holder->value).value_or(term_at(term)), address_in(holder->value));
     if (in_doubt_ && now - seen_since_ > time_to_complain) complain(term);
     return look_later();
   }
-  // A key with our own address is left from an earlier life or attempt, and need not be waited out.
-  const bool yields = now < resigned_until_ || (standing_back_ && now - seen_since_ < head_start_of_others);
-  yields ? look_later() : stand(term);
+  if (tenure_ || (holder && has_stood_)) return stand(term);
+  if (holder) {  // left from an earlier life or tenure, so nobody need wait for its lease to lapse
+    yielding_ = true;
+    store_.revoke(holder->lease, [](std::optional<bool>) {});
+    return look_later();
+  }
+  const bool yields = (yielding_ || standing_back_) && now - seen_since_ < head_start_of_others;
+  yields || keepers_lost_ || !in_doubt_ ? look_later() : stand(term);
 }
 
 void Election::complain(Store::Revision term) {
@@ -92,37 +134,49 @@ void Election::complain(Store::Revision term) {
 }
 
 void Election::stand(Store::Revision replaced) {
+  has_stood_ = true;
   store_.grant(lease_time, lifetime_.guard([this, replaced](std::optional<Store::LeaseId> lease) {
     if (!lease) return look_later();
-    store_.commit({.conditions = {{coordinator_key, replaced}}, .puts = {{coordinator_key, self_, *lease}}},
-                  lifetime_.guard([this, lease](std::optional<Store::Outcome> outcome) {
+    const std::string value = value_for(self_, tenure_);
+    store_.commit({.conditions = {{coordinator_key, replaced}}, .puts = {{coordinator_key, value, *lease}}},
+                  lifetime_.guard([this, lease, value](std::optional<Store::Outcome> outcome) {
                     if (!outcome) return look_later();
-                    outcome->applied ? lead(*lease, outcome->revision) : look();
+                    const bool tenure_has_ended = value != value_for(self_, tenure_);
+                    outcome->applied && !tenure_has_ended ? lead(*lease, outcome->revision) : look();
                   }));
   }));
 }
 
 void Election::lead(Store::LeaseId lease, Store::Revision revision) {
-  looking_ = in_doubt_ = false;
+  looking_ = in_doubt_ = yielding_ = has_stood_ = false;
   office_ = std::make_unique<Office>();
   Office& office = *office_;
   office.lease = lease;
   office.revision = revision;
-  office.renewed = loop_.now();
-  office.ticker = std::make_unique<Ticker>(loop_, renewal_period, [this] { renew(); });
+  office.complaints_read = office.renewal_sent = renewed_ = clock_.now();
   office.watch =
       store_.watch(complaint_prefix, office.lifetime.guard([this] { office_->new_complaints = true; }));
+  if (!tenure_) tenure_ = term_at(revision);
   hooks_.won(term_at(revision));
 }
 
+void Election::tick() {
+  const Duration now = clock_.now();
+  if (tenure_ && now - renewed_ > longest_without_renewal) return step_down();
+  if (!office_ || now - office_->renewal_sent < renewal_period - tick_period / 2) return;
+  const Duration unread = now - office_->complaints_read;
+  if (unread > longest_without_complaints) return resign();
+  renew();
+  if (std::exchange(office_->new_complaints, false) || unread > complaints_period) read_complaints();
+}
+
 void Election::renew() {
-  if (loop_.now() - office_->renewed > longest_without_renewal) return step_down();
+  office_->renewal_sent = clock_.now();
   store_.renew(office_->lease, office_->lifetime.guard([this](std::optional<bool> alive) {
     if (!alive) return;
-    if (!*alive) return step_down();
-    office_->renewed = loop_.now();
+    if (!*alive) return defend();
+    renewed_ = clock_.now();
   }));
-  if (std::exchange(office_->new_complaints, false)) read_complaints();
 }
 
 void Election::read_complaints() {
@@ -131,6 +185,7 @@ void Election::read_complaints() {
       office_->new_complaints = true;
       return;
     }
+    office_->complaints_read = clock_.now();
     complainants_.clear();
     for (const Store::Entry& entry : listing->entries) {
       if (entry.value != std::to_string(office_->revision)) continue;
@@ -141,7 +196,10 @@ void Election::read_complaints() {
 
 void Election::step_down() {
   office_.reset();
+  tenure_.reset();
   complainants_.clear();
+  yielding_ = true;
+  has_stood_ = in_doubt_ = false;
   hooks_.lost();
   doubt();
 }

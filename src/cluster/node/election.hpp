@@ -3,6 +3,10 @@
 // The role is one key under a lease. Only its holder talks to the store while all is well: the other
 // nodes look there only while they hear no coordinator. Safety does not rest on the lease, since every
 // change to the record is conditional on the key's revision.
+//
+// A coordinator whose lease has lapsed, or whose store has been founded anew, stands again at once, and the
+// nodes that still hear it leave the role to it. Its *tenure*, the term by which those know it, then goes on.
+// One that has restarted or resigned lets the others stand first, since it may well fail again.
 #pragma once
 
 #include <functional>
@@ -22,22 +26,28 @@ class Election {
   /// None may destroy the election.
   struct Hooks {
     std::function<void(const wire::Term&, const Address& coordinator)> found;
-    std::function<void(const wire::Term&)> won;
+    std::function<void(const wire::Term&)> won;  ///< also during a tenure
     std::function<void()> lost;
   };
 
-  /// Starts in doubt.
-  Election(Loop& loop, Store& store, uint64_t lineage, uint64_t generation, Address self, Hooks hooks);
+  /// Starts in doubt. `tenure` is that of an earlier election, if this node is still the coordinator.
+  Election(Loop& loop, Store& store, uint64_t lineage, uint64_t generation, Address self, Hooks hooks,
+           std::optional<wire::Term> tenure);
 
   /// The coordinator is not being heard: looks in the store until `trust` is called.
   void doubt();
   /// The coordinator has been heard, and has this many members.
   void trust(size_t nodes);
+  /// The store has refused a change of the record: finds out whether another node has the role.
+  void defend();
+  /// A node that cannot reach the keepers could secure nothing, so it does not stand, and soon resigns.
+  void note_keepers(bool reached);
   /// Gives up the role, and lets others stand first.
   void resign();
   /// From now on, lets others stand first.
   void stand_back() { standing_back_ = true; }
 
+  const std::optional<wire::Term>& tenure() const { return tenure_; }
   /// While this node leads: the nodes that have said that they reach the store, but not this node.
   const std::vector<Address>& complainants() const { return complainants_; }
 
@@ -48,6 +58,7 @@ class Election {
   void complain(Store::Revision term);
   void stand(Store::Revision replaced);
   void lead(Store::LeaseId lease, Store::Revision revision);
+  void tick();
   void renew();
   void read_complaints();
   void step_down();
@@ -56,9 +67,9 @@ class Election {
   struct Office {
     Store::LeaseId lease = 0;
     Store::Revision revision = 0;
-    Duration renewed{};
+    Duration renewal_sent{};
+    Duration complaints_read{};
     bool new_complaints = false;
-    std::unique_ptr<Ticker> ticker;
     std::unique_ptr<Store::Watch> watch;
     Lifetime lifetime;
   };
@@ -78,10 +89,16 @@ class Election {
   Duration seen_since_{};          ///< in this spell of doubt
   Store::Revision complained_of_ = 0;
   bool standing_back_ = false;
-  Duration resigned_until_{};
+  bool yielding_ = false;   ///< until another node has had the role
+  bool has_stood_ = false;  ///< and has not heard with what result
+  std::optional<Duration> keepers_lost_;
 
+  AwakeClock clock_;
+  std::optional<wire::Term> tenure_;
+  Duration renewed_{};
   std::unique_ptr<Office> office_;
   std::vector<Address> complainants_;
+  Ticker ticker_;
   Lifetime lifetime_;
 };
 

@@ -43,6 +43,7 @@ void Follower::receive(const wire::Pulse& pulse) {
   tie_->roll_call = pulse.roll_call();
   tie_->inventory = pulse.inventory();
   tie_->nodes = pulse.nodes();
+  tie_->padded = !pulse.padding().empty();
   if (std::exchange(tie_->refusal, pulse.refusal()) != pulse.refusal() && !pulse.refusal().empty()) {
     spdlog::warn("{}: {}", services_.name, pulse.refusal());
   }
@@ -96,6 +97,7 @@ void Follower::beat() {
   heartbeat.set_roll_call(tie_->roll_call);
   heartbeat.set_housekeeping(tie_->housekeeping);
   if (tie_->inventory != inventory_.version()) *heartbeat.mutable_inventory() = inventory_;
+  if (tie_->padded) wire::pad(heartbeat);
   hooks_.describe(heartbeat);
   wire::send(services_.network, tie_->coordinator, std::move(heartbeat));
 }

@@ -29,6 +29,7 @@ class Follower {
   void leave();
   /// Empty if none is being heard.
   Address coordinator() const;
+  size_t nodes() const { return tie_ ? tie_->nodes : 0; }
 
   /// Sends a heartbeat without waiting for its time.
   void beat();
@@ -51,6 +52,7 @@ class Follower {
     size_t nodes = 0;
     std::optional<Duration> heard;
     std::string refusal;
+    bool padded = false;  ///< the last pulse was
   };
 
   const Services& services_;

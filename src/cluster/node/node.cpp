@@ -82,8 +82,13 @@ class Node::Parts {
   }
 
   void use_store(uint64_t generation, Store& store, const Anchor& carried) {
-    coordinator_.reset();
-    follower_.leave();
+    if (std::exchange(lineage_, keeper_.lineage()) != keeper_.lineage()) {
+      coordinator_.reset();
+      election_.reset();
+      follower_.leave();
+    }
+    if (coordinator_) coordinator_->leave_store();
+    const std::optional<wire::Term> tenure = election_ ? election_->tenure() : std::nullopt;
     Election::Hooks hooks{
         .found = [this](const wire::Term& term, const Address& address) { follower_.follow(term, address); },
         .won =
@@ -96,11 +101,16 @@ class Node::Parts {
               coordinator_.reset();
               follower_.leave();
             }};
-    election_.emplace(services_.loop, store, keeper_.lineage(), generation, services_.network.address(),
-                      std::move(hooks));
+    election_.emplace(services_.loop, store, lineage_, generation, services_.network.address(),
+                      std::move(hooks), tenure);
+    if (!follower_.coordinator().empty()) election_->trust(follower_.nodes());
   }
 
   void take_office(const Office& office) {
+    if (coordinator_) {
+      services_.log("is still the coordinator");
+      return coordinator_->move_to(office);
+    }
     services_.log("is the coordinator");
     coordinator_ = std::make_unique<Coordinator>(services_, office, options_.expected_nodes);
     follower_.follow(office.term, services_.network.address());
@@ -171,6 +181,7 @@ class Node::Parts {
     if (!probe.is_answer()) {
       wire::Probe answer;
       answer.set_is_answer(true);
+      wire::pad(answer);
       return wire::send(services_.network, from, std::move(answer));
     }
     if (participant_) participant_->probe_answered(from);
@@ -196,6 +207,10 @@ class Node::Parts {
 
   void tick() {
     if (participant_) participant_->tick();
+    if (participant_ && participant_->stepped_at())
+      last_step_ = {participant_->run(), *participant_->stepped_at()};
+    if (coordinator_ && coordinator_->deposed()) election_->defend();
+    if (election_) election_->note_keepers(store_trouble_.empty());
     if (coordinator_ && coordinator_->should_resign(election_->complainants())) election_->resign();
   }
 
@@ -204,6 +219,8 @@ class Node::Parts {
     heartbeat.set_leaving(leaving_);
     heartbeat.set_released(released_);
     heartbeat.set_loaded_run(models_.run());
+    heartbeat.set_stepped_run(last_step_.first);
+    heartbeat.set_seconds_since_step(seconds_of(services_.loop.now() - last_step_.second));
     NodeStatus& status = *heartbeat.mutable_status();
     status.set_name(options_.name);
     status.set_address(services_.network.address());
@@ -230,8 +247,10 @@ class Node::Parts {
   std::shared_ptr<Workers> workers_;
   bool leaving_ = false;
   bool released_ = false;
+  uint64_t lineage_ = 0;  ///< of the store in use
   std::optional<Death> death_ = options_.last_death;
   bool dying_ = false;
+  std::pair<uint64_t, Duration> last_step_;  ///< its run, and when it was made
 
   uint64_t latest_epoch_ = 0;  ///< that has begun here, or is known to have ended
   uint64_t early_epoch_ = 0;

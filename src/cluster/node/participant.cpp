@@ -192,12 +192,13 @@ void Participant::receive_frame(const Address& from, Bytes frame) {
 
 void Participant::stepped(StepReport report) {
   reached_step_ = report.step;
+  stepped_at_ = services_.loop.now();
   memory_bytes_ = report.memory_bytes;
   link_watch_.progressed();
   while (layouts_.size() > 1 && layouts_[1].step < report.step) layouts_.pop_front();
   const double budget = static_cast<double>(memory_budget(options_.memory_limit_bytes));
   if (static_cast<double>(memory_bytes_) > fullness_to_abort * budget) {
-    return give_up(wire::Trouble::FATAL,
+    return give_up(wire::Trouble::TOO_SMALL,
                    fmt::format("at step {} node {} holds {:.1f} MiB of state, and has memory for {:.1f} MiB: "
                                "add machines or memory, then resume",
                                report.step, services_.name, mebibytes(memory_bytes_), mebibytes(budget)));
@@ -236,7 +237,8 @@ void Participant::survey(const std::vector<BlockLoad>& blocks) {
 void Participant::stepper_failed(const Stepper::Failure& failure) {
   using Cause = Stepper::Failure::Cause;
   if (failure.cause == Cause::frame) return give_up(wire::Trouble::PASSING, failure.text);
-  if (failure.cause == Cause::memory || !reached_step_) return give_up(wire::Trouble::FATAL, failure.text);
+  if (failure.cause == Cause::memory) return give_up(wire::Trouble::TOO_SMALL, failure.text);
+  if (!reached_step_) return give_up(wire::Trouble::FATAL, failure.text);
   mistake_.emplace();
   mistake_->set_kind(wire::Trouble::MISTAKE);
   mistake_->set_text(fit_for_record(failure.text));

@@ -26,6 +26,8 @@ class Participant {
   ~Participant();
 
   uint64_t epoch() const { return save_id_.epoch; }
+  uint64_t run() const { return save_id_.run; }
+  std::optional<Duration> stepped_at() const { return stepped_at_; }
 
   void follow(const wire::Plan& plan);
   void relay(const wire::Report& report);
@@ -83,6 +85,7 @@ class Participant {
   uint64_t hurry_step_ = 0;
   double save_seconds_ = 0;
   std::optional<uint64_t> reached_step_;
+  std::optional<Duration> stepped_at_;
   uint64_t memory_bytes_ = 0;
 
   /// Node 0 saves the global values too, which come from the coordinator after the capture.

@@ -178,6 +178,7 @@ class AgreedKeeper final : public Keeper {
   }
 
   void broken(const Address& peer) {
+    context_.broken(peer);
     if (leader_ && leader_->address == peer) leader_.reset();
     if (steward_) steward_->broken(peer);
     audience_.forget(peer);

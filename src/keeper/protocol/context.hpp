@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <map>
 #include <random>
 
 #include "keeper/cluster_file.hpp"
@@ -20,6 +21,7 @@ constexpr Duration tick_interval = 250ms;
 constexpr Duration steward_silence = 3s;  ///< after this another node stands
 constexpr Duration node_silence = 5s;     ///< after this a witness is replaced
 constexpr Duration broken_silence = 1s;   ///< the same, if its connection has failed too
+constexpr Duration padding_period = 2s;
 
 constexpr size_t max_witnesses = 5;
 
@@ -48,8 +50,11 @@ class Context {
   }
   void send(const Address& to, Envelope envelope) {
     envelope.set_founded(founded);
+    if (needs_padding(to, envelope)) envelope.mutable_padding()->resize(padding_bytes);
     network.send(to, Lane::keeper, bytes_of(envelope.SerializeAsString()));
   }
+
+  void broken(const Address& peer) { padded_at_.erase(peer); }
 
   /// True while earlier messages have not left. What is repeated anyway is then held back.
   bool congested(const Address& to) const { return network.queued_bytes(to, Lane::keeper) > (1U << 16); }
@@ -61,6 +66,17 @@ class Context {
   const ClusterFile file;
 
  private:
+  /// A node that could not pass a record on must not win a ballot, nor seem to be in touch.
+  bool needs_padding(const Address& to, const Envelope& envelope) {
+    if (envelope.has_canvass() || envelope.has_vote()) return true;
+    if (!envelope.has_write() && !envelope.has_status()) return false;
+    const auto [last, is_first] = padded_at_.try_emplace(to, loop.now());
+    if (!is_first && since(last->second) < padding_period) return false;
+    last->second = loop.now();
+    return true;
+  }
+
+  std::map<Address, Duration> padded_at_;
   std::mt19937_64 random_;
 
  public:

@@ -67,6 +67,8 @@ class Machine {
     bool mute = false;  ///< nothing that it sends gets out, to the store neither
     bool deaf = false;  ///< nothing reaches it, from the store neither
     bool cut_from_store = false;
+    /// Longer messages do not get in, or out, and hold up their connections. So does a wrong MTU.
+    size_t longest_in = SIZE_MAX, longest_out = SIZE_MAX;
     Duration delay{};                        ///< up to this much is added to each message that it sends
     std::array<Duration, lane_count> lag{};  ///< the same for one lane, so that the others overtake it
     size_t messages_to_garble = 0;  ///< a bit flips in its next ones on the lanes that may be in the clear

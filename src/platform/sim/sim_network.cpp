@@ -158,7 +158,8 @@ void SimNetwork::arrive(const SocketPtr& socket) {
   if (socket->incoming.empty()) return;
   const Duration due = socket->incoming.front().due;
   if (due > world.now()) return schedule_arrival(socket, due);
-  if (socket->peer_machine != nullptr && !world.reaches(*socket->peer_machine, process_.machine())) {
+  const size_t bytes = socket->incoming.front().message ? socket->incoming.front().message->size() : 0;
+  if (socket->peer_machine != nullptr && !world.reaches(*socket->peer_machine, process_.machine(), bytes)) {
     if (world.now() - due >= world.conditions().link_timeout) return fail(socket);
     return schedule_arrival(socket, world.now() + retransmit_period);
   }

@@ -15,6 +15,17 @@ struct SimWatch : Store::Watch {
   Lifetime lifetime;
 };
 
+template <class Reply>
+size_t bytes_in(const Reply&) {
+  return 0;
+}
+
+size_t bytes_in(const Store::Listing& listing) {
+  size_t bytes = 0;
+  for (const Store::Entry& entry : listing.entries) bytes += entry.key.size() + entry.value.size();
+  return bytes;
+}
+
 }  // namespace
 
 class StoreService::Client final : public Store {
@@ -27,6 +38,12 @@ class StoreService::Client final : public Store {
   }
 
   void commit(Transaction transaction, Reply<Outcome> reply) override {
+    size_t bytes = 0;
+    for (const Transaction::Put& put : transaction.puts) bytes += put.key.size() + put.value.size();
+    if (bytes > machine_.faults.longest_out) {
+      return process_.loop().after(world_.conditions().store_timeout,
+                                   lifetime_.guard([reply = std::move(reply)] { reply(std::nullopt); }));
+    }
     request(std::move(reply), [&service = service_, &by = machine_, transaction = std::move(transaction)] {
       const Outcome outcome = service.state_.commit(transaction);
       if (outcome.applied && service.on_commit) service.on_commit(by, transaction);
@@ -89,7 +106,8 @@ class StoreService::Client final : public Store {
       std::optional<T> result;
       if (service.hears(machine)) result = operation();
       if (!awaited) return;
-      if (result && service.answers(machine)) return answer(service.world_.now() + back, std::move(result));
+      if (result && service.answers(machine) && bytes_in(*result) <= machine.faults.longest_in)
+        return answer(service.world_.now() + back, std::move(result));
       answer(give_up, std::nullopt);
     });
   }

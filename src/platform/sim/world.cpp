@@ -81,8 +81,9 @@ void World::heal() {
   }
 }
 
-bool World::reaches(const Machine& from, const Machine& to) const {
+bool World::reaches(const Machine& from, const Machine& to, size_t bytes) const {
   if (&from == &to) return true;
+  if (bytes > std::min(from.faults.longest_out, to.faults.longest_in)) return false;
   return !from.faults.mute && !to.faults.deaf && !cuts_.contains({from.index(), to.index()});
 }
 

@@ -67,7 +67,7 @@ class World {
   void partition(const std::vector<Machine*>& side);
   /// Ends all cuts, also those of Machine::Faults.
   void heal();
-  bool reaches(const Machine& from, const Machine& to) const;
+  bool reaches(const Machine& from, const Machine& to, size_t bytes = 0) const;
 
   /// Sees every message as it is sent, and may cause faults.
   std::function<void(Machine& from, const Address& to, Lane lane, ByteView message)> on_send;

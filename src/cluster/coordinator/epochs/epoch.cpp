@@ -84,7 +84,7 @@ void Epoch::enter(const StepTotal& step) {
   if (trouble_) return;
   const wire::StepSum& sum = step.sum;
   if (const auto mistake = ledger_.enter(step)) return give_up(wire::Trouble::FATAL, *mistake);
-  last_progress_ = services_.loop.now();
+  last_progress_ = last_step_time_ = services_.loop.now();
   if (!reached_step_) schedule_.started(last_progress_, static_cast<double>(sum.memory_bytes()) / nodes_);
   reached_step_ = sum.step();
   memory_bytes_ = sum.memory_bytes();

@@ -27,6 +27,8 @@ class Epoch {
   /// About what all copies of a save of that step would take.
   uint64_t save_bytes() const { return memory_bytes_ * redundancy_.copies; }
   Duration last_progress() const { return last_progress_; }
+  /// Unlike that, it does not count the progress of saves.
+  Duration last_step_time() const { return last_step_time_; }
   const HoldersPtr& holders() const { return holders_; }
   const Redundancy& redundancy() const { return redundancy_; }
   bool sends_to(const Address& node) const;
@@ -105,6 +107,7 @@ class Epoch {
   uint64_t memory_bytes_ = 0;
   const uint64_t first_step_;
   Duration last_progress_;
+  Duration last_step_time_ = last_progress_;
   std::optional<Save> save_;
   bool halting_ = false;
   std::string shortage_;

@@ -49,13 +49,21 @@ wire::Trouble passing_trouble(const std::string& text) {
   return trouble;
 }
 
+wire::Trouble broken_link_to(const Address& peer) {
+  wire::Trouble trouble = passing_trouble(fmt::format("the link from the coordinator to {} broke", peer));
+  trouble.set_kind(wire::Trouble::BROKEN_LINK);
+  trouble.set_peer(peer);
+  return trouble;
+}
+
 Launcher::Launcher(const Services& services, const Registry& registry, Roster& roster, Custodian& custodian,
                    std::function<void()> changed)
     : services_(services),
       registry_(registry),
       roster_(roster),
       custodian_(custodian),
-      changed_(std::move(changed)) {}
+      changed_(std::move(changed)),
+      chooser_(services, roster) {}
 
 void Launcher::note_fault(Enrolments nodes, const std::string& reporter, const wire::Trouble& trouble) {
   fault_ = {std::move(nodes), reporter, trouble};
@@ -75,7 +83,13 @@ void Launcher::note_failed_save(uint64_t bytes) {
       mebibytes(bytes), mebibytes(free_bytes));
 }
 
-void Launcher::note_progress() {
+bool Launcher::note_shortage(const RunDefinition& definition, const std::string& text) {
+  shortage_ = text;
+  return chooser_.note_shortage(definition);
+}
+
+void Launcher::note_progress(const Enrolments& nodes) {
+  for (const auto& [name, enrolment] : nodes) chooser_.probation().note_save(name, services_.loop.now());
   unsaved_since_.reset();
   try_full_disks_at_ = {};
   disks_too_small_.clear();
@@ -83,8 +97,11 @@ void Launcher::note_progress() {
   missing_since_.reset();
 }
 
-Crew Launcher::crew(const RunDefinition& definition) const {
-  return choose_crew(roster_, definition, [this](const std::string& node) { return set_aside(node); });
+void Launcher::forget_run() {
+  note_progress({});
+  chooser_.forget_run();
+  fault_.reset();
+  shortage_.clear();
 }
 
 Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* waypoint, bool orderly) {
@@ -96,6 +113,8 @@ Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* wa
   Source source = choose_source(custodian_, run, waypoint);
   verdict.done = last_saved_step(run) == run.definition().steps() &&
                  source.step == run.definition().steps() && source.manifest && source.manifest->id.epoch != 0;
+  if (run.definition().balance_off())
+    chooser_.expect_equal_boxes(source.is_waypoint ? waypoint->ownership : run.ownership());
   const Crew chosen = crew(run.definition());
   verdict.waiting = chosen.lack.empty() ? source.lack : chosen.lack;
   if (verdict.done || !verdict.waiting.empty()) return verdict;
@@ -107,7 +126,12 @@ Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* wa
     verdict.rollback = cause_.empty() ? "the coordinator was lost" : cause_;
   }
   Launch launch = prepare_launch(*services_.models.model(), run, chosen, std::move(source), waypoint);
+  if (!launch.lack.empty() && chooser_.leaves_any_out()) {
+    chooser_.take_everyone();
+    return consider(run, waypoint, orderly);
+  }
   if (!launch.lack.empty()) {
+    verdict.fatal = shortage_;
     if (run.stepping()) verdict.waiting = "waiting for machines: " + launch.lack;
     if (!run.stepping()) verdict.fatal = "the cluster is too small: " + launch.lack;
     return verdict;
@@ -115,6 +139,8 @@ Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* wa
   for (const Member* member : chosen.nodes) verdict.nodes[member->name()] = member->enrolment;
   verdict.launch = std::move(launch);
   has_launched_ = true;
+  shortage_.clear();
+  chooser_.note_launch(chosen);
   return verdict;
 }
 
@@ -122,18 +148,27 @@ void Launcher::judge(const Fault& fault) {
   const std::vector<std::string> lost = lost_of(fault.nodes, roster_);
   const wire::Trouble& trouble = fault.trouble;
   cause_ = lost.empty() || trouble.kind() == wire::Trouble::CRASH ? trouble.text() : words_for_loss(lost);
-  if (!lost.empty()) return;
   const Duration now = services_.loop.now();
+  Probation& probation = chooser_.probation();
+  for (const std::string& node : lost) set_aside(probation.note_loss(node, now), lost.size() == 1);
+  if (!lost.empty()) return;
   if (const Member* accused = roster_.at(trouble.peer())) {
     const bool certainly = trouble.kind() == wire::Trouble::UNREACHABLE;
-    if (const auto node = quarrels_.note(fault.reporter, accused->name(), certainly, services_.name, now)) {
-      cause_ += fmt::format(", so node {} is set aside", *node);
-    }
+    set_aside(probation.note_broken_link(fault.reporter, accused->name(), certainly, services_.name, now),
+              true);
   }
   if (++unexplained_faults_ > 2) {
     not_before_ = now + std::min<Duration>(tick_period * (1 << std::min(unexplained_faults_ - 2, 8u)),
                                            longest_back_off);
   }
+}
+
+void Launcher::set_aside(const std::optional<Probation::Sentence>& sentence, bool tell_clients) {
+  if (!sentence) return;
+  const std::string text =
+      fmt::format("node {} is set aside for {:.0f} s", sentence->node, seconds_of(sentence->term));
+  services_.log("{}", text);
+  if (tell_clients) cause_ += ", so " + text;
 }
 
 bool Launcher::gathered(const RunRecord& run, Verdict& verdict) {

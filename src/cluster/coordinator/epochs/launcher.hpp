@@ -7,8 +7,7 @@
 
 #include <optional>
 
-#include "cluster/coordinator/epochs/launch.hpp"
-#include "cluster/coordinator/epochs/quarrels.hpp"
+#include "cluster/coordinator/epochs/crew_chooser.hpp"
 
 namespace halo {
 
@@ -21,6 +20,7 @@ std::vector<std::string> lost_of(const Enrolments& nodes, const Roster& roster);
 void begin_epoch(Record& record, const Enrolments& nodes);
 /// One that the next epoch may well not have.
 wire::Trouble passing_trouble(const std::string& text);
+wire::Trouble broken_link_to(const Address& peer);
 
 class Launcher {
  public:
@@ -31,8 +31,11 @@ class Launcher {
   void note_fault(Enrolments nodes, const std::string& reporter, const wire::Trouble& trouble);
   /// The fault was that a save of about this many bytes, all copies together, could not be stored.
   void note_failed_save(uint64_t bytes);
-  /// The run has saved a step, or is no longer active.
-  void note_progress();
+  /// Some node has run out of memory, as `text` says. Returns whether other nodes may do better.
+  bool note_shortage(const RunDefinition& definition, const std::string& text);
+  /// These nodes have saved a step.
+  void note_progress(const Enrolments& nodes);
+  void forget_run();
 
   struct Verdict {
     std::optional<Launch> launch;
@@ -46,8 +49,8 @@ class Launcher {
   Verdict consider(const RunRecord& run, const StoredState* waypoint, bool orderly);
 
   /// The nodes that an epoch would have now.
-  Crew crew(const RunDefinition& definition) const;
-  bool set_aside(const std::string& node) const { return quarrels_.set_aside(node, services_.loop.now()); }
+  Crew crew(const RunDefinition& definition) { return chooser_.choose(definition); }
+  std::string why_left_out(const std::string& node) const { return chooser_.why_left_out(node); }
 
  private:
   struct Fault {
@@ -57,6 +60,7 @@ class Launcher {
   };
 
   void judge(const Fault& fault);
+  void set_aside(const std::optional<Probation::Sentence>& sentence, bool tell_clients);
   bool gathered(const RunRecord& run, Verdict& verdict);
   bool has_room(const Crew& chosen, Verdict& verdict) const;
   bool has_model(const RunRecord& run, Verdict& verdict);
@@ -68,7 +72,8 @@ class Launcher {
   Custodian& custodian_;
   std::function<void()> changed_;
 
-  Quarrels quarrels_;
+  CrewChooser chooser_;
+  std::string shortage_;        ///< until the next launch
   std::optional<Fault> fault_;  ///< until the roll call tells whose it was
   std::string cause_;
   bool has_launched_ = false;

@@ -14,33 +14,65 @@ const RunRecord* Registry::active_run() const {
   return run && run->phase() == RUN_ACTIVE ? run : nullptr;
 }
 
+void Registry::leave_store() {
+  lifetime_.cancel();
+  has_read_ = false;
+}
+
+void Registry::note_refusal() {
+  leave_store();
+  deposed_ = true;
+}
+
+void Registry::move_to(Office office) {
+  leave_store();
+  deposed_ = false;
+  office_.emplace(std::move(office));
+  read();
+}
+
 void Registry::read() {
-  office_.store.list(record_key, lifetime_.guard([this](std::optional<Store::Listing> listing) {
+  office_->store.list(record_key, lifetime_.guard([this](std::optional<Store::Listing> listing) {
     if (!listing) return retry(&Registry::read);
     try {
       log_ = RecordLog(*listing);
-      const std::string plain = log_.empty() ? expand_record(office_.carried) : log_.plain();
-      if (plain.empty()) {
-        ready_ = true;
-        return changed_();
-      }
-      change_ = prepare([&](Record& record) { record = parse_record(plain); }, {});
+      go_on_from(parse_record(log_.empty() ? expand_record(office_->carried) : log_.plain()));
     } catch (const Corrupt& error) {
-      return give_up(error);
+      give_up(error);
     }
-    commit();
   }));
+}
+
+void Registry::go_on_from(Record found) {
+  const uint64_t version = found.version();
+  std::function<void()> done;
+  if (ready_) {
+    const std::string bytes = canonical_bytes(found);
+    superseded_ =
+        bytes != canonical_bytes(record_) && (!change_ || bytes != canonical_bytes(change_->record));
+    if (superseded_) return;
+    if (change_) found = change_->record, done = change_->done;
+  }
+  has_read_ = true;
+  if (looks_wanted_ > looks_ended_) look_at_office();
+  found.set_version(version);
+  if (found.ByteSizeLong() == 0) {
+    ready_ = true;
+    return changed_();
+  }
+  change_ = prepare([&](Record& record) { record = std::move(found); }, std::move(done));
+  commit();
 }
 
 Registry::Change Registry::prepare(const Edit& edit, std::function<void()> done) const {
   Change change{record_, std::move(done)};
   edit(change.record);
   change.record.set_version(change.record.version() + 1);
-  change.record.set_author(office_.term.revision());
+  change.record.set_author(office_->term.revision());
   change.plain = canonical_bytes(change.record);
   change.value = compress_record(change.plain);
   change.transaction = log_.change_to(change.plain, change.value);
-  change.transaction.conditions.push_back({coordinator_key, office_.term.revision()});
+  change.transaction.conditions.push_back({coordinator_key, office_->term.revision()});
   return change;
 }
 
@@ -60,7 +92,8 @@ bool Registry::grow(const Edit& edit, std::function<void()> done) {
 }
 
 void Registry::commit() {
-  office_.store.commit(change_->transaction, lifetime_.guard([this](std::optional<Store::Outcome> outcome) {
+  if (!has_read_) return;
+  office_->store.commit(change_->transaction, lifetime_.guard([this](std::optional<Store::Outcome> outcome) {
     if (!outcome) return retry(&Registry::commit);
     if (!outcome->applied) return find_out();
     log_.applied(change_->transaction, change_->plain, outcome->revision);
@@ -70,33 +103,32 @@ void Registry::commit() {
 
 /// A refusal may only mean that an earlier attempt, whose answer was lost, has been applied.
 void Registry::find_out() {
-  office_.store.list(record_key, lifetime_.guard([this](std::optional<Store::Listing> listing) {
+  office_->store.list(record_key, lifetime_.guard([this](std::optional<Store::Listing> listing) {
     if (!listing) return retry(&Registry::find_out);
     try {
       log_ = RecordLog(*listing);
     } catch (const Corrupt& error) {
       return give_up(error);
     }
-    deposed_ |= log_.plain() != change_->plain;
-    if (log_.plain() == change_->plain) secure();
+    log_.plain() == change_->plain ? secure() : note_refusal();
   }));
 }
 
 void Registry::give_up(const Corrupt& error) {
   spdlog::error("{}: cannot coordinate: {}", services_.name, error.what());
-  deposed_ = true;
+  superseded_ = true;
 }
 
 void Registry::secure() {
-  office_.keeper.secure({office_.term.generation(), log_.revision(), change_->value},
-                        lifetime_.guard([this](bool secured) {
-                          if (!secured) return retry(&Registry::secure);
-                          Change change = *std::exchange(change_, std::nullopt);
-                          record_ = std::move(change.record);
-                          ready_ = true;
-                          if (change.done) change.done();
-                          changed_();
-                        }));
+  office_->keeper.secure({office_->term.generation(), log_.revision(), change_->value},
+                         lifetime_.guard([this](bool secured) {
+                           if (!secured) return retry(&Registry::secure);
+                           Change change = *std::exchange(change_, std::nullopt);
+                           record_ = std::move(change.record);
+                           ready_ = true;
+                           if (change.done) change.done();
+                           changed_();
+                         }));
 }
 
 uint64_t Registry::confirm_office() {
@@ -109,14 +141,13 @@ uint64_t Registry::confirm_office() {
 }
 
 void Registry::look_at_office() {
-  office_.store.list(coordinator_key, lifetime_.guard([this](std::optional<Store::Listing> listing) {
+  if (!has_read_) return;
+  office_->store.list(coordinator_key, lifetime_.guard([this](std::optional<Store::Listing> listing) {
     if (!listing) return retry(&Registry::look_at_office);
-    if (listing->entries.empty() || listing->entries.front().revision != office_.term.revision()) {
-      deposed_ = true;
-      return;
-    }
+    if (listing->entries.empty() || listing->entries.front().revision != office_->term.revision())
+      return note_refusal();
     // The store itself may have been replaced. An anchor older than any other changes nothing.
-    office_.keeper.secure({.generation = office_.term.generation()}, lifetime_.guard([this](bool secured) {
+    office_->keeper.secure({.generation = office_->term.generation()}, lifetime_.guard([this](bool secured) {
       if (!secured) return retry(&Registry::look_at_office);
       if (++looks_ended_ < looks_wanted_) look_at_office();
       changed_();

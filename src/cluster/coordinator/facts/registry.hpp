@@ -3,6 +3,9 @@
 // A change is one compare-and-swap in the store, conditional on this coordinator's term and on the last
 // change, and is then secured by the keepers. Only after both does `record` show it. So whatever is told
 // to a client or a node outlives the store, and what was committed but never secured was told to no one.
+//
+// If the coordinator wins the role again, in this store or a new one, and the record there is still its own,
+// then no other coordinator has acted meanwhile: each begins by securing a change. So it can simply go on.
 #pragma once
 
 #include <functional>
@@ -34,8 +37,14 @@ class Registry {
 
   bool ready() const { return ready_; }
   bool idle() const { return ready_ && !change_; }
-  /// Another coordinator has taken over, and the change under way will never end.
+  /// The store has said that the term is over. Changes and tickets wait for `move_to`.
   bool deposed() const { return deposed_; }
+  /// Another coordinator has changed the record, or it cannot be read. They wait for ever.
+  bool superseded() const { return superseded_; }
+
+  /// The store is about to be destroyed. They wait for `move_to`.
+  void leave_store();
+  void move_to(Office office);
 
   const Record& record() const { return record_; }
   /// The latest run, if it is active.
@@ -63,6 +72,8 @@ class Registry {
 
   Change prepare(const Edit& edit, std::function<void()> done) const;
   void read();
+  void go_on_from(Record found);
+  void note_refusal();
   void commit();
   void find_out();
   void give_up(const Corrupt& error);
@@ -71,7 +82,9 @@ class Registry {
   void retry(void (Registry::*attempt)());
 
   const Services& services_;
-  Office office_;
+  std::optional<Office> office_;
+  bool has_read_ = false;  ///< the record, in this office
+  bool superseded_ = false;
   std::function<void()> changed_;
   Record record_;
   RecordLog log_;

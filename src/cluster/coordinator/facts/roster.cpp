@@ -9,6 +9,9 @@ constexpr Duration longest_gathering = 60s;
 constexpr Duration most_lateness = 12s;
 constexpr Duration time_to_forget_lateness = 120s;
 
+/// The coordinator pads at most 25 pulses a second.
+Duration padding_period(size_t nodes) { return std::max<Duration>(2s, static_cast<int64_t>(nodes) * 40ms); }
+
 Duration time_to_settle(size_t nodes) {
   return std::min<Duration>(2s + static_cast<int64_t>(nodes) * 10ms, 8s);
 }
@@ -62,9 +65,11 @@ void Roster::consider(wire::Heartbeat heartbeat) {
   if (heartbeat.trouble().kind() == wire::Trouble::CRASH) return;
   forgive(heartbeat);
   const Member* namesake = find(status.name());
-  if (namesake || heartbeat.roll_call() != roll_call_ || !heartbeat.has_inventory()) {
+  if (namesake || heartbeat.roll_call() != roll_call_ || !heartbeat.has_inventory() ||
+      heartbeat.padding().empty()) {
     wire::Pulse pulse = pulse_for(nullptr);
     pulse.set_answer_now(!namesake);
+    if (!namesake) wire::pad(pulse);
     if (namesake) pulse.set_refusal(fmt::format("the node at {} has the same name", namesake->address()));
     return wire::send(services_.network, status.address(), std::move(pulse));
   }
@@ -74,6 +79,7 @@ void Roster::consider(wire::Heartbeat heartbeat) {
   names_[status.address()] = status.name();
   Member& member = members_[status.name()];
   member.enrolment = ++version_;
+  member.joined = services_.loop.now();
   ++unanswered_;
   services_.log("node {} has joined", status.name());
   update(member, std::move(heartbeat));
@@ -88,10 +94,20 @@ void Roster::update(Member& member, wire::Heartbeat heartbeat) {
     news = true;
   }
   if (heartbeat.leaving() && !std::exchange(member.leaving, true)) ++version_;
-  member.latest = std::move(heartbeat);
   member.heard = clock_.now();
+  if (!heartbeat.padding().empty()) member.passed_padding = member.heard;
+  std::string().swap(*heartbeat.mutable_padding());
+  const double idle_seconds = heartbeat.seconds_since_step();
+  if (idle_seconds >= 0 && idle_seconds < 1e9)
+    member.stepped_at = services_.loop.now() - duration_cast<Duration>(idle_seconds * 1s);
+  member.latest = std::move(heartbeat);
   member.link_broken = false;
-  wire::send(services_.network, member.address(), pulse_for(&member));
+  wire::Pulse pulse = pulse_for(&member);
+  const bool padding_is_due = member.heard - member.passed_padding >= padding_period(members_.size());
+  if (padding_is_due) wire::pad(pulse);
+  if (!padding_is_due) member.owes_padding_since.reset();
+  if (padding_is_due && !member.owes_padding_since) member.owes_padding_since = member.heard;
+  wire::send(services_.network, member.address(), std::move(pulse));
   if (member.latest.has_trouble() || member.latest.has_death()) hooks_.troubled(member);
   if (member.latest.trouble().kind() == wire::Trouble::CRASH) return drop(member.name(), "it has crashed");
   if (news) hooks_.changed();
@@ -109,13 +125,18 @@ void Roster::tick() {
   const Duration now = clock_.now();
   std::erase_if(silent_, [&](const auto& entry) { return now - entry.second.heard > most_lateness; });
   const Duration limit = now - patience();
-  std::vector<std::string> silent;
+  std::vector<std::string> silent, choked;
   for (const auto& [name, member] : members_) {
+    // A padded pulse may be queued behind a large message on a slow link, so it gets twice as long.
+    if (member.heard >= limit && member.owes_padding_since.value_or(now) < limit - patience())
+      choked.push_back(name);
     if (member.heard >= limit) continue;
     silent.push_back(name);
     silent_[name] = {member.latest.incarnation(), member.heard};
   }
   for (const std::string& name : silent) drop(name, "it is silent");
+  for (const std::string& name : choked)
+    drop(name, "large messages do not reach it; check that the whole path allows the same MTU");
 }
 
 void Roster::forgive(const wire::Heartbeat& heartbeat) {
@@ -147,6 +168,16 @@ bool Roster::settled() const {
   if (expected_nodes_ != 0 && members_.size() >= expected_nodes_) return true;
   const Duration now = clock_.now();
   return now - last_arrival_ > time_to_settle(members_.size()) || now - arriving_since_ > longest_gathering;
+}
+
+/// The median, since a node that was paused may have made a step long after the others stalled.
+std::optional<Duration> Roster::last_step_time(uint64_t run) const {
+  std::vector<Duration> times;
+  for (const auto& [name, member] : members_) {
+    if (member.latest.stepped_run() == run) times.push_back(member.stepped_at);
+  }
+  std::ranges::sort(times);
+  return times.empty() ? std::nullopt : std::optional(times[(times.size() - 1) / 2]);
 }
 
 void Roster::call_roll() {

@@ -4,6 +4,9 @@
 // was dropped turns out to have been only late, longer silences are borne for a while. A roll call
 // asks every node for a fresh heartbeat, so once all have answered or been dropped, the roster is right
 // about who is there, what each holds, and that each has left the epochs that have ended.
+//
+// Heartbeats are small, and a faulty link may drop only large packets. So a node is taken on, and kept, only
+// if a padded pulse and its padded answer get through: at first, and then every few seconds.
 #pragma once
 
 #include <functional>
@@ -22,6 +25,10 @@ struct Member {
   bool leaving = false;
   Duration heard{};
   bool link_broken = false;
+  Duration joined{};      ///< by the loop's clock, as is the next
+  Duration stepped_at{};  ///< in latest.stepped_run
+  Duration passed_padding{};
+  std::optional<Duration> owes_padding_since;
 
   const NodeStatus& status() const { return latest.status(); }
   const std::string& name() const { return status().name(); }
@@ -58,6 +65,9 @@ class Roster {
   /// Whether nodes have stopped arriving.
   bool settled() const;
   Duration since_last_arrival() const { return clock_.now() - last_arrival_; }
+  /// When the members last made a step of the run, as they tell it. A new coordinator has no other way to
+  /// know.
+  std::optional<Duration> last_step_time(uint64_t run) const;
 
   void call_roll();
   void end_epoch(uint64_t epoch);

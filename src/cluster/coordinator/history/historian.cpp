@@ -143,7 +143,7 @@ void Historian::supervise() {
     return;
   }
   custodian_.credit(state->manifest.pieces);
-  launcher_.note_progress();
+  launcher_.note_progress(nodes_);
   draft_->take(*state);
   if (draft_->is_complete()) {
     ending_ = std::move(state);
@@ -214,8 +214,7 @@ bool Historian::troubled(const Member& member) {
 }
 
 void Historian::broken(const Address& peer) {
-  if (epoch_ && epoch_->sends_to(peer))
-    fault(services_.name, passing_trouble(fmt::format("the link from the coordinator to {} broke", peer)));
+  if (epoch_ && epoch_->sends_to(peer)) fault(services_.name, broken_link_to(peer));
 }
 
 void Historian::fault(const std::string& reporter, const wire::Trouble& trouble) {
@@ -225,6 +224,9 @@ void Historian::fault(const std::string& reporter, const wire::Trouble& trouble)
   end_epoch();
   const auto kind = trouble.kind();
   if (kind == wire::Trouble::FATAL || kind == wire::Trouble::MISTAKE || kind == wire::Trouble::CRASH)
+    fatal_ = trouble.text();
+  const RunRecord* run = find_run(registry_.record(), draft_->run());
+  if (kind == wire::Trouble::TOO_SMALL && run && !launcher_.note_shortage(run->definition(), trouble.text()))
     fatal_ = trouble.text();
 }
 

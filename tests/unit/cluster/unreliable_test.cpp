@@ -1,0 +1,90 @@
+// Nodes that answer, and yet would keep a run from saving. All times are simulated.
+#include "cluster/coordinator/epochs/probation.hpp"
+#include "small_cluster.hpp"
+
+namespace halo {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+TEST(Probation, TheTermDoublesOnlyOnceItHasBeenServed) {
+  Probation probation;
+  EXPECT_FALSE(probation.note_loss("a", 0s));
+  EXPECT_EQ(probation.note_loss("a", 1h).value().term, 20s) << "no step was saved in that hour";
+  probation.note_work("a", 1h, 1h + 1s);  // it was needed
+  EXPECT_EQ(probation.note_loss("a", 1h + 2s).value().term, 20s);
+
+  EXPECT_TRUE(probation.term_of("a", 2h, 2h + 19s)) << "the term runs from when it has joined";
+  probation.note_work("a", 2h, 2h + 20s);
+  probation.note_save("a", 2h + 30s);
+  EXPECT_EQ(probation.note_loss("a", 2h + 40s).value().term, 40s);
+
+  probation.note_work("a", 3h, 3h + 40s);
+  probation.note_save("a", 4h);
+  EXPECT_FALSE(probation.note_loss("a", 4h));
+}
+
+/// A follower restarts every so many seconds. A save takes longer than that.
+class Restarting : public testing::TestWithParam<int> {};
+
+TEST_P(Restarting, ANodeIsLeftOutForLongerEachTime) {
+  SmallCluster cluster(5);
+  RunDefinition definition = gossips(3000);
+  definition.set_save_every(0);
+  cluster.submit(definition);
+  const Transcript& told = cluster.watch();
+  cluster.await([&] { return told.progress > 0; });
+  sim::Machine& victim = *cluster.followers()[0];
+  const Ticker restarts(cluster.world.add_client("timer").process().loop(), GetParam() * 1s,
+                        [&] { victim.restart(); });
+  cluster.expect_right_ending(told);
+  EXPECT_THAT(told.rollbacks, SizeIs(GetParam() < 20 ? 2 : 3));
+}
+
+INSTANTIATE_TEST_SUITE_P(Every, Restarting, testing::Values(10, 30));
+
+TEST(Office, ALeaseThatLapsesCostsNoRollback) {
+  SmallCluster cluster(4);
+  const Transcript& told = cluster.run_until_saved(gossips(200), 20);
+  StoreState& store = cluster.world.store().state();
+  store.revoke(store.leases().at(0));
+  cluster.expect_right_ending(told);
+  EXPECT_THAT(told.rollbacks, IsEmpty());
+}
+
+TEST(Office, AClientHearsOfTheSuccessorOfAPausedCoordinatorAtOnce) {
+  for (size_t seed = 0; seed < 4; ++seed) {
+    SmallCluster cluster(8);
+    const Transcript& told = cluster.run_until_saved(gossips(100), 20);
+    cluster.world.run_for(seed * 250ms);
+    cluster.coordinator().pause();
+    const Duration paused_at = cluster.world.now();
+    cluster.await([&] { return !told.rollbacks.empty(); });
+    const double stall_seconds = seconds_of(cluster.world.now() - paused_at);
+    EXPECT_LT(stall_seconds, 8);
+    cluster.expect_right_ending(told);
+    ASSERT_THAT(told.ending->figures().recovery_seconds(), SizeIs(1));
+    EXPECT_NEAR(told.ending->figures().recovery_seconds(0), stall_seconds, 1);
+  }
+}
+
+TEST(Memory, ANodeThatEqualBoxesOutgrowIsLeftOut) {
+  SmallCluster cluster(3);
+  cluster.options.memory_limit_bytes = 7 << 20;
+  cluster.add_node();
+  RunDefinition definition = gossips(40);
+  definition.set_model_name("tumour");
+  *definition.mutable_settings() = {};
+  definition.mutable_settings()->insert({{"side", "24"}, {"tumour_side", "24"}, {"grow_steps", "50"}});
+  definition.set_balance_off(true);
+  const Transcript& told = cluster.run_until_saved(definition, 10);
+  ASSERT_THAT(cluster.status().nodes(3).reason(), IsEmpty());
+  cluster.await([&] { return told.ending || told.progress >= 35; });
+  EXPECT_THAT(cluster.status().nodes(3).reason(), HasSubstr("too little memory"));
+  cluster.expect_right_ending(told);
+}
+
+}  // namespace
+}  // namespace halo
