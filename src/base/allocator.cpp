@@ -11,6 +11,7 @@
 #include <mutex>
 #include <new>
 
+#include "base/bytes.hpp"
 #include "base/heap.hpp"
 
 namespace halo {
@@ -32,8 +33,6 @@ constexpr size_t most_bytes = size_t{256} << 10;
 /// Frames come and go in each step, so their pages are not returned each time.
 constexpr size_t most_idle_bytes = size_t{16} << 20;
 
-size_t in_lines(size_t bytes) { return (bytes + line_bytes - 1) / line_bytes * line_bytes; }
-
 class HugePages {
  public:
   explicit HugePages(std::span<std::byte> range) : range_(range), heap_(range) {}
@@ -44,12 +43,12 @@ class HugePages {
 
   void* take(size_t bytes) {
     const std::scoped_lock lock(mutex_);
-    return heap_.take(in_lines(bytes));
+    return heap_.take(round_up(bytes, line_bytes));
   }
 
   bool resize(void* start, size_t bytes, size_t new_bytes) {
     auto* const first = static_cast<std::byte*>(start);
-    const size_t has = in_lines(bytes), needs = in_lines(new_bytes);
+    const size_t has = round_up(bytes, line_bytes), needs = round_up(new_bytes, line_bytes);
     if (needs < has) give_back(first + needs, has - needs);
     const std::scoped_lock lock(mutex_);
     return needs <= has || heap_.take_at(first + has, needs - has);
@@ -58,7 +57,7 @@ class HugePages {
   void give_back(void* start, size_t bytes) {
     const std::scoped_lock lock(mutex_);
     most_taken_ = std::max(most_taken_, heap_.taken_bytes());
-    heap_.give_back(static_cast<std::byte*>(start), in_lines(bytes));
+    heap_.give_back(static_cast<std::byte*>(start), round_up(bytes, line_bytes));
     if (most_taken_ - heap_.taken_bytes() > most_idle_bytes) return_empty_pages();
   }
 

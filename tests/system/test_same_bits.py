@@ -26,6 +26,17 @@ ON_LIBRARIES = [
 ]
 every_scenario = pytest.mark.parametrize("scenario", SHIPPED + VARIANTS, ids=str)
 
+NEEDED_FLAGS = {
+    "scalar": set(),
+    "avx2": {"avx2", "bmi2"},
+    "avx512": {"avx512f", "avx512vl", "avx512dq", "avx512bw"},
+}
+
+
+def processor_flags():
+    with open("/proc/cpuinfo") as lines:
+        return set(next(line for line in lines if line.startswith("flags")).split())
+
 
 def check(scenario, folder, options):
     save_every = scenario.steps // 3
@@ -51,6 +62,9 @@ def check(scenario, folder, options):
 )
 def test_one_node(scenario, options, run_dir):
     check(scenario, run_dir, options)
+    level = options.split()[-1]
+    if not processor_flags() >= NEEDED_FLAGS[level]:
+        pytest.skip(f"this processor lacks {level}: the case passed, but with narrower instructions")
 
 
 @pytest.mark.parametrize("scenario", SHIPPED + ON_LIBRARIES, ids=str)

@@ -63,6 +63,11 @@ Pairs found_by(Kernels::Search* search, const CellIndex& index, double range, co
 
 class EveryLevel : public testing::TestWithParam<Simd> {
  protected:
+  void SetUp() override {
+    if (kernels.simd != GetParam())
+      GTEST_SKIP() << "this processor lacks these instructions, and would use narrower ones";
+  }
+
   /// The last quarter of the points are ghosts.
   void enter(const Scene& scene) {
     points = scatter(scene.window, scene.count, scene.count);
