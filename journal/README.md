@@ -2,7 +2,7 @@
 
 Why halo is as it is: one entry for each decision, with the options that lost, their figures, and the wrong
 guesses. An entry tells of the code as it was when the decision was made. The programs behind the figures are in
-[experiments/](experiments), and are not part of the build.
+[experiments/](experiments), and are not part of the build. Each patch there begins with the commit to which it applies.
 
 ## The same bits
 

@@ -1,6 +1,8 @@
 """What neither the compiler nor the linker would notice."""
 
+import os
 import re
+import shutil
 import subprocess
 from collections import defaultdict
 
@@ -41,3 +43,20 @@ def test_no_two_types_share_a_name():
 def test_a_planted_bug_still_applies(patch):
     """They are seldom tried, so one that had gone stale would be found late."""
     subprocess.run(["patch", "--dry-run", "--forward", "--batch", "-p1", "-d", ROOT, "-i", patch], check=True)
+
+
+@pytest.mark.parametrize("patch", sorted((ROOT / "journal").rglob("*.patch")), ids=lambda path: path.stem)
+def test_an_experiment_applies_to_the_commit_that_it_names(patch, tmp_path):
+    named = re.match(r"Applies to ([0-9a-f]{7,})(?:, after (\S+\.patch))?", patch.read_text())
+    assert named, "begin the patch with 'Applies to COMMIT.'"
+
+    def git(*words, check=True):
+        env = os.environ | {"GIT_INDEX_FILE": str(tmp_path / "index")}
+        return subprocess.run(["git", "-C", ROOT, *words], env=env, check=check)
+
+    if not shutil.which("git") or git("cat-file", "-e", "02fc94b", check=False).returncode != 0:
+        pytest.skip("this copy of the sources has no history")
+    git("read-tree", named[1])
+    if named[2]:
+        git("apply", "--cached", patch.with_name(named[2]))
+    git("apply", "--cached", "--check", patch)
