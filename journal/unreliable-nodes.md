@@ -56,8 +56,6 @@ Pausing one node of eight could cost two rollbacks and 10 s of silence, and `rec
 - **The figure.** It ran from the last *progress*, which included the late commit of a save, or from the election. Now it runs from the last
   step, which a new coordinator learns from the heartbeats.
 
-FIGURES
-
 ## Why the simulation had missed them
 
 - **Every fault ended.** Liveness was checked only after all faults were over, but for a hung disk. A node that restarts for ever was not among
