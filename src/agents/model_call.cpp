@@ -67,7 +67,7 @@ ThreadCalls& ThreadCalls::enlist() {
 }
 
 // The plug-in moves the cursor with plain stores, since atomic ones would keep its loop from being optimised.
-[[gnu::no_sanitize("thread")]] ThreadCalls::Progress ThreadCalls::progress() const {
+__attribute__((no_sanitize("thread"))) ThreadCalls::Progress ThreadCalls::progress() const {
   return {subject_, serial_, site_.load()->cursor.agent};
 }
 
