@@ -20,6 +20,7 @@ set(HALO_SANITIZE "" CACHE STRING "What -fsanitize is given, such as address,und
 if(HALO_SANITIZE)
   add_compile_options(-fsanitize=${HALO_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${HALO_SANITIZE})
+  add_compile_definitions(HALO_SANITIZED)
 endif()
 if(HALO_SANITIZE MATCHES thread)
   add_compile_definitions(HALO_THREAD_SANITIZER)

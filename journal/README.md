@@ -12,7 +12,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [exact-sums.md](exact-sums.md) | Observables and deposits are summed so that their order does not matter |
 | [ids.md](ids.md) | Ids of 128 bits, from the generator that makes the random numbers |
 | [positions.md](positions.md) | Doubles in memory, and fixed point as a rule about their values |
-| [portable-maths.md](portable-maths.md) | The C library's `exp` and `sin` differ between processors |
+| [portable-maths.md](portable-maths.md) | The C library's `exp` and `sin` differ between processors; vectorising SLEEF's |
 | [digest.md](digest.md) | A state's digest is a sum of hashes |
 | [feedback.md](feedback.md) | Reading earlier observables, doses and endings, with no barrier |
 | [model-plugins.md](model-plugins.md) | Compiling a user's model, and refusing one that is impure |
@@ -26,6 +26,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [memory.md](memory.md) | What a cache line costs, huge pages, and prefetching that did not pay |
 | [search.md](search.md) | A search cheap enough to do anew in every step |
 | [wide-rows.md](wide-rows.md) | The second search, and what pair lists kept across steps would save |
+| [order-free-questions.md](order-free-questions.md) | `any`, `nearest` and their like without a sort, and cheaper lists for plain loops |
 | [bottlenecks.md](bottlenecks.md) | What held the main job back, in turn, and what did not help |
 | [grids.md](grids.md) | Diffusion with margins, in place of an exchange for each sub-step |
 

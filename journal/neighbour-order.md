@@ -35,4 +35,5 @@ different bits on different layouts. Comparing ids would need two gathers for ea
 agent from which the offset is positive, z first, and ids decide only between agents on one point.
 
 **A wrong guess.** We first meant `any()` and `count()` to skip the sort. But a predicate may draw a random
-number, and then the order shows. They sort like the rest.
+number, and then the order shows. They sort like the rest. ([Later](order-free-questions.md), the compiler was asked which
+predicates can.)

@@ -1,16 +1,29 @@
 // What an agent sees of others: its neighbours and its messages. None of it outlives the rule.
 #pragma once
 
+#include <array>
 #include <cmath>
 #include <cstddef>
 #include <cstring>
 #include <span>
+#include <type_traits>
+#include <vector>
 
 #include "halo/detail/abi.hpp"
+#include "halo/detail/effects.hpp"
 #include "halo/detail/errors.hpp"
+#include "halo/detail/totals.hpp"
 #include "halo/fields.hpp"
 
 namespace halo {
+
+namespace detail {
+
+struct Always {
+  bool operator()(const auto& /*neighbour*/) const { return true; }
+};
+
+}  // namespace detail
 
 template <class Kind>
 class Found;
@@ -49,6 +62,7 @@ template <class Kind>
 class Found {
  public:
   Found() = default;
+  explicit Found(const Neighbour<Kind>& neighbour) : neighbour_(neighbour) {}
   Found(const detail::Crowd& crowd, const detail::Sighting& seen) : neighbour_(crowd, seen) {}
 
   bool has_value() const { return neighbour_.crowd_ != nullptr; }
@@ -64,34 +78,43 @@ class Found {
   Neighbour<Kind> neighbour_;
 };
 
-/// All neighbours of one kind, in order of id.
+/// All neighbours of one kind. Nothing is searched for until something is asked.
+///
+/// Loops and indices go in order of id. So, to all appearances, do the members that take a function, but they
+/// skip the sorting unless the function has side effects, such as a random draw.
 template <class Kind>
 class Neighbours {
  public:
   struct Iterator {
-    const detail::Crowd* crowd;
-    std::span<const detail::Sighting> all;
+    detail::NeighbourList list;
+    Vec3 from;
     size_t at;
 
-    Neighbour<Kind> operator*() const { return Neighbours(*crowd, all)[at]; }
+    Neighbour<Kind> operator*() const {
+      if (at >= list.indices.size()) detail::throw_no_such_neighbour(at, list.indices.size());
+      const uint32_t index = list.indices[at];
+      const Vec3 offset = list.points[index].vector() - from;
+      return {*list.crowd, {list.period != nullptr ? nearest_image(offset, *list.period) : offset, index}};
+    }
     void operator++() { ++at; }
     bool operator==(const Iterator& other) const { return at == other.at; }
   };
 
-  Neighbours(const detail::Crowd& crowd, std::span<const detail::Sighting> all) : crowd_(&crowd), all_(all) {}
+  Neighbours(detail::Host& host, size_t agent, uint32_t kind, double range, Vec3 from)
+      : host_(&host), agent_(agent), kind_(kind), range_(range), from_(from) {}
 
-  Iterator begin() const { return {crowd_, all_, 0}; }
-  Iterator end() const { return {crowd_, all_, all_.size()}; }
-  size_t size() const { return all_.size(); }
-  bool empty() const { return all_.empty(); }
+  Iterator begin() const { return in(detail::Order::by_id).begin(); }
+  Iterator end() const { return in(detail::Order::by_id).end(); }
+  size_t size() const { return in(detail::Order::any).list.indices.size(); }
+  bool empty() const { return size() == 0; }
   /// Throws if there is no such neighbour.
   Neighbour<Kind> operator[](size_t index) const {
-    if (index >= all_.size()) detail::throw_no_such_neighbour(index, all_.size());
-    return {*crowd_, all_[index]};
+    return *Iterator{in(detail::Order::by_id).list, from_, index};
   }
 
+  /// Stops at the first that passes.
   bool any(auto test) const {
-    for (const Neighbour<Kind> other : *this) {
+    for (const Neighbour<Kind> other : in_order_for(test)) {
       if (test(other)) return true;
     }
     return false;
@@ -99,13 +122,112 @@ class Neighbours {
 
   size_t count(auto test) const {
     size_t found = 0;
-    for (const Neighbour<Kind> other : *this) found += test(other) ? 1 : 0;
+    for (const Neighbour<Kind> other : in_order_for(test)) found += test(other) ? 1 : 0;
     return found;
   }
 
+  // Each of these chooses one of those that pass the test, if any does. Ties go to the lower id.
+  // `key` gives a number, and NaN is an error.
+  template <class Test = detail::Always>
+  Found<Kind> nearest(Test test = {}) const {
+    return min([](Neighbour<Kind> other) { return dot(other.offset(), other.offset()); }, test);
+  }
+  template <class Test = detail::Always>
+  Found<Kind> min(auto key, Test test = {}) const {
+    return best(key, test, [](auto a, auto b) { return a < b; });
+  }
+  template <class Test = detail::Always>
+  Found<Kind> max(auto key, Test test = {}) const {
+    return best(key, test, [](auto a, auto b) { return a > b; });
+  }
+
+  /// Integers and bools give a 64-bit integer, which wraps round. Other numbers give a double, and vectors a
+  /// Vec3: the exact sum, rounded once.
+  auto sum(auto term) const {
+    using Term = std::remove_cvref_t<decltype(term(std::declval<Neighbour<Kind>>()))>;
+    const Range all = in_order_for(term);
+    if constexpr (std::is_integral_v<Term>) {
+      uint64_t total = 0;
+      for (const Neighbour<Kind> other : all) total += static_cast<uint64_t>(term(other));
+      constexpr bool is_unsigned = std::is_unsigned_v<Term> && sizeof(Term) == sizeof total;
+      return static_cast<std::conditional_t<is_unsigned, uint64_t, int64_t>>(total);
+    } else if constexpr (std::is_floating_point_v<Term>) {
+      std::vector<double> rest;
+      detail::RealTotal total(rest);
+      for (const Neighbour<Kind> other : all) total.add(term(other));
+      return total.result(*host_);
+    } else {
+      std::array<std::vector<double>, 3> rest;
+      detail::RealTotal x(rest[0]), y(rest[1]), z(rest[2]);
+      for (const Neighbour<Kind> other : all) {
+        const Term value = term(other);
+        x.add(value.x);
+        y.add(value.y);
+        z.add(value.z);
+      }
+      return Vec3{x.result(*host_), y.result(*host_), z.result(*host_)};
+    }
+  }
+
  private:
-  const detail::Crowd* crowd_;
-  std::span<const detail::Sighting> all_;
+  struct Range {
+    detail::NeighbourList list;
+    Vec3 from;
+
+    Iterator begin() const { return {list, from, 0}; }
+    Iterator end() const { return {list, from, list.indices.size()}; }
+  };
+
+  Range in(detail::Order order) const {
+    if (!has_list_ || order > order_) {
+      list_ = host_->neighbours(agent_, kind_, range_, order);
+      order_ = order;
+      has_list_ = true;
+    }
+    return {list_, from_};
+  }
+
+  [[gnu::always_inline]] Range in_order_for(const auto&... functions) const {
+    const bool order_is_hidden = (detail::has_no_effects<Neighbour<Kind>>(functions) && ...);
+    return in(order_is_hidden ? detail::Order::any : detail::Order::by_id);
+  }
+
+  Found<Kind> best(auto& key, auto& test, auto is_better) const {
+    using Key = std::remove_cvref_t<decltype(key(std::declval<Neighbour<Kind>>()))>;
+    static_assert(std::is_arithmetic_v<Key> || std::is_enum_v<Key>, "the key of min or max must be a number");
+    constexpr size_t none = SIZE_MAX;
+    const Range all = in_order_for(key, test);
+    size_t chosen = none;
+    Key chosen_key{};
+    for (Iterator next = all.begin(); next != all.end(); ++next) {
+      const Neighbour<Kind> other = *next;
+      if (!test(other)) continue;
+      const Key its_key = key(other);
+      if (chosen == none || !(its_key < chosen_key || its_key > chosen_key)) [[unlikely]] {
+        if constexpr (std::is_floating_point_v<Key>) {
+          if (std::isnan(its_key))
+            detail::throw_out_of_range("the key of min or max was NaN for a neighbour");
+        }
+        if (chosen == none || other.id() < all.list.crowd->ids[all.list.indices[chosen]]) chosen = next.at;
+        chosen_key = its_key;
+        continue;
+      }
+      // With no branch: a new best comes too often, and too irregularly, to be predicted.
+      chosen += (next.at - chosen) & -static_cast<size_t>(is_better(its_key, chosen_key));
+      chosen_key = is_better(its_key, chosen_key) ? its_key : chosen_key;
+    }
+    return chosen == none ? Found<Kind>() : Found<Kind>(*Iterator{all.list, from_, chosen});
+  }
+
+  detail::Host* host_;
+  size_t agent_;
+  uint32_t kind_;
+  double range_;
+  Vec3 from_;
+  // The host's last answer.
+  mutable bool has_list_ = false;
+  mutable detail::Order order_ = detail::Order::any;
+  mutable detail::NeighbourList list_;
 };
 
 /// A message that has arrived. `->` reaches its fields.

@@ -96,6 +96,28 @@ int32_t to_quanta(Real scaled, bool in_range) {
   return static_cast<int32_t>(in_range ? scaled + std::copysign(Real{0.5}, scaled) : Real{0});
 }
 
+// Like with_simd. g++ would move a call of halo::exp into the branch that uses its result, and then could not
+// vectorise the loop. Before version 12, the attribute that forbids this would undo -ffp-contract=off.
+#if defined(__x86_64__) && !defined(__clang__) && __GNUC__ >= 12
+template <class Work>
+[[HALO_DETAIL_AVX512, gnu::optimize("no-tree-sink")]] void terms_with_avx512(const Work& work) {
+  work();
+}
+template <class Work>
+[[HALO_DETAIL_AVX2, gnu::optimize("no-tree-sink")]] void terms_with_avx2(const Work& work) {
+  work();
+}
+template <class Work>
+void terms_with_simd(Simd simd, const Work& work) {
+  simd == Simd::avx512 ? terms_with_avx512(work) : simd == Simd::avx2 ? terms_with_avx2(work) : work();
+}
+#else
+template <class Work>
+void terms_with_simd(Simd simd, const Work& work) {
+  with_simd(simd, work);
+}
+#endif
+
 /// One number for each pair of a batch.
 template <class Real>
 struct alignas(64) PairValues : std::array<Real, PairBatch::capacity> {};
@@ -170,7 +192,7 @@ PairTerm make_term(Function function, double range,
   return {index_of<SelfKind>, index_of<OtherKind>, range, std::is_integral_v<Result>,
           [function](const PairBatch& batch, Simd simd) {
             const auto evaluate = [&](const PairBatch& part) {
-              with_simd(simd, [&] { evaluate_pairs<SelfKind, OtherKind, Real>(function, part); });
+              terms_with_simd(simd, [&] { evaluate_pairs<SelfKind, OtherKind, Real>(function, part); });
             };
             evaluate_catching(evaluate, batch);
           }};

@@ -55,8 +55,7 @@ class Agent : public Random {
   template <class Other = Kind>
   Neighbours<Other> neighbours(double range) const {
     if (!(range >= 0 && range <= world_.radius)) detail::throw_bad_range(range, world_.radius);
-    const uint32_t kind = detail::listed_index<Other>();
-    return {batch_.host->crowd(kind), batch_.host->neighbours(index_, kind, range)};
+    return {*batch_.host, index_, detail::listed_index<Other>(), range, position()};
   }
 
   /// The neighbour with this id, if it is alive, of that kind and within the radius.

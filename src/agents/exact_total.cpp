@@ -84,6 +84,12 @@ double ExactTotal::rounded() const {
          std::ldexp(static_cast<double>(magnitude), digit_bits * lowest + lowest_exponent);
 }
 
+double exact_sum(std::span<const double> terms) {
+  ExactTotal total;
+  for (const double term : terms) total.add(term);
+  return total.rounded();
+}
+
 void ExactTotal::write(Bytes& out) const {
   ExactTotal total = *this;
   total.carry();

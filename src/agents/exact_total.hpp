@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <span>
 
 #include "base/bytes.hpp"
 
@@ -38,5 +39,8 @@ class ExactTotal {
   uint32_t additions_ = 0;                    ///< no digit is beyond 2^32 times this
   uint8_t special_ = 0;
 };
+
+/// The exact sum, rounded once.
+double exact_sum(std::span<const double> terms);
 
 }  // namespace halo

@@ -2,21 +2,13 @@
 
 #include <algorithm>
 #include <bit>
+#include <halo/detail/totals.hpp>
 
 #include "agents/exact_total.hpp"
 
 namespace halo {
-namespace {
 
-/// Adds `term` to `sum`, and returns exactly what rounding lost (Knuth's two-sum).
-double add_with_error(double& sum, double term) {
-  const double before = sum;
-  sum += term;
-  const double taken = sum - before;
-  return (before - (sum - taken)) + (term - taken);
-}
-
-}  // namespace
+using detail::add_with_error;
 
 DepositTable::Place DepositTable::place_of(uint32_t grid, const Voxel& voxel) {
   const auto& [x, y, z] = voxel;

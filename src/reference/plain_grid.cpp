@@ -15,12 +15,6 @@ Voxel moved(Voxel voxel, size_t axis, int32_t by) {
 
 double blend(double from, double to, double weight) { return from + weight * (to - from); }
 
-double exact_sum(const std::vector<double>& terms) {
-  ExactTotal total;
-  for (const double term : terms) total.add(term);
-  return total.rounded();
-}
-
 }  // namespace
 
 PlainGrid::PlainGrid(const World& world, uint32_t index, const std::vector<Box>& part,

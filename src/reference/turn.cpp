@@ -130,11 +130,18 @@ const std::vector<Sighting>& Reference::Turn::within_radius(uint32_t kind) {
   return others.near;
 }
 
-std::span<const Sighting> Reference::Turn::neighbours(size_t /*agent*/, uint32_t kind, double range) {
-  std::vector<Sighting>& answer = answers_.emplace_back(within_radius(kind));
-  std::erase_if(answer,
-                [&](const Sighting& seen) { return !(dot(seen.offset, seen.offset) < range * range); });
-  return answer;
+// Always in order of id, which is what every question means.
+detail::NeighbourList Reference::Turn::neighbours(size_t /*agent*/, uint32_t kind, double range,
+                                                  detail::Order /*order*/) {
+  std::vector<uint32_t>& answer = answers_.emplace_back();
+  for (const Sighting& seen : within_radius(kind)) {
+    if (dot(seen.offset, seen.offset) < range * range) answer.push_back(seen.index);
+  }
+  const Population& agents = reference_.kinds_[kind];
+  std::vector<detail::Point>& points = kinds_[kind].points;
+  for (size_t i = points.size(); i < agents.size(); ++i)
+    points.push_back({agents.x[i], agents.y[i], agents.z[i], 0});
+  return {answer, &crowd(kind), points.data(), &period_};
 }
 
 bool Reference::Turn::find(size_t /*agent*/, uint32_t kind, Id id, Sighting& found) {

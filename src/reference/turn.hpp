@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "agents/exact_total.hpp"
 #include "agents/moves.hpp"
 #include "reference/reference.hpp"
 
@@ -19,7 +20,8 @@ class Reference::Turn final : public detail::Host {
   /// Moves, removes and adds agents, and replaces the letters.
   void finish();
 
-  std::span<const detail::Sighting> neighbours(size_t agent, uint32_t kind, double range) override;
+  detail::NeighbourList neighbours(size_t agent, uint32_t kind, double range, detail::Order order) override;
+  double exact_total(std::span<const double> terms) override { return exact_sum(terms); }
   bool find(size_t agent, uint32_t kind, Id id, detail::Sighting& found) override;
   const detail::Crowd& crowd(uint32_t kind) override { return kinds_[kind].crowd; }
   const detail::ExactSum* pair_sums(uint32_t sum) override;
@@ -36,6 +38,7 @@ class Reference::Turn final : public detail::Host {
     Bytes visible;  ///< as the step found it
     detail::Crowd crowd;
     std::optional<CellList> cells;             ///< made when first needed
+    std::vector<detail::Point> points;         ///< likewise
     std::optional<Id> searched_for;            ///< whose neighbours `near` holds
     std::vector<detail::Sighting> near;        ///< within the radius
     std::vector<std::optional<Vec3>> arrival;  ///< of each agent; nothing if it has died
@@ -48,6 +51,7 @@ class Reference::Turn final : public detail::Host {
 
   Reference& reference_;
   const Model& model_;
+  Vec3 period_ = model_.domain.period();
   uint64_t key_;
   std::vector<Kind> kinds_;
   Bytes sent_;
@@ -56,7 +60,7 @@ class Reference::Turn final : public detail::Host {
   Culprit self_;
   uint32_t index_ = 0;
   Vec3 position_;
-  std::deque<std::vector<detail::Sighting>> answers_;
+  std::deque<std::vector<uint32_t>> answers_;
   std::array<detail::ExactSum, detail::max_pair_sums> sums_;
   detail::Outcomes outcomes_;
   Bytes shown_;  ///< takes its new visible fields, which the next step works out afresh

@@ -243,8 +243,9 @@ Culprit BlockStepper::culprit(size_t agent) const {
   return {kind_, block_->kinds[kind_].agents.ids[first_ + agent], state_ + 1};
 }
 
-std::span<const detail::Sighting> BlockStepper::neighbours(size_t agent, uint32_t kind, double range) {
-  return lists_.of(first_ + agent, kind, range);
+detail::NeighbourList BlockStepper::neighbours(size_t agent, uint32_t kind, double range,
+                                               detail::Order order) {
+  return lists_.of(first_ + agent, kind, range, order);
 }
 
 bool BlockStepper::find(size_t agent, uint32_t kind, Id id, detail::Sighting& found) {

@@ -4,6 +4,7 @@
 #include <array>
 #include <vector>
 
+#include "agents/exact_total.hpp"
 #include "agents/moves.hpp"
 #include "grid/grid_set.hpp"
 #include "solver/values.hpp"
@@ -41,7 +42,8 @@ class BlockStepper final : detail::Host {
   void remove_gone(uint32_t kind);
   Culprit culprit(size_t agent) const;
 
-  std::span<const detail::Sighting> neighbours(size_t agent, uint32_t kind, double range) override;
+  detail::NeighbourList neighbours(size_t agent, uint32_t kind, double range, detail::Order order) override;
+  double exact_total(std::span<const double> terms) override { return exact_sum(terms); }
   bool find(size_t agent, uint32_t kind, Id id, detail::Sighting& found) override;
   const detail::Crowd& crowd(uint32_t kind) override;
   const detail::ExactSum* pair_sums(uint32_t sum) override;

@@ -1,8 +1,10 @@
-// Answers the rules that ask for their neighbours, with lists in order of id.
+// Answers the rules that ask for their neighbours, with lists of indices.
 //
-// When many agents ask the same question, it is answered for a stretch of them at once, in loops whose
-// ends no branch has to predict. Its lists are not sorted one by one: all the pairs of the stretch are
-// counted out by the first bits of the neighbour's id, and then by who asks.
+// When many agents ask the same question, it is answered for a stretch of them at once, in a few tight loops.
+// A list is sorted only if the order can show. Each index then gets the first bits of its agent's id in
+// front, the lists are sorted as plain numbers, and the few ties are settled by the whole ids. Imported ids
+// may all begin alike. Once ties have cost as much as ranking the block's agents by id, ranks are used
+// instead.
 #pragma once
 
 #include <span>
@@ -21,7 +23,7 @@ class NeighbourLists {
   void begin(uint32_t kind);
 
   /// The agents of `kind` within `range` of `agent`. Valid until another agent asks.
-  std::span<const detail::Sighting> of(size_t agent, uint32_t kind, double range);
+  detail::NeighbourList of(size_t agent, uint32_t kind, double range, detail::Order order);
 
  private:
   static constexpr size_t longest_stretch = 256;
@@ -34,40 +36,50 @@ class NeighbourLists {
   };
 
   /// Every agent that is stepped has a turn, and turns are counted through all blocks and steps.
-  struct Answers {
-    Question question;
-    uint64_t last_turn = 0;                 ///< in which it was asked
-    double mean_gap = 0;                    ///< between such turns, of late
-    double entries_each = 0;                ///< in the last stretch
-    uint64_t first_turn = 0, end_turn = 0;  ///< of the stretch that is answered
-    Array<uint32_t> starts;                 ///< of each list, and the end of the last
-    Array<detail::Sighting> sightings;
+  class Demand {
+   public:
+    void note(uint64_t turn);
+    uint64_t last_turn() const { return last_turn_; }
+    /// Between the turns in which it was asked, of late.
+    double mean_gap() const { return mean_gap_; }
+
+   private:
+    static constexpr double longest_gap = 32;
+    uint64_t last_turn_ = 0;
+    double mean_gap_ = longest_gap;
   };
 
-  /// One who asks, and one who may be its neighbour.
-  struct Entry {
-    uint32_t key;  ///< the asker's place in the stretch, a byte, and then the start of the neighbour's id
-    uint32_t other;
+  /// For a stretch of turns. Unsorted and sorted lists have the same starts.
+  struct Answers {
+    Question question;
+    Demand asked, asked_sorted;
+    double entries_each = 0;  ///< in the last stretch
+    uint64_t first_turn = 0, end_turn = 0;
+    uint64_t sorted_end_turn =
+        0;  ///< lists from the last one that was asked for sorted, up to this, are in `sorted`
+    uint64_t block_end_turn = 0;  ///< until which the rest holds
+    const Surroundings::Gathered* others = nullptr;
+    const CellIndex* index = nullptr;
+    CellView view;
+    size_t tie_work = 0;    ///< comparisons spent on ties in this block
+    Array<uint32_t> ranks;  ///< if not empty: each of the others' place in order of id, in the highest bits
+    Array<uint32_t> starts, unsorted, sorted;
   };
 
   Answers& answers_to(const Question& question, uint64_t turn);
-  void answer(Answers& answers, size_t first);
-  size_t search(const Question& question, const Id* ids, size_t first, size_t count);
-  void rank();
-  void count_out(size_t askers);
-  void finish_sorting(const Id* ids);
-  void sight(const Point* others, size_t first, size_t askers, Answers& answers) const;
+  void enter_block(Answers& answers);
+  void search(Answers& answers, size_t first);
+  void sort(Answers& answers, uint64_t turn);
+  bool is_near_periodic_wall(const Point& at) const;
 
   const Domain& domain_;
   Kernels kernels_;
   Surroundings& surroundings_;
+  Vec3 period_ = domain_.period();
   uint32_t asking_kind_ = 0;
   uint64_t first_turn_ = 0, end_turn_ = 1;  ///< of the agents that are asking
   std::vector<Answers> answers_;
-
-  Array<uint32_t> seeker_, found_;
-  Array<Entry> entries_, by_id_;
-  Array<uint32_t> buckets_, places_;
+  Array<uint32_t> seeker_, keys_;
 };
 
 }  // namespace halo

@@ -20,13 +20,16 @@ HWY_BEFORE_NAMESPACE();
 #include "step/kernels/search_singly.hpp"
 #include "step/kernels/search.hpp"
 #include "step/kernels/pairs.hpp"
+#include "step/kernels/lists.hpp"
+#include "step/kernels/sort.hpp"
 #include "step/kernels/draw.hpp"
 // clang-format on
 
 namespace halo::HWY_NAMESPACE {
 
 inline Kernels kernels(Simd simd) {
-  return {simd, locate, sum_before, search<true>, search<false>, measure, accumulate, draw};
+  return {simd,       locate,  sum_before, search<true>, search<false>, search_each, keep_neighbours,
+          sort_lists, measure, accumulate, draw};
 }
 
 }  // namespace halo::HWY_NAMESPACE

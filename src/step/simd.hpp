@@ -82,6 +82,13 @@ struct PairColumns {
   Column<int32_t> x, y, z;    ///< the term
 };
 
+/// The candidates of some agents, which become their lists of neighbours.
+struct Lists {
+  size_t count = 0;
+  uint32_t* starts = nullptr;   ///< of each list, and the end of the last
+  uint32_t* entries = nullptr;  ///< needs the overrun
+};
+
 struct Kernels {
   Simd simd = Simd::scalar;
 
@@ -100,6 +107,16 @@ struct Kernels {
   Search* search_within = nullptr;
   /// If there are several seekers, their arrays need the overrun.
   Search* search_across = nullptr;
+
+  /// Like search_across, but one seeker after another, from the first. `starts` receives the place of each
+  /// one's first pair, and the end of the last one's.
+  size_t (*search_each)(const CellView& cells, const Seekers& seekers, size_t enough, Candidates& out,
+                        uint32_t* starts) = nullptr;
+  /// Makes the exact test, and leaves in each list only its agent's neighbours. The entries are indices of
+  /// `geometry.others`, and `self` has for each the index of its agent.
+  void (*keep_neighbours)(const PairGeometry& geometry, uint32_t* self, const Lists& lists) = nullptr;
+  /// Writes each list to the same place in `out`, rising. A list's entries must all differ.
+  void (*sort_lists)(const Lists& lists, uint32_t* out) = nullptr;
 
   /// Fills all but the term for `pairs.count` pairs. True if two that are to be oriented may be at one point.
   bool (*measure)(const PairGeometry& geometry, const uint32_t* self, const uint32_t* other,

@@ -42,6 +42,8 @@ class Surroundings {
   size_t own(uint32_t kind) const { return kinds_[kind].own; }
   const Point* own_points(uint32_t kind) const { return kinds_[kind].points.data(); }
   const Gathered& gathered(uint32_t kind);
+  /// False if no periodic wall lies between any two of them.
+  bool wraps() const { return ruler_.wraps; }
   /// For each kind, its crowd: empty until it has been gathered.
   const detail::Crowd* const* crowds() const { return crowds_.data(); }
   /// `seekers` says about how many will search it. For a few, one with smaller cells will do.

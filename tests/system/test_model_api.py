@@ -72,3 +72,23 @@ def test_each_way_to_populate_makes_every_agent_once(start, run_dir):
     assert first["seed"] == 77
     if start == "lattice":
         assert first["fewest"] == first["most"] == 6, "the radius includes the lattice's spacing"
+
+
+@pytest.mark.parametrize(
+    ("density", "options"),
+    [
+        pytest.param(6, "--nodes=3 --simd=avx512 --block-agents=400", marks=pytest.mark.smoke),
+        (25, "--simd=avx512"),
+        (0.5, "--simd=avx512 --threads 2 --block-agents=50"),
+        (6, "--nodes=2 --simd=avx2"),
+        (6, "--simd=scalar --block-agents=400"),
+    ],
+)
+def test_questions_that_need_no_order_have_the_references_answers(density, options, run_dir):
+    scenario = Scenario(plugin_for_tests("curious"), 6, f"density={density}")
+    check_equals_reference(scenario, run(scenario, run_dir, *options.split()))
+
+
+def test_clang_spares_the_sort_without_changing_an_answer(run_dir):
+    done = run(Scenario(ROOT / "tests/models/curious.cpp", 6), run_dir, env={"CXX": "clang++"}).done
+    assert done["digest"] == reference(Scenario(plugin_for_tests("curious"), 6)).done["digest"]

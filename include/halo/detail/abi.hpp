@@ -27,7 +27,7 @@ struct World;
 namespace detail {
 
 /// Changes with any change to the headers that a plug-in and the engine share.
-inline constexpr uint32_t abi_version = 7;
+inline constexpr uint32_t abi_version = 9;
 
 /// The instructions that a kernel may use. Every level gives the same bits.
 enum class Simd : uint8_t { scalar, avx2, avx512 };
@@ -52,6 +52,16 @@ struct Crowd {
 struct Sighting {
   Vec3 offset;         ///< from the agent to the neighbour's nearest image
   uint32_t index = 0;  ///< in the crowd of the neighbour's kind
+};
+
+enum class Order : uint8_t { any, by_id };
+
+/// All neighbours of one kind of the agent that is being stepped.
+struct NeighbourList {
+  std::span<const uint32_t> indices;  ///< in the crowd, and in `points`
+  const Crowd* crowd = nullptr;
+  const Point* points = nullptr;
+  const Vec3* period = nullptr;  ///< may be null if no neighbour is beyond a periodic wall
 };
 
 /// Where in their crowds an agent's first four finds succeeded last time. Any values are safe.
@@ -90,8 +100,8 @@ struct Letter {
 /// `agent` is an index in the batch. All that is returned stays valid until that agent's rule ends.
 class Host {
  public:
-  /// The agents of `kind` nearer than `range`, which is at most the radius, in order of id.
-  virtual std::span<const Sighting> neighbours(size_t agent, uint32_t kind, double range) = 0;
+  /// The agents of `kind` nearer than `range`, which is at most the radius.
+  virtual NeighbourList neighbours(size_t agent, uint32_t kind, double range, Order order) = 0;
   /// False unless an agent of `kind` with this id is a neighbour. `found.index` comes in as a guess.
   virtual bool find(size_t agent, uint32_t kind, Id id, Sighting& found) = 0;
   virtual const Crowd& crowd(uint32_t kind) = 0;
@@ -99,6 +109,8 @@ class Host {
   virtual const ExactSum* pair_sums(uint32_t sum) = 0;
   /// The agent's letters, in order, World::letter_bytes() each.
   virtual std::span<const std::byte> inbox(size_t agent) = 0;
+  /// The exact sum, rounded once.
+  virtual double exact_total(std::span<const double> terms) = 0;
 
   virtual void send(const Letter& letter, std::span<const std::byte> fields) = 0;
   /// `target` is where the child is to be, before the walls have acted.
@@ -199,13 +211,14 @@ inline void prefetch(const void* at, size_t ahead, size_t bytes = 1) {
 
 // Runs `work`, and all that it calls, compiled for the given instructions.
 #if defined(__x86_64__)
+#define HALO_DETAIL_AVX512 gnu::target("avx512f,avx512vl,avx512dq,avx512bw,bmi,bmi2"), gnu::flatten
+#define HALO_DETAIL_AVX2 gnu::target("avx2,bmi,bmi2"), gnu::flatten
 template <class Work>
-[[gnu::target("avx512f,avx512vl,avx512dq,avx512bw,bmi,bmi2"), gnu::flatten]] void with_avx512(
-    const Work& work) {
+[[HALO_DETAIL_AVX512]] void with_avx512(const Work& work) {
   work();
 }
 template <class Work>
-[[gnu::target("avx2,bmi,bmi2"), gnu::flatten]] void with_avx2(const Work& work) {
+[[HALO_DETAIL_AVX2]] void with_avx2(const Work& work) {
   work();
 }
 #endif

@@ -32,10 +32,10 @@ namespace halo::detail {
 /// The version, mixed with the sizes of what is shared, which catches most changes that forget to raise it.
 inline constexpr uint32_t abi_stamp = [] {
   uint32_t stamp = abi_version;
-  for (const size_t size :
-       {sizeof(Batch), sizeof(PairBatch), sizeof(PairTerm), sizeof(Crowd), sizeof(Sighting), sizeof(ExactSum),
-        sizeof(Outcomes), sizeof(Letter), sizeof(World), sizeof(GridSettings), sizeof(SubstanceSettings),
-        sizeof(Reaction), sizeof(Field), sizeof(Parameter)}) {
+  for (const size_t size : {sizeof(Batch), sizeof(PairBatch), sizeof(PairTerm), sizeof(Crowd),
+                            sizeof(Sighting), sizeof(NeighbourList), sizeof(ExactSum), sizeof(Outcomes),
+                            sizeof(Letter), sizeof(World), sizeof(GridSettings), sizeof(SubstanceSettings),
+                            sizeof(Reaction), sizeof(Field), sizeof(Parameter)}) {
     stamp = stamp * 1021 + static_cast<uint32_t>(size);
   }
   return stamp;
@@ -85,6 +85,7 @@ class PluginOf final : public Plugin {
   bool fuses_multiply_add() const override {
     volatile double above = 1 + 0x1p-30, below = 1 - 0x1p-30, difference = 0;
     with_simd(widest_simd(), [&] { difference = above * below - 1; });
+    if (difference == 0) terms_with_simd(widest_simd(), [&] { difference = above * below - 1; });
     return difference != 0;
   }
 

@@ -37,6 +37,7 @@ inline constexpr auto lanes_set = [] {
 }();
 
 HWY_INLINE uint32_t bits_of(hn::Mask<Ints> mask) { return _mm256_movemask_ps(_mm256_castsi256_ps(mask.raw)); }
+HWY_INLINE uint32_t bits_of(hn::Mask<Doubles> mask) { return _mm256_movemask_pd(mask.raw); }
 
 /// The items whose bits are set, moved to the front.
 HWY_INLINE hn::Vec<Words> compressed(hn::Vec<Words> items, size_t kept) {
@@ -47,6 +48,7 @@ HWY_INLINE hn::Vec<Words> compressed(hn::Vec<Words> items, size_t kept) {
 #else
 
 HWY_INLINE uint32_t bits_of(hn::Mask<Ints> mask) { return mask.raw; }
+HWY_INLINE uint32_t bits_of(hn::Mask<Doubles> mask) { return mask.raw; }
 
 HWY_INLINE hn::Vec<Words> compressed(hn::Vec<Words> items, size_t kept) {
   return {_mm512_maskz_compress_epi32(kept, items.raw)};
@@ -57,6 +59,10 @@ HWY_INLINE hn::Vec<Words> compressed(hn::Vec<Words> items, size_t kept) {
 /// A bit for each lane in which `a` is less than `b`, as signed numbers.
 HWY_INLINE uint32_t less(hn::Vec<Words> a, hn::Vec<Words> b) {
   return bits_of(hn::Lt(hn::BitCast(Ints(), a), hn::BitCast(Ints(), b)));
+}
+
+HWY_INLINE uint32_t equal(hn::Vec<Words> a, hn::Vec<Words> b) {
+  return bits_of(hn::Eq(hn::BitCast(Ints(), a), hn::BitCast(Ints(), b)));
 }
 
 /// A bit for each lane that `items` would fill.

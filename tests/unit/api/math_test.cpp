@@ -3,7 +3,10 @@
 #include <bit>
 #include <cmath>
 #include <cstdint>
+#include <cstdlib>
+#include <halo/detail/abi.hpp>
 #include <halo/math.hpp>
+#include <random>
 #include <vector>
 
 namespace halo {
@@ -72,6 +75,62 @@ TEST(Math, GivesThePinnedBits) {
     }
     EXPECT_EQ(hash, function.pinned) << function.name;
   }
+}
+
+/// Ordinary numbers beside awkward ones, since a vector function takes a slow path if any lane needs it.
+std::vector<double> mixed_arguments(uint64_t seed) {
+  constexpr std::array<double, 16> awkward{0.0,  -0.0,   1,      -1,     0.5,   2,        -3,        15,
+                                           1e14, 709.78, -745.1, 5e-324, 1e308, INFINITY, -INFINITY, NAN};
+  std::mt19937_64 random(seed);
+  std::vector<double> all(std::getenv("HALO_LONG") != nullptr ? 20'000'000 : 40'000);
+  for (size_t i = 0; i < all.size(); ++i) {
+    const double unit = static_cast<double>(random() >> 11) * 0x1p-52 - 1;
+    const int exponent = static_cast<int>(random() % 120) - 60;
+    const std::array<double, 6> choices{unit,
+                                        20 * unit,
+                                        750 * unit,
+                                        std::ldexp(unit, exponent),
+                                        std::bit_cast<double>(random()),
+                                        awkward[random() % awkward.size()]};
+    all[i] = choices[random() % (1 + i / 64 % choices.size())];
+  }
+  return all;
+}
+
+/// `ours` is called in a loop that g++ vectorises, as it does a pair term, and also one value at a time.
+void expect_same_bits(const char* name, auto ours, auto plain) {
+  static const std::vector<double> xs = mixed_arguments(1), ys = mixed_arguments(2);
+  std::vector<double> expected(xs.size()), results(xs.size());
+  for (size_t i = 0; i < xs.size(); ++i) expected[i] = plain(xs[i], ys[i]);
+  const auto agrees = [&](size_t i, double result) {
+    return std::isnan(result) ? std::isnan(expected[i])
+                              : std::bit_cast<uint64_t>(result) == std::bit_cast<uint64_t>(expected[i]);
+  };
+  for (size_t i = 0; i < xs.size(); ++i) ASSERT_TRUE(agrees(i, ours(xs[i], ys[i]))) << name << " " << xs[i];
+  for (const detail::Simd simd : {detail::Simd::scalar, detail::Simd::avx2, detail::Simd::avx512}) {
+    detail::with_simd(std::min(simd, detail::widest_simd()),
+                      [&, x = xs.data(), y = ys.data(), out = results.data(), count = xs.size()] {
+                        HALO_INDEPENDENT
+                        for (size_t i = 0; i < count; ++i) out[i] = ours(x[i], y[i]);
+                      });
+    for (size_t i = 0; i < xs.size(); ++i) ASSERT_TRUE(agrees(i, results[i])) << name << " " << xs[i];
+  }
+}
+
+#define UNARY(name)                                          \
+  expect_same_bits(                                          \
+      #name, [](double x, double) { return halo::name(x); }, \
+      [](double x, double) { return detail::Sleef_cinz_##name##d1_u10purec(x); })
+#define BINARY(name, ulps)                                        \
+  expect_same_bits(                                               \
+      #name, [](double x, double y) { return halo::name(x, y); }, \
+      detail::Sleef_cinz_##name##d1_##ulps##purec)
+
+TEST(Math, GivesTheSameBitsInEveryLaneOfEveryWidth) {
+  UNARY(exp), UNARY(exp2), UNARY(expm1), UNARY(log), UNARY(log2), UNARY(log10), UNARY(log1p), UNARY(cbrt),
+      UNARY(sin), UNARY(cos), UNARY(tan), UNARY(asin), UNARY(acos), UNARY(atan), UNARY(sinh), UNARY(cosh),
+      UNARY(tanh), UNARY(erf), UNARY(tgamma), UNARY(lgamma);
+  BINARY(pow, u10), BINARY(atan2, u10), BINARY(hypot, u05);
 }
 
 }  // namespace

@@ -11,6 +11,8 @@
 namespace halo {
 namespace {
 
+using detail::Order;
+
 class OneBlock : public testing::Test {
  protected:
   static constexpr size_t agents = 600;
@@ -28,17 +30,19 @@ class OneBlock : public testing::Test {
     lists.begin(0);
   }
 
-  void expect_right(std::span<const detail::Sighting> list, size_t agent, double range) const {
+  void expect_right(const detail::NeighbourList& list, size_t agent, double range,
+                    Order order = Order::by_id) const {
     std::vector<Id> expected, listed;
     for (size_t other = 0; other < agents; ++other) {
       const Vec3 offset = table.position(other) - table.position(agent);
       if (other != agent && dot(offset, offset) < range * range) expected.push_back(table.ids[other]);
     }
     std::ranges::sort(expected, std::less());
-    for (const detail::Sighting& seen : list) {
-      listed.push_back(table.ids[seen.index]);
-      ASSERT_EQ(seen.offset, table.position(seen.index) - table.position(agent));
+    for (const uint32_t index : list.indices) {
+      listed.push_back(list.crowd->ids[index]);
+      ASSERT_EQ(list.points[index].vector(), table.position(index));
     }
+    if (order == Order::any) std::ranges::sort(listed, std::less());
     ASSERT_EQ(listed, expected) << "agent " << agent << ", range " << range;
   }
 
@@ -52,17 +56,54 @@ class OneBlock : public testing::Test {
 
 TEST_F(OneBlock, ListsAreInOrderOfIdsThatAllBeginAlike) {
   enter(3);
-  for (size_t agent = 0; agent < agents; ++agent) expect_right(lists.of(agent, 0, 1), agent, 1);
+  for (size_t agent = 0; agent < agents; ++agent) expect_right(lists.of(agent, 0, 1, Order::by_id), agent, 1);
+}
+
+TEST_F(OneBlock, ListsAreInOrderOfIdsOfWhichSomeBeginAlike) {
+  enter(0xfff0'0000'0000'0001);
+  for (size_t agent = 0; agent < agents; ++agent)
+    expect_right(lists.of(agent, 0, 0.4, Order::by_id), agent, 0.4);
+}
+
+TEST_F(OneBlock, AgentsMayAskOftenOrSeldomAndForTheOrderOrNot) {
+  enter(UINT64_MAX);
+  std::mt19937_64 random(2);
+  for (size_t agent = 0; agent < agents; ++agent) {
+    const size_t phase = agent / 100;
+    if (phase == 4 && random() % 8 != 0) continue;
+    const detail::NeighbourList unsorted = lists.of(agent, 0, 0.7, Order::any);
+    if (phase % 2 == 1 || random() % 5 == 0) expect_right(lists.of(agent, 0, 0.7, Order::by_id), agent, 0.7);
+    expect_right(unsorted, agent, 0.7, Order::any);
+  }
+}
+
+TEST(SortLists, SortsListsOfEveryLengthWithEveryInstructionSet) {
+  std::mt19937 random(3);
+  for (const Simd simd : {Simd::scalar, Simd::avx2, Simd::avx512}) {
+    for (const uint32_t longest : {10, 300}) {
+      std::vector<uint32_t> starts{5};
+      for (uint32_t list = 0; list < 1000; ++list) starts.push_back(starts.back() + list * 7 % (longest + 1));
+      std::vector<uint32_t> entries(starts.back() + CellView::overrun), sorted(entries.size());
+      for (uint32_t i = 0; i < entries.size(); ++i)
+        entries[i] = static_cast<uint32_t>(random()) << 9 | i % 512;
+      kernels_for(simd).sort_lists({starts.size() - 1, starts.data(), entries.data()}, sorted.data());
+      for (size_t list = 0; list + 1 < starts.size(); ++list) {
+        std::sort(&entries[starts[list]], &entries[starts[list + 1]]);
+        ASSERT_TRUE(std::equal(&entries[starts[list]], &entries[starts[list + 1]], &sorted[starts[list]]))
+            << list;
+      }
+    }
+  }
 }
 
 TEST_F(OneBlock, EveryListOfAnAgentLastsThroughItsTurn) {
   enter(UINT64_MAX);
   for (size_t agent = 0; agent < agents; ++agent) {
-    std::vector<std::pair<double, std::span<const detail::Sighting>>> held;
+    std::vector<std::pair<double, detail::NeighbourList>> held;
     for (size_t question = 0; question < 20; ++question) {
       const double own = question % 2 == 0 ? 0 : 1e-5 * static_cast<double>(agent);
       const double range = 1 - 0.03 * static_cast<double>(question) - own;
-      held.emplace_back(range, lists.of(agent, 0, range));
+      held.emplace_back(range, lists.of(agent, 0, range, Order::by_id));
     }
     for (const auto& [range, list] : held) expect_right(list, agent, range);
   }
