@@ -5,7 +5,7 @@ halo_add_layer(space halo_base)
 
 halo_add_layer(agents halo_space)
 
-halo_add_layer(model halo_agents PkgConfig::elf ${CMAKE_DL_LIBS})
+halo_add_layer(model halo_agents PkgConfig::elf PkgConfig::dw ${CMAKE_DL_LIBS})
 list(JOIN HALO_FLOAT_FLAGS " " float_flags)
 target_compile_definitions(halo_model PRIVATE HALO_FLOAT_FLAGS="${float_flags}")
 

@@ -8,6 +8,7 @@
 #include <cstring>
 #include <mutex>
 
+#include "agents/model_output.hpp"
 #include "agents/moves.hpp"
 
 namespace halo {
@@ -77,16 +78,24 @@ bool ThreadCalls::Progress::is_in(const Model& model) const {
 }
 
 void ThreadCalls::complete_site() {
+  if (is_complete()) return;  // a thread that has crashed is also told to stop, while its site is being read
   copy_to_site();
+  stack_.capture();
   complete_.store(true, std::memory_order_release);
+}
+
+std::string ThreadCalls::caller() const {
+  const CallSite& at = site();
+  if (at.code == CallSite::Code::populate) return fmt::format("plot {}", at.plot);
+  if (at.code == CallSite::Code::grid) return fmt::format("grid {}", *name_);
+  return fmt::format("agent {} ({})", to_string(ids_[at.cursor.agent]), *name_);
 }
 
 void ThreadCalls::copy_to_site() {
   CallSite& site = *site_.load(std::memory_order_relaxed);
   if (name_ != nullptr) site.name[name_->copy(site.name.data(), site.name.size() - 1)] = '\0';
-  if (batch_ == nullptr) return;
-  std::copy_n(batch_->ids, batch_->count, site.ids.data());
-  std::copy_n(batch_->points, batch_->count, site.points.data());
+  std::ranges::copy(ids_, site.ids.data());
+  std::copy_n(points_, ids_.size(), site.points.data());
 }
 
 ModelCall::ModelCall(const Model& model, detail::Batch& batch) : thread_(own_thread()) {
@@ -111,7 +120,8 @@ CallSite& ModelCall::prepare(uint64_t step, const std::string* name, const detai
   CallSite& site = traced ? traced_sites[thread_.number_] : thread_.own_site_;
   thread_.site_.store(&site, std::memory_order_release);
   thread_.name_ = name;
-  thread_.batch_ = batch;
+  thread_.ids_ = batch != nullptr ? std::span(batch->ids, batch->count) : std::span<const Id>();
+  thread_.points_ = batch != nullptr ? batch->points : nullptr;
   site.step = step;
   site.cursor.agent = 0;
   if (traced) thread_.copy_to_site();
@@ -126,6 +136,7 @@ void ModelCall::enter(const void* subject, CallSite::Code code) {
 }
 
 ModelCall::~ModelCall() {
+  end_printed_line();
   thread_.subject_.store(nullptr, std::memory_order_release);
   thread_.site_.load(std::memory_order_relaxed)->code = CallSite::Code::none;
 }

@@ -14,6 +14,7 @@
 #include <string>
 
 #include "agents/model.hpp"
+#include "base/call_stack.hpp"
 
 namespace halo {
 
@@ -61,8 +62,13 @@ class ThreadCalls {
   /// Only on the thread itself, and safe in a signal handler.
   void complete_site();
   bool is_complete() const { return complete_.load(std::memory_order_acquire); }
-  /// Only once it is complete, and the thread has stopped.
+  /// From another thread, only once it is complete, and the thread has stopped.
   const CallSite& site() const { return *site_; }
+  /// Where the thread was when its site was completed.
+  const CallStack& stack() const { return stack_; }
+
+  /// Only on the thread itself, during a call. Such as "agent 00...2a (Cell)".
+  std::string caller() const;
 
  private:
   friend class ModelCall;
@@ -77,12 +83,15 @@ class ThreadCalls {
   std::atomic<clockid_t> cpu_clock_ = 0;
 
   CallSite own_site_;
+  CallStack stack_;
   std::atomic<CallSite*> site_ = &own_site_;
   std::atomic<const void*> subject_ = nullptr;
   std::atomic<uint64_t> serial_ = 0;
   std::atomic<bool> complete_ = false;
   const std::string* name_ = nullptr;
-  const detail::Batch* batch_ = nullptr;
+  // The batch itself is on the stack, which a rule that crashes may have overwritten.
+  std::span<const Id> ids_;
+  const detail::Point* points_ = nullptr;
 };
 
 /// Says, while it lives, that this thread is in the model's code. They do not nest.

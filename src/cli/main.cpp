@@ -5,8 +5,10 @@
 
 #include <cstdlib>
 
+#include "agents/model_output.hpp"
 #include "base/error.hpp"
 #include "cli/commands/commands.hpp"
+#include "cli/local/crash_report.hpp"
 #include "model/parameters.hpp"
 
 namespace halo::cli {
@@ -83,6 +85,8 @@ int run_command(int count, char** arguments) {
 int main(int count, char** arguments) {
   try {
     halo::cli::log_to_standard_error();
+    halo::capture_model_output();
+    halo::cli::report_crashes_in_models();
     halo::cli::allow_many_open_files();
     return halo::cli::run_command(count, arguments);
   } catch (const std::exception& error) {

@@ -78,13 +78,13 @@ Json figures_of(const Figures& figures) {
 }
 
 /// Not through stdio, which drops its buffer when a signal interrupts a write that waits for the reader.
-void write_out(std::string_view text) {
+void write_all(int descriptor, std::string_view text) {
   while (!text.empty()) {
-    const ssize_t written = write(STDOUT_FILENO, text.data(), text.size());
+    const ssize_t written = write(descriptor, text.data(), text.size());
     if (written >= 0) {
       text.remove_prefix(written);
     } else if (errno == EAGAIN) {
-      pollfd output{.fd = STDOUT_FILENO, .events = POLLOUT};
+      pollfd output{.fd = descriptor, .events = POLLOUT};
       poll(&output, 1, -1);
     } else if (errno != EINTR) {
       throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
@@ -111,6 +111,13 @@ void Reporter::expect(const RunDefinition& definition) {
 
 void Reporter::node(size_t index, pid_t pid, const std::filesystem::path& data_folder) {
   emit({{"event", "node"}, {"node", index}, {"pid", pid}, {"data_dir", data_folder.string()}});
+}
+
+void Reporter::folder(const std::filesystem::path& path, const std::string& found) {
+  emit({{"event", "folder"}, {"dir", path.string()}, {"found", found}});
+  if (found == "nothing") return note(fmt::format("The run's folder is {}.", path.string()));
+  note(fmt::format("{} holds the same run, which is {}.", path.string(),
+                   found == "going" ? "going on" : found));
 }
 
 void Reporter::submitted(const RunStatus& run) {
@@ -180,6 +187,13 @@ void Reporter::ended(const RunStatus& run) {
   throw std::runtime_error("the run was stopped before its last step; `halo resume` goes on with it");
 }
 
+void Reporter::printed(const PrintedLine& line) {
+  bar_.erase();
+  if (json_)
+    return emit({{"event", "print"}, {"step", line.step}, {"source", line.source}, {"text", line.text}});
+  write_all(STDERR_FILENO, line.to_text() + '\n');  // stderr would take it for the model's again
+}
+
 void Reporter::note(const std::string& text) {
   bar_.erase();
   std::fprintf(stderr, "%s\n", text.c_str());
@@ -217,7 +231,7 @@ void Reporter::emit(const Json& event, const std::string& sentence) {
   const std::string line = json_ ? event.dump(-1, ' ', false, Json::error_handler_t::replace) : sentence;
   if (line.empty()) return;
   bar_.erase();
-  write_out(line + '\n');
+  write_all(STDOUT_FILENO, line + '\n');
 }
 
 void Reporter::count_result(const SavedStep& result) {

@@ -10,6 +10,7 @@
 #include <optional>
 #include <string>
 
+#include "agents/model_output.hpp"
 #include "cli/progress_bar.hpp"
 #include "cluster/excess_uptake.hpp"
 #include "cluster/run.pb.h"
@@ -25,6 +26,8 @@ class Reporter {
   void expect(const RunDefinition& definition);
 
   void node(size_t index, pid_t pid, const std::filesystem::path& data_folder);
+  /// Which folder a run uses, and what was `found` there: "nothing", "unfinished", "going" or "finished".
+  void folder(const std::filesystem::path& path, const std::string& found);
   void submitted(const RunStatus& run);
   void progress(uint64_t step);
   void saved(const SavedStep& saved);
@@ -36,6 +39,8 @@ class Reporter {
   /// Whichever of those two fits. Throws unless the run is done.
   void ended(const RunStatus& run);
 
+  /// A line that the model has printed: an event, or else on standard error.
+  void printed(const PrintedLine& line);
   /// A remark for people. It goes to standard error in either mode.
   void note(const std::string& text);
   /// A doubt about the results. It goes to standard error in either mode, and is an event too.
@@ -54,6 +59,16 @@ class Reporter {
   std::map<std::string, double> advised_time_steps_;  ///< by grid, in the warnings so far
   uint64_t updates_seen_ = 0;
   std::optional<double> last_result_seconds_;  ///< since the command's start
+};
+
+/// While it lives, what a model prints in this process goes to the reporter.
+class ReportedPrinting {
+ public:
+  explicit ReportedPrinting(Reporter& reporter) {
+    show_model_output([&reporter](const PrintedLine& line) { reporter.printed(line); });
+  }
+  ReportedPrinting(const ReportedPrinting&) = delete;
+  ~ReportedPrinting() { show_model_output(); }
 };
 
 /// Writes "Warning: " and the text to standard error. Lines after the first are indented.

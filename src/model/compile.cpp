@@ -16,6 +16,7 @@
 #include "base/checksum.hpp"
 #include "base/scratch_folder.hpp"
 #include "model/files.hpp"
+#include "model/hints.hpp"
 #include "model/installation.hpp"
 #include "model/purity.hpp"
 
@@ -27,6 +28,11 @@ namespace fs = std::filesystem;
 constexpr std::string_view common_flags =
     "-std=c++20 -DNDEBUG -fPIC -fvisibility=hidden -fvisibility-inlines-hidden "
     "-fopenmp-simd " HALO_FLOAT_FLAGS;
+/// Line tables, so that a crash can name its line. They do not change the code.
+constexpr std::string_view plugin_flags = "-O3 -Wall -g1 -gz -shared";
+/// Hints are found in English messages. The working folder goes into the line tables, under the name in PWD,
+/// and must not make two plug-ins of one source differ.
+constexpr std::string_view compiler_environment = "LC_ALL=C PWD=/proc/self/cwd";
 constexpr int command_not_found = 127;
 
 std::string environment(const char* name) {
@@ -41,8 +47,10 @@ std::string for_shell(const fs::path& path) {
 }
 
 /// Returns what the compiler printed. As in make, $CXX may be several words.
-std::string run_compiler(const std::string& compiler, const std::string& arguments) {
-  FILE* pipe = popen(fmt::format("{} {} 2>&1", compiler, arguments).c_str(), "re");
+/// With a `source`, halo's hints about it come before the compiler's errors.
+std::string run_compiler(const std::string& compiler, const std::string& arguments,
+                         const fs::path& source = {}) {
+  FILE* pipe = popen(fmt::format("{} {} {} 2>&1", compiler_environment, compiler, arguments).c_str(), "re");
   if (pipe == nullptr) throw std::system_error(errno, std::generic_category(), "cannot start the compiler");
   std::string output;
   std::array<char, 4096> buffer;
@@ -55,7 +63,7 @@ std::string run_compiler(const std::string& compiler, const std::string& argumen
   if (WEXITSTATUS(status) == command_not_found) {
     throw BadInput(fmt::format("there is no compiler '{}': install g++, or set CXX", compiler));
   }
-  throw BadInput("it does not compile:\n" + output);
+  throw BadInput("it does not compile:\n" + (source.empty() ? output : with_hints(output, source)));
 }
 
 fs::path cache_folder() {
@@ -83,10 +91,12 @@ void build_probe(const std::string& compiler, const fs::path& text, const fs::pa
 }
 
 /// Returns the compiler's warnings.
-std::string build_plugin(const std::string& compiler, const fs::path& text, const fs::path& plugin) {
+std::string build_plugin(const std::string& compiler, const fs::path& source, const fs::path& text,
+                         const fs::path& plugin) {
   return run_compiler(compiler,
-                      fmt::format("{} -O3 -Wall -shared {} -o {} -L{} -l:libsleef.so.3", common_flags,
-                                  for_shell(text), for_shell(plugin), for_shell(installation().libraries)));
+                      fmt::format("{} {} {} -o {} -L{} -l:libsleef.so.3", common_flags, plugin_flags,
+                                  for_shell(text), for_shell(plugin), for_shell(installation().libraries)),
+                      source);
 }
 
 /// Reads the line markers of preprocessed text, `# LINE "FILE" FLAGS`. Flag 3 marks a system header.
@@ -139,8 +149,8 @@ BuiltModel compile_model(const fs::path& source, const std::string& compiler) {
                                      for_shell(text)));
   Bytes identity = read_file(text);
   BuiltModel built{.sources = checksums_of(own_files_in(identity))};
-  identity.append(
-      view_of(fmt::format("{} {} {}", compiler, common_flags, run_compiler(compiler, "--version"))));
+  identity.append(view_of(
+      fmt::format("{} {} {} {}", compiler, common_flags, plugin_flags, run_compiler(compiler, "--version"))));
   built.plugin = cache / fmt::format("{}-{:016x}.so", source.stem().string(), checksum(identity));
 
   // Warnings are kept beside the plug-in, so that they are shown every time and not only the first.
@@ -150,7 +160,7 @@ BuiltModel compile_model(const fs::path& source, const std::string& compiler) {
     return built;
   }
   auto probe = std::async(std::launch::async, build_probe, compiler, text, scratch / "probe.o");
-  built.warnings = build_plugin(compiler, text, scratch / "model.so");
+  built.warnings = build_plugin(compiler, source, text, scratch / "model.so");
   probe.get();
   refuse_impure(read_file(scratch / "probe.o"));
   if (!built.warnings.empty()) {

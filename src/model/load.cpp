@@ -13,6 +13,7 @@
 #include <set>
 #include <system_error>
 
+#include "agents/model_output.hpp"
 #include "base/checksum.hpp"
 #include "model/files.hpp"
 #include "model/parameters.hpp"
@@ -105,6 +106,7 @@ ModelPtr load(ByteView plugin, const std::filesystem::path& origin, const Settin
   static std::mutex mutex;
   static Libraries libraries;
   const std::lock_guard lock(mutex);
+  const ModelSetup setup;
   return instantiate(libraries.get(plugin, origin, settings), settings);
 }
 

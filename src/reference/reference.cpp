@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "reference/plain_substances.hpp"
+#include "agents/model_call.hpp"
 #include "reference/turn.hpp"
 
 namespace halo {
@@ -54,6 +55,7 @@ void Reference::generate(bool agents, uint64_t most_agents) {
     };
     if (!std::ranges::any_of(part_, touches)) continue;
     try {
+      const ModelCall call(model, 0, plot);
       model.rules->populate(model.world, seed_, plot, founders);
     } catch (const std::bad_alloc&) {
       throw;

@@ -1,5 +1,7 @@
 #include "reference/turn.hpp"
 
+#include "agents/model_call.hpp"
+
 #include <algorithm>
 #include <tuple>
 
@@ -78,7 +80,6 @@ void Reference::Turn::run_rule(uint32_t kind, uint32_t agent) {
   const detail::Point point{position_.x, position_.y, position_.z, 0};
   const uint8_t has_letters = 1;
   detail::Guesses guesses{};
-  detail::Cursor cursor;
   detail::Batch batch{.host = this,
                       .kind = kind,
                       .count = 1,
@@ -93,9 +94,9 @@ void Reference::Turn::run_rule(uint32_t kind, uint32_t agent) {
                       .records = agents.record(agent),
                       .visible = shown_.data(),
                       .outcomes = &outcomes_,
-                      .cursor = &cursor,
                       .guesses = &guesses};
   try {
+    const ModelCall call(model_, batch);
     model_.rules->step(model_.world, batch, Simd::scalar);
   } catch (...) {
     throw rule_threw(model_, self_);

@@ -124,6 +124,10 @@ void add_run_choice(CLI::App& command, RunOptions& options) {
 
 }  // namespace
 
+void watch_folder(const std::filesystem::path& folder, bool json) {
+  watch({.cluster = {.cluster = folder}, .json = json});
+}
+
 void add_client_commands(CLI::App& app) {
   add_submit(app);
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <filesystem>
 #include <memory>
 #include <string>
 
@@ -22,6 +23,9 @@ void add_cluster_commands(CLI::App& app);
 void add_serve_command(CLI::App& app);
 void add_doctor_command(CLI::App& app);
 void add_plan_command(CLI::App& app);
+
+/// What `halo watch FOLDER` does.
+void watch_folder(const std::filesystem::path& folder, bool json);
 
 constexpr uint64_t most_steps = uint64_t{1} << 48;
 constexpr uint64_t most_threads = 4096;

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <random>
 
+#include "agents/model_output.hpp"
 #include "base/allocator.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/local/folder_lock.hpp"
@@ -61,7 +62,11 @@ std::string host_to_bind(const Options& options, const Address& address) {
   NodeOptions node_options = with_defaults(options.node);
   RuleWatchdog watchdog(options.data_folder, node_options);
   node_options.last_death = watchdog.last_death();
-  node_options.model_work = [&](const ModelWork& work) { watchdog.note(work); };
+  node_options.model_work = [&watchdog, latest_run = uint64_t{0}](const ModelWork& work) mutable {
+    watchdog.note(work);
+    if (work.run != 0 && std::exchange(latest_run, work.run) != work.run)
+      show_model_output();  // a fresh limit
+  };
 
   use_huge_pages();
   RealLoop loop;

@@ -8,6 +8,7 @@
 #include "cli/connection.hpp"
 #include "cli/local/folder_lock.hpp"
 #include "cli/local/local_cluster.hpp"
+#include "cli/local/printed_lines.hpp"
 #include "cli/local/private_files.hpp"
 #include "cli/options/run_options.hpp"
 #include "keeper/real_etcd.hpp"
@@ -18,11 +19,13 @@ namespace {
 constexpr uint64_t most_local_nodes = 4096;
 /// Long, because LocalCluster notices sooner if the nodes cannot run at all.
 constexpr auto local_patience = std::chrono::minutes(10);
+constexpr auto printing_interval = std::chrono::milliseconds(250);
 
 class LocalRun {
  public:
-  LocalRun(const RunFolder& folder, LocalResources resources, bool json)
+  LocalRun(const RunFolder& folder, LocalResources resources, bool json, bool with_earlier_lines = false)
       : reporter_(json),
+        printed_(folder, with_earlier_lines),
         cluster_(folder, resources, reporter_),
         connection_(cluster_.file(), {.patience = local_patience}, reporter_) {
     reporter_.note("All nodes share this machine, so a saved step would not outlive the loss of its disk.");
@@ -43,13 +46,32 @@ class LocalRun {
     reporter_.expect(run.definition());
     following_ = true;
     if (interrupted_at_) request_stop();
-    connection_.follow({.run = run.run(),
-                        .from_announcement = from_announcement,
-                        .saved = [this](const SavedStep&) { cluster_.note_saved(); },
-                        .progress = [this](uint64_t step) { cluster_.note_progress(step); }});
+    keep_showing_printed();
+    const auto saved = [this](const SavedStep&) {
+      cluster_.note_saved();
+      show_printed();
+    };
+    try {
+      connection_.follow({.run = run.run(),
+                          .from_announcement = from_announcement,
+                          .saved = saved,
+                          .progress = [this](uint64_t step) { cluster_.note_progress(step); }});
+    } catch (const std::exception&) {
+      show_printed();  // the last lines before a failure matter most
+      throw;
+    }
   }
 
  private:
+  void show_printed() {
+    printed_.collect([this](const PrintedLine& line) { reporter_.printed(line); });
+  }
+
+  void keep_showing_printed() {
+    show_printed();
+    connection_.loop().after(printing_interval, [this] { keep_showing_printed(); });
+  }
+
   /// Programs such as timeout send one signal to a process and another to its group. Those count as one.
   void interrupt() {
     const Duration now = connection_.loop().now();
@@ -69,42 +91,12 @@ class LocalRun {
   }
 
   Reporter reporter_;
+  PrintedLines printed_;
   LocalCluster cluster_;
   Connection connection_;
   bool following_ = false;
   std::optional<Duration> interrupted_at_;
 };
-
-struct RunOptions {
-  ScenarioOptions scenario;
-  EngineOptions engine;
-  LocalResources resources{.nodes = 1};
-  std::string folder;
-  bool json = false;
-};
-
-void run(const RunOptions& options) {
-  create_only_private_files();
-  Reporter reporter(options.json);
-  if (RunFolder::holds_run(options.folder))
-    RunFolder::existing(options.folder).refuse(options.scenario.prepare(reporter));
-  RunFolder::unused(options.folder);  // before the model is built, which takes seconds
-  if (options.resources.nodes > 1) keeping::find_etcd();
-  Submission submission = options.scenario.prepare(reporter);
-  options.engine.write_to(submission.definition);
-  submission.definition.set_share_machines(true);
-
-  const FolderLock lock(options.folder);
-  const RunFolder folder = RunFolder::unused(options.folder);
-  folder.write_definition(submission);
-  try {
-    LocalRun local(folder, options.resources, options.json);
-    local.follow(local.submit(std::move(submission)), 0);
-  } catch (const BadInput&) {
-    if (!folder.record()) folder.clear();  // so that the corrected command can use it
-    throw;
-  }
-}
 
 struct ResumeOptions {
   std::string folder;
@@ -164,6 +156,81 @@ void resume_here(const ResumeOptions& options) {
   local.follow(local.submit(std::move(submission)), 0);
 }
 
+struct RunOptions {
+  ScenarioOptions scenario;
+  EngineOptions engine;
+  LocalResources resources{.nodes = 1};
+  std::string folder, parent;
+  bool reuse = false, overwrite = false;
+  bool json = false;
+};
+
+/// Does for the run in `folder` whatever is left to do, and tells all of it again, as if it were new.
+void reuse(const RunFolder& folder, const RunOptions& options, Reporter& reporter) {
+  const bool finished = folder.status_at_rest().phase() == RUN_DONE, going = folder.in_use();
+  reporter.folder(folder.path(), finished ? "finished" : going ? "going" : "unfinished");
+  if (finished || going) {
+    PrintedLines(folder, /*from_start=*/true).collect([&](const PrintedLine& line) {
+      reporter.printed(line);
+    });
+    return watch_folder(folder.path(), options.json);
+  }
+  const FolderLock lock(folder.path());
+  LocalRun local(folder, options.resources, options.json, /*with_earlier_lines=*/true);
+  local.follow(local.resume(0), 0);
+}
+
+void refuse_to_overwrite_origin(const RunOptions& options, const std::filesystem::path& folder) {
+  std::error_code not_there;
+  for (const std::filesystem::path& own : {folder, folder / "cluster.toml"}) {
+    if (std::filesystem::equivalent(options.scenario.from, own, not_there))
+      throw BadInput("--overwrite would delete the run that --from names; choose another --dir");
+  }
+}
+
+void run(const RunOptions& options) {
+  create_only_private_files();
+  Reporter reporter(options.json);
+  const ReportedPrinting printing(reporter);
+  const bool is_named = options.parent.empty(), reuses = options.reuse || !is_named;
+  if (is_named && !RunFolder::holds_run(options.folder))
+    RunFolder::unused(options.folder);  // before the model is built, which takes seconds
+  if (options.resources.nodes > 1) keeping::find_etcd();
+  Submission submission = options.scenario.prepare(reporter);
+  options.engine.write_to(submission.definition);
+  submission.definition.set_share_machines(true);
+
+  const std::filesystem::path path =
+      is_named ? options.folder : RunFolder::named_after(submission, options.parent).string();
+  const bool replaces = RunFolder::holds_run(path);
+  if (replaces && options.overwrite) {
+    RunFolder::existing(path).read_definition();  // a run.json of the user's own is not deleted
+    refuse_to_overwrite_origin(options, path);
+  } else if (replaces) {
+    const RunFolder held = RunFolder::existing(path);
+    if (!reuses || !held.holds_same(submission)) held.refuse(submission);
+    if (held.record()) return reuse(held, options, reporter);
+  }
+
+  const FolderLock lock(path);
+  if (replaces) {
+    const RunFolder held = RunFolder::existing(path);
+    if (!options.overwrite && held.record())
+      held.refuse(submission);  // another command has got further meanwhile
+    held.remove_files();
+  }
+  const RunFolder folder = RunFolder::unused(path);
+  if (reuses) reporter.folder(folder.path(), "nothing");
+  folder.write_definition(submission);
+  try {
+    LocalRun local(folder, options.resources, options.json);
+    local.follow(local.submit(std::move(submission)), 0);
+  } catch (const BadInput&) {
+    if (!folder.record()) folder.clear();  // so that the corrected command can use it
+    throw;
+  }
+}
+
 void resume_on_cluster(const ResumeOptions& options) {
   Reporter reporter(options.json);
   Connection connection(options.cluster, reporter);
@@ -198,7 +265,16 @@ void add_run_commands(CLI::App& app) {
       add_command(app, "run", "Run a model on this machine, on one node or several",
                   "halo run cortex --seed 1 --steps 1000 --set scale=0.1 --nodes 4 --dir runs/a", run);
   started.scenario.add_to(runner);
-  runner.add_option("--dir", started.folder, "The folder for the saved steps")->type_name("DIR")->required();
+  CLI::Option* folder =
+      runner.add_option("--dir", started.folder, "The folder for the saved steps")->type_name("DIR");
+  runner
+      .add_option("--dir-in", started.parent,
+                  "In place of --dir: one in here that is named after the run; implies --reuse")
+      ->type_name("DIR")
+      ->excludes(folder);
+  runner.add_flag("--reuse", started.reuse,
+                  "If the folder holds the same run, finish that one, or only report it");
+  runner.add_flag("--overwrite", started.overwrite, "Delete the run that the folder holds, and start anew");
   add_resources(runner, started.resources, "1");
   started.engine.add_to(runner);
   add_json_flag(runner, started.json);

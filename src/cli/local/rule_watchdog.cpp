@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "cluster/memory.hpp"
+#include "model/source_lines.hpp"
 
 namespace halo::cli {
 namespace {
@@ -50,6 +51,7 @@ void stop_in_model(int) {
 }
 
 void report_crash(int signal, siginfo_t* cause, void*) {
+  CallStack::escape_from_capture();
   const bool own_fault = cause->si_code > 0 || cause->si_pid == getpid();
   constexpr std::string_view last_words = "halo: this node has crashed\n";
   std::ignore = write(STDERR_FILENO, last_words.data(), last_words.size());
@@ -198,7 +200,10 @@ void RuleWatchdog::end_process(const ThreadCalls* culprit, Death::Cause cause, c
   death.set_cause(cause);
   const bool named = culprit != nullptr && culprit->is_complete();
   if (named) death.set_step(culprit->site().step);
-  death.set_text(fit_for_record(fmt::format("{} {}", named ? culprit->site().describe() : "a thread", what)));
+  std::string text = fmt::format("{} {}", named ? culprit->site().describe() : "a thread", what);
+  if (const std::string lines = named ? source_lines_of(culprit->stack()) : ""; !lines.empty())
+    text += (cause == Death::CRASHED ? " at " : "; it was at ") + lines;
+  death.set_text(fit_for_record(text));
   {
     const std::scoped_lock lock(mutex_);
     if (work_.model && (culprit == nullptr || progress.is_in(*work_.model))) {

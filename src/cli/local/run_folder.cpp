@@ -7,7 +7,9 @@
 #include <algorithm>
 #include <charconv>
 #include <nlohmann/json.hpp>
+#include <set>
 
+#include "base/checksum.hpp"
 #include "cli/local/folder_lock.hpp"
 #include "cli/reporter.hpp"
 #include "keeper/keepers.hpp"
@@ -26,6 +28,12 @@ constexpr std::array own_names = {"run.json",     "nodes", "model.so", "sources.
 bool is_there(const fs::path& path) {
   std::error_code unreadable;
   return fs::exists(path, unreadable);
+}
+
+/// The last step, and those that are kept.
+std::string steps_text(const RunDefinition& run) {
+  const std::set<uint64_t> kept(run.keep_steps().begin(), run.keep_steps().end());
+  return fmt::format("{} {} {}", run.steps(), kept, run.keep_every());
 }
 
 /// True of two equal files, and of a copy that was cut off while it was being made.
@@ -154,20 +162,43 @@ std::string RunFolder::advice() const {
   return fmt::format("`halo resume {}` goes on with it.", path_.string());
 }
 
-void RunFolder::refuse(const Submission& wanted) const {
+std::vector<std::string> RunFolder::differences_from(const Submission& wanted) const {
   const Submission held = read_definition();
   const RunDefinition &before = held.definition, &now = wanted.definition;
   std::vector<std::string> differences;
   if (!std::ranges::equal(held.plugin, wanted.plugin)) differences.emplace_back("model or version of it");
   if (settings_of(before) != settings_of(now)) differences.emplace_back("choice of parameters");
   if (before.seed() != now.seed()) differences.emplace_back("seed");
-  if (before.import_hash() != now.import_hash()) differences.emplace_back("first state");
-  const std::string state = differences.empty()
-                                ? ". " + advice()
-                                : fmt::format(", with another {}.", fmt::join(differences, " and another "));
+  if (before.import_hash() != now.import_hash() || before.first_step() != now.first_step())
+    differences.emplace_back("first state");
+  return differences;
+}
+
+// The record has the last step, since `halo resume` may have changed that.
+bool RunFolder::holds_same(const Submission& wanted) const {
+  return differences_from(wanted).empty() &&
+         steps_text(status_at_rest().definition()) == steps_text(wanted.definition);
+}
+
+void RunFolder::refuse(const Submission& wanted) const {
+  const std::vector<std::string> differences = differences_from(wanted);
+  std::string state = fmt::format(", with another {}.", fmt::join(differences, " and another "));
+  if (differences.empty())
+    state = (holds_same(wanted) ? ". " : ", with another last step or other steps to keep. ") + advice();
   throw BadInput(
-      fmt::format("{} already holds a run{} To start anew, choose another --dir, or delete that one.",
+      fmt::format("{} already holds a run{} To start anew, choose another --dir, or give --overwrite.",
                   path_.string(), state));
+}
+
+fs::path RunFolder::named_after(const Submission& wanted, const fs::path& parent) {
+  const RunDefinition& run = wanted.definition;
+  const std::string identity = fmt::format("{} {} {} {} {} {}", checksum(wanted.plugin), settings_of(run),
+                                           run.seed(), run.import_hash(), run.first_step(), steps_text(run));
+  const std::string name = fmt::format("{}-{:08x}", run.model_name(), checksum(view_of(identity)) >> 32);
+  for (size_t number = 1;; ++number) {
+    fs::path path = parent / (number == 1 ? name : fmt::format("{}-{}", name, number));
+    if (!holds_run(path) || RunFolder(path).holds_same(wanted)) return path;
+  }
 }
 
 void RunFolder::restore_model() const {
@@ -201,9 +232,15 @@ void RunFolder::shrink_to(size_t nodes) const {
   }
 }
 
-void RunFolder::clear() const {
+// run.json goes first, so that what an interruption leaves is not taken for a run.
+void RunFolder::remove_files() const {
   std::error_code ignored;
   for (const char* name : own_names) fs::remove_all(path_ / name, ignored);
+}
+
+void RunFolder::clear() const {
+  remove_files();
+  std::error_code ignored;
   fs::remove(path_, ignored);
 }
 

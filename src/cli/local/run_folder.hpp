@@ -23,6 +23,9 @@ class RunFolder {
   static RunFolder unused(const std::filesystem::path& path);
   static bool holds_run(const std::filesystem::path& path);
 
+  /// The folder in `parent` that is named after this run. It is new, or holds the same run.
+  static std::filesystem::path named_after(const Submission& wanted, const std::filesystem::path& parent);
+
   const std::filesystem::path& path() const { return path_; }
   std::filesystem::path cluster_file() const { return path_ / "cluster.toml"; }
   std::filesystem::path plugin() const { return path_ / "model.so"; }
@@ -48,6 +51,8 @@ class RunFolder {
   std::vector<std::string> edited_sources() const;
   /// A sentence on what can be done with the run. It names `halo resume` only where that would help.
   std::string advice() const;
+  /// Whether the run that is here has, or will have, the same states as `wanted`, and keeps the same ones.
+  bool holds_same(const Submission& wanted) const;
   /// Throws BadInput that says how `wanted` differs from the run that is here, if it does.
   [[noreturn]] void refuse(const Submission& wanted) const;
 
@@ -60,10 +65,14 @@ class RunFolder {
   void shrink_to(size_t nodes) const;
 
   /// Removes all that is listed above.
+  void remove_files() const;
+  /// Does so, and removes the folder if that leaves it empty.
   void clear() const;
 
  private:
   explicit RunFolder(const std::filesystem::path& path) : path_(std::filesystem::absolute(path)) {}
+  /// What makes the results of `wanted` differ from those of the run that is here, in words.
+  std::vector<std::string> differences_from(const Submission& wanted) const;
   std::filesystem::path definition_file() const { return path_ / "run.json"; }
   std::filesystem::path sources_file() const { return path_ / "sources.json"; }
 

@@ -1,0 +1,100 @@
+#include "model/source_lines.hpp"
+
+#include <dlfcn.h>
+#include <dwarf.h>
+#include <elfutils/libdw.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <vector>
+
+namespace halo {
+namespace {
+
+constexpr size_t most_lines = 4;
+
+/// The lines found so far, innermost first. Recursion adds each only once.
+class Lines {
+ public:
+  void add(const char* file, uint64_t number) {
+    if (file == nullptr || number == 0 || !is_users(file)) return;
+    std::string line = fmt::format("{}:{}", file, number);
+    if (lines_.size() < most_lines && std::ranges::count(lines_, line) == 0)
+      lines_.push_back(std::move(line));
+  }
+
+  std::string text() const { return fmt::to_string(fmt::join(lines_, ", called from ")); }
+
+ private:
+  static bool is_users(std::string_view file) {
+    const auto holds = [&](const char* part) { return file.find(part) != std::string_view::npos; };
+    return std::ranges::none_of(
+        std::array{"/include/halo/", "/include/Random123/", "/include/c++/", "/usr/include/", "/usr/lib/"},
+        holds);
+  }
+
+  std::vector<std::string> lines_;
+};
+
+uint64_t number_in(Dwarf_Die& entry, unsigned name) {
+  Dwarf_Attribute attribute;
+  Dwarf_Word value = 0;
+  dwarf_formudata(dwarf_attr(&entry, name, &attribute), &value);
+  return value;
+}
+
+/// Adds the places from which the code at `address` was inlined into `scope`.
+void add_inlined_calls(Dwarf_Die& scope, Dwarf_Addr address, Dwarf_Files* files, Lines& lines) {
+  Dwarf_Die inner;
+  for (int end = dwarf_child(&scope, &inner); end == 0; end = dwarf_siblingof(&inner, &inner)) {
+    const bool has_code =
+        dwarf_hasattr(&inner, DW_AT_low_pc) != 0 || dwarf_hasattr(&inner, DW_AT_ranges) != 0;
+    if (has_code && dwarf_haspc(&inner, address) != 1) continue;
+    add_inlined_calls(inner, address, files, lines);
+    if (!has_code || dwarf_tag(&inner) != DW_TAG_inlined_subroutine) continue;
+    lines.add(dwarf_filesrc(files, number_in(inner, DW_AT_call_file), nullptr, nullptr),
+              number_in(inner, DW_AT_call_line));
+  }
+}
+
+void add_lines_at(Dwarf* plugin, Dwarf_Addr address, Lines& lines) {
+  Dwarf_Die unit;
+  for (Dwarf_CU* at = nullptr; dwarf_get_units(plugin, at, &at, nullptr, nullptr, &unit, nullptr) == 0;) {
+    Dwarf_Files* files = nullptr;
+    if (dwarf_haspc(&unit, address) != 1 || dwarf_getsrcfiles(&unit, &files, nullptr) != 0) continue;
+    int number = 0;
+    if (Dwarf_Line* line = dwarf_getsrc_die(&unit, address); dwarf_lineno(line, &number) == 0)
+      lines.add(dwarf_linesrc(line, nullptr, nullptr), number);
+    add_inlined_calls(unit, address, files, lines);
+  }
+}
+
+/// The name of a plug-in that was loaded from memory is /proc/self/fd/N, which can be opened like any other.
+bool is_plugin(const char* name) {
+  void* library = dlopen(name, RTLD_NOW | RTLD_NOLOAD);
+  return library != nullptr && dlsym(library, "halo_make_plugin") != nullptr;
+}
+
+}  // namespace
+
+std::string source_lines_of(const CallStack& stack) {
+  Lines lines;
+  for (const uintptr_t address : stack.addresses()) {
+    Dl_info object;
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): it is only looked up
+    if (dladdr(reinterpret_cast<const void*>(address), &object) == 0 || !is_plugin(object.dli_fname))
+      continue;
+    const int file = open(object.dli_fname, O_RDONLY | O_CLOEXEC);
+    if (file < 0) continue;
+    if (Dwarf* plugin = dwarf_begin(file, DWARF_C_READ)) {
+      add_lines_at(plugin, address - reinterpret_cast<uintptr_t>(object.dli_fbase), lines);
+      dwarf_end(plugin);
+    }
+    close(file);
+  }
+  return lines.text();
+}
+
+}  // namespace halo

@@ -1,0 +1,14 @@
+// From a stack of calls to lines of a model's source, by the debug information in its plug-in.
+#pragma once
+
+#include <string>
+
+#include "base/call_stack.hpp"
+
+namespace halo {
+
+/// Such as "/a/push.hpp:7, called from /a/colony.cpp:31". It leaves out halo's headers and the system's.
+/// Empty if the stack has no call in a plug-in that has debug information.
+std::string source_lines_of(const CallStack& stack);
+
+}  // namespace halo

@@ -1,0 +1,92 @@
+"""`halo run` again: it reuses the same run, and deletes another only when asked."""
+
+from pathlib import Path
+
+from harness import Scenario, halo, reference, run, start_run
+
+SMALL = Scenario("epidemic", 30)
+ENDLESS = Scenario("epidemic", 10**9)
+
+
+def contents(folder):
+    return {file: file.read_bytes() for file in folder.rglob("*") if file.is_file()}
+
+
+def found_by(outcome):
+    (event,) = outcome.events("folder")
+    return event["found"]
+
+
+def run_in(parent, scenario, *options):
+    outcome = halo("run", *scenario.arguments(), "--dir-in", parent, "--threads=1", "--json", *options)
+    assert outcome.done["digest"] == reference(scenario).done["digest"]
+    return Path(outcome.events("folder")[0]["dir"]), found_by(outcome)
+
+
+def test_a_finished_run_is_reported_and_not_computed_again(run_dir):
+    first = run(SMALL, run_dir, "--reuse", "--keep", 10)
+    before = contents(run_dir)
+    again = run(SMALL, run_dir, "--reuse", "--keep", 10, "--nodes", 2)
+    assert (found_by(first), found_by(again)) == ("nothing", "finished")
+    assert again.events("saved") == first.events("saved")
+    assert not again.events("node")
+
+    for scenario, options, words in [
+        (Scenario("epidemic", 30, seed=2), ["--keep", 10], "another seed"),
+        (Scenario("epidemic", 30, "infection=0.2"), ["--keep", 10], "another choice of parameters"),
+        (Scenario("clustering", 30), ["--keep", 10], "another model"),
+        (Scenario("epidemic", 31), ["--keep", 10], "another last step"),
+        (SMALL, ["--keep", 20], "other steps to keep"),
+    ]:
+        errors = run(scenario, run_dir, "--reuse", *options, code=2).errors
+        assert words in errors
+        assert "--overwrite" in errors
+    assert contents(run_dir) == before
+
+
+def test_a_run_that_is_going_is_followed_and_one_that_was_killed_goes_on(run_dir):
+    with start_run(ENDLESS, run_dir, "--save-every", 50) as first:
+        first.wait_for("saved")
+        with start_run(ENDLESS, run_dir, "--reuse") as second:
+            second.wait_for("saved")
+            assert found_by(second) == "going"
+        assert "another halo process" in run(SMALL, run_dir, "--overwrite", code=2).errors
+    last = halo("watch", run_dir, "--json", code=1).events("saved")[-1]["step"]
+    with start_run(ENDLESS, run_dir, "--reuse", "--nodes", 2) as third:
+        later = third.wait_for("saved", lambda event: event["step"] > last)
+        assert found_by(third) == "unfinished"
+    assert later["digest"] == reference(Scenario("epidemic", later["step"])).done["digest"]
+
+
+def test_overwriting_deletes_only_the_run_and_only_for_a_sound_command(run_dir):
+    run(SMALL, run_dir)
+    (run_dir / "notes.txt").write_text("mine")
+    before = contents(run_dir)
+    run(Scenario("epidemic", 30, "infection=7"), run_dir, "--overwrite", code=2)
+    from_itself = halo("run", "--from", run_dir, "--steps=40", "--dir", run_dir, "--overwrite", code=2)
+    assert "would delete the run that --from names" in from_itself.errors
+    assert contents(run_dir) == before
+
+    other = Scenario("epidemic", 20, seed=2)
+    assert run(other, run_dir, "--overwrite").done["digest"] == reference(other).done["digest"]
+    assert (run_dir / "notes.txt").read_text() == "mine"
+
+
+def test_overwriting_spares_a_file_that_only_has_the_name_of_a_runs(run_dir):
+    (run_dir / "logs").mkdir(parents=True)
+    (run_dir / "run.json").write_text('{"distance_km": 10}')
+    (run_dir / "logs" / "monday").write_text("slow")
+    before = contents(run_dir)
+    run(SMALL, run_dir, "--overwrite", code=2)
+    assert contents(run_dir) == before
+
+
+def test_each_run_gets_a_folder_that_is_named_after_it(run_dir):
+    folder, found = run_in(run_dir, SMALL)
+    assert (folder.parent, folder.name[:9], found) == (run_dir, "epidemic-", "nothing")
+    assert run_in(run_dir, SMALL) == (folder, "finished")
+    assert run_in(run_dir, SMALL, "--overwrite") == (folder, "nothing")
+    assert run_in(run_dir, Scenario("epidemic", 31))[0] != folder
+
+    halo("resume", folder, "--steps", 40)  # it is no longer the run that it was named after
+    assert run_in(run_dir, SMALL) == (folder.with_name(f"{folder.name}-2"), "nothing")
