@@ -70,6 +70,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [local-runs.md](local-runs.md) | `halo run` is a real cluster on one machine |
 | [export-formats.md](export-formats.md) | Every format from one view of a state, and what each costs |
 | [python-package.md](python-package.md) | Driving the command, in place of binding the engine |
+| [notebooks.md](notebooks.md) | Running a cell again, what a rule prints, the line of a crash, and hints |
 | [wheel.md](wheel.md) | Programs that run on an older glibc than they were built with, and bringing our own compiler |
 | [live-page.md](live-page.md) | Looking at a run without slowing it, and planning one |
 | [cortex-model.md](cortex-model.md) | The design of the main model |

@@ -30,3 +30,5 @@ reads all of it unless it names a box. Nothing is cached between calls.
 
 Observables pass through CSV. They are read as text and converted afterwards, since
 [pandas's own parser changes bits](export-formats.md#what-each-format-costs).
+
+`agents` has since become a DataFrame, and the rows above are those of `arrays`: see [notebooks.md](notebooks.md).

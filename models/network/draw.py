@@ -38,7 +38,7 @@ def draw_neurons(axes, neurons, segments, synapses) -> None:
 
 def draw(folder: str, picture: str) -> None:
     run = halosim.open_run(folder)
-    neurons, segments, synapses = (run.agents(kind) for kind in ("Neuron", "Neurite", "Synapse"))
+    neurons, segments, synapses = (run.arrays(kind) for kind in ("Neuron", "Neurite", "Synapse"))
     figure = Figure((10, 5), layout="constrained")
     side, counts = figure.subplots(1, 2)
     draw_neurons(side, neurons, segments, synapses)

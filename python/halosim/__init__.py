@@ -1,31 +1,47 @@
-"""Run halo simulations, and read their results as NumPy arrays and pandas frames.
+"""Run halo simulations, and read and draw their results.
 
-    run = halosim.run("epidemic", seed=1, steps=1000, dir="runs/measles")
+    run = halosim.run("epidemic", seed=1, steps=1000)
     run.observables().infected.plot()
     people = run.agents("Person")
+    run.picture(color="health")
 
 Everything is done by the `halo` command, so a run is the same whether Python or a shell started it.
 """
 
 from halosim.arrays import Agents, FirstState, rows_of
+from halosim.display import ipython
 from halosim.errors import BadInput, HaloError, HaloWarning, RunFailed
+from halosim.frames import Frame
 from halosim.launch import open_run, reference, run, start, submit
+from halosim.models import Model
+from halosim.notebook import load_ipython_extension
 from halosim.options import Options
+from halosim.pictures import Animation, animation, picture
 from halosim.runs import Run, SavedStep, Status
+from halosim.shapes import Style
 from halosim.sweeps import sweep
+from halosim.tables import AgentFrame
 
 __all__ = [
+    "AgentFrame",
     "Agents",
+    "Animation",
     "BadInput",
     "FirstState",
+    "Frame",
     "HaloError",
     "HaloWarning",
+    "Model",
     "Options",
     "Run",
     "RunFailed",
     "SavedStep",
     "Status",
+    "Style",
+    "animation",
+    "load_ipython_extension",
     "open_run",
+    "picture",
     "reference",
     "rows_of",
     "run",
@@ -33,3 +49,6 @@ __all__ = [
     "submit",
     "sweep",
 ]
+
+if ipython() is not None:
+    load_ipython_extension(ipython())

@@ -9,9 +9,11 @@ from typing import Any
 
 import h5py
 import numpy as np
+import pandas as pd
 from numpy.typing import ArrayLike, NDArray
 
 from halosim.errors import BadInput
+from halosim.tables import arrays_of, is_text, numbers_of_ids
 
 #: Agents of one kind: "id", "position" and the model's fields, each with a row for every agent.
 #: A vector is a row of three, and an id is a row of two 64-bit numbers, the higher first.
@@ -22,12 +24,12 @@ Agents = dict[str, NDArray[Any]]
 class FirstState:
     """Takes the place of a model's `populate`.
 
-    `agents` has the arrays of each kind, as Run.agents returns them. Only "position" is needed. Fields that
-    are left out get the model's defaults, and agents without ids are numbered from 1. An id may be given as
-    one number. `grids` has arrays indexed [x, y, z]; those left out start as the model says.
+    `agents` has a DataFrame or arrays for each kind, as a Run gives them. Only positions are needed. Fields
+    that are left out get the model's defaults, and agents without ids are numbered from 1. An id may be one
+    number. `grids` has arrays indexed [x, y, z]; those left out start as the model says.
     """
 
-    agents: Mapping[str, Mapping[str, ArrayLike]]
+    agents: Mapping[str, pd.DataFrame | Mapping[str, ArrayLike]]
     grids: Mapping[str, ArrayLike] = field(default_factory=dict)
 
 
@@ -42,17 +44,21 @@ def numbers_of(values: ArrayLike, name: str) -> NDArray[Any]:
 
 
 def write_first_state(state: FirstState, path: Path) -> None:
-    """The command checks names, shapes and values against the model."""
+    """The command checks names, shapes and values against the model. Equal arrays give equal files."""
     with h5py.File(path, "w") as file:
         kinds = file.create_group("agents")
         for kind, fields in state.agents.items():
             if not hasattr(fields, "items"):
                 raise BadInput("agents must have arrays for each kind, such as {'Cell': {'position': array}}")
+            if isinstance(fields, pd.DataFrame):
+                fields = arrays_of(fields)
             group = kinds.create_group(kind)
             for name, values in fields.items():
-                group[name] = numbers_of(values, f"{kind}'s {name!r}")
+                group.create_dataset(name, data=numbers_of(values, f"{kind}'s {name!r}"), track_times=False)
         for name, values in state.grids.items():
-            file[f"grids/{name}"] = numbers_of(values, f"grid {name!r}").T
+            file.create_dataset(
+                f"grids/{name}", data=numbers_of(values, f"grid {name!r}").T, track_times=False
+            )
 
 
 def only_or_named(group: h5py.Group, name: str | None, what: str) -> h5py.Group | h5py.Dataset:
@@ -65,8 +71,13 @@ def only_or_named(group: h5py.Group, name: str | None, what: str) -> h5py.Group 
     raise BadInput(f"{problem}; the model has {', '.join(names) or 'none'}")
 
 
+def names_in(kind: h5py.Group, attribute: str) -> list[str]:
+    text = kind.attrs[attribute]
+    return str(text.decode() if isinstance(text, bytes) else text).split()
+
+
 def read_rows(kind: h5py.Group, rows: slice) -> Agents:
-    return {name: dataset[rows] for name, dataset in kind.items()}
+    return {name: kind[name][rows] for name in names_in(kind, "fields")}
 
 
 def id_keys(ids: NDArray[np.uint64]) -> NDArray[np.bytes_]:
@@ -79,14 +90,16 @@ def sorted_by_id(agents: Agents) -> Agents:
     return {name: values[order] for name, values in agents.items()}
 
 
-def rows_of(ids: NDArray[np.uint64], agents: Agents) -> NDArray[np.intp]:
+def rows_of(ids: ArrayLike, agents: Agents | pd.DataFrame) -> NDArray[np.intp]:
     """Follows links: the row of `agents` that has each of `ids`, or -1 where there is none.
 
     parents = halosim.rows_of(segments["parent"], segments)
     """
-    if np.shape(ids)[-1:] != (2,):
-        raise BadInput("ids must be a field of type halo::Id, whose rows have two numbers")
-    wanted, present = id_keys(ids), id_keys(agents["id"])
+    arrays = [np.asarray(ids), np.asarray(agents["id"])]
+    numbers = [numbers_of_ids(each) if is_text(each) else each for each in arrays]
+    if numbers[0].shape[-1:] != (2,):
+        raise BadInput("ids must be a field of type halo::Id")
+    wanted, present = map(id_keys, numbers)
     if len(present) == 0:
         return np.full(wanted.shape, -1, np.intp)
     order = np.argsort(present)

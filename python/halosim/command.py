@@ -16,6 +16,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+from halosim.display import say
 from halosim.errors import BadInput, HaloError, HaloWarning, RunFailed
 
 Event = dict[str, Any]
@@ -40,22 +41,40 @@ def advice_in(errors: str) -> str:
     """The command's complaint, without the remarks before it, and without what only a shell's user needs."""
     complaint = re.split(r"^halo: ", errors, maxsplit=1, flags=re.MULTILINE)[-1]
     complaint = complaint.removesuffix("Run with --help for more information.").rstrip()
+    complaint = complaint.replace("another --dir, or give --overwrite", "another dir, or give overwrite=True")
     return re.sub(r"^--([a-z-]+)", lambda option: option[1].replace("-", "_"), complaint)
 
 
+def cache_folder() -> Path:
+    """The one in which the command keeps compiled models."""
+    usual = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "halo")
+    return Path(os.environ.get("HALO_CACHE") or usual).absolute()
+
+
+def with_short_paths(text: str) -> str:
+    """A model that was given as text is in a file whose folder means nothing to its author."""
+    return re.sub(re.escape(str(cache_folder())) + "/sources/[0-9a-f]{16}/", "", text)
+
+
 def failure(code: int, errors: str) -> HaloError:
-    errors = errors.strip() or f"halo ended with code {code}"
+    errors = with_short_paths(errors).strip() or f"halo ended with code {code}"
     return BadInput(advice_in(errors)) if code == BAD_INPUT_CODE else RunFailed(errors)
 
 
 def warn(text: str) -> None:
-    warnings.warn(text, HaloWarning, stacklevel=1)  # one place, so that Python shows each text once
+    warnings.warn(
+        with_short_paths(text), HaloWarning, stacklevel=1
+    )  # one place, so that Python shows each text once
 
 
 def warnings_in(errors: str) -> list[str]:
     """On standard error, a warning's later lines are indented."""
     found = re.findall(r"^Warning: (.*(?:\n  .*)*)", errors, flags=re.MULTILINE)
     return [text.replace("\n  ", "\n") for text in found]
+
+
+def show_print(event: Event) -> None:
+    say(f"[step {event['step']}, {event['source']}] {event['text']}")
 
 
 def call(*arguments: str) -> str:
@@ -65,6 +84,10 @@ def call(*arguments: str) -> str:
     )
     for text in warnings_in(done.stderr):
         warn(text)
+    if "--json" in arguments:
+        for line in done.stdout.split("\n"):
+            if line.startswith('{"event":"print"'):
+                show_print(json.loads(line))
     if done.returncode != 0:
         raise failure(done.returncode, done.stderr)
     return done.stdout
@@ -72,13 +95,15 @@ def call(*arguments: str) -> str:
 
 def events_of(*arguments: str) -> list[Event]:
     """Runs a command to its end, and returns its events."""
-    return [json.loads(line) for line in call(*arguments, "--json").splitlines()]
+    return [json.loads(line) for line in call(*arguments, "--json").split("\n") if line]
 
 
 class Background:
     """A command that goes on whether or not anyone reads its events. It ends when Python does."""
 
-    def __init__(self, *arguments: str, keep: contextlib.ExitStack | None = None) -> None:
+    def __init__(
+        self, *arguments: str, keep: contextlib.ExitStack | None = None, show_prints: bool = True
+    ) -> None:
         """`keep` holds whatever the command needs, and is closed when the command has ended."""
         self._resources = keep or contextlib.ExitStack()
         self._errors = self._resources.enter_context(tempfile.TemporaryFile("w+", errors="replace"))  # noqa: SIM115
@@ -89,8 +114,9 @@ class Background:
             stderr=self._errors,
             text=True,
         )
+        self._show_prints = show_prints
         self._events: list[Event] = []
-        self._warned = 0  # how many events have been looked at for warnings
+        self._warned = 0  # how many events have been looked at for warnings and prints
         self._failure: HaloError | None = None
         self._ended = False
         self._news = threading.Condition()
@@ -123,7 +149,7 @@ class Background:
     def events(self) -> Iterator[Event]:
         """Every event from the first, as it comes. Raises at the end if the command has failed.
 
-        Each warning is issued once, on the thread of the first reader that reaches it.
+        Each warning and each printed line is passed on once, by the first reader that reaches it.
         """
         seen = 0
         while True:
@@ -136,6 +162,8 @@ class Background:
                 self._warned = max(self._warned, seen + 1)
             if is_new and event["event"] == "warning":
                 warn(event["text"])
+            if is_new and event["event"] == "print" and self._show_prints:
+                show_print(event)
             yield event
             seen += 1
         if self._failure:

@@ -4,6 +4,10 @@
 class HaloError(Exception):
     """The base of every error of this package."""
 
+    def _render_traceback_(self) -> list[str]:
+        """IPython shows this in place of a traceback, which would bury the advice under our own code."""
+        return f"{type(self).__name__}: {self}".splitlines()
+
 
 class BadInput(HaloError, ValueError):
     """An argument, a parameter or a model is wrong. The message says what to change."""

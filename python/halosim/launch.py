@@ -1,12 +1,14 @@
 """The ways to get a run.
 
-`model` is a shipped model's name, a .cpp file or a built plug-in. `parameters` are the model's own, which
-`halo describe MODEL` lists. `first_state` takes the place of its `populate`: arrays, or a CSV or HDF5 file.
+`model` is a shipped model's name, a .cpp file, a built plug-in, or C++ source as a string or a Model.
+`parameters` are the model's own, which `halo describe MODEL` lists. `first_state` takes the place of its
+`populate`: DataFrames or arrays, or a CSV or HDF5 file.
 """
 
 from __future__ import annotations
 
 import contextlib
+import os
 import tempfile
 from pathlib import Path
 
@@ -14,16 +16,22 @@ from typing_extensions import Unpack
 
 from halosim.arrays import FirstState, write_first_state
 from halosim.command import events_of
+from halosim.display import is_watched, say
 from halosim.errors import BadInput
 from halosim.options import Options, Parameters, PathLike, flags, option_flags, scenario_flags
 from halosim.runs import Run, SavedStep, saved_step_of, start_local
+
+RUNS_FOLDER = "runs"
 
 
 class StartOptions(Options, total=False):
     """All of `start`'s arguments that may be left out."""
 
+    dir: PathLike | None
+    overwrite: bool
     parameters: Parameters | None
     first_state: FirstState | PathLike | None
+    show_prints: bool
 
 
 def import_flags(first_state: FirstState | PathLike | None, keep: contextlib.ExitStack) -> list[str]:
@@ -42,28 +50,50 @@ def start(
     *,
     seed: int,
     steps: int,
-    dir: PathLike,
+    dir: PathLike | None = None,
+    overwrite: bool = False,
     parameters: Parameters | None = None,
     first_state: FirstState | PathLike | None = None,
+    show_prints: bool = True,
     **options: Unpack[Options],
 ) -> Run:
-    """Starts a run on this machine, in the folder `dir`, and returns while it goes on.
+    """Starts a run on this machine, and returns while it goes on. If Python exits first, it saves and stops.
 
-    If Python exits first, the run saves and stops.
+    dir: its folder; by default one in ./runs that is named after the run. If that holds the same run, it is
+        reused: taken as it is if it has finished, and otherwise taken further. The same run has the same
+        model, parameters, seed, first state, steps, `keep` and `keep_every`. Any other is left alone, with
+        an error.
+    overwrite: deletes whatever run the folder holds, and starts anew.
+    show_prints: whether to show what the model prints.
     """
-    arguments = [*scenario_flags(model, seed, steps, parameters), *flags(dir=dir), *option_flags(options)]
+    where = flags(dir_in=RUNS_FOLDER) if dir is None else [*flags(dir=dir), "--reuse"]
+    arguments = [*scenario_flags(model, seed, steps, parameters), *where, *option_flags(options)]
+    arguments += ["--overwrite"] if overwrite else []
     with contextlib.ExitStack() as keep:
         arguments += import_flags(first_state, keep)
-        return Run(dir, process=start_local("run", *arguments, keep=keep.pop_all()))
+        process = start_local("run", *arguments, keep=keep.pop_all(), show_prints=show_prints)
+    folder = next(event for event in process.events() if event["event"] == "folder")
+    if folder["found"] in ("nothing", "unfinished"):
+        return Run(folder["dir"], process=process, last_step=steps)
+    if folder["found"] == "finished":
+        list(process.events())  # which repeat its warnings, and what it printed
+    process.end()  # it only watches a run that another process has, or had
+    return Run(folder["dir"], reused=folder["found"] == "finished")
 
 
-def run(model: PathLike, *, seed: int, steps: int, dir: PathLike, **others: Unpack[StartOptions]) -> Run:
-    """Runs a model on this machine, in the folder `dir`, to its end.
+def run(
+    model: PathLike, *, seed: int, steps: int, progress: bool | None = None, **others: Unpack[StartOptions]
+) -> Run:
+    """Runs a model on this machine, to its end. It takes all that `start` does.
 
-    Like `start`, it also takes `parameters`, `first_state` and the options.
+    progress: whether to show a bar; by default only in a notebook or a terminal.
     """
-    with start(model, seed=seed, steps=steps, dir=dir, **others) as going:
-        return going.wait()
+    with start(model, seed=seed, steps=steps, **others) as going:
+        if not going.reused:
+            return going.wait(progress)
+    if is_watched(progress):
+        say(f"Reusing the finished run in {os.path.relpath(going.path)}; overwrite=True computes it again.")
+    return going
 
 
 def submit(

@@ -10,6 +10,7 @@ from typing import Any, Literal, TypedDict, Union
 import numpy as np
 
 from halosim.errors import BadInput
+from halosim.models import Model
 
 PathLike = Union[str, "os.PathLike[str]"]
 Value = Union[bool, int, float, str]
@@ -68,13 +69,18 @@ def option_flags(options: Options) -> list[str]:
     return flags(**values)
 
 
+def model_argument(model: PathLike) -> str:
+    if not isinstance(model, (str, os.PathLike)):
+        raise BadInput(f"model must be a shipped model's name, a file's path or C++ source, not {model!r}")
+    is_source = isinstance(model, str) and ("\n" in model or "HALO_MODEL" in model)
+    return os.fspath(Model(str(model)) if is_source else model)
+
+
 def scenario_flags(model: PathLike, seed: int, steps: int, parameters: Parameters | None) -> list[str]:
     """All that decides a result, but for a first state."""
-    if not isinstance(model, (str, os.PathLike)):
-        raise BadInput(f"model must be a shipped model's name or the path of a file, not {model!r}")
     if parameters is not None and not isinstance(parameters, Mapping):
         raise BadInput(f"parameters must be a dict, such as {{'scale': 2}}, not {parameters!r}")
     settings = [
         f"--set={key}={text_of(value, f'parameter {key!r}')}" for key, value in (parameters or {}).items()
     ]
-    return [os.fspath(model), *flags(seed=seed, steps=steps), *settings]
+    return [model_argument(model), *flags(seed=seed, steps=steps), *settings]

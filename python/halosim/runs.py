@@ -5,23 +5,34 @@ from __future__ import annotations
 import contextlib
 import json
 import tempfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Generator, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Literal
+from typing import TYPE_CHECKING, Any, Literal
 
 import h5py
 import numpy as np
 import pandas as pd
-from numpy.typing import ArrayLike, NDArray
-from typing_extensions import Self
+import xarray as xr
+from numpy.typing import ArrayLike
+from typing_extensions import Self, Unpack
 
-from halosim.arrays import Agents, only_or_named, read_rows, sorted_by_id
+from halosim import pictures
+from halosim.arrays import Agents, names_in, only_or_named, read_rows, sorted_by_id
 from halosim.command import Background, Event, call
+from halosim.display import is_watched, progress_bar
 from halosim.errors import BadInput, HaloWarning
+from halosim.frames import Frame
 from halosim.options import PathLike, flags
+from halosim.shapes import Style, check_style, fields_to_draw, slice_to_read
+from halosim.tables import AXES, AgentFrame, frame_of
+
+if TYPE_CHECKING:
+    from matplotlib.axes import Axes
 
 NO_AGENTS = 1e-30  # as a sample
+NOWHERE = [0, 0, 0, 1e-30, 1e-30, 1e-30]  # as a box
+BEFORE_THE_RUN = ("folder", "node", "print", "warning")  # events
 
 
 @dataclass(frozen=True)
@@ -66,10 +77,20 @@ class Run:
     As a context manager, it stops a run that this process started on this machine.
     """
 
-    def __init__(self, path: PathLike, number: int | None = None, process: Background | None = None) -> None:
+    def __init__(
+        self,
+        path: PathLike,
+        number: int | None = None,
+        process: Background | None = None,
+        *,
+        reused: bool = False,
+        last_step: int | None = None,
+    ) -> None:
         self.path = Path(path).absolute()  #: the run's folder, or the cluster file
         self.number = number  #: among a cluster's runs; None for a folder
+        self.reused = reused  #: whether `start` or `run` found it finished, and computed nothing
         self._process = process
+        self._last_step = last_step  # for the progress bar
 
     def __repr__(self) -> str:
         return f"Run({str(self.path)!r}, {self.number})"
@@ -84,13 +105,16 @@ class Run:
     def _where(self) -> list[str]:
         return [str(self.path), *flags(run=self.number)]
 
-    def status(self) -> Status:
+    def _record(self) -> Any:
         runs = json.loads(call("status", str(self.path), "--json"))["runs"]
         matching = [run for run in runs if self.number in (None, int(run["run"]))]
         if not matching:
             known = ", ".join(run["run"] for run in runs) or "none"
             raise BadInput(f"{self.path} has no such run; it has {known}")
-        run = matching[-1]
+        return matching[-1]
+
+    def status(self) -> Status:
+        run = self._record()
         saved = (
             SavedStep(int(run["saved_step"]), int(run["agents"]), run["digest"])
             if "saved_step" in run
@@ -104,17 +128,33 @@ class Run:
 
         It begins with the run's first, or after `resume` on this machine with the first since then.
         """
+        with contextlib.closing(self._events()) as events:
+            yield from (saved_step_of(event) for event in events if event["event"] == "saved")
+
+    def _events(self) -> Generator[Event, None, None]:
         process = self._process or Background("watch", *self._where())
         try:
-            yield from (saved_step_of(event) for event in process.events() if event["event"] == "saved")
+            yield from process.events()
         finally:
             if process is not self._process:
                 process.end()
 
-    def wait(self) -> Self:
-        """Returns when the run is done or has been stopped. Raises RunFailed if it fails."""
-        for _ in self.saved_steps():
-            pass
+    def wait(self, progress: bool | None = None) -> Self:
+        """Returns when the run is done or has been stopped. Raises RunFailed if it fails.
+
+        progress: whether to show a bar; by default only in a notebook or a terminal.
+        """
+        if self._last_step is None and is_watched(progress):
+            self._last_step = int(self._record()["definition"]["steps"])
+        with (
+            contextlib.closing(self._events()) as events,
+            progress_bar(progress, self._last_step, "step") as bar,
+        ):
+            for event in events:
+                if event["event"] == "done":
+                    bar.total = event["step"]  # a model may end its run early
+                if event["event"] in ("progress", "saved", "done"):
+                    bar.update(event["step"] - bar.n)
         return self
 
     def stop(self) -> None:
@@ -126,6 +166,7 @@ class Run:
 
     def resume(self, *, steps: int | None = None, nodes: int | None = None) -> Self:
         """Goes on from the last saved step, in the background, to `steps` in all if that is given."""
+        self._last_step = steps or int(self._record()["definition"]["steps"])
         if self.number is None:
             self._process = start_local("resume", str(self.path), *flags(steps=steps, nodes=nodes))
         elif nodes is None:
@@ -155,13 +196,27 @@ class Run:
         fields: Sequence[str] | None = None,
         box: ArrayLike | None = None,
         sample: float | None = None,
-    ) -> Agents:
-        """The agents of one kind, in order of id. `kind` may be left out if the model has only one.
+    ) -> AgentFrame:
+        """A DataFrame of the agents of one kind, in order of id. `kind` may be left out if there is only one.
 
         fields: which to read, beside "id" and "position"; all by default.
         box: only those with low <= position < high, given as (low, high).
         sample: only about this fraction, and the same agents in every step.
         """
+        with self._kind(kind, step, fields, box, sample) as group:
+            arrays = sorted_by_id(read_rows(group, slice(None)))
+            return frame_of(arrays, names_in(group, "ids"), names_in(group, "vectors"))
+
+    def arrays(
+        self,
+        kind: str | None = None,
+        *,
+        step: int | None = None,
+        fields: Sequence[str] | None = None,
+        box: ArrayLike | None = None,
+        sample: float | None = None,
+    ) -> Agents:
+        """Like `agents`, as a dict of NumPy arrays. An id is two numbers there, which takes less memory."""
         with self._kind(kind, step, fields, box, sample) as group:
             return sorted_by_id(read_rows(group, slice(None)))
 
@@ -175,7 +230,7 @@ class Run:
         box: ArrayLike | None = None,
         sample: float | None = None,
     ) -> Iterator[Agents]:
-        """Like `agents`, for more than fits in memory: `rows` at a time, in no particular order.
+        """Like `arrays`, for more than fits in memory: `rows` at a time, in no particular order.
 
         They pass through a file, for which $TMPDIR must have room.
         """
@@ -185,10 +240,71 @@ class Run:
             for first in range(0, len(group["id"]), rows):
                 yield read_rows(group, slice(first, first + rows))
 
-    def grid(self, name: str | None = None, *, step: int | None = None) -> NDArray[np.float64]:
-        """The concentration in each voxel, indexed [x, y, z]. `name` may be left out if there is one grid."""
+    def grid(self, name: str | None = None, *, step: int | None = None) -> xr.DataArray:
+        """The concentration in each voxel, indexed [x, y, z], with the voxels' centres as coordinates.
+
+        `name` may be left out if there is one grid.
+        """
         with self._exported("hdf5", step=step, sample=NO_AGENTS) as path, h5py.File(path) as file:
-            return np.transpose(only_or_named(file["grids"], name, "grid")[...])
+            grid = only_or_named(file["grids"], name, "grid")
+            values = np.transpose(grid[...])
+            centres = {
+                axis: (np.arange(count) + 0.5) * side / count
+                for axis, count, side in zip(AXES, values.shape, file.attrs["size"])
+            }
+            coordinates = {**centres, "step": int(np.ravel(file.attrs["step"])[0])}
+            return xr.DataArray(values, coordinates, dims=AXES, name=grid.name.rpartition("/")[2])
+
+    def frames(self, steps: Iterable[int] | None = None, **style: Unpack[Style]) -> Iterator[Frame]:
+        """What `picture` and `animation` need of each of `steps`; by default of all that are kept.
+
+        Of more than 300,000 agents only a slice is read, unless `cut` says how thick that is to be.
+        """
+        check_style(style)
+        status = self.status()
+        if status.saved is None:
+            raise BadInput("the run has saved no step yet")
+        with self._exported("hdf5", box=NOWHERE) as path, h5py.File(path) as file:
+            size = tuple(map(float, file.attrs["size"]))
+            periodic = tuple(map(bool, file.attrs["periodic"]))
+            fields = fields_to_draw([names_in(kind, "fields") for kind in file["agents"].values()], style)
+        box, note = slice_to_read(size, status.saved.agents, style)
+        for step in status.kept_steps if steps is None else steps:
+            with self._exported("hdf5", step=step, fields=fields, box=box) as path, h5py.File(path) as file:
+                agents = {
+                    kind: sorted_by_id(read_rows(group, slice(None)))
+                    for kind, group in file["agents"].items()
+                }
+            grids = {style["grid"]: self.grid(style["grid"], step=step).values} if "grid" in style else {}
+            yield Frame(step, size, agents, grids, periodic, note)
+
+    def picture(
+        self,
+        out: PathLike | None = None,
+        *,
+        step: int | None = None,
+        ax: Axes | None = None,
+        **style: Unpack[Style],
+    ) -> Axes:
+        """Draws a saved step with Matplotlib, and saves it as `out` if that is given.
+
+        The options, which halosim.Style explains: color, kinds, view, cut, at, grid, diameter, lines, cmap.
+        """
+        (frame,) = self.frames(self.status().kept_steps[-1:] if step is None else [step], **style)
+        return pictures.picture(frame, out, ax=ax, **style)
+
+    def animation(
+        self,
+        out: PathLike | None = None,
+        *,
+        steps: Iterable[int] | None = None,
+        fps: float = 8,
+        **style: Unpack[Style],
+    ) -> pictures.Animation:
+        """Like `picture`, for each kept step. A notebook plays it; `out` may be a .gif, .html or .mp4."""
+        if steps is None and len(self.status().kept_steps) == 1:
+            raise BadInput("the run has kept only one step; run it with keep_every=N to keep every Nth")
+        return pictures.animation(self.frames(steps, **style), out, fps=fps, **style)
 
     def export(self, out: PathLike, format: str, *, step: int | None = None) -> None:
         """Writes files for other tools, in any format of `halo export`, such as "csv", "vtkhdf" or "swc"."""
@@ -216,12 +332,14 @@ class Run:
             yield path
 
 
-def start_local(*arguments: str, keep: contextlib.ExitStack | None = None) -> Background:
+def start_local(
+    *arguments: str, keep: contextlib.ExitStack | None = None, show_prints: bool = True
+) -> Background:
     """Returns once the nodes have taken the run, so that bad input is raised here and not later."""
-    process = Background(*arguments, keep=keep)
+    process = Background(*arguments, keep=keep, show_prints=show_prints)
     try:
-        next((event for event in process.events() if event["event"] not in ("node", "warning")), None)
-    except HaloWarning:  # the user has made warnings errors, and will get no Run to stop
+        next((event for event in process.events() if event["event"] not in BEFORE_THE_RUN), None)
+    except (HaloWarning, KeyboardInterrupt):  # the user will get no Run to stop
         process.end()
         raise
     return process

@@ -4,18 +4,23 @@ from __future__ import annotations
 
 import itertools
 import os
+import re
 import tempfile
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pandas as pd
+import xarray as xr
 from typing_extensions import Unpack
 
+from halosim.command import call
+from halosim.display import progress_bar
 from halosim.errors import BadInput, HaloError, RunFailed
 from halosim.launch import run, submit
-from halosim.options import Options, PathLike, Value
+from halosim.options import Options, PathLike, Value, model_argument
 from halosim.runs import Run
 
 
@@ -26,11 +31,36 @@ def values_of(given: Value | Iterable[Value], name: str) -> list[Value]:
     return values
 
 
-def whole_series(ended: Run, steps: int) -> pd.DataFrame:
+def whole_series(ended: Run) -> pd.DataFrame:
     series = ended.observables()
-    if len(series) < steps:
+    if ended.status().phase != "done":
         raise RunFailed(f"the run was stopped at step {len(series)}")
     return series
+
+
+def dataset_of(
+    series: list[pd.DataFrame], axes: Mapping[str, Sequence[Value]], seeds: list[int]
+) -> xr.Dataset:
+    """`series` has a frame for each combination, with the seed changing fastest."""
+    columns = list(dict.fromkeys(column for frame in series for column in frame.columns))
+    bins: dict[str, list[str]] = {}
+    for column in columns:
+        bins.setdefault(re.sub(r"\.\d+$", "", column), []).append(column)
+    taken = {*bins, "seed", "step"}
+    coordinates: dict[str, Any] = {
+        f"{name}_parameter" if name in taken else name: list(values) for name, values in axes.items()
+    }
+    steps = max(series, key=len).index
+    coordinates |= {"seed": seeds, "step": steps.to_numpy()}
+    shape = [len(values) for values in coordinates.values()]
+    variables = {}
+    for name, parts in bins.items():
+        values = np.array([frame.reindex(index=steps, columns=parts).to_numpy() for frame in series])
+        if parts == [name]:
+            variables[name] = (list(coordinates), values.reshape(shape))
+        else:
+            variables[name] = ([*coordinates, f"{name}_bin"], values.reshape(*shape, len(parts)))
+    return xr.Dataset(variables, coordinates)
 
 
 def sweep(
@@ -42,14 +72,19 @@ def sweep(
     dir: PathLike | None = None,
     cluster: PathLike | None = None,
     at_once: int | None = None,
+    overwrite: bool = False,
+    progress: bool | None = None,
     **options: Unpack[Options],
-) -> pd.DataFrame:
+) -> xr.Dataset:
     """Runs every combination of the parameters' values with every seed, and returns their observables.
 
-    The frame's index has a level for each parameter, then "seed", then "step".
+    The dimensions are the parameters, "seed" and "step", and for a histogram NAME_bin. A parameter that has
+    the name of an observable is called NAME_parameter. After a run has ended early, its values are NaN.
+    `to_dataframe()` gives a DataFrame. What the model prints is shown for the first run only.
 
     parameters: for each, one value or a list of them.
     dir: keeps each run in a folder of its own there, such as "infection=0.1,seed=3". By default none is kept.
+        Runs that are there already are reused, as `start` says, unless `overwrite` is true.
     cluster: runs them there, one after another, and not on this machine.
     at_once: how many run side by side on this machine; by default, one for each core.
     """
@@ -65,18 +100,27 @@ def sweep(
         options.setdefault("threads", 1)
         at_once = at_once or len(os.sched_getaffinity(0)) // (options["threads"] * options.get("nodes", 1))
 
+    if (source := model_argument(model)).endswith(".cpp"):
+        with tempfile.TemporaryDirectory(prefix="halosim-") as folder:
+            call("compile", source, f"--out={folder}/model.so")  # once, and not on every core
+
     def observe(case: tuple[Value, ...]) -> pd.DataFrame:
         chosen = dict(zip(axes, case))
         job: dict[str, Any] = {"seed": case[-1], "steps": steps, "parameters": chosen, **options}
         label = ",".join(f"{name}={value}" for name, value in zip(levels, case))
         try:
             if cluster is not None:
-                return whole_series(submit(model, cluster=cluster, **job).wait(), steps)
+                return whole_series(submit(model, cluster=cluster, **job).wait(progress=False))
             with tempfile.TemporaryDirectory(prefix="halosim-") as scratch:
-                return whole_series(run(model, dir=Path(dir or scratch, label), **job), steps)
+                job |= {"dir": Path(dir or scratch, label), "overwrite": overwrite, "progress": False}
+                return whole_series(run(model, show_prints=case == cases[0], **job))
         except HaloError as error:
             raise type(error)(f"with {label}: {error}") from None
 
     # Leaving map's iterator early, as an error does, cancels the runs that have not begun.
-    with ThreadPoolExecutor(max(at_once or 1, 1)) as pool:
-        return pd.concat(list(pool.map(observe, cases)), keys=cases, names=levels)
+    with ThreadPoolExecutor(max(at_once or 1, 1)) as pool, progress_bar(progress, len(cases), "run") as bar:
+        series = []
+        for frame in pool.map(observe, cases):
+            series.append(frame)
+            bar.update()
+    return dataset_of(series, axes, seed_list)

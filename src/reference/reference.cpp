@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <tuple>
 
-#include "reference/plain_substances.hpp"
 #include "agents/model_call.hpp"
+#include "reference/plain_substances.hpp"
 #include "reference/turn.hpp"
 
 namespace halo {

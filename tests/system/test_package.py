@@ -127,6 +127,14 @@ def test_exceptions_pass_through_the_packaged_engine(dist, run_dir):
     )
 
 
+def test_the_packaged_engine_names_the_line_of_a_crash_and_shows_what_is_printed(dist, run_dir):
+    scenario = Scenario(ROOT / "tests/models/chatty.cpp", 9, "talk=one crash=null")
+    errors = halo(
+        "run", *scenario.arguments(), "--dir", run_dir, program=dist / "halo/bin/halo", code=1
+    ).errors
+    assert re.search(r"\(Walker\)\] by cout.* crashed .* at [^,]+/chatty.cpp:\d+", errors, re.DOTALL)
+
+
 def test_the_quick_folder_needs_only_glibc(tmp_path):
     subprocess.run(["/usr/bin/python3", "-B", PACKAGER, "--quick", BUILD, tmp_path], check=True)
     program = tmp_path / "halo/bin/halo"
@@ -156,10 +164,14 @@ def test_the_wheel_in_a_root_that_has_only_python(dist, run_dir):
 
 PICTURE = """
 import halosim
-import matplotlib.pyplot as plt
 
-run = halosim.run("starter.cpp", seed=1, steps=150, nodes=4, threads=1, dir="runs/picture")
-plt.scatter(*run.agents()["position"].T[:2]).figure.savefig("picture.png")
+run = halosim.run(open("starter.cpp").read(), seed=1, steps=150, nodes=4, threads=1, keep_every=50)
+run.picture("picture.png", color="generation", grid="nutrient")
+run.animation("film.gif")
+cells = run.agents()
+assert len(cells["position"]) == run.status().saved.agents
+halosim.reference("starter.cpp", seed=1, steps=1, first_state=halosim.FirstState({"Cell": cells}))
+assert halosim.sweep("starter.cpp", seeds=[1], steps=2).diameters.shape == (1, 2, 10)
 print(run.status().saved.digest)
 """
 
@@ -170,11 +182,14 @@ print(run.status().saved.digest)
 def test_other_systems(release, glibc, dist, run_dir):
     """Debian 11 has Python 3.9. Both packages, with what the wheel needs from the index."""
     root = BareRoot(run_dir).with_debian(release)
-    root.give_user(wheel_in(dist), dist / "halo.tar.gz", STARTER)
+    root.give_user(wheel_in(dist), dist / "halo.tar.gz", STARTER, ROOT / "tests/models/chatty.cpp")
     assert root.run("getconf GNU_LIBC_VERSION; command -v c++ g++ as ld || :") == f"glibc {glibc}\n"
     (root.home / "picture.py").write_text(PICTURE)
-    root.run("python3 -m venv env; env/bin/pip install *.whl matplotlib")
+    root.run("python3 -m venv env; env/bin/pip install *.whl")
     assert root.run("env/bin/python picture.py").strip() == reference(Scenario(STARTER, 150)).done["digest"]
     assert (root.home / "picture.png").read_bytes().startswith(b"\x89PNG")
     root.run("tar xf halo.tar.gz; mv halo moved")
     check_runs(root, "moved/bin/halo")
+    job = "chatty.cpp --seed 1 --steps 9 --set talk=one --set crash=null --threads 2 --dir crash"
+    crash = root.run(f"! moved/bin/halo run {job} 2>&1")
+    assert re.search(r"\(Walker\)\] by cout.* crashed .* at [^,]+/chatty.cpp:\d+", crash, re.DOTALL)

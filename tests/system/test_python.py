@@ -7,6 +7,7 @@ import warnings
 
 import h5py
 import numpy as np
+import pandas as pd
 import pytest
 
 import halosim
@@ -86,7 +87,7 @@ def test_observables_are_the_references(cortex):
 
 def test_agents_are_all_there_with_their_links(cortex):
     for step in (40, 120):
-        somata, segments, signals = (cortex.agents(kind, step=step) for kind in ("Soma", "Segment", "Signal"))
+        somata, segments, signals = (cortex.arrays(kind, step=step) for kind in ("Soma", "Segment", "Signal"))
         assert (
             sum(len(kind["id"]) for kind in (somata, segments, signals)) == cortex.observables().agents[step]
         )
@@ -98,15 +99,15 @@ def test_agents_are_all_there_with_their_links(cortex):
 
 
 def test_parts_agree_with_the_whole(cortex):
-    whole = cortex.agents("Segment", fields=["diameter"])
+    whole = cortex.arrays("Segment", fields=["diameter"])
     assert whole.keys() == {"id", "position", "diameter"}
 
     low, high = (10, 0, 90), (50, 70, 130)
     inside = ((whole["position"] >= low) & (whole["position"] < high)).all(axis=1)
     assert 0 < inside.mean() < 1
-    assert_same(cortex.agents("Segment", fields=["diameter"], box=(low, high)), rows(whole, inside))
+    assert_same(cortex.arrays("Segment", fields=["diameter"], box=(low, high)), rows(whole, inside))
 
-    sample = cortex.agents("Segment", fields=["diameter"], sample=0.25)
+    sample = cortex.arrays("Segment", fields=["diameter"], sample=0.25)
     assert len(sample["id"]) / len(whole["id"]) == pytest.approx(0.25, abs=0.05)
     assert_same(sample, rows(whole, halosim.rows_of(sample["id"], whole)))
 
@@ -121,6 +122,33 @@ def test_a_grid_is_indexed_by_x_then_y_then_z(cortex):
     cue = cortex.grid()
     assert cue.shape == (4, 4, 20)
     assert (np.diff(cue, axis=2) > 0).all()
+    assert (cue.name, cue.dims, cue.step) == ("cue", ("x", "y", "z"), 120)
+    np.testing.assert_array_equal(cue.z, np.arange(8, 320, 16))
+
+
+def test_a_dataframe_has_what_the_csv_has(cortex, tmp_path):
+    segments = pd.DataFrame(cortex.agents("Segment"))
+    cortex.export(tmp_path / "all.csv", "csv")
+    everyone = pd.read_csv(tmp_path / "all.csv", dtype=str)
+    text = everyone[everyone.kind == "Segment"].drop(columns="kind").dropna(axis=1).sort_values("id")
+    assert set(segments.columns) == set(text.columns) > {"x", "shaft.z", "spines.5", "daughters.1"}
+    assert list(segments.columns[:4]) == ["id", "x", "y", "z"]
+    for column, values in segments.items():
+        np.testing.assert_array_equal(values, text[column].astype(values.dtype), column)
+
+
+def test_a_dataframe_gives_whole_vectors_and_follows_links(cortex):
+    frame, arrays = cortex.agents("Segment"), cortex.arrays("Segment")
+    thick = arrays["diameter"] > np.median(arrays["diameter"])
+    for name in ("position", "heading", "spines"):
+        np.testing.assert_array_equal(frame[thick][name], arrays[name][thick])
+    np.testing.assert_array_equal(
+        halosim.rows_of(frame.parent, frame), halosim.rows_of(arrays["parent"], arrays)
+    )
+    assert halosim.rows_of(frame["daughters"], frame).shape == (len(frame), 2)
+    assert cortex.agents("Segment", sample=1e-30).columns.equals(frame.columns)
+    with pytest.raises(KeyError):
+        frame["colour"]
 
 
 @pytest.mark.parametrize(
@@ -233,12 +261,13 @@ def test_a_first_state_is_what_the_arrays_say(cluster, run_dir):
         halosim.submit("clustering", cluster=cluster, **job),
     ):
         assert run.wait().status().saved == halosim.reference("clustering", **job)
-        assert_same(run.agents(), cells | {"id": [[0, 1], [0, 2]], "diameter": [10, 10]})
+        assert_same(run.arrays(), cells | {"id": [[0, 1], [0, 2]], "diameter": [10, 10]})
         np.testing.assert_array_equal(run.grid("substance_0"), expected)
 
 
-def test_what_was_read_can_be_given_back(cortex, tmp_path):
-    agents = {kind: cortex.agents(kind) for kind in ("Soma", "Segment", "Signal")}
+@pytest.mark.parametrize("read", [halosim.Run.agents, halosim.Run.arrays], ids=["frames", "arrays"])
+def test_what_was_read_can_be_given_back(read, cortex, tmp_path):
+    agents = {kind: read(cortex, kind) for kind in ("Soma", "Segment", "Signal")}
     cortex.export(tmp_path / "state.h5", "hdf5")
     with h5py.File(tmp_path / "state.h5", "a") as file:
         del file["messages"]
@@ -252,12 +281,14 @@ def test_what_was_read_can_be_given_back(cortex, tmp_path):
 def test_a_sweep_has_every_combination(cluster, run_dir):
     job = {"seeds": [3, 4], "steps": 30, "parameters": {"infection": np.array([0.1, 0.9]), "scale": 0.5}}
     frame = halosim.sweep("epidemic", dir=run_dir, at_once=2, **job)
-    assert frame.index.names == ["infection", "scale", "seed", "step"]
+    assert frame.infected.dims == ("infection", "scale", "seed", "step")
     for infection, seed in [(0.1, 3), (0.1, 4), (0.9, 3), (0.9, 4)]:
         states = reference(Scenario("epidemic", 30, f"infection={infection} scale=0.5", seed)).events("state")
-        assert list(frame.infected[infection, 0.5, seed]) == joined(states, "observables")["infected"]
+        infected = frame.infected.sel(infection=infection, scale=0.5, seed=seed)
+        assert list(infected.values) == joined(states, "observables")["infected"]
     assert halosim.open_run(run_dir / "infection=0.9,scale=0.5,seed=4").status().phase == "done"
     assert frame.equals(halosim.sweep("epidemic", cluster=cluster, **job))
+    assert frame.equals(halosim.sweep("epidemic", dir=run_dir, **job))
 
     with pytest.raises(halosim.BadInput, match="with infection=7,seed=1: .*from 0 to 1"):
         halosim.sweep("epidemic", seeds=[1], steps=1, parameters={"infection": [0.5, 7]})

@@ -35,7 +35,7 @@ void report(int signal, ThreadCalls* call) {
   alarm(0);
 }
 
-void on_crash(int signal) {
+void on_crash(int signal, siginfo_t* cause, void*) {
   CallStack::escape_from_capture();
   ThreadCalls* call = ThreadCalls::own();
   if (call != nullptr && call->progress().subject == nullptr) call = nullptr;
@@ -43,7 +43,8 @@ void on_crash(int signal) {
     reporting.exchange(true) ? void(sleep(patience_s)) : report(signal, call);
   }
   sigaction(signal, &earlier_actions[signal], nullptr);
-  std::raise(signal);
+  const bool comes_again = cause->si_code > 0 && signal != SIGTRAP;  // when the instruction is tried again
+  if (!comes_again) std::raise(signal);
 }
 
 }  // namespace
@@ -51,8 +52,8 @@ void on_crash(int signal) {
 void report_crashes_in_models() {
   ensure_signal_stack();
   struct sigaction action {};
-  action.sa_handler = on_crash;
-  action.sa_flags = SA_ONSTACK;
+  action.sa_sigaction = on_crash;
+  action.sa_flags = SA_SIGINFO | SA_ONSTACK;
   for (const int signal : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGABRT})
     sigaction(signal, &action, &earlier_actions[signal]);
 }

@@ -21,8 +21,18 @@ class StateFile {
         continue;
       }
       hdf5::Group group = groups.at(table.group).create_group(table.name);
-      for (const Field& field : table.fields)
+      std::string ids, vectors;  // which a shape alone does not tell from arrays
+      for (const Field& field : table.fields) {
         datasets_[number].push_back(group.create_dataset(field.name, field));
+        if (field.scalar == Scalar::id) ids += field.name + ' ';
+        if (field.vector) vectors += field.name + ' ';
+      }
+      if (table.group != Table::Group::agents) continue;
+      std::string names;
+      for (const Field& field : table.fields) names += field.name + ' ';
+      group.set("fields", names);
+      group.set("ids", ids);
+      group.set("vectors", vectors);
     }
   }
 
@@ -61,6 +71,8 @@ void describe(const RunDefinition& definition, const World& world, const Manifes
   root.set("step", std::vector{static_cast<int64_t>(state.id.step)});
   root.set("digest", state.digest.hex());
   root.set("size", std::vector{world.size.x, world.size.y, world.size.z});
+  const Domain domain(world);
+  root.set("periodic", std::vector<int64_t>{domain.periodic(0), domain.periodic(1), domain.periodic(2)});
   root.set("model", definition.model_name());
   root.set("model_hash", definition.model_hash());
   root.set("seed", std::to_string(definition.seed()));

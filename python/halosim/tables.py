@@ -1,0 +1,95 @@
+"""Agents as pandas frames, with the columns of `halo export --format csv`."""
+
+from __future__ import annotations
+
+import re
+from collections.abc import Collection, Iterable
+from typing import Any
+
+import numpy as np
+import pandas as pd
+from numpy.typing import ArrayLike, NDArray
+
+from halosim.errors import BadInput
+
+AXES = ("x", "y", "z")
+COMPONENT = re.compile(r"(.+?)(\.\d+)?(\.[xyz])?")
+
+
+class AgentFrame(pd.DataFrame):  # type: ignore[misc]
+    """A DataFrame with a row for each agent: id, x, y, z and the model's fields.
+
+    A vector has the columns NAME.x, NAME.y and NAME.z, and an array NAME.0, NAME.1 and so on. frame[NAME]
+    gives those side by side as a NumPy array, and so does frame["position"]. An id is 32 hexadecimal digits.
+    """
+
+    @property
+    def _constructor(self) -> type[AgentFrame]:
+        return AgentFrame
+
+    def __getitem__(self, key: Any) -> Any:
+        if isinstance(key, str) and key not in self.columns and key in (fields := fields_in(self.columns)):
+            return super().__getitem__(fields[key]).to_numpy()
+        return super().__getitem__(key)
+
+
+def fields_in(columns: Iterable[Any]) -> dict[str, list[Any]]:
+    """The columns of each field."""
+    fields: dict[str, list[Any]] = {}
+    for column in columns:
+        match = COMPONENT.fullmatch(str(column))
+        name = "position" if column in AXES else match[1] if match else ""
+        fields.setdefault(name, []).append(column)
+    return {name: sorted(parts, key=component_order) for name, parts in fields.items()}
+
+
+def component_order(column: Any) -> list[str]:
+    return [part.rjust(20) for part in str(column).split(".")]
+
+
+def text_of_ids(ids: NDArray[np.uint64]) -> NDArray[np.str_]:
+    digits = np.ascontiguousarray(ids, dtype=">u8").tobytes().hex()
+    return np.frombuffer(digits.encode("utf-32-le"), dtype="<U32")
+
+
+def numbers_of_ids(ids: ArrayLike) -> NDArray[np.uint64]:
+    """From text of any shape to two numbers each, in a new last dimension."""
+    text = np.asarray(ids, dtype=object)
+    try:
+        numbers = np.frombuffer(bytes.fromhex("".join(text.flat)), dtype=">u8")
+        return numbers.astype(np.uint64).reshape(*text.shape, 2)
+    except (TypeError, ValueError) as error:
+        raise BadInput("an id must have 32 hexadecimal digits") from error
+
+
+def is_text(values: NDArray[Any]) -> bool:
+    return values.dtype.kind in "OU"
+
+
+def frame_of(arrays: dict[str, NDArray[Any]], ids: Collection[str], vectors: Collection[str]) -> AgentFrame:
+    """`ids` and `vectors` name the fields that have those types."""
+    columns: dict[str, NDArray[Any]] = {}
+    for name, values in arrays.items():
+        if name in ids:
+            values = text_of_ids(values).reshape(len(values), values.shape[1] // 2)
+        elif values.ndim == 1:
+            values = values[:, None]
+        suffixes = [f".{axis}" for axis in AXES] if name in vectors else [""]
+        items = values.shape[1] // len(suffixes)
+        stems = [name] if items == 1 else [f"{name}.{item}" for item in range(items)]
+        names = AXES if name == "position" else [stem + suffix for stem in stems for suffix in suffixes]
+        columns.update(zip(names, values.T))
+    return AgentFrame(columns)
+
+
+def arrays_of(frame: pd.DataFrame) -> dict[str, NDArray[Any]]:
+    """The other way. An axis that has no column is 0, as suits a flat world."""
+    if any(axis in frame.columns for axis in AXES):
+        frame = frame.assign(**{axis: 0.0 for axis in AXES if axis not in frame.columns})
+    arrays = {}
+    for name, columns in fields_in(frame.columns).items():
+        values = frame[columns].to_numpy()
+        if is_text(values) and all(isinstance(value, str) and len(value) == 32 for value in values[:1].flat):
+            values = numbers_of_ids(values).reshape(len(frame), 2 * len(columns))
+        arrays[name] = values[:, 0] if values.shape[1] == 1 else values
+    return arrays
