@@ -42,6 +42,11 @@ void Nemesis::take_aim() {
 }
 
 void Nemesis::on_moment(Moment moment, Machine& actor) {
+  if (&actor == failing_at_work_ && moment == Moment::step && actor.running() && random_.chance(0.5)) {
+    spdlog::debug("FAULT: {} fails at work", actor.address());
+    actor.crash();
+    world_.after(random_.within({0s, 300ms}), [this, &actor] { start(actor); });
+  }
   // Some moments never come in some scenarios, and must not let the run slip by unharmed.
   const bool gives_up = aim_ && moment == Moment::announced && random_.chance(0.1);
   if (gives_up || (aim_ == moment && moments_to_skip_-- == 0)) {
@@ -94,6 +99,7 @@ void Nemesis::relent() {
   spdlog::debug("FAULTS END");
   left_ = 0;
   long_hangs_.cancel();
+  failing_at_work_ = nullptr;
   take_aim();
   world_.heal();
   for (Machine* machine : cluster_.machines) {
@@ -155,7 +161,11 @@ void Nemesis::stop_another_machine_for_good() {
 void Nemesis::restart_a_node_for_ever() {
   cause_only({"restarts for ever", 1, [this](Machine& victim) {
                 if (!victim.running()) return false;
-                keep_restarting(victim, random_.within({500ms, 12s}), Duration::max());
+                if (random_.chance(0.5)) {
+                  failing_at_work_ = &victim;
+                } else {
+                  keep_restarting(victim, random_.within({500ms, 12s}), Duration::max());
+                }
                 return true;
               }});
 }

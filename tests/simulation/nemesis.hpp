@@ -88,6 +88,7 @@ class Nemesis {
   Lifetime aiming_;
   Lifetime long_hangs_;
   std::map<size_t, std::vector<sim::Drive::Image>> old_images_;  ///< by machine
+  Machine* failing_at_work_ = nullptr;  ///< crashes soon after each time that it is given a region
   Machine* destroyed_ = nullptr;
   std::optional<Rescue> rescue_;
   Machine* behind_ = nullptr;  ///< the last witness whose disk went back
