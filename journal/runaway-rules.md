@@ -10,7 +10,7 @@
 
 Their siblings, each of which now has a test in `test_runaway_rules.py`: `populate` or a grid's `initial` that loops; an exception
 whose text is not UTF-8, which made every heartbeat of its node unreadable; and a rule that crashes, which cost two nodes for good
-where nothing restarts them, and named no agent.
+where nothing restarts them, and named no agent. An observable whose *name* is not UTF-8 would have gone into the record too, and is refused.
 
 ## Knowing where each thread is
 

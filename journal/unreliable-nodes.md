@@ -56,15 +56,28 @@ Pausing one node of eight could cost two rollbacks and 10 s of silence, and `rec
 - **The figure.** It ran from the last *progress*, which included the late commit of a save, or from the election. Now it runs from the last
   step, which a new coordinator learns from the heartbeats.
 
+The same 60 pauses, of 5 to 18 s, on a busy machine:
+
+| | Before | After |
+| --- | --- | --- |
+| Pauses that cost two rollbacks | 2 | 0 |
+| The client's longest silence: median, worst | 5.9 s, 14.7 s | 5.0 s, 9.7 s |
+| Silences over 8 s | 16 | 3 |
+
+Those three paused the only etcd member together with its node, so a new store had to be founded before anything could be committed.
+
 ## Why the simulation had missed them
 
 - **Every fault ended.** Liveness was checked only after all faults were over, but for a hung disk. A node that restarts for ever was not among
-  the faults, and fourteen restarts would have been survived. Now two more encores must finish *while* a node restarts every 0.5 to 12 s, and while
+  the faults, and fourteen restarts would have been survived. Now two more encores must finish *while* a node restarts (every 0.5 to 12 s, or whenever it has a region), and while
   one drops large packets. Both also occur, for a while, among the other faults.
 - **Its runs were too quick.** Ten steps fit between any two restarts. These encores delay each frame by up to a second. (At first they slowed the
   processors instead. That was a wrong test: five schedules of 300 then spent their time on saves and restores, not on the fault.)
 - **A link was up or down.** Now it can have a longest message. etcd's Raft is still not simulated, so only real processes found its part.
 - **It counted no rollbacks**, knew no memory limits, and runs no rule that misbehaves. Those have scenarios in `tests/unit/cluster`, or real processes.
+
+With the padding taken out, 50 of the first 300 schedules fail. With probation taken out, none did while nodes restarted only by the clock, so the
+node that fails whenever it has a region was added. Then 2 of 300 fail.
 
 The new faults moved seed 464 onto a gap in the test: the model of the *earlier* run was lost, and the simulated user, whom the cluster rightly asked to
 submit it again, did that only for the main run. Now the user does it for both.

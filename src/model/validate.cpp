@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <locale>
 #include <set>
 #include <string_view>
+#include <utility>
 
 #include "agents/feedback.hpp"
 #include "agents/grid_rule.hpp"
@@ -26,10 +28,21 @@ void require(bool holds, fmt::format_string<Values...> complaint, Values&&... va
   if (!holds) throw BadInput(fmt::format(complaint, std::forward<Values>(values)...));
 }
 
+bool is_utf8(std::string_view text) {
+  using Decoder = std::codecvt<char32_t, char8_t, std::mbstate_t>;
+  const auto* const first = reinterpret_cast<const char8_t*>(text.data());
+  std::mbstate_t state{};
+  const int valid =
+      std::use_facet<Decoder>(std::locale::classic()).length(state, first, first + text.size(), text.size());
+  return std::cmp_equal(valid, text.size());
+}
+
+/// Names go into the cluster's record, which could not be read back if one were not UTF-8.
 void require_unique_names(const auto& items, std::string_view what) {
   std::set<std::string_view> seen;
   for (const auto& item : items) {
     require(!item.name.empty(), "every {} needs a name", what);
+    require(is_utf8(item.name), "a {} name is not UTF-8: save the model's source in that encoding", what);
     require(seen.insert(item.name).second, "the {} name '{}' is used twice", what, item.name);
   }
 }

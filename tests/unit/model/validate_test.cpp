@@ -70,6 +70,8 @@ TEST(Validate, NamesWhatIsWrongWithPairSums) {
 
 TEST(Validate, NamesWhatIsWrongWithObservables) {
   expect_refusal("'cells' is used twice", [](World& world) { world.sum("cells"); });
+  expect_refusal("not UTF-8", [](World& world) { world.sum("volume in \xb5m"); });
+  expect_refusal("'µm³' is used twice", [](World& world) { world.sum("µm³"), world.sum("µm³"); });
   expect_refusal("needs a name", [](World& world) { world.sum(""); });
   expect_refusal("'ages' must have 1 to", [](World& world) { world.histogram("ages", 0, 1, 0); });
   expect_refusal("'ages' must run from", [](World& world) { world.histogram("ages", 1, 1, 4); });
