@@ -67,7 +67,8 @@ Nanoseconds for an agent's whole step. Old and new ran in turn, three times each
 | AVX2: a plain loop | 762, 737, 750 | 500, 501, 514 | | |
 | No vectors: a plain loop | 1411, 1322, 1364 | 1621, 1606, 1616 | | |
 
-`plain_spheres` went from 161, 131, 129 to 112, 115, 115, and `epidemic` from 62, 61, 60 to 59, 61, 59.
+`plain_spheres` went from 161, 131, 129 to 112, 115, 115, and `epidemic` from 62, 61, 60 to 59, 61, 59. With imported agents, numbered from 1, a
+plain loop in a whole run went from 3411, 3418, 3419 to 617, 635, 619 with 50 neighbours, and from 208, 207, 202 to 211, 207, 209 with 5.
 
 **What is still slow.** With 5 neighbours `any` costs 1.7 times a pair sum, which finds each pair once and makes no call for each
 agent. Without AVX2 a long sorted list is a fifth slower than before. The exact `sum` costs 12 additions a term, which is as much as
