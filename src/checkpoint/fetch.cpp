@@ -54,8 +54,17 @@ Fetch::Fetch(Calls& calls, Order order, Vault::Done<Result> done)
   pump();
 }
 
+/// How many times more pieces and entries than usual may be under way. Thinned entries take little room, so
+/// all holders can work at once, on about as much each as in a restore from a few.
+uint64_t Fetch::breadth() const {
+  if (!order_.thinning) return 1;
+  const uint64_t most = std::min(order_.pieces.size(), order_.holders->size()) / windows + 1;
+  return std::clamp<uint64_t>(answered_bytes_ / (arrived_bytes_ + calls_.settings().chunk_bytes), 1, most);
+}
+
 void Fetch::pump() {
-  const uint64_t window_bytes = windows * calls_.settings().window_chunks * calls_.settings().chunk_bytes;
+  const uint64_t window_bytes =
+      breadth() * windows * calls_.settings().window_chunks * calls_.settings().chunk_bytes;
   for (open_pieces(); done_ && held_bytes_ < window_bytes; open_pieces()) {
     const auto ready = std::ranges::find_if(open_, [](const auto& open) { return open->indexed; });
     if (ready == open_.end()) break;
@@ -70,7 +79,7 @@ void Fetch::pump() {
 }
 
 void Fetch::open_pieces() {
-  while (done_ && open_.size() < most_open_pieces && next_piece_ < order_.pieces.size()) {
+  while (done_ && open_.size() < breadth() * most_open_pieces && next_piece_ < order_.pieces.size()) {
     const Piece& piece = order_.pieces[next_piece_++];
     if (wanted(piece.box)) ask({.from = open_.emplace_back(std::make_shared<Open>(Open{&piece}))});
   }
@@ -152,6 +161,7 @@ vault_wire::Request Fetch::request_for(const Batch& batch, const Holder& holder)
   read.set_offset(batch.offset);
   if (order_.want == Want::digest)
     read.set_want(order_.model ? vault_wire::Read::DIGEST : vault_wire::Read::NOTHING);
+  if (order_.thinning) *read.mutable_thinning() = vault_wire::to_wire(order_.thinning());
   const bool clipping_pays = order_.region && holder.name != calls_.settings().name;
   for (const IndexEntry& entry : batch.entries()) {
     vault_wire::Read::Entry& asked = *read.add_entries();
@@ -173,21 +183,8 @@ void Fetch::take_index(Batch batch, const std::string& holder, ByteView tail) {
   } catch (const Corrupt&) {
     return retry_elsewhere(std::move(batch), holder, CopyFault::Kind::damaged);
   }
-  if (order_.share < 1) thin_out(open.entries);
   open.indexed = true;
   pump();
-}
-
-/// An entry with an empty box touches no region, and so is passed over.
-void Fetch::thin_out(std::vector<IndexEntry>& entries) {
-  for (IndexEntry& entry : entries) {
-    share_credit_bytes_ += order_.share * entry.stored_bytes;
-    if (share_credit_bytes_ > 0) {
-      share_credit_bytes_ -= entry.stored_bytes;
-    } else {
-      entry.box = {};
-    }
-  }
 }
 
 void Fetch::take_entries(Batch batch, const std::string& holder, Reply reply, Bytes payload) {
@@ -207,6 +204,8 @@ void Fetch::take_entries(Batch batch, const std::string& holder, Reply reply, By
 }
 
 void Fetch::hand_over(Item item) {
+  answered_bytes_ += item.entry.plain_bytes;
+  arrived_bytes_ += item.bytes.size();
   const bool clipped_away = order_.region && item.bytes.empty();
   if (!done_ || !order_.deliver || clipped_away) return release(item.entry);
   std::function<void()> freed = lifetime_.guard([this, entry = item.entry] { release(entry); });

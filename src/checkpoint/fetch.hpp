@@ -29,7 +29,7 @@ class Fetch : public VaultJob {
     std::optional<std::vector<Box>> region;  ///< if not given, everything
     ModelPtr model;                          ///< only for Want::digest
     std::function<void(Item item, std::function<void()> freed)> deliver;
-    double share = 1;  ///< see RestoreOrder; needs a region
+    std::function<Thinning()> thinning;  ///< see RestoreOrder; needs a region
   };
   struct Result : RestoreResult {
     uint64_t agents = 0;
@@ -61,6 +61,7 @@ class Fetch : public VaultJob {
     size_t unanswered = 0;
   };
 
+  uint64_t breadth() const;
   void pump();
   void open_pieces();
   std::optional<Batch> next_batch(const std::shared_ptr<Open>& open);
@@ -71,7 +72,6 @@ class Fetch : public VaultJob {
   const Holder* choose_holder(const Batch& batch);
   vault_wire::Request request_for(const Batch& batch, const Holder& holder) const;
   void take_index(Batch batch, const std::string& holder, ByteView tail);
-  void thin_out(std::vector<IndexEntry>& entries);
   void take_entries(Batch batch, const std::string& holder, vault_wire::Reply reply, Bytes payload);
   void hand_over(Item item);
   void release(const IndexEntry& entry);
@@ -86,8 +86,8 @@ class Fetch : public VaultJob {
   size_t next_piece_ = 0;
   std::list<std::shared_ptr<Open>> open_;  ///< takes turns
   std::map<std::string, Standing> standing_;
-  uint64_t held_bytes_ = 0;  ///< of entries that are asked for and not yet freed
-  double share_credit_bytes_ = 0;
+  uint64_t held_bytes_ = 0;                          ///< of entries that are asked for and not yet freed
+  uint64_t answered_bytes_ = 0, arrived_bytes_ = 0;  ///< of the entries so far: whole, and as they came
 };
 
 }  // namespace halo

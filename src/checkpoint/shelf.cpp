@@ -40,12 +40,19 @@ struct Served {
   }
 };
 
+Bytes wanted_part(const World& world, const ParcelView& parcel, const Read& read, const Read::Entry& entry) {
+  return read.has_thinning() ? thin(world, parcel, from_wire(read.thinning()))
+                             : clip(world, parcel, from_wire(entry.clip()));
+}
+
 /// Checks the entries, and makes of them what was asked for. Throws Corrupt.
 Served serve(const Read& read, Bytes stored, const Model* model) {
   Served served;
   Digest digest;
   const bool digesting = model != nullptr && read.want() == Read::DIGEST;
-  const auto clipping = [&](const Read::Entry& entry) { return model != nullptr && entry.has_clip(); };
+  const auto clipping = [&](const Read::Entry& entry) {
+    return model != nullptr && (entry.has_clip() || read.has_thinning());
+  };
   const bool as_stored = read.want() != Read::NOTHING && !digesting &&
                          std::none_of(read.entries().begin(), read.entries().end(), clipping);
   Reader in(stored);
@@ -57,7 +64,7 @@ Served serve(const Read& read, Bytes stored, const Model* model) {
     } else if (digesting || clipping(entry)) {
       const Bytes plain = to_plain(Bytes(bytes), entry.plain_bytes());
       const ParcelView parcel = unpack(model->world, plain);
-      const Bytes part = digesting ? Bytes() : clip(model->world, parcel, from_wire(entry.clip()));
+      const Bytes part = digesting ? Bytes() : wanted_part(model->world, parcel, read, entry);
       if (digesting) digest += digest_of(model->world, parcel);
       if (digesting) served.reply.set_agents(served.reply.agents() + parcel.agents());
       served.add_item(part.size(), part.size());

@@ -86,7 +86,7 @@ Vault::JobPtr Vault::restore(RestoreOrder order, Done<RestoreResult> done) {
                                               .holders = std::move(order.holders),
                                               .region = std::move(order.region),
                                               .deliver = deliver,
-                                              .share = order.share},
+                                              .thinning = std::move(order.thinning)},
                                  std::move(done));
 }
 

@@ -20,6 +20,7 @@
 #include <string>
 #include <vector>
 
+#include "agents/thinning.hpp"
 #include "base/workers.hpp"
 #include "checkpoint/manifest.hpp"
 #include "checkpoint/piece_format.hpp"
@@ -84,8 +85,9 @@ struct RestoreOrder {
   /// Gets, once, each parcel that touches the region. It may still hold things outside the region.
   /// Reading stops while a few are not yet `freed`. This fits Stepper::load.
   std::function<void(Bytes parcel, std::function<void()> freed)> deliver;
-  /// Below 1, only evenly spaced parcels are read: this share of the stored bytes, and at most one more.
-  double share = 1;
+  /// If given, holders that have the model send only this of each parcel. It is asked for anew with each
+  /// request, so it may shrink as parcels arrive.
+  std::function<Thinning()> thinning;
 };
 
 struct RestoreResult {
@@ -134,7 +136,7 @@ class Vault {
   Vault(Loop& loop, Network& network, Disk* disk, VaultSettings settings);
   ~Vault();
 
-  /// Lets this vault clip and digest the run's parcels for others. Without, it sends them whole.
+  /// Lets this vault clip, thin and digest the run's parcels for others. Without, it sends them whole.
   void set_model(uint64_t run, ModelPtr model);
 
   /// A client imports a first state with this too, in as many parts as it likes.

@@ -65,6 +65,43 @@ Digest to_wire(const halo::Digest& digest) {
   return wire;
 }
 
+Thinning to_wire(const halo::Thinning& thinning) {
+  Thinning wire;
+  for (const AgentSample& sample : thinning.agents) {
+    Thinning::Agents& agents = *wire.add_agents();
+    agents.set_kind(sample.kind);
+    *agents.mutable_box() = to_wire(sample.box);
+    agents.set_last_rank(sample.last_rank);
+    if (sample.root_offset) agents.set_root_offset(*sample.root_offset);
+  }
+  for (const VoxelSample& sample : thinning.voxels) {
+    Thinning::Voxels& voxels = *wire.add_voxels();
+    voxels.set_grid(sample.grid);
+    voxels.mutable_first()->Add(sample.first.begin(), sample.first.end());
+    voxels.mutable_stride()->Add(sample.stride.begin(), sample.stride.end());
+  }
+  return wire;
+}
+
+halo::Thinning from_wire(const Thinning& thinning) {
+  halo::Thinning samples;
+  for (const Thinning::Agents& agents : thinning.agents()) {
+    const auto& at = agents.box().corners();
+    if (at.size() != 6) continue;
+    samples.agents.push_back({agents.kind(),
+                              {{at[0], at[1], at[2]}, {at[3], at[4], at[5]}},
+                              agents.last_rank(),
+                              agents.has_root_offset() ? std::optional(agents.root_offset()) : std::nullopt});
+  }
+  for (const Thinning::Voxels& voxels : thinning.voxels()) {
+    const auto &first = voxels.first(), &stride = voxels.stride();
+    if (first.size() != 3 || stride.size() != 3) continue;
+    samples.voxels.push_back(
+        {voxels.grid(), {first[0], first[1], first[2]}, {stride[0], stride[1], stride[2]}});
+  }
+  return samples;
+}
+
 halo::Box from_wire(const Box& box) {
   const auto& at = box.corners();
   if (at.size() != 6 || std::any_of(at.begin(), at.end(), [](double value) { return std::isnan(value); })) {

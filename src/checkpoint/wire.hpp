@@ -3,6 +3,7 @@
 #pragma once
 
 #include "agents/digest.hpp"
+#include "agents/thinning.hpp"
 #include "base/bytes.hpp"
 #include "checkpoint/vault.pb.h"
 
@@ -27,6 +28,9 @@ Reply reply_of(Reply::Status status, const std::string& reason = "");
 
 Box to_wire(const halo::Box& box);
 Digest to_wire(const halo::Digest& digest);
+Thinning to_wire(const halo::Thinning& thinning);
+/// Leaves out samples that are malformed.
+halo::Thinning from_wire(const Thinning& thinning);
 /// Throws Corrupt.
 halo::Box from_wire(const Box& box);
 halo::Digest from_wire(const Digest& digest);

@@ -107,19 +107,20 @@ void SavedRun::take(const RestoreResult& result) {
   if (!result.failure.empty()) throw std::runtime_error(result.failure);
 }
 
-ParcelStream::ParcelStream(SavedRun& run, std::vector<Piece> pieces, std::vector<Box> region, double share)
+ParcelStream::ParcelStream(SavedRun& run, std::vector<Piece> pieces, std::vector<Box> region,
+                           std::function<Thinning()> thinning)
     : run_(run) {
   const auto deliver = [this](Bytes parcel, std::function<void()> freed) {
     arrived_.emplace_back(std::move(parcel), std::move(freed));
     run_.access_.loop->stop();
   };
-  job_ =
-      run.access_.vault->restore({std::move(pieces), std::move(region), run.access_.holders, deliver, share},
-                                 [this](const RestoreResult& result) {
-                                   run_.take(result);
-                                   ended_ = true;
-                                   run_.access_.loop->stop();
-                                 });
+  job_ = run.access_.vault->restore(
+      {std::move(pieces), std::move(region), run.access_.holders, deliver, std::move(thinning)},
+      [this](const RestoreResult& result) {
+        run_.take(result);
+        ended_ = true;
+        run_.access_.loop->stop();
+      });
 }
 
 Bytes ParcelStream::next() {

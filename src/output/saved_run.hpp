@@ -70,9 +70,9 @@ class SavedRun {
 class ParcelStream {
  public:
   /// Leaves out parcels that do not touch `region`. The others may hold things outside it.
-  /// `share` is as in RestoreOrder.
+  /// `thinning` is as in RestoreOrder.
   ParcelStream(SavedRun& run, std::vector<Piece> pieces, std::vector<Box> region = {everywhere},
-               double share = 1);
+               std::function<Thinning()> thinning = {});
   ParcelStream(const ParcelStream&) = delete;
 
   /// No bytes at the end.

@@ -7,6 +7,26 @@ namespace {
 
 using nlohmann::json;
 
+json describe(const StepSplit& step) {
+  return {{"compute", step.compute()},
+          {"exchange", step.codec() + step.hand_over()},
+          {"saving", step.capture()},
+          {"waiting", step.waiting()}};
+}
+
+json describe(const Figures& figures) {
+  return {{"mean_step", describe(figures.mean_step())},
+          {"step_ms_p99", figures.step_ms_p99()},
+          {"step_ms_max", figures.step_ms_max()},
+          {"updates", figures.updates()},
+          {"stepping_seconds", figures.stepping_seconds()},
+          {"imbalance", figures.imbalance_median()},
+          {"halo_bytes_per_ghost", figures.halo_bytes_per_ghost()},
+          {"saves", figures.saves()},
+          {"save_bytes", figures.save_bytes()},
+          {"mean_save_seconds", figures.mean_save_seconds()}};
+}
+
 json describe(const RunStatus& run) {
   const RunDefinition& definition = run.definition();
   return {{"id", run.run()},
@@ -23,18 +43,28 @@ json describe(const RunStatus& run) {
           {"digest", run.digest()},
           {"copies", run.copies()},
           {"machines", run.machines()},
-          {"step_ms", run.figures().step_ms_p50()}};
+          {"frames", frames_of(run)},
+          {"step_ms", run.figures().step_ms_p50()},
+          {"costs", describe(run.figures())}};
 }
 
 json describe(const NodeStatus& node) {
-  const StepSplit& step = node.recent_step();
-  return {{"name", node.name()},       {"state", NodeStatus::State_Name(node.state())},
-          {"agents", node.agents()},   {"memory_bytes", node.memory_bytes()},
-          {"compute", step.compute()}, {"exchange", step.codec() + step.hand_over()},
-          {"saving", step.capture()},  {"waiting", step.waiting()}};
+  json all = {{"name", node.name()},
+              {"state", NodeStatus::State_Name(node.state())},
+              {"agents", node.agents()},
+              {"memory_bytes", node.memory_bytes()}};
+  all.update(describe(node.recent_step()));
+  return all;
 }
 
 }  // namespace
+
+std::vector<uint64_t> frames_of(const RunStatus& run) {
+  std::vector<uint64_t> steps(run.kept_steps().begin(), run.kept_steps().end());
+  if (run.has_saved_step() && (steps.empty() || steps.back() < run.saved_step()))
+    steps.push_back(run.saved_step());
+  return steps;
+}
 
 std::string News::to_json() const {
   json all = story.to_json();

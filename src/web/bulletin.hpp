@@ -10,6 +10,9 @@
 
 namespace halo::web {
 
+/// The steps of which a picture can be had, rising: the saved steps that are kept.
+std::vector<uint64_t> frames_of(const RunStatus& run);
+
 struct News {
   ClusterStatus cluster;
   RunStory story;  ///< of the latest run

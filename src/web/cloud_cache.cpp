@@ -2,53 +2,102 @@
 
 #include <spdlog/spdlog.h>
 
+#include "web/cloud_sampler.hpp"
+
 namespace halo::web {
 namespace {
 
 using Clock = std::chrono::steady_clock;
+using Seconds = std::chrono::duration<double>;
 
-constexpr double least_pause_seconds = 2;
-
-Clock::time_point after_reading(double bytes) {
-  const std::chrono::duration<double> pause(
-      std::max(least_pause_seconds, bytes / CloudCache::bytes_per_second));
-  return Clock::now() + std::chrono::duration_cast<Clock::duration>(pause);
-}
+constexpr size_t most_held_bytes = size_t{256} << 20;
+constexpr size_t most_held_clouds = 1000;
 
 }  // namespace
 
-std::shared_ptr<const PointCloud> CloudCache::latest() {
+/// A reading cannot hold the run up for longer than it lasts, so 50 times that bounds the cost at 2% on any
+/// hardware. But a reading that waited for a silent holder cost nothing meanwhile, and 2 MB/s is slow enough
+/// even if a single core has to send every byte.
+double pause_seconds(double seconds, uint64_t bytes) {
+  return std::max(2.0, std::min(50 * seconds, static_cast<double>(bytes) / 2e6));
+}
+
+std::shared_ptr<const PointCloud> CloudCache::find(std::optional<uint64_t> step) {
   const RunStatus run =
       bulletin_.read([](const News& news) { return news.run() ? *news.run() : RunStatus(); });
+  const std::vector<uint64_t> frames = frames_of(run);
   const std::unique_lock reading(reading_, std::try_to_lock);
-  const std::shared_ptr<const PointCloud> held = held_of(run.run());
-  const bool outdated = run.has_saved_step() && (!held || held->step < run.saved_step());
-  if (!reading || !outdated) return held;
-  const bool paced = run.phase() == RUN_ACTIVE || last_reading_failed_;
-  if (!paced || Clock::now() >= next_reading_) read_next();
-  return held_of(run.run());
+  std::shared_ptr<const PointCloud> held = held_of(run.run(), step);
+  const bool lacking = step ? !held && std::ranges::binary_search(frames, *step)
+                            : !frames.empty() && (!held || held->step < frames.back());
+  if (!reading || !lacking) return held;
+  const bool paced = run.phase() == RUN_ACTIVE || !trouble().empty();
+  if (!paced || Clock::now() >= next_reading_) read(step);
+  return held_of(run.run(), step);
 }
 
-std::shared_ptr<const PointCloud> CloudCache::held_of(uint64_t run) {
+std::string CloudCache::trouble() {
   const std::lock_guard lock(holding_);
-  return cloud_ && cloud_->run == run ? cloud_ : nullptr;
+  return trouble_;
 }
 
-void CloudCache::read_next() {
-  last_reading_failed_ = false;
+std::shared_ptr<const PointCloud> CloudCache::held_of(uint64_t run, std::optional<uint64_t> step) {
+  const std::lock_guard lock(holding_);
+  const auto found = step ? std::ranges::find(clouds_, *step, &PointCloud::step)
+                          : std::ranges::max_element(clouds_, {}, &PointCloud::step);
+  if (found == clouds_.end() || (*found)->run != run) return nullptr;
+  std::rotate(clouds_.begin(), found, found + 1);
+  return clouds_.front();
+}
+
+void CloudCache::hold(PointCloud cloud) {
+  const std::lock_guard lock(holding_);
+  trouble_.clear();
+  std::erase_if(clouds_,
+                [&](const auto& other) { return other->run != cloud.run || other->step == cloud.step; });
+  clouds_.push_front(std::make_shared<const PointCloud>(std::move(cloud)));
+  size_t bytes = 0;
+  for (const auto& held : clouds_) bytes += held->bytes();
+  for (; clouds_.size() > 2 && (bytes > most_held_bytes || clouds_.size() > most_held_clouds);
+       clouds_.pop_back())
+    bytes -= clouds_.back()->bytes();
+}
+
+void CloudCache::read(std::optional<uint64_t> step) {
+  Clock::time_point began = Clock::now();
+  uint64_t bytes = 0;
   try {
     const std::shared_ptr<SavedRun> run = open_();
     if (!model_ || run_of_model_ != run->record().id()) model_ = run->model();
     run_of_model_ = run->record().id();
-    const auto cloud = std::make_shared<PointCloud>(read_cloud(*run, model_->world, limits_));
-    next_reading_ = after_reading(cloud->share_read * static_cast<double>(cloud->saved_bytes));
-    const std::lock_guard lock(holding_);
-    cloud_ = cloud;
+    const Manifest& frame = run->state(step);
+    bytes = frame.bytes();
+    began = Clock::now();
+    hold(read_frame(*run, frame));
   } catch (const std::exception& error) {
     spdlog::warn("cannot read a sample of the saved step: {}", error.what());
-    last_reading_failed_ = true;
-    next_reading_ = after_reading(static_cast<double>(limits_.read_bytes) / 4);
+    const std::lock_guard lock(holding_);
+    trouble_ = error.what();
   }
+  const Seconds pause(pause_seconds(Seconds(Clock::now() - began).count(), bytes));
+  next_reading_ = Clock::now() + std::chrono::duration_cast<Clock::duration>(pause);
+}
+
+PointCloud CloudCache::read_frame(SavedRun& run, const Manifest& frame) {
+  CloudSampler sampler(model_, most_points_);
+  ParcelStream parcels(run, frame.pieces, {everywhere}, [&] { return sampler.thinning(); });
+  for (Bytes parcel; !(parcel = parcels.next()).empty();) sampler.add(unpack(model_->world, parcel));
+
+  PointCloud cloud = std::move(sampler).finish();
+  cloud.run = run.record().id();
+  cloud.step = frame.id.step;
+  cloud.agents = frame.agents;
+  const Ownership& ownership = run.record().ownership();
+  if (&frame == &run.state() && !ownership.layout().empty()) {
+    cloud.layout = Layout::parse(view_of(ownership.layout()));
+    cloud.owners.assign(ownership.nodes().begin(), ownership.nodes().end());
+  }
+  return cloud;
 }
 
 }  // namespace halo::web

@@ -1,42 +1,66 @@
-// A few agents of a saved step, enough for a picture, at a cost that does not grow with the save.
+// Enough of one state for any picture that the page draws, in a size that does not grow with the state.
 #pragma once
 
-#include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
-#include "output/saved_run.hpp"
+#include "agents/thinning.hpp"
+#include "space/layout.hpp"
 
 namespace halo::web {
 
-struct CloudLimits {
-  uint64_t points = 60'000;                  ///< about this many are kept
-  uint64_t read_bytes = uint64_t{64} << 20;  ///< as stored; one parcel more may be read
-};
-
 struct PointCloud {
-  struct Region {
+  struct Kind {
+    std::string name;
+    std::vector<std::string> columns;  ///< its numbers, named as in a CSV file; x, y and z come first
+    bool has_roots = false;            ///< each agent names the root of its tree
+  };
+  struct Point {
+    uint64_t rank = 0;
+    Id id, parent, root;  ///< the last two may be none
+    float diameter = 0;   ///< 0 if its kind has no size
+  };
+  /// All agents of one kind in a section whose rank is at most `last_rank`.
+  struct Sample {
+    uint64_t last_rank = UINT64_MAX;
+    std::vector<Point> points;  ///< in no order
+    std::vector<float> values;  ///< the kind's columns, for one point after another
+  };
+  /// The whole world, or a slab that begins at its middle.
+  struct Section {
+    std::string cut;  ///< the axis across the slab; empty for the whole
     Box box;
-    uint32_t owner = 0;
+    std::vector<Sample> kinds;
+  };
+  /// Evenly spaced voxels of a grid, in the plane through the middle of the world.
+  struct Slice {
+    size_t axis = 0;  ///< across the plane
+    VoxelSample voxels;
+    std::array<uint32_t, 3> counts{};  ///< of the voxels that are kept
+    std::vector<float> values;         ///< x runs fastest
   };
 
   uint64_t run = 0, step = 0, agents = 0;
-  uint64_t saved_bytes = 0;
-  double share_read = 1;  ///< below 1, the points come from some evenly spaced blocks
-  Vec3 world_size;
-  std::vector<std::string> kinds, owners;  ///< no owners if the layout is not recorded
-  std::vector<Region> regions;
+  ModelPtr model;
+  uint64_t most_points = 0;  ///< in a sample, and in a picture
+  std::vector<Kind> kinds;
+  std::vector<Section> sections;  ///< the whole is the first
+  std::vector<Slice> slices;
 
-  /// One value for each point: x, y, z, "kind", "owner" and the agents' numbers, named as in a CSV file.
-  /// NaN where a point's kind has no such field.
-  std::map<std::string, std::vector<float>> columns;
+  std::optional<Layout> layout;  ///< if it is recorded for this step
+  std::vector<std::string> owners;
 
-  size_t points() const { return columns.at("x").size(); }
-  /// With the positions, and the column `colour`, or the kinds if there is no such column.
-  std::string to_json(const std::string& colour) const;
+  /// About how much memory it takes.
+  size_t bytes() const {
+    size_t sum = 0;
+    for (const Section& section : sections) {
+      for (const Sample& sample : section.kinds)
+        sum += sample.points.capacity() * sizeof(Point) + sample.values.capacity() * sizeof(float);
+    }
+    for (const Slice& slice : slices) sum += slice.values.size() * sizeof(float);
+    return sum;
+  }
 };
-
-/// Of the last saved step. `world` is the run's model's.
-PointCloud read_cloud(SavedRun& run, const World& world, const CloudLimits& limits);
 
 }  // namespace halo::web

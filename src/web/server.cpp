@@ -6,7 +6,10 @@
 #include <openssl/crypto.h>
 #include <openssl/rand.h>
 
+#include <charconv>
+
 #include "web/bounded_server.hpp"
+#include "web/cloud_view.hpp"
 #include "web/metrics.hpp"
 
 namespace halo::web {
@@ -48,13 +51,27 @@ void send_page_file(const Request& request, Response& response) {
   send(response, std::string(file->second), content_types.at(std::filesystem::path(file->first).extension()));
 }
 
+/// Nothing unless the request has that parameter, and it is a number.
+std::optional<uint64_t> number_in(const Request& request, const char* name) {
+  const std::string text = request.get_param_value(name);
+  uint64_t number = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  return error == std::errc() && end == text.data() + text.size() ? std::optional(number) : std::nullopt;
+}
+
 void send_cloud(CloudCache& clouds, const Request& request, Response& response) {
-  const std::shared_ptr<const PointCloud> cloud = clouds.latest();
+  const std::shared_ptr<const PointCloud> cloud = clouds.find(number_in(request, "step"));
+  if (!cloud) response.set_header("Halo-Trouble", clouds.trouble());
   if (!cloud || request.get_param_value("have") == fmt::format("{}-{}", cloud->run, cloud->step)) {
     response.status = no_content;
     return;
   }
-  send(response, cloud->to_json(request.get_param_value("colour")), "application/json");
+  CloudView view{.cut = request.get_param_value("cut"),
+                 .colour = request.get_param_value("colour"),
+                 .grid = request.get_param_value("grid")};
+  for (size_t index = 0; index < request.get_param_value_count("hide"); ++index)
+    view.hidden_kinds.insert(request.get_param_value("hide", index));
+  send(response, to_json(*cloud, view), "application/json");
 }
 
 std::string host_named(const Request& request) {

@@ -2,7 +2,9 @@
 //
 //   /                    the page, whose files are built into the program and hold no data
 //   /news                News::to_json
-//   /cloud?colour=NAME   PointCloud::to_json; no content if &have=RUN-STEP names the cloud that would be sent
+//   /cloud               a CloudView of the latest step, or of ?step=N. It takes cut, colour, grid and any
+//                        number of hide. No content if there is no such cloud yet, or &have=RUN-STEP names
+//                        it. The header Halo-Trouble then says why a reading failed
 //   /metrics             for Prometheus
 #pragma once
 

@@ -1,5 +1,6 @@
 """The live page in Chromium, and its metrics in Prometheus. HALO_SCREENSHOTS names a folder for pictures."""
 
+import collections
 import csv
 import json
 import os
@@ -104,20 +105,25 @@ def points_of(cloud):
     return {struct.pack("3f", *point) for point in zip(cloud["x"], cloud["y"], cloud["z"], strict=True)}
 
 
-def test_a_cloud_is_a_part_of_the_saved_step_and_reads_only_its_share(finished, tmp_path):
-    folder, done = finished
+def test_a_cloud_is_an_even_part_of_the_saved_step_however_that_is_cut_up(finished, tmp_path):
+    folder = finished[0]
     halo("export", folder, "--format=csv", "--out", tmp_path / "all.csv")
     with (tmp_path / "all.csv").open() as file:
         saved = {struct.pack("3f", *(float(row[axis]) for axis in "xyz")) for row in csv.DictReader(file)}
     with Served(folder) as served:
         assert points_of(served.json("/cloud")) == saved
-    with Served(folder, "--points=1000") as served:
-        assert 800 < len(points_of(served.json("/cloud")) & saved) < 1200
-    with Served(folder, f"--sample-bytes={done['save_bytes'] // 10}") as served:
+    with Served(folder, "--points=2700") as served:
         cloud = served.json("/cloud?colour=owner")
-        assert points_of(cloud) < saved
-        assert 0.08 < len(cloud["x"]) / len(saved) < 0.13
-        assert set(cloud["values"]) == {0, 1}
+    assert len(points_of(cloud) & saved) == 2700
+    assert set(cloud["values"]) == {0, 1}
+    thirds = ([int(3 * at / cloud["world_size"][0]) for at in cloud[axis]] for axis in "xyz")
+    counts = collections.Counter(zip(*thirds, strict=True))
+    assert len(counts) == 27
+    assert all(60 < count < 140 for count in counts.values())
+
+    run(SPHERES, tmp_path / "other", "--nodes=1")
+    with Served(tmp_path / "other", "--points=2700") as served:
+        assert points_of(served.json("/cloud")) == points_of(cloud)
 
 
 def test_an_archive_is_shown_too(finished, tmp_path):

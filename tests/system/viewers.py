@@ -3,6 +3,8 @@
 import contextlib
 import json
 import os
+import subprocess
+import sys
 import urllib.error
 import urllib.request
 from pathlib import Path
@@ -17,8 +19,9 @@ from harness import UNPACKED, Process, wait_until
 class Served(Process):
     """Use it in `with`."""
 
-    def __init__(self, source, *options):
-        super().__init__("serve", source, "--port=0", *options)
+    def __init__(self, source, *options, prefix=()):
+        super().__init__("serve", source, "--port=0", *options, prefix=prefix)
+        self.prefix = prefix
         wait_until(lambda: self.lines or self.popen.poll() is not None, "the address")
         assert self.lines, self.errors
         self.page = self.lines[0].split()[-1]
@@ -35,7 +38,16 @@ class Served(Process):
 
     def json(self, path):
         """Waits until there is content."""
-        return json.loads(wait_until(lambda: self.get(path)[1], path))
+        return json.loads(wait_until(lambda: self._body(path), path))
+
+    def _body(self, path):
+        if not self.prefix:
+            return self.get(path)[1]
+        script = f"""import http.client
+server = http.client.HTTPConnection("127.0.0.1", {self.port})
+server.request("GET", {path!r})
+print(server.getresponse().read().decode(), end="")"""
+        return subprocess.check_output([*self.prefix, sys.executable, "-c", script], text=True)
 
 
 class Browser(webdriver.Chrome):

@@ -23,7 +23,7 @@ struct Options {
   std::string host = "127.0.0.1";
   uint16_t port = 7480;
   std::string token_file;
-  web::CloudLimits limits;
+  uint64_t points = 100'000;
 };
 
 /// Later failures are shown on the page and may pass, but a wrong path never will.
@@ -62,7 +62,7 @@ void serve(const Options& options) {
 
   web::Bulletin bulletin;
   web::CloudCache clouds(
-      bulletin, [&] { return OpenedRun({.place = options.source}).saved(); }, options.limits);
+      bulletin, [&] { return OpenedRun({.place = options.source}).saved(); }, options.points);
   web::Server server(bulletin, clouds, token);
   const int port = server.bind(options.host, options.port);
   fmt::print("The live page is at {}\n", page_address(options.host, port, token));
@@ -86,10 +86,8 @@ void add_serve_command(CLI::App& app) {
   add_number(command, "--port", options.port, "7480 unless given; 0 for any free port", 0, UINT16_MAX);
   command.add_option("--token-file", options.token_file, "Ask for this token, instead of a new one or none")
       ->type_name("FILE");
-  add_number(command, "--points", options.limits.points, "About how many agents to draw (default 60000)", 1,
+  add_number(command, "--points", options.points, "How many agents to draw at most (default 100000)", 1,
              1'000'000);
-  add_bytes(command, "--sample-bytes", options.limits.read_bytes,
-            "How much of a saved step to read for that (default 64MiB)");
 }
 
 }  // namespace halo::cli

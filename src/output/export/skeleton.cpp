@@ -5,23 +5,15 @@
 namespace halo {
 namespace {
 
-/// The field of this name, or else the first of this name in a part.
-const Field* find_in_parts(const Table& table, const std::string& name) {
-  if (const Field* field = table.find(name)) return field;
-  const auto found = std::ranges::find_if(
-      table.fields, [&](const Field& field) { return field.name.ends_with("." + name); });
-  return found == table.fields.end() ? nullptr : &*found;
-}
-
 const Field* parent_field(const Table& table, const LinkFields& names) {
-  const Field* field = find_in_parts(table, names.parent);
+  const Field* field = table.find_in_parts(names.parent);
   return field != nullptr && field->scalar == Scalar::id && field->count == 1 ? field : nullptr;
 }
 
 void add_joints(const Table& table, const Bytes& rows, const LinkFields& names, std::vector<Joint>& joints) {
   const Field* parent = parent_field(table, names);
-  const Field* diameter = find_in_parts(table, names.diameter);
-  const Field* type = find_in_parts(table, names.type);
+  const Field* diameter = table.find_in_parts(names.diameter);
+  const Field* type = table.find_in_parts(names.type);
   for (const std::byte* row = rows.begin(); row != rows.end(); row += table.row_bytes) {
     const auto head = load<AgentHead>(row);
     Joint& joint = joints.emplace_back(Joint{.id = head.id, .position = head.position});

@@ -61,6 +61,13 @@ const Field* Table::find(std::string_view field) const {
   return found == fields.end() ? nullptr : &*found;
 }
 
+const Field* Table::find_in_parts(const std::string& field) const {
+  if (const Field* whole = find(field)) return whole;
+  const auto found =
+      std::ranges::find_if(fields, [&](const Field& other) { return other.name.ends_with("." + field); });
+  return found == fields.end() ? nullptr : &*found;
+}
+
 const char* name_of(Table::Group group) {
   return std::array{"agents", "messages", "grids"}[static_cast<size_t>(group)];
 }

@@ -38,6 +38,8 @@ struct Table {
 
   /// Null if there is none.
   const Field* find(std::string_view field) const;
+  /// The field of this name, or else the first of this name in a part.
+  const Field* find_in_parts(const std::string& field) const;
 };
 
 inline constexpr std::array<Table::Group, 3> all_groups = {Table::Group::agents, Table::Group::messages,

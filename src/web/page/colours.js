@@ -1,11 +1,13 @@
 // Turns the values of a cloud's column into colours, each [red, green, blue], and a legend.
-import { brief, extent, swatch } from "./drawing.js";
+import { brief, element, extent, swatch } from "./drawing.js";
 
 const distinct = [
   [86, 180, 233], [230, 159, 0], [31, 185, 140], [204, 121, 167],
   [240, 228, 66], [240, 112, 58], [122, 130, 245], [225, 230, 238],
 ];
 const ramp = [[84, 62, 160], [52, 120, 184], [36, 168, 152], [122, 209, 81], [253, 231, 37]];
+/** For a grid, behind agents that must stand out from it. */
+const dimRamp = [[16, 14, 30], [62, 28, 84], [132, 48, 88], [190, 104, 72]];
 
 export const css = (colour) => `rgb(${colour.map(Math.round).join(" ")})`;
 
@@ -15,10 +17,16 @@ export function colourOfCategory(index) {
   return [0, 1, 2].map((channel) => 160 + 90 * Math.cos(2.39996 * index + 2.0944 * channel));
 }
 
-function alongRamp(share) {
-  const place = share * (ramp.length - 1);
-  const below = Math.min(Math.floor(place), ramp.length - 2);
-  return ramp[below].map((low, channel) => low + (place - below) * (ramp[below + 1][channel] - low));
+function alongRamp(stops, share) {
+  const place = share * (stops.length - 1);
+  const below = Math.min(Math.floor(place), stops.length - 2);
+  return stops[below].map((low, channel) => low + (place - below) * (stops[below + 1][channel] - low));
+}
+
+function byRamp(stops, [low, high]) {
+  const bar = swatch(`linear-gradient(to right, ${stops.map(css).join(", ")})`);
+  bar.className = "ramp";
+  return { colourOf: (value) => alongRamp(stops, (value - low) / (high - low || 1)), legend: [brief(low), bar, brief(high)] };
 }
 
 function byName(names) {
@@ -28,21 +36,29 @@ function byName(names) {
   return { colourOf: colourOfCategory, legend };
 }
 
+const byNeuron = { colourOf: (index) => colourOfCategory(distinct.length + index), legend: [] };
+
 function byValue(values) {
   const [low, high] = extent(values);
-  if (high - low < 4 && values.every((value) => value === null || Number.isInteger(value))) {
+  if (high - low < distinct.length && values.every((value) => value === null || Number.isInteger(value))) {
     const { legend } = byName(Array.from({ length: high - low + 1 }, (_, index) => String(low + index)));
     return { colourOf: (value) => colourOfCategory(value - low), legend };
   }
-  const bar = swatch(`linear-gradient(to right, ${ramp.map(css).join(", ")})`);
-  bar.className = "ramp";
-  return { colourOf: (value) => alongRamp((value - low) / (high - low || 1)), legend: [brief(low), bar, brief(high)] };
+  return byRamp(ramp, [low, high]);
 }
 
 /** An agent that lacks the field gets null, so that it does not cover those that have it. */
 export function paint({ colour, values, kinds, owners }) {
   const names = new Map([["kind", kinds], ["owner", owners]]).get(colour);
-  const { colourOf, legend } = names ? byName(names) : byValue(values);
-  if (values.includes(null)) legend.push(" (kinds without this field are hidden)");
-  return { colours: values.map((value) => (value === null ? null : colourOf(value))), legend };
+  const { colourOf, legend } = colour === "neuron" ? byNeuron : names ? byName(names) : byValue(values);
+  const note = values.includes(null) ? [" (agents without this field are hidden)"] : [];
+  return { colours: values.map((value) => (value === null ? null : colourOf(value))), legend: [...legend, ...note] };
+}
+
+/** `slice` may be null. */
+export function paintSlice(slice) {
+  if (!slice) return { colours: [], legend: [] };
+  const { colourOf, legend } = byRamp(dimRamp, extent(slice.values));
+  const colours = slice.values.map((value) => (value === null ? null : colourOf(value)));
+  return { colours, legend: [element("b", slice.grid), ...legend] };
 }

@@ -1,7 +1,7 @@
 // Where each node's time goes. Sorted by work, a thousand bars read as one curve, with stragglers at its head.
 import { brief, byId, element, extent, ink, Sheet, swatch, whole } from "./drawing.js";
 
-const parts = { compute: ink.blue, exchange: ink.orange, saving: ink.green, waiting: ink.grey };
+export const parts = { compute: ink.blue, exchange: ink.orange, saving: ink.green, waiting: ink.grey };
 const mostRows = 8;
 
 const work = (node) => node.compute + node.exchange + node.saving;

@@ -1,72 +1,50 @@
-// The sample of agents in 3D. It is drawn into plain pixels with a depth buffer, so it needs no GPU.
-import { colourOfCategory, css, paint } from "./colours.js";
-import { brief, byId, element, ink, whole } from "./drawing.js";
+// Draws a cloud: cells as balls, neurites as lines to their parents, and a slice of a grid.
+import { Camera } from "./camera.js";
+import { colourOfCategory, css, paint, paintSlice } from "./colours.js";
+import { brief, byId, ink, Sheet, whole } from "./drawing.js";
+import { Raster } from "./raster.js";
 
 const canvas = byId("cloud");
-const view = { turn: 0.6, tilt: 0.35, zoom: 1 };
+const camera = new Camera(canvas, () => redraw(1));
+/** Once the view has rested this long, it is drawn again with four times the pixels. */
+const restMs = 150;
 let cloud = null;
 let colours = [];
-let frameIsAskedFor = false;
+let sliceColours = [];
+let frame, rest;
 
-/** Takes a place in the world to [x, y] in pixels and a depth from -1, the nearest, to 1. z is up. */
-function projection() {
-  const [sizeX, sizeY, sizeZ] = cloud.world_size;
-  const reach = Math.hypot(sizeX, sizeY, sizeZ) / 2;
-  const scale = (view.zoom * Math.min(canvas.width, canvas.height)) / 2 / reach;
-  const [cosTurn, sinTurn] = [Math.cos(view.turn), Math.sin(view.turn)];
-  const [cosTilt, sinTilt] = [Math.cos(view.tilt), Math.sin(view.tilt)];
-  return (x, y, z) => {
-    const across = (x - sizeX / 2) * cosTurn - (y - sizeY / 2) * sinTurn;
-    const away = (x - sizeX / 2) * sinTurn + (y - sizeY / 2) * cosTurn;
-    const up = (z - sizeZ / 2) * cosTilt + away * sinTilt;
-    const depth = away * cosTilt - (z - sizeZ / 2) * sinTilt;
-    return [canvas.width / 2 + across * scale, canvas.height / 2 - up * scale, depth / reach];
-  };
+/** In pixels, for agents that have no size: specks among others that have one, or else enough to be seen. */
+function dotRadius(height) {
+  if (cloud.diameters.some((diameter) => diameter > 0)) return height / 1000;
+  return height * Math.min((0.3 * Math.sqrt(camera.zoom)) / Math.sqrt(cloud.x.length), 0.008);
 }
 
-/** The pixels of a ball that is lit from the upper left, as [dx, dy, brightness]. */
-function ball(radius) {
-  const pixels = [];
-  for (let dy = -Math.floor(radius); dy <= radius; ++dy) {
-    for (let dx = -Math.floor(radius); dx <= radius; ++dx) {
-      const offLight = Math.hypot(dx / radius + 0.35, dy / radius + 0.35);
-      if (Math.hypot(dx, dy) <= radius) pixels.push([dx, dy, 1.15 - 0.4 * offLight]);
-    }
-  }
-  return pixels;
-}
-
-/** So large that the balls would about cover the part of the world that was read. */
-function ballRadius() {
-  const [sizeX, sizeY, sizeZ] = cloud.world_size;
-  const outline = (sizeX * sizeY + sizeY * sizeZ + sizeZ * sizeX) / (sizeX ** 2 + sizeY ** 2 + sizeZ ** 2);
-  const area = canvas.height ** 2 * view.zoom * outline * cloud.share_read ** (2 / 3);
-  return Math.min(Math.max(0.8 * Math.sqrt(area / colours.filter(Boolean).length) || 1, 1), 6);
-}
-
-function drawAgents(pen, project) {
-  const { width, height } = canvas;
-  const image = pen.createImageData(width, height);
-  const nearest = new Float32Array(width * height).fill(Infinity);
-  const pixels = ball(ballRadius());
-  colours.forEach((colour, point) => {
-    if (!colour) return;
-    const [x, y, depth] = project(cloud.x[point], cloud.y[point], cloud.z[point]);
-    for (const [dx, dy, brightness] of pixels) {
-      const column = Math.round(x) + dx;
-      const at = (Math.round(y) + dy) * width + column;
-      if (column < 0 || column >= width || !(depth < nearest[at])) continue;
-      nearest[at] = depth;
-      const light = brightness * (0.8 - 0.35 * depth);
-      for (let channel = 0; channel < 3; ++channel) image.data[4 * at + channel] = light * colour[channel];
-      image.data[4 * at + 3] = 255;
-    }
+function drawAgents(raster, { project, scale }) {
+  const places = cloud.x.map((x, point) => project([x, cloud.y[point], cloud.z[point]]));
+  const dot = dotRadius(raster.image.height);
+  places.forEach((place, point) => {
+    if (!colours[point]) return;
+    const radius = cloud.diameters[point] > 0 ? (scale * cloud.diameters[point]) / 2 : dot;
+    const parent = places[cloud.parents[point]];
+    if (parent) raster.line(place, parent, radius, colours[point]);
+    else raster.ball(place, radius, colours[point]);
   });
-  pen.putImageData(image, 0, 0);
+}
+
+/** In a cut it is drawn at the back of the slab, where it hides no agent. */
+function drawSlice(raster, { project }) {
+  const { axis, counts } = cloud.slice;
+  const [a, b] = [0, 1, 2].filter((other) => other !== axis);
+  const back = (axis === 2 ? cloud.low : cloud.high)[axis];
+  const level = cloud.cut ? back : cloud.world_size[axis] / 2;
+  const corner = (far) => project(cloud.world_size.map((side, at) => (at === axis ? level : at === far ? side : 0)));
+  const colourAt = (shareA, shareB) =>
+    sliceColours[Math.floor(shareB * counts[b]) * counts[a] + Math.floor(shareA * counts[a])];
+  raster.plane(corner(-1), corner(a), corner(b), colourAt);
 }
 
 function drawBox(pen, project, low, high, colour) {
-  const corner = (bits) => project(...low.map((_, axis) => (bits & (1 << axis) ? high : low)[axis])).slice(0, 2);
+  const corner = (bits) => project(low.map((_, axis) => (bits & (1 << axis) ? high : low)[axis])).slice(0, 2);
   pen.strokeStyle = colour;
   pen.beginPath();
   for (let bits = 0; bits < 8; ++bits) {
@@ -78,62 +56,65 @@ function drawBox(pen, project, low, high, colour) {
   pen.stroke();
 }
 
-function draw() {
-  frameIsAskedFor = false;
-  canvas.width = canvas.clientWidth * devicePixelRatio;
-  canvas.height = canvas.clientHeight * devicePixelRatio;
-  if (!cloud) return;
-  const pen = canvas.getContext("2d");
-  const project = projection();
-  drawAgents(pen, project);
-  pen.globalCompositeOperation = "destination-over";
-  drawBox(pen, project, [0, 0, 0], cloud.world_size, ink.grey);
-  if (cloud.colour !== "owner") return;
-  pen.globalAlpha = Math.min(0.7, 1.5 / Math.cbrt(cloud.regions.length));
-  for (const { low, high, owner } of cloud.regions) drawBox(pen, project, low, high, css(colourOfCategory(owner)));
+/** Its length is in the model's own unit. */
+function drawScale(sheet, scale) {
+  const decade = 10 ** Math.floor(Math.log10(120 / scale));
+  const length = decade * ([5, 2].find((times) => times * decade * scale <= 120) ?? 1);
+  sheet.fill(ink.quiet, 10, sheet.height - 12, length * scale, 2);
+  sheet.label(brief(length), 16 + length * scale, sheet.height - 11);
 }
 
-function redraw() {
-  if (!frameIsAskedFor) requestAnimationFrame(draw);
-  frameIsAskedFor = true;
+function draw(fineness) {
+  const sheet = new Sheet(canvas);
+  const { pen } = sheet;
+  const outline = camera.lens(cloud.low, cloud.high, sheet.width, sheet.height);
+  drawBox(pen, outline.project, cloud.low, cloud.high, ink.rule);
+  if (cloud.colour === "owner" && !cloud.cut) {
+    pen.globalAlpha = Math.min(0.7, 1.5 / Math.cbrt(cloud.regions.length));
+    for (const { low, high, owner } of cloud.regions) drawBox(pen, outline.project, low, high, css(colourOfCategory(owner)));
+    pen.globalAlpha = 1;
+  }
+  const [width, height] = [fineness * sheet.width, fineness * sheet.height];
+  const lens = camera.lens(cloud.low, cloud.high, width, height);
+  const raster = new Raster(width, height, lens.deepest);
+  drawAgents(raster, lens);
+  if (cloud.slice) drawSlice(raster, lens);
+  const layer = Object.assign(document.createElement("canvas"), { width, height });
+  layer.getContext("2d").putImageData(raster.image, 0, 0);
+  pen.drawImage(layer, 0, 0, sheet.width, sheet.height);
+  drawScale(sheet, outline.scale);
+  canvas.setAttribute("aria-busy", fineness === 1);
+}
+
+function redraw(fineness) {
+  if (!cloud) return;
+  canvas.setAttribute("aria-busy", true);
+  cancelAnimationFrame(frame);
+  clearTimeout(rest);
+  frame = requestAnimationFrame(() => {
+    draw(fineness);
+    if (fineness === 1) rest = setTimeout(redraw, restMs, 2);
+  });
 }
 
 function caption() {
-  const blocks = cloud.share_read < 1 ? `, from blocks that make up ${brief(100 * cloud.share_read)}% of it` : "";
-  const sample = `${whole(cloud.x.length)} of the ${whole(cloud.agents)} agents of saved step ${whole(cloud.step)}`;
-  return `${sample}${blocks}. Drag to turn, and scroll to zoom.`;
-}
-
-function offerColumns() {
-  const choice = byId("colour");
-  const names = [...new Set(["kind", ...cloud.columns.filter((name) => name === "owner"), ...cloud.columns])];
-  if (names.join() === [...choice.options].map((option) => option.value).join()) return;
-  choice.replaceChildren(...names.map((name) => element("option", name)));
-  choice.value = cloud.colour;
+  const count = `${whole(cloud.x.length)} of the ${whole(cloud.agents)} agents of saved step ${whole(cloud.step)}`;
+  const axis = cloud.cut ? "xyz".indexOf(cloud.cut) : -1;
+  const where = cloud.cut ? ` with ${cloud.cut} from ${brief(cloud.low[axis])} to ${brief(cloud.high[axis])}` : "";
+  const share = cloud.share < 1 ? `a random ${brief(100 * cloud.share)}%` : "all";
+  return `${count}: ${share} of the chosen kinds${where}.`;
 }
 
 export function showCloud(next) {
-  const flat = next.world_size[2] === 0;
-  if (next.run !== cloud?.run && flat) Object.assign(view, { turn: 0, tilt: Math.PI / 2 });
+  if (next.run !== cloud?.run || next.cut !== cloud.cut) {
+    camera.face(next.cut ? "xyz".indexOf(next.cut) : next.world_size.lastIndexOf(0));
+  }
   cloud = next;
-  const painted = paint(cloud);
-  colours = painted.colours;
-  byId("cloud-legend").replaceChildren(...painted.legend);
+  const [agents, slice] = [paint(cloud), paintSlice(cloud.slice)];
+  [colours, sliceColours] = [agents.colours, slice.colours];
+  byId("cloud-legend").replaceChildren(...agents.legend, ...slice.legend);
   byId("cloud-caption").textContent = caption();
-  offerColumns();
-  redraw();
+  redraw(2);
 }
 
-canvas.addEventListener("pointerdown", (event) => canvas.setPointerCapture(event.pointerId));
-canvas.addEventListener("pointermove", (event) => {
-  if (!canvas.hasPointerCapture(event.pointerId)) return;
-  view.turn += event.movementX / 150;
-  view.tilt = Math.min(Math.max(view.tilt + event.movementY / 150, -Math.PI / 2), Math.PI / 2);
-  redraw();
-});
-canvas.addEventListener("wheel", (event) => {
-  event.preventDefault();
-  view.zoom = Math.min(Math.max(view.zoom * Math.exp(-event.deltaY / 600), 0.5), 50);
-  redraw();
-});
-addEventListener("resize", redraw);
+addEventListener("resize", () => redraw(1));
