@@ -26,7 +26,8 @@ function alongRamp(stops, share) {
 function byRamp(stops, [low, high]) {
   const bar = swatch(`linear-gradient(to right, ${stops.map(css).join(", ")})`);
   bar.className = "ramp";
-  return { colourOf: (value) => alongRamp(stops, (value - low) / (high - low || 1)), legend: [brief(low), bar, brief(high)] };
+  const colourOf = (value) => alongRamp(stops, (value - low) / (high - low || 1));
+  return { colourOf, legend: [brief(low), bar, brief(high)] };
 }
 
 function byName(names) {

@@ -15,6 +15,7 @@ function drawMeanStep(step) {
 }
 
 function figuresOf({ step_ms, costs }) {
+  const saveMiB = costs.save_bytes / costs.saves / 2 ** 20;
   return [
     ["Median step", ms(step_ms)],
     ["99th percentile", ms(costs.step_ms_p99)],
@@ -22,7 +23,7 @@ function figuresOf({ step_ms, costs }) {
     ["Agent-updates a second, while stepping", brief(costs.updates / costs.stepping_seconds)],
     costs.imbalance > 0 && ["Busiest node over the mean", brief(costs.imbalance)],
     costs.halo_bytes_per_ghost > 0 && ["Bytes for a ghost", brief(costs.halo_bytes_per_ghost)],
-    costs.saves > 0 && ["Mean save", `${brief(costs.save_bytes / costs.saves / 2 ** 20)} MiB in ${brief(costs.mean_save_seconds)} s`],
+    costs.saves > 0 && ["Mean save", `${brief(saveMiB)} MiB in ${brief(costs.mean_save_seconds)} s`],
   ].filter(Boolean);
 }
 

@@ -23,7 +23,13 @@ function drawHistogram(sheet, bins) {
 
 const lastOf = (values) => values.at(-1)?.toLocaleString("en", { maximumSignificantDigits: 12 }) ?? "–";
 
-export function showObservables({ steps, series, histograms }) {
+let drawn = "";
+
+export function showObservables({ run, steps, series, histograms }) {
+  // The charts change only with a save, and the browser may share its cores with the nodes.
+  const content = `${run?.id} ${steps.length} ${steps.at(-1)} ${byId("charts").clientWidth} ${devicePixelRatio}`;
+  if (content === drawn) return;
+  drawn = content;
   const charts = [
     ...series.map(({ name, values }) => [`${name}: ${lastOf(values)}`, (sheet) => drawSeries(sheet, steps, values)]),
     ...histograms.map(({ name, bins }) => [name, (sheet) => drawHistogram(sheet, bins)]),

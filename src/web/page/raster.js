@@ -6,11 +6,12 @@ export class Raster {
   constructor(width, height, deepest) {
     this.image = new ImageData(width, height);
     this.depths = new Float32Array(width * height).fill(Infinity);
-    this.fading = 0.5 / Math.max(deepest, 1);
+    this.deepest = Math.max(deepest, 1);
   }
 
   light(depth) {
-    const nearness = Math.min(Math.max(0.5 - depth * this.fading, 0), 1);
+    if (this.deepest === 1) return 1;
+    const nearness = Math.min(Math.max(0.5 - (0.5 * depth) / this.deepest, 0), 1);
     return 0.35 + 0.75 * nearness ** 1.5;
   }
 
@@ -63,6 +64,7 @@ export class Raster {
 
   /**
    * The parallelogram with a corner at `origin`, and the two next to it at `endA` and `endB`.
+   * It lies a pixel deeper, behind agents that are in it.
    * `colourAt` takes the shares of the way to each, and may return null.
    */
   plane(origin, endA, endB, colourAt) {
@@ -74,7 +76,7 @@ export class Raster {
         const shareA = ((column - origin[0]) * b[1] - (row - origin[1]) * b[0]) / area;
         const shareB = ((row - origin[1]) * a[0] - (column - origin[0]) * a[1]) / area;
         if (!(shareA >= 0 && shareA < 1 && shareB >= 0 && shareB < 1)) continue;
-        const depth = origin[2] + shareA * a[2] + shareB * b[2];
+        const depth = 1 + origin[2] + shareA * a[2] + shareB * b[2];
         const colour = depth < this.depths[row * width + column] && colourAt(shareA, shareB);
         if (colour) this.set(row * width + column, depth, colour, 1);
       }

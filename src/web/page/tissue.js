@@ -1,7 +1,7 @@
 // Draws a cloud: cells as balls, neurites as lines to their parents, and a slice of a grid.
 import { Camera } from "./camera.js";
 import { colourOfCategory, css, paint, paintSlice } from "./colours.js";
-import { brief, byId, ink, Sheet, whole } from "./drawing.js";
+import { brief, byId, extent, ink, Sheet, whole } from "./drawing.js";
 import { Raster } from "./raster.js";
 
 const canvas = byId("cloud");
@@ -11,7 +11,20 @@ const restMs = 150;
 let cloud = null;
 let colours = [];
 let sliceColours = [];
+/** The box, as [low, high], of all agents seen in this run and cut, so that the view holds still between frames. */
+let occupied = null;
 let frame, rest;
+
+function growOccupied() {
+  if (cloud.x.length === 0) return;
+  const margin = Math.max(extent(cloud.diameters)[1], 0.01 * Math.max(...cloud.world_size));
+  occupied ??= [[...cloud.high], [...cloud.low]];
+  const [low, high] = occupied;
+  [cloud.x, cloud.y, cloud.z].map(extent).forEach(([least, most], axis) => {
+    low[axis] = Math.min(low[axis], Math.max(least - margin, cloud.low[axis]));
+    high[axis] = Math.max(high[axis], Math.min(most + margin, cloud.high[axis]));
+  });
+}
 
 /** In pixels, for agents that have no size: specks among others that have one, or else enough to be seen. */
 function dotRadius(height) {
@@ -67,7 +80,8 @@ function drawScale(sheet, scale) {
 function draw(fineness) {
   const sheet = new Sheet(canvas);
   const { pen } = sheet;
-  const outline = camera.lens(cloud.low, cloud.high, sheet.width, sheet.height);
+  const box = occupied && !cloud.slice ? occupied : [cloud.low, cloud.high];
+  const outline = camera.lens(...box, sheet.width, sheet.height);
   drawBox(pen, outline.project, cloud.low, cloud.high, ink.rule);
   if (cloud.colour === "owner" && !cloud.cut) {
     pen.globalAlpha = Math.min(0.7, 1.5 / Math.cbrt(cloud.regions.length));
@@ -75,7 +89,7 @@ function draw(fineness) {
     pen.globalAlpha = 1;
   }
   const [width, height] = [fineness * sheet.width, fineness * sheet.height];
-  const lens = camera.lens(cloud.low, cloud.high, width, height);
+  const lens = camera.lens(...box, width, height);
   const raster = new Raster(width, height, lens.deepest);
   drawAgents(raster, lens);
   if (cloud.slice) drawSlice(raster, lens);
@@ -108,8 +122,10 @@ function caption() {
 export function showCloud(next) {
   if (next.run !== cloud?.run || next.cut !== cloud.cut) {
     camera.face(next.cut ? "xyz".indexOf(next.cut) : next.world_size.lastIndexOf(0));
+    occupied = null;
   }
   cloud = next;
+  growOccupied();
   const [agents, slice] = [paint(cloud), paintSlice(cloud.slice)];
   [colours, sliceColours] = [agents.colours, slice.colours];
   byId("cloud-legend").replaceChildren(...agents.legend, ...slice.legend);
