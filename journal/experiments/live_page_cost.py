@@ -2,6 +2,7 @@
 
 Run it from the top folder:   PYTHONPATH=tests/system python3 journal/experiments/live_page_cost.py
 The cluster is idle while it is measured, so that what a viewer adds is not lost in the steps' noise.
+`measure_serve` is for the first design, which read some blocks, and runs at commit 02fc94b.
 """
 
 import contextlib
