@@ -2,7 +2,7 @@
 
 ## The problem
 
-A run takes hours, and people want to look at it. Looking may not slow it by more than 1%. A node that is late
+A run takes hours, and people want to look at it. Looking may not slow it by more than 3% (at first the aim was 1%). A node that is late
 holds up its neighbours, so the cost that counts is the worst node's, and a node may have a single core.
 
 ## Who serves it
@@ -19,49 +19,76 @@ with the coordinator has no metrics, and shows only as a fall in `halo_nodes`.
 
 ## Which agents to draw
 
-`halo export --sample` keeps a share of the agents, but reads the whole save to find them. A checksum covers a
-whole parcel, which is one block, so a block is the least that a holder can read.
+A checksum covers a whole parcel, which is one block, so a block is the least that a holder can read.
 
-- *Each node keeps a thin sample as it saves.* That would be the best picture: even, at any size. It would add work
-  and a file to every save of every run, looked at or not. Not built.
-- *One box of the world.* The picture is whole, but its cost is not known beforehand where the density is uneven,
-  and it may be empty. Not built.
-- **Evenly spaced blocks.** Chosen. Going through a piece's index, a credit grows by a share of each parcel's bytes,
-  and a parcel is read whenever the credit is positive. So at most the budget and one more parcel are read, and
-  never none. At most 64 pieces are opened. Agents are then thinned by a hash of their ids.
+| Option | Result |
+| --- | --- |
+| **Some evenly spaced blocks** | The first design. It read 64 MiB, for 0.16 to 0.19 processor seconds ([script](experiments/live_page_cost.py)). We knew that it would give patches, and guessed that this would matter only for billions of agents. But an ordinary `cortex`, of which it read 46%, was an orange cloud with false holes. It also depended on the blocks' shape and order |
+| Each node keeps a sample as it saves | Not built. It is the cheapest to read. But every save of every run would pay, looked at or not, and the format would depend on what the page draws |
+| The client reads all, and thins it | What happens with a folder. On a cluster every byte would pass through one machine. It cost the nodes 2.62 s for 1.05 GB |
+| **The holders read all, and thin it** | Chosen. Each node's work is bounded by its own part of the save, and what is sent grows only with the logarithm of the state |
 
-A save under 64 MiB, about 250,000 agents, is drawn whole. One of 3.9 million shows as some two dozen patches inside
-the regions' outlines. Of billions, they will be specks: enough to zoom in on, but no view of the tissue's shape.
-That is when the first option would pay.
+With `spheres` on eight nodes, on loopback:
+
+| Agents | Save | Sent to `halo serve` | The nodes' processor time | Wall time | Peak memory of `halo serve` |
+| --- | --- | --- | --- | --- | --- |
+| 1.2 million | 329 MB | 129 MB | 0.85 s | 0.92 s | 141 MiB |
+| 9.8 million | 2,634 MB | 304 MB | 4.7 s | 2.3 s | 198 MiB |
+
+So on loopback, thinning saves the nodes little: 1.8 ns a byte against 2.5. We had guessed at 0.4. Its gain is in the bytes sent.
+
+**No counts are needed beforehand.** An agent's *rank* is a hash of its id. For each kind, in the whole and in each of three slabs,
+the client keeps the 100,000 of lowest rank, and each request tells the holder the highest rank that can still get in. A fixed share
+would send less, but the manifest has no counts by kind or place, and a share that suits the segments leaves few cell bodies.
+The result is a function of the state alone, so a test can demand the same picture from any nodes, and after a failure.
+
+**One reading serves every view.** A reading for each choice of cut or kind would allow a cut anywhere. But each click would
+then wait for the pace, for a minute or more. So the cuts are fixed at the middle.
+
+**Whole neurons.** In a tenth of the segments, nine of ten lack their parent, and no line can be drawn. So a segment is ranked by the
+id in its `neuron` field, as a Golgi stain takes a few cells whole. The low 20 bits are its own, so that one giant tree cannot defeat the bound.
+
+**All holders at once.** A restore keeps 23 MB of entries under way, which would occupy only a few of 1,000 holders. That window
+now grows by the factor by which replies have shrunk. A test with 96 simulated holders checks it. No real cluster of that size was tried.
 
 ## What it costs
 
-[experiments/live_page_cost.py](experiments/live_page_cost.py): three nodes on loopback, holding a save of 1.05 GB.
-Processor seconds of all three and their etcd, in three rounds. The machine was very busy (load 50-90 on 32 cores),
-and the cluster idle, since 1% of a running one could not have been seen.
+A reading cannot delay the run by more than it lasts, so a pause 50 times as long bounds the mean cost at 2%, with no
+guess about disks or networks. The first reading comes before its pause, so a short run can pay a little more.
 
-| | Processor seconds |
-| --- | --- |
-| 10 s with no server | 0.79, 0.81, 0.76 |
-| 10 s with a server | 0.82, 0.62, 0.92 |
-| One sample, of 64 MiB | 0.16, 0.17, 0.19 |
-| A sample from the whole save | 2.62 |
+[experiments/live_page_running.py](experiments/live_page_running.py) runs the main job on eight nodes, with Chromium on the page and
+without, by turns. The machine had a load of 66 to 130 on 32 cores, so wall time cannot show 3%, and **processor time stands in for it**.
+The threads that do not compute serve the readings. They are counted apart, since they varied by only 2.4 s without a page.
 
-The polling is lost in the noise. Samples are paced to 2 MB/s, so one in 34 s: 0.5% of one core, shared among the
-holders, and only while a page is visible. Not measured: a running job with and without a viewer, a real network,
-where a byte costs several times as much, and the status of 1,000 real nodes.
+| Pair | Wall s, open / none | All the nodes' processor s | Change | Threads that do not compute, added | `halo serve` | Chromium | The last three, of the job |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 92.1 / 94.5 | 579.5 / 583.0 | -0.6% | 4.2 s, 0.7% | 1.8 s | 4.6 s | 1.8% |
+| 2 | 112.0 / 96.9 | 592.7 / 579.4 | +2.3% | 8.8 s, 1.5% | 2.9 s | 5.7 s | 3.0% |
+| 3 | 101.5 / 99.5 | 587.2 / 582.9 | +0.7% | 5.3 s, 0.9% | 1.8 s | 5.0 s | 2.1% |
+| 4 | 97.0 / 93.7 | 583.7 / 581.0 | +0.5% | 4.5 s, 0.8% | 1.7 s | 3.5 s | 1.7% |
+| 5 | 102.2 / 101.0 | 586.8 / 583.4 | +0.6% | 4.1 s, 0.7% | 1.9 s | 3.8 s | 1.7% |
+| 6 | 104.6 / 98.1 | 591.8 / 595.8 | -0.7% | 3.3 s, 0.6% | 2.0 s | 3.7 s | 1.5% |
+
+The page showed two saved steps in each run, and three in pair 2. The last column matters only where the viewer shares the nodes' cores.
+It reached 3.0% there, with the browser redrawing every chart each second. From pair 4 on, charts are redrawn only when they change.
+Wall time was longer with the page in five pairs of six, by 1% to 16%. Without it, it varied by 8%, so a quiet machine must settle that.
+
+One reading of the last step, 8 million agents, took 4.2 to 4.4 processor seconds and 1.7 to 2.2 s. Asking for the status is lost in
+the noise: 0.62 to 0.92 s in 10 s on three idle nodes, against 0.76 to 0.81. Not measured: a real network, cold disks, or 1,000 real nodes.
 
 ## Drawing
 
-The agents are drawn as shaded balls into plain pixels, with a depth buffer. That takes 30 lines, no library and no
+The agents are drawn as shaded balls and lines into plain pixels, with a depth buffer. That takes 80 lines, no library and no
 GPU, which a remote desktop or a test's browser may not have. For 1,000 nodes, bars are sorted by work and form one
 curve, and a table names the eight that matter. That was looked at with made-up figures, one node twice as slow.
 
 Looking at the screenshots found what the assertions had not:
-- Colouring `cortex` by `layer`, which only somata have, gave a grey cube: the segments covered them. Agents without
-  the field are now left out.
+- Colouring `cortex` by `layer`, which only somata have, gave a grey cube: the segments covered them. A segment
+  now takes its cell body's value, and other agents without the field are left out.
 - The heading said saved step 900 while the charts ended at 950, as announcements outrun the status. They now update it.
 - A tall, thin world was cut off at both ends.
+- A young `monolayer` was a speck in its dish. The view now frames the agents, and only ever widens, so that it holds still under the slider.
+- With a plug-in of another version, the page said for ever that no step was saved. It now says why a reading failed.
 
 The tests found that an archive's record did not name its own step.
 
