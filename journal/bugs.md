@@ -56,6 +56,7 @@
 | Steps were announced while the model was on no disk (an independent test) | "Too few copies" was tested only for files that had at least one | No copy is too few, and nodes store the model from memory |
 | Of 40 forgotten runs, 8 stayed on the disks, and so did every interrupted import | Nodes were told the last 32 forgotten runs | They are told which ids are in use, and delete the others that have been given out |
 | A rule that looped for ever, got its node killed, or threw 6 MB of text made the cluster useless | Nothing watched a call into the model, a kill left no trace, and any text went into the record | [runaway-rules.md](runaway-rules.md) |
+| A rule that wrote past a local array was blamed for taking too much memory | The crash handler read the agent through the overwritten stack, and crashed itself | It keeps those addresses elsewhere: [notebooks.md](notebooks.md#the-line-of-a-crash) |
 | With thousands of kept steps, etcd took over 1 GiB and each save took longer than the last (an independent test) | Every commit wrote the whole record, and every save parsed every manifest | [Patches](record-size.md) |
 | Three wiped keepers founded an empty cluster, and the two surviving witnesses joined it (an independent test) | Nothing outside the data folders knew of a founding, and records of different origin were compared by ballot | [Lineages](founding.md) |
 | Drained witnesses were shut down, and the run stood; wiped, and the record was gone (the same) | A drain asked only the coordinator's parts, and the keepers knew nothing of it | [The steward releases a node](draining.md) |

@@ -65,6 +65,7 @@ modules and conda set for other software.
 | | |
 | --- | --- |
 | From a bare root to a picture, as `nobody`, on 4 nodes | 25 s on Debian 11 and 19 s on Debian 13, of which pip took 18 and 12 s from a nearby index |
+| The same with `run.picture`, an animation and a small sweep, once those existed | 33 s and 27 s |
 | `auditwheel show` | `manylinux_2_28_x86_64` |
 | Processor time of the wheel over the source build's: `cortex`, scale 0.25, 1,000 steps | 1.000; five pairs gave 0.993 to 1.015, with equal digests |
 | The same for `spheres.cpp`, which each compiled for itself | 1.002; 0.990 to 1.016 |
