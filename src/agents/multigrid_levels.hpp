@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <vector>
 
 #include "agents/grid_rule.hpp"
@@ -11,6 +12,12 @@ namespace halo {
 
 /// The Jacobi sweeps on each level in one cycle.
 inline constexpr int sweeps_per_level = 4;
+
+/// Cuts a number to 21 significant bits, which are the upper half of its bytes. Corrections and coarse
+/// equations are kept so, which halves the solver's traffic. The next cycle makes up for what is lost.
+inline double shortened(double value) {
+  return std::bit_cast<double>(std::bit_cast<uint64_t>(value) & 0xffffffff00000000);
+}
 
 /// The constants of one index along one axis. Arrays of two are for the lower face and the upper.
 struct AxisCell {

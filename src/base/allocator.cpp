@@ -112,6 +112,13 @@ void* reallocate_array(void* start, size_t bytes, size_t kept_bytes, size_t new_
   return moved;
 }
 
+void prefer_huge_pages(void* start, size_t bytes) {
+  const size_t skipped = -reinterpret_cast<uintptr_t>(start) % page_bytes;
+  if (bytes >= skipped + page_bytes)
+    madvise(static_cast<std::byte*>(start) + skipped, (bytes - skipped) / page_bytes * page_bytes,
+            MADV_HUGEPAGE);
+}
+
 void free_array(void* start, size_t bytes) noexcept {
   is_huge(start) ? huge_pages->give_back(start, bytes) : std::free(start);
 }

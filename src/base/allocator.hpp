@@ -14,4 +14,7 @@ void use_huge_pages();
 void* reallocate_array(void* start, size_t bytes, size_t kept_bytes, size_t new_bytes, size_t alignment);
 void free_array(void* start, size_t bytes) noexcept;
 
+/// Asks for huge pages under a large array that is not yet touched, and is to be swept from end to end often.
+void prefer_huge_pages(void* start, size_t bytes);
+
 }  // namespace halo

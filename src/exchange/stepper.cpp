@@ -27,7 +27,8 @@ class Stepper::Rounds : public std::enable_shared_from_this<Rounds> {
                   [&loop, modelled = settings.modelled_seconds_per_agent != 0] {
                     return modelled ? 0 : seconds_of(loop.now());
                   },
-                  settings.modelled_seconds_per_agent},
+                  settings.modelled_seconds_per_agent,
+                  sizeof(FrameHeader)},
         hooks_(std::move(hooks)),
         links_({.sender = settings.self, .run = settings.run, .epoch = settings.epoch}, layout_->nodes,
                [this](NodeIndex to, Bytes frame) {
@@ -250,11 +251,6 @@ class Stepper::Rounds : public std::enable_shared_from_this<Rounds> {
   void call_solver(Settling& held, const std::function<Solver::Round(Solver&)>& call) {
     const double began = settings_.clock_seconds();
     held.round = call(region_.solver());
-    for (auto& [node, message] : held.round.send) {
-      Bytes frame = new_frame();
-      frame.append(message);
-      message = std::move(frame);
-    }
     if (region_.solver().has_grids()) region_.add_grid_seconds(settings_.clock_seconds() - began);
     if (!held.round.last) return;
     held.memory_bytes = region_.memory_bytes();
@@ -279,8 +275,6 @@ class Stepper::Rounds : public std::enable_shared_from_this<Rounds> {
     run(
         round_ == Round::step ? &StepTimes::compute : &StepTimes::hand_over,
         [this, held] {
-          for (auto& [node, frame] : held->frames)
-            frame = Bytes(ByteView(frame).subspan(sizeof(FrameHeader)));
           call_solver(*held, [&](Solver& solver) { return solver.resume(std::move(held->frames)); });
         },
         [this, held] { after_solver(held); });

@@ -18,6 +18,7 @@ Cells coarsened(const Level& level, Cells fine, Weight weight) {
     });
     fine = std::move(coarse);
   }
+  for (double& value : fine.values) value = shortened(value);
   return fine;
 }
 
@@ -92,6 +93,7 @@ Cells plain_cycle(const std::vector<Level>& levels, size_t level, const PlainOpe
       correction[cell] = inverse[cell] == 0 ? 0 : last[cell] + weight * (balanced - last[cell]);
     });
   }
+  for (double& value : correction.values) value = shortened(value);
   return correction;
 }
 

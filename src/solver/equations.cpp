@@ -108,6 +108,7 @@ void Equations::open_faces(size_t tile, Voxel voxel, const VoxelArray& relative)
 }
 
 void Equations::clear_rates() {
+  multigrid_.loss_has_changed();
   for (Rates& rates : rates_) {
     if (rates.range.count() == 0) continue;
     rates.rows.assign(rates.range.count() / rates.width(), 0);

@@ -11,6 +11,7 @@ namespace halo {
 struct SolverTuning {
   size_t gather_cells = size_t{1} << 17;  ///< see Multigrid
   size_t fan_out = 16;                    ///< see all_reduce
+  size_t header_bytes = 0;  ///< room at the start of each message, so that framing it needs no copy
 };
 
 class ImplicitGrid {

@@ -7,7 +7,10 @@ namespace halo {
 
 Bytes& Mail::to(NodeIndex node) {
   Bytes& message = outgoing_[node];
-  if (message.empty()) put(message, stamp_);
+  if (message.empty()) {
+    message.resize(header_bytes_, {});
+    put(message, stamp_);
+  }
   return message;
 }
 
@@ -32,8 +35,9 @@ void Mail::deliver(std::map<NodeIndex, Bytes> messages) {
   awaited_.clear();
   arrived_.merge(messages);
   for (const auto& [node, message] : arrived_) {
-    if (readers_.emplace(node, message).first->second.get<uint64_t>() != stamp_)
-      throw Corrupt("a solver's message is of another step");
+    Reader& reader = readers_.emplace(node, message).first->second;
+    reader.take(header_bytes_);
+    if (reader.get<uint64_t>() != stamp_) throw Corrupt("a solver's message is of another step");
   }
 }
 

@@ -12,10 +12,11 @@ namespace halo {
 
 class Mail {
  public:
-  explicit Mail(NodeIndex self) : self_(self) {}
+  /// Every message, sent or received, starts with `header_bytes` that are the transport's.
+  Mail(NodeIndex self, size_t header_bytes) : self_(self), header_bytes_(header_bytes) {}
 
   NodeIndex self() const { return self_; }
-  /// Every message starts with this number, so that one from another step is noticed.
+  /// This number comes next, so that one from another step is noticed.
   void stamp_with(uint64_t step) { stamp_ = step; }
 
   /// For a task, before it yields: the message to append to, and a node whose message it will read.
@@ -33,6 +34,7 @@ class Mail {
 
  private:
   NodeIndex self_;
+  size_t header_bytes_;
   uint64_t stamp_ = 0;
   std::map<NodeIndex, Bytes> outgoing_, arrived_;
   std::map<NodeIndex, Reader> readers_;

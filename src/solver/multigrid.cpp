@@ -48,7 +48,7 @@ void coarsen_array(const Level& level, const VoxelArray& fine, const VoxelRange&
       }
       double* to = coarse.at(first);
       for (const Children& x : children[0])
-        *to++ = x.of_first * row[x.first - low] + x.of_second * row[x.second - low];
+        *to++ = shortened(x.of_first * row[x.first - low] + x.of_second * row[x.second - low]);
     });
   });
 }
@@ -88,11 +88,11 @@ Multigrid::Multigrid(const World& world, const SubstanceRule& rule, const Layout
         tiles = aligned_tiling(world, rule.handle.index, layout, scale, gather_cells);
         grid.outgoing = arrays_on(grid.mesh, makers);
         grid.returned = arrays_for(grid.mesh, smoothed, self_);
-        grid.up = Transfer(grid.mesh, tiles, smoothed, self_, false);
+        grid.up = Transfer(grid.mesh, tiles, smoothed, self_, false, Precision::shortened);
         smoothed = tiles;
       }
-      grid.down =
-          Transfer(grid.mesh, makers, widened(smoothed, sweeps_per_level - 1), self_, !starts_stage(level));
+      grid.down = Transfer(grid.mesh, makers, widened(smoothed, sweeps_per_level - 1), self_,
+                           !starts_stage(level), Precision::shortened);
       grid.correction = arrays_for(grid.mesh, smoothed, self_);
     }
     grid.smoothed = ranges_of(smoothed, self_);
@@ -117,14 +117,15 @@ Task Multigrid::cycle(Mail& mail, TileArrays& correction) {
     Grid& grid = grids_[level];
     LevelArrays& made = starts_stage(level) ? grid.outgoing : grid.equations;
     coarsen(level, made);
-    made.for_each([&](const TileArrays& arrays) { grid.down.send(mail, arrays); });
+    made.for_each([&](const TileArrays& arrays) { grid.down.send(mail, arrays); }, changed_);
     if (!starts_stage(level) && level + 1 < grids_.size()) continue;
     co_yield next_round;
     while (received < level) {
       Grid& arriving = grids_[++received];
-      arriving.equations.for_each([&](TileArrays& arrays) { arriving.down.receive(mail, arrays); });
+      arriving.equations.for_each([&](TileArrays& arrays) { arriving.down.receive(mail, arrays); }, changed_);
     }
   }
+  changed_ = LevelArrays::Part::residual;
   for (size_t level = grids_.size() - 1; level > 0; --level) {
     Grid& grid = grids_[level];
     smooth_level(level, grid.correction);
@@ -146,8 +147,8 @@ void Multigrid::coarsen(size_t level, LevelArrays& coarse) const {
   const auto share = [&](size_t axis, int32_t index) { return finer.axes[axis][index].share; };
   apply(fine.residual, coarse.residual,
         [&](size_t axis, int32_t index) { return finer.axes[axis][index].residual_share; });
-  apply(fine.loss, coarse.loss, share);
-  for (size_t face = 0; face < 6; ++face) {
+  if (changed_ >= LevelArrays::Part::loss) apply(fine.loss, coarse.loss, share);
+  for (size_t face = 0; face < 6 && changed_ == LevelArrays::Part::openness; ++face) {
     // A coarse face is as open as the fine faces that it is made of.
     apply(fine.openness[face], coarse.openness[face], [&](size_t axis, int32_t index) {
       if (axis != face / 2 || finer.ratio[axis] == 1) return share(axis, index);

@@ -21,7 +21,9 @@ class Multigrid {
   Multigrid(const World& world, const SubstanceRule& rule, const Layout& layout, const Partition& partition,
             Processors processors, size_t gather_cells);
 
-  /// The caller sets these before a cycle.
+  /// The caller sets these before a cycle. Coarse levels keep the first cycle's openness, and its loss until
+  /// they are told that it has changed.
+  void loss_has_changed() { changed_ = std::max(changed_, LevelArrays::Part::loss); }
   LevelArrays& finest() { return grids_[0].equations; }
   const LevelArrays& finest() const { return grids_[0].equations; }
   const LevelConstants& finest_constants(size_t tile) const { return grids_[0].constants[tile]; }
@@ -55,6 +57,7 @@ class Multigrid {
   NodeIndex self_;
   Processors processors_;
   std::vector<Grid> grids_;
+  LevelArrays::Part changed_ = LevelArrays::Part::openness;  ///< since the last cycle, with those before it
   std::vector<Array<double>> scratch_;
 };
 

@@ -53,7 +53,7 @@ Partition::Partition(const GridShape& grid, Tiling owners, NodeIndex node)
       tiles(std::move(owners)),
       held(with_ranges(tiles, [&](const VoxelRange& tile) { return grid.mesh.around(tile, grid.margin); })),
       own(ranges_of(tiles, self)),
-      margins(shape.mesh, tiles, held, self, true) {
+      margins(shape.mesh, tiles, held, self, true, shape.margin_precision) {
   const Mesh& mesh = shape.mesh;
   for (const Tile& tile : tiles) {
     nodes.push_back(tile.node);
@@ -66,6 +66,7 @@ Partition::Partition(const GridShape& grid, Tiling owners, NodeIndex node)
   }
   sort_and_unique(nodes);
   sort_and_unique(deposit_peers);
+  std::ranges::stable_sort(deposit_takers, {}, &Tile::node);
   for (const VoxelRange& tile : own) cores_.push_back(grown(tile, -shape.deposit_margin));
 }
 

@@ -16,8 +16,9 @@ struct GridShape {
   GridRule rule;
   FaceRules faces;
   Mesh mesh;
-  int32_t margin = 0;          ///< of values, round a tile
-  int32_t deposit_margin = 0;  ///< of the deposits that a tile needs
+  int32_t margin = 0;                            ///< of values, round a tile
+  int32_t deposit_margin = 0;                    ///< of the deposits that a tile needs
+  Precision margin_precision = Precision::full;  ///< a substance's margins are filled with corrections
 };
 
 /// Nobody changes these, and they may outlive whoever made them.
@@ -39,7 +40,7 @@ class Partition : public std::enable_shared_from_this<Partition> {
   Transfer margins;              ///< fills `held` from `tiles`, in place
   std::vector<NodeIndex> nodes;  ///< that have a tile, in order
 
-  /// Each other node that may need deposits of ours, and in which voxels.
+  /// Each other node that may need deposits of ours, and in which voxels. Sorted by node.
   Tiling deposit_takers;
   std::vector<NodeIndex> deposit_peers;  ///< their nodes, in order, which may have deposits for us too
   /// False if no other node can need a deposit in this voxel.

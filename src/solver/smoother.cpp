@@ -9,6 +9,7 @@ namespace {
 constexpr int32_t cells_per_plane = 6144, fewest_rows = 24;
 
 /// Some planes of a strip, with a ghost cell on each side. A plane takes the place of the one `depth` before.
+/// In each row, the cell at low[0] starts a cache line.
 struct Ring {
   double* origin = nullptr;
   Voxel low{};
@@ -17,7 +18,7 @@ struct Ring {
 
   double* at(Voxel cell) const {
     return origin + (cell[2] - low[2] + 1) % depth * plane + (cell[1] - low[1] + 1) * row +
-           (cell[0] - low[0] + 1);
+           (cell[0] - low[0]);
   }
 };
 
@@ -28,15 +29,22 @@ class Strip {
     for (int done = 0; done <= sweeps_per_level; ++done)
       ranges_[done] = job.levels.fine.around(strip, sweeps_per_level - done);
     const VoxelRange& widest = ranges_[0];
-    const ptrdiff_t row = widest.high[0] - widest.low[0] + 2,
-                    plane = row * (widest.high[1] - widest.low[1] + 2);
-    scratch.resize(std::max<size_t>(scratch.size(), (4 * sweeps_per_level + 4) * plane + row), 0);
-    double* next = scratch.data();
+    const Voxel low{ranges_[1].low[0], widest.low[1], widest.low[2]};
+    width_ = ranges_[1].high[0] - low[0];
+    const auto row = static_cast<ptrdiff_t>(round_up(width_, line_doubles)) + line_doubles;
+    const ptrdiff_t plane = row * (widest.high[1] - widest.low[1] + 2);
+    scratch.resize(std::max<size_t>(scratch.size(), (5 * sweeps_per_level + 4) * plane + 4 * row), 0);
+    double* next = scratch.data() + to_line(scratch.data());
+    for (size_t side = 0; side < 2; ++side) {
+      std::copy_n(job.constants.along_x(LevelConstants::link, low[0])[side], width_, next);
+      links_[side] = std::exchange(next, next + row);
+    }
     const auto ring = [&](int32_t depth) {
-      return Ring{std::exchange(next, next + depth * plane), widest.low, row, plane, depth};
+      return Ring{std::exchange(next, next + depth * plane), low, row, plane, depth};
     };
     for (Ring& corrections : corrections_) corrections = ring(3);
     inverses_ = ring(sweeps_per_level);
+    residuals_ = ring(sweeps_per_level);
     if (job.coarse == nullptr) return;
 
     const VoxelRange sources = job.levels.sources(widest);
@@ -57,7 +65,7 @@ class Strip {
   void run() {
     for (int32_t front = ranges_[0].low[2]; front < ranges_.back().high[2] + sweeps_per_level; ++front) {
       if (has_plane(0, front)) interpolate(front);
-      if (has_plane(1, front - 1)) invert(front - 1);
+      if (has_plane(1, front - 1)) fetch(front - 1);
       for (int sweep = 1; sweep <= sweeps_per_level; ++sweep) {
         if (has_plane(sweep, front - sweep)) relax(sweep, front - sweep);
       }
@@ -104,8 +112,9 @@ class Strip {
   }
 
   void interpolate(int32_t z) {
-    const Voxel first = plane_of(0, z).low;
-    const size_t cells = corrections_[0].row * (ranges_[0].high[1] - first[1]);
+    // Whole rows, from the line before the first cell.
+    const Voxel first{ranges_[1].low[0] - int32_t{line_doubles}, ranges_[0].low[1], z};
+    const size_t cells = corrections_[0].row * (ranges_[0].high[1] - first[1]) + line_doubles;
     double* to = corrections_[0].at(first);
     if (job_.coarse == nullptr) return static_cast<void>(std::fill_n(to, cells, 0.0));
     const AxisCell& cell = job_.constants.cell(2, z);
@@ -115,52 +124,69 @@ class Strip {
           stretched_.at({first[0], first[1], parent + cell.side}), cells, to);
   }
 
-  void invert(int32_t z) {
+  /// Brings a plane's equations into the rings.
+  void fetch(int32_t z) {
     const VoxelRange plane = plane_of(1, z);
-    double* to = inverses_.at(plane.low);
+    double *inverses = inverses_.at(plane.low), *residuals = residuals_.at(plane.low);
     for_each_row(plane, [&](Voxel first, size_t width) {
       const RowStencil<varying> stencil(job_.constants, job_.equations, job_.tile, first);
       const double* loss = job_.equations.loss[job_.tile].at(first);
-      double* const inverse = std::exchange(to, to + inverses_.row);
+      const double* residual = job_.equations.residual[job_.tile].at(first);
+      double* const inverse = std::exchange(inverses, inverses + inverses_.row);
+      double* const copy = std::exchange(residuals, residuals + inverses_.row);
+      std::fill_n(inverse + width / line_doubles * line_doubles, line_doubles, 0.0);
       HALO_INDEPENDENT
       for (size_t i = 0; i < width; ++i) {
         const double diagonal = stencil.diagonal(i, loss[i]);
         inverse[i] = diagonal > 0 ? 1 / diagonal : 0;
+        copy[i] = residual[i];
       }
     });
   }
 
+  /// Every sweep takes rows as wide as the first needs, in whole vectors. What that adds is never used.
   void relax(int sweep, int32_t z) {
-    const VoxelRange plane = plane_of(sweep, z);
-    const auto [x, y, unused] = plane.low;
+    const Voxel first{ranges_[1].low[0], ranges_[sweep].low[1], z};
     const Ring& last = corrections_[sweep - 1];
-    const double *own = last.at(plane.low), *below = last.at({x, y, z - 1}), *above = last.at({x, y, z + 1});
-    const double* inverses = inverses_.at(plane.low);
+    const double *own = last.at(first), *below = last.at({first[0], first[1], z - 1});
+    const double *above = last.at({first[0], first[1], z + 1}), *inverses = inverses_.at(first);
+    double* const residuals = residuals_.at(first);
     const bool is_last = sweep == sweeps_per_level;
-    double* next = is_last ? job_.correction.at(plane.low) : corrections_[sweep].at(plane.low);
-    const ptrdiff_t row = last.row, next_row = is_last ? job_.correction.stride(1) : row;
+    double* const next = is_last ? residuals : corrections_[sweep].at(first);
     const double weight = job_.levels.level.weights[sweep - 1];
+    const size_t width = varying ? width_ : round_up(width_, line_doubles);
     ptrdiff_t at = 0;
-    for_each_row(plane, [&](Voxel first, size_t width) {
-      const RowStencil<varying> stencil(job_.constants, job_.equations, job_.tile, first);
-      const RowAndNeighbours rows{own + at, own + at - row, own + at + row, below + at, above + at};
-      const double *residual = job_.equations.residual[job_.tile].at(first), *inverse = inverses + at;
-      double* const to = next;
+    for (int32_t y = first[1]; y < ranges_[sweep].high[1]; ++y, at += last.row) {
+      RowStencil<varying> stencil(job_.constants, job_.equations, job_.tile, {first[0], y, z});
+      stencil.use_links(links_);
+      const RowAndNeighbours rows{own + at, own + at - last.row, own + at + last.row, below + at, above + at};
+      const double *residual = residuals + at, *inverse = inverses + at;
+      double* const to = next + at;
       HALO_INDEPENDENT
       for (size_t i = 0; i < width; ++i) {
         const double balanced = inverse[i] * (residual[i] + stencil.inflow(i, rows));
         const double relaxed = rows.own[i] + weight * (balanced - rows.own[i]);
         to[i] = inverse[i] == 0 ? 0 : relaxed;
       }
-      at += row;
-      next += next_row;
-    });
+      if (is_last) store_row(to + (ranges_[sweep].low[0] - first[0]), y, z);
+    }
+  }
+
+  void store_row(const double* from, int32_t y, int32_t z) {
+    const VoxelRange& strip = ranges_.back();
+    double* const to = job_.correction.at({strip.low[0], y, z});
+    const size_t width = strip.high[0] - strip.low[0];
+    HALO_INDEPENDENT
+    for (size_t i = 0; i < width; ++i) to[i] = shortened(from[i]);
   }
 
   const SmoothingJob& job_;
   std::array<VoxelRange, sweeps_per_level + 1> ranges_;  ///< this and the next: by the number of sweeps done
   std::array<Ring, sweeps_per_level> corrections_;
-  Ring inverses_;   ///< of the diagonal
+  Ring inverses_;  ///< of the diagonal
+  Ring residuals_;
+  size_t width_ = 0;  ///< of the first sweep
+  std::array<const double*, 2> links_{};
   Ring stretched_;  ///< coarse planes with fine cells along x and y
   double* stretched_rows_ = nullptr;
   std::vector<Blend> along_x_;

@@ -34,6 +34,7 @@ GridShape shape_of(const Model& model, uint32_t grid, const SubstanceRule* subst
   if (substance->settings->metered)
     shape.margin = std::max(shape.margin, margin_for_meters(model, shape.rule));
   shape.deposit_margin = Multigrid::margin;
+  shape.margin_precision = Precision::shortened;
   return shape;
 }
 
@@ -44,7 +45,7 @@ Solver::Solver(ModelPtr model, const Layout& layout, NodeIndex self, Processors 
     : world_(model->world),
       processors_(processors),
       tuning_(tuning),
-      mail_(self),
+      mail_(self, tuning.header_bytes),
       loaded_(world_.grids.size()),
       workspaces_(world_.grids.size()),
       highest_uptakes_(world_.grids.size()) {

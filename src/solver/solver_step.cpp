@@ -7,40 +7,52 @@
 namespace halo {
 namespace {
 
+/// A deposit travels as a word, with 20 bits for each coordinate and a bit for each of its two numbers that
+/// is not 0, and then those numbers. A word with neither ends the list.
+constexpr uint64_t has_amount = uint64_t{1} << 60, has_uptake = uint64_t{1} << 61,
+                   coordinate_mask = (1 << 20) - 1;
+
+void write_deposit(const VoxelDeposit& deposit, Bytes& out) {
+  const auto [x, y, z] = deposit.voxel;
+  const uint64_t flags = (deposit.amount != 0 ? has_amount : 0) | (deposit.uptake != 0 ? has_uptake : 0);
+  if (flags != 0) put(out, flags | uint64_t(z) << 40 | uint64_t(y) << 20 | uint64_t(x));
+  if (deposit.amount != 0) put(out, deposit.amount);
+  if (deposit.uptake != 0) put(out, deposit.uptake);
+}
+
 void write_deposits(const Partition& partition, const DepositTable& deposits, Mail& mail) {
-  const std::vector<NodeIndex>& peers = partition.deposit_peers;
-  std::vector<std::vector<VoxelDeposit>> lists(peers.size());
-  std::vector<size_t> list_of, last_added(peers.size());
-  for (const Tile& taker : partition.deposit_takers)
-    list_of.push_back(std::ranges::lower_bound(peers, taker.node) - peers.begin());
-  size_t number = 0;
+  const Tiling& takers = partition.deposit_takers;
+  std::vector<Bytes*> messages;
+  for (const Tile& taker : takers) messages.push_back(&mail.to(taker.node));
   deposits.for_each_shared([&](const VoxelDeposit& deposit) {
-    if (deposit.grid != partition.shape.grid) return;
-    ++number;
-    for (size_t taker = 0; taker < list_of.size(); ++taker) {
-      partition.shape.mesh.for_each_copy(deposit.voxel, partition.deposit_takers[taker].range, [&](Voxel) {
-        if (std::exchange(last_added[list_of[taker]], number) != number)
-          lists[list_of[taker]].push_back(deposit);
+    const Bytes* written = nullptr;
+    for (size_t taker = 0; taker < takers.size() && deposit.grid == partition.shape.grid; ++taker) {
+      partition.shape.mesh.for_each_copy(deposit.voxel, takers[taker].range, [&](Voxel) {
+        if (std::exchange(written, messages[taker]) != messages[taker])
+          write_deposit(deposit, *messages[taker]);
       });
     }
   });
-  for (size_t peer = 0; peer < peers.size(); ++peer) {
-    put(mail.to(peers[peer]), uint64_t{lists[peer].size()});
-    mail.to(peers[peer]).append(std::as_bytes(std::span(lists[peer])));
-    mail.expect(peers[peer]);
+  for (const NodeIndex peer : partition.deposit_peers) {
+    put(mail.to(peer), uint64_t{0});
+    mail.expect(peer);
   }
 }
 
 void read_deposits(const Partition& partition, Mail& mail, DepositTable& deposits) {
   for (const NodeIndex peer : partition.deposit_peers) {
-    for (auto left = mail.from(peer).get<uint64_t>(); left > 0; --left) {
-      const auto deposit = mail.from(peer).get<VoxelDeposit>();
-      if (deposit.grid != partition.shape.grid ||
-          !contains({{}, partition.shape.rule.voxels}, deposit.voxel) || !std::isfinite(deposit.amount) ||
-          !std::isfinite(deposit.uptake)) {
+    Reader& in = mail.from(peer);
+    for (uint64_t word = 0; (word = in.get<uint64_t>()) != 0;) {
+      const auto coordinate = [&](int shift) {
+        return static_cast<int32_t>(word >> shift & coordinate_mask);
+      };
+      const Voxel voxel{coordinate(0), coordinate(20), coordinate(40)};
+      const double amount = (word & has_amount) != 0 ? in.get<double>() : 0;
+      const double uptake = (word & has_uptake) != 0 ? in.get<double>() : 0;
+      if (!contains({{}, partition.shape.rule.voxels}, voxel) || !std::isfinite(amount) ||
+          !std::isfinite(uptake))
         throw Corrupt("a solver's message holds a deposit that no agent could have made");
-      }
-      deposits.add(deposit, false);
+      deposits.add(partition.shape.grid, voxel, amount, uptake, false);
     }
   }
 }

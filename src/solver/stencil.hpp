@@ -17,12 +17,14 @@ struct LevelArrays {
   TileArrays loss;                     ///< the part of the diagonal that is not diffusion
   std::array<TileArrays, 6> openness;  ///< of each face, as a factor on diffusion; none unless `varying`
 
+  enum class Part : uint8_t { residual, loss, openness };
+
   template <class Visit>
-  void for_each(Visit visit) {
+  void for_each(Visit visit, Part last = Part::openness) {
     visit(residual);
-    visit(loss);
+    if (last >= Part::loss) visit(loss);
     for (TileArrays& face : openness) {
-      if (varying) visit(face);
+      if (varying && last == Part::openness) visit(face);
     }
   }
 };
@@ -81,6 +83,9 @@ class RowStencil {
       for (size_t face = 0; face < 6; ++face) openness_[face] = arrays.openness[face][tile].at(first);
     }
   }
+
+  /// Takes the links along x from a copy, which may be aligned and padded.
+  void use_links(std::array<const double*, 2> links) { link_ = links; }
 
   double diagonal(size_t i, double loss) const {
     return loss + over_faces(i, link_[0][i] + wall_[0][i], link_[1][i] + wall_[1][i], y_.link[0] + y_.wall[0],

@@ -63,7 +63,8 @@ TileArrays arrays_for(const Mesh& mesh, const Tiling& tiling, NodeIndex node) {
 }
 
 Transfer::Transfer(const Mesh& mesh, const Tiling& owners, const Tiling& holders, NodeIndex self,
-                   bool in_place) {
+                   bool in_place, Precision precision)
+    : precision_(precision) {
   std::vector<size_t> own;
   for (size_t owner = 0; owner < owners.size(); ++owner) {
     if (owners[owner].node == self) own.push_back(owner);
@@ -94,12 +95,12 @@ Transfer::Transfer(const Mesh& mesh, const Tiling& owners, const Tiling& holders
 }
 
 void Transfer::send(Mail& mail, const TileArrays& owned) const {
-  for (const Part& part : outgoing_) owned[part.array].write(part.range, mail.to(part.peer));
+  for (const Part& part : outgoing_) owned[part.array].write(part.range, mail.to(part.peer), precision_);
   for (const Part& part : incoming_) mail.expect(part.peer);
 }
 
 void Transfer::receive(Mail& mail, TileArrays& held) const {
-  for (const Part& part : incoming_) held[part.array].read(part.range, mail.from(part.peer));
+  for (const Part& part : incoming_) held[part.array].read(part.range, mail.from(part.peer), precision_);
 }
 
 Task Transfer::run(Mail& mail, const TileArrays& owned, TileArrays& held) const {

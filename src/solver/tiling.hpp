@@ -51,7 +51,8 @@ class Transfer {
  public:
   Transfer() = default;
   /// `owners` cover the mesh once. `in_place` says that each tile owns and holds in the same array.
-  Transfer(const Mesh& mesh, const Tiling& owners, const Tiling& holders, NodeIndex self, bool in_place);
+  Transfer(const Mesh& mesh, const Tiling& owners, const Tiling& holders, NodeIndex self, bool in_place,
+           Precision precision = Precision::full);
 
   /// Call these in successive rounds.
   void send(Mail& mail, const TileArrays& owned) const;
@@ -65,6 +66,7 @@ class Transfer {
     size_t array = 0;
     VoxelRange range;
   };
+  Precision precision_ = Precision::full;
   std::vector<Part> outgoing_, incoming_;  ///< both by holder, then owner, then image
 };
 

@@ -2,11 +2,13 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstddef>
 #include <vector>
 
 #include "agents/grid_rule.hpp"
 #include "base/workers.hpp"
+#include "grid/extent.hpp"
 
 namespace halo {
 
@@ -69,11 +71,26 @@ struct Mesh {
   /// Calls visit(cell) for each cell of `within` that is a copy of `original`.
   template <class Visit>
   void for_each_copy(Voxel original, const VoxelRange& within, Visit visit) const {
+    if (!periodic[0] && !periodic[1] && !periodic[2]) {
+      if (contains(within, original)) visit(original);
+      return;
+    }
     const auto [x, y, z] = original;
     for_each_image({original, {x + 1, y + 1, z + 1}}, within,
                    [&](const VoxelRange& part, Voxel) { visit(part.low); });
   }
 };
+
+/// Whether an array's numbers are all shortened(), so that half of their bytes are enough.
+enum class Precision : uint8_t { full, shortened };
+
+/// The doubles in a cache line, and in the widest vector.
+inline constexpr ptrdiff_t line_doubles = 8;
+
+/// How many doubles there are from `at` to the start of a line.
+inline ptrdiff_t to_line(const double* at) {
+  return static_cast<ptrdiff_t>(-reinterpret_cast<uintptr_t>(at) / sizeof(double) % line_doubles);
+}
 
 /// A number for each cell of a range, and for a layer of ghost cells round it. All start as 0. On a flat axis
 /// the ghosts are the cell itself.
@@ -88,8 +105,12 @@ class VoxelArray {
       strides_[axis] = size;
       origin_ -= (range.low[axis] - 1) * size;
       size *= range.high[axis] - range.low[axis] + 2;
+      if (axis == 0 && size > 2 * line_doubles) size = static_cast<ptrdiff_t>(round_up(size, line_doubles));
     }
-    values_.resize(size, 0);
+    values_.resize(size + line_doubles);
+    prefer_huge_pages(values_.data(), memory_bytes());
+    std::ranges::fill(values_, 0);
+    origin_ += to_line(values_.data() + 1);  // each long row starts a line
   }
 
   const VoxelRange& range() const { return range_; }
@@ -101,16 +122,26 @@ class VoxelArray {
   const double* at(Voxel cell) const { return values_.data() + index(cell); }
 
   /// Append the values of a part, or take them, with x running fastest.
-  void write(const VoxelRange& part, Bytes& out) const {
-    std::byte* next = out.extend(part.count() * sizeof(double));
+  void write(const VoxelRange& part, Bytes& out, Precision precision = Precision::full) const {
+    const size_t bytes = precision == Precision::full ? 8 : 4;
+    std::byte* next = out.extend(part.count() * bytes);
     for_each_row(part, [&](Voxel first, size_t width) {
-      std::memcpy(std::exchange(next, next + width * sizeof(double)), at(first), width * sizeof(double));
+      const double* row = at(first);
+      std::byte* const to = std::exchange(next, next + width * bytes);
+      if (precision == Precision::full) return static_cast<void>(std::memcpy(to, row, width * bytes));
+      for (size_t i = 0; i < width; ++i)
+        store(to + 4 * i, static_cast<uint32_t>(std::bit_cast<uint64_t>(row[i]) >> 32));
     });
   }
-  void read(const VoxelRange& part, Reader& in) {
-    const std::byte* next = in.take(part.count(), sizeof(double)).data();
+  void read(const VoxelRange& part, Reader& in, Precision precision) {
+    const size_t bytes = precision == Precision::full ? 8 : 4;
+    const std::byte* next = in.take(part.count(), bytes).data();
     for_each_row(part, [&](Voxel first, size_t width) {
-      std::memcpy(at(first), std::exchange(next, next + width * sizeof(double)), width * sizeof(double));
+      double* const row = at(first);
+      const std::byte* from = std::exchange(next, next + width * bytes);
+      if (precision == Precision::full) return static_cast<void>(std::memcpy(row, from, width * bytes));
+      for (size_t i = 0; i < width; ++i)
+        row[i] = std::bit_cast<double>(uint64_t{load<uint32_t>(from + 4 * i)} << 32);
     });
   }
 

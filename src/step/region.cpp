@@ -43,7 +43,8 @@ Region::Region(ModelPtr model, std::shared_ptr<const Layout> layout, Workers& wo
       formats_(row_formats(*model_)),
       blocks_(*model_, settings_.self, settings_.block_agents, workers.threads()),
       grids_(std::make_unique<GridSet>(model_, *layout_, settings_.self)),
-      solver_(model_, *layout_, settings_.self, {workers, kernels_for(settings_.simd).simd}) {
+      solver_(model_, *layout_, settings_.self, {workers, kernels_for(settings_.simd).simd},
+              {.header_bytes = settings_.frame_header_bytes}) {
   const Kernels kernels = kernels_for(settings_.simd);
   for (size_t thread = 0; thread < workers.threads(); ++thread) {
     steppers_.push_back(std::make_unique<BlockStepper>(*model_, kernels, settings_.seed));

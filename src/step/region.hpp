@@ -24,6 +24,7 @@ struct RegionSettings {
   Simd simd = Simd::avx512;
   std::function<double()> clock_seconds;  ///< called from any thread
   double modelled_seconds_per_agent = 0;  ///< if not 0, a block's cost is worked out and not measured
+  size_t frame_header_bytes = 0;          ///< for which the solver leaves room
 };
 
 /// What the rules did in one step.
