@@ -29,6 +29,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [order-free-questions.md](order-free-questions.md) | `any`, `nearest` and their like without a sort, and cheaper lists for plain loops |
 | [bottlenecks.md](bottlenecks.md) | What held the main job back, in turn, and what did not help |
 | [grids.md](grids.md) | Diffusion with margins, in place of an exchange for each sub-step |
+| [substances.md](substances.md) | Fast diffusion by multigrid in four rounds, against stabilised explicit steps |
 
 ## Between nodes
 

@@ -39,6 +39,7 @@ class AgentRows {
 struct VoxelRange {
   std::array<int32_t, 3> low{}, high{};
 
+  bool operator==(const VoxelRange&) const = default;
   size_t count() const {
     size_t product = 1;
     for (size_t axis = 0; axis < 3; ++axis) product *= high[axis] > low[axis] ? high[axis] - low[axis] : 0;

@@ -66,7 +66,11 @@ struct Equations::Row {
 
 Equations::Equations(const SubstanceRule& rule, const Partition& partition, Multigrid& multigrid,
                      Processors processors)
-    : rule_(rule), partition_(partition), multigrid_(multigrid), processors_(processors) {
+    : rule_(rule),
+      mesh_(partition.shape.mesh),
+      tiles_(partition.own),
+      multigrid_(multigrid),
+      processors_(processors) {
   const Mesh& mesh = partition.shape.mesh;
   for (size_t tile = 0; tile < partition.own.size(); ++tile) {
     const VoxelRange range = mesh.widened(partition.own[tile], Multigrid::margin);
@@ -118,7 +122,7 @@ void Equations::clear_rates() {
 
 void Equations::set_rates(const VoxelDeposit& total) {
   for (Rates& rates : rates_) {
-    partition_.shape.mesh.for_each_copy(total.voxel, rates.range, [&](Voxel voxel) {
+    mesh_.for_each_copy(total.voxel, rates.range, [&](Voxel voxel) {
       size_t& row = rates.rows[rates.row_of(voxel)];
       if (row == 0) {
         row = rates.values.size();
@@ -160,7 +164,7 @@ void Equations::react(const World& world, const std::vector<SharedArrays>& value
         for (size_t i = 0; i < width; ++i, ++first[0]) {
           if (net[i] >= 0 || rule_.storage * start[i] + net[i] >= 0) continue;
           if (!rule_.varying || *fixed_[tile].at(first) < 0)
-            rule_.fail_as_unstable(world, partition_.shape.mesh.wrap(first), start[i], -net[i]);
+            rule_.fail_as_unstable(world, mesh_.wrap(first), start[i], -net[i]);
         }
       });
     });
@@ -242,7 +246,7 @@ Totals Equations::measure(const TileArrays& start, const TileArrays& values, con
           totals.maxima[i / stride] =
               std::max(totals.maxima[i / stride], columns[Totals::sum_count * stride + i]);
       };
-      processors_.for_each_slab(partition_.own[tile], measure_slab, brick);
+      processors_.for_each_slab(tiles_[tile], measure_slab, brick);
     });
   }
   for (size_t thread = 1; thread < by_thread.size(); ++thread) by_thread[0].merge(by_thread[thread]);

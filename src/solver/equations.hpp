@@ -58,7 +58,8 @@ class Equations {
                    const RowAndNeighbours& correction, const double* direction, double* columns) const;
 
   const SubstanceRule& rule_;
-  const Partition& partition_;
+  Mesh mesh_;
+  std::vector<VoxelRange> tiles_;
   Multigrid& multigrid_;
   Processors processors_;
   std::vector<Rates> rates_;

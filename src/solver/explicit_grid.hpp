@@ -15,6 +15,9 @@ class ExplicitGrid {
   ExplicitGrid(const GridSettings& settings, std::shared_ptr<const Partition> partition,
                Processors processors);
 
+  /// Goes on under a partition that gives us the same tiles.
+  void follow(std::shared_ptr<const Partition> partition) { partition_ = std::move(partition); }
+
   /// Takes at least one round. `result` then has all held voxels, but not those beyond walls.
   Task diffuse(Mail& mail, const TileArrays& start, std::shared_ptr<TileArrays>& result) const;
   uint64_t memory_bytes() const { return memory_bytes_of(sources_); }

@@ -14,6 +14,10 @@ ImplicitGrid::ImplicitGrid(const World& world, const SubstanceRule& rule, const 
       multigrid_(world, rule, layout, *partition_, processors, tuning.gather_cells),
       equations_(rule, *partition_, multigrid_, processors) {}
 
+void ImplicitGrid::follow(const Layout& layout, const std::shared_ptr<const Partition>& partition) {
+  if (std::exchange(partition_, partition) != partition) multigrid_.plan(layout, *partition);
+}
+
 Task ImplicitGrid::sub_step(Mail& mail, SharedArrays& values) {
   const SharedArrays start = values;
   const std::shared_ptr<TileArrays> correction = partition_->new_arrays();

@@ -22,6 +22,9 @@ class ImplicitGrid {
   ImplicitGrid(const World& world, const SubstanceRule& rule, const Layout& layout,
                std::shared_ptr<const Partition> partition, Processors processors, SolverTuning tuning);
 
+  /// Goes on under a partition that gives us the same tiles, or does nothing if it is the one that we have.
+  void follow(const Layout& layout, const std::shared_ptr<const Partition>& partition);
+
   Equations& equations() { return equations_; }
 
   /// Replaces `values` by those at the sub-step's end. Throws ModelFailure.

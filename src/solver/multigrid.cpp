@@ -57,14 +57,20 @@ void coarsen_array(const Level& level, const VoxelArray& fine, const VoxelRange&
 
 Multigrid::Multigrid(const World& world, const SubstanceRule& rule, const Layout& layout,
                      const Partition& partition, Processors processors, size_t gather_cells)
-    : rule_(rule),
+    : world_(world),
+      rule_(rule),
       self_(partition.self),
       processors_(processors),
+      gather_cells_(gather_cells),
       grids_(rule.levels.size()),
       scratch_(processors.workers.threads()) {
   for (size_t level = 0; level < grids_.size(); ++level)
     grids_[level].mesh = Mesh(rule.grid, rule.levels[level].cells);
+  plan(layout, partition);
+}
 
+void Multigrid::plan(const Layout& layout, const Partition& partition) {
+  changed_ = LevelArrays::Part::openness;
   Tiling tiles = partition.tiles, smoothed;
   Voxel scale{1, 1, 1};
   for (size_t level = 0; level < grids_.size(); ++level) {
@@ -85,20 +91,21 @@ Multigrid::Multigrid(const World& world, const SubstanceRule& rule, const Layout
       const Tiling makers = tiles;
       grid.coarsened = ranges_of(makers, self_);
       if (starts_stage(level)) {
-        tiles = aligned_tiling(world, rule.handle.index, layout, scale, gather_cells);
-        grid.outgoing = arrays_on(grid.mesh, makers);
-        grid.returned = arrays_for(grid.mesh, smoothed, self_);
+        tiles = aligned_tiling(world_, rule_.handle.index, layout, scale, gather_cells_);
+        fit(grid.outgoing, grid.mesh, makers);
+        fit_arrays(grid.returned, grid.mesh, smoothed, self_);
         grid.up = Transfer(grid.mesh, tiles, smoothed, self_, false, Precision::shortened);
         smoothed = tiles;
       }
       grid.down = Transfer(grid.mesh, makers, widened(smoothed, sweeps_per_level - 1), self_,
                            !starts_stage(level), Precision::shortened);
-      grid.correction = arrays_for(grid.mesh, smoothed, self_);
+      fit_arrays(grid.correction, grid.mesh, smoothed, self_);
     }
     grid.smoothed = ranges_of(smoothed, self_);
-    grid.equations = arrays_on(grid.mesh, widened(smoothed, sweeps_per_level - 1));
+    fit(grid.equations, grid.mesh, widened(smoothed, sweeps_per_level - 1));
+    grid.constants.clear();
     for (const VoxelRange& range : grid.smoothed)
-      grid.constants.emplace_back(rule.levels[level], grid.mesh, grid.mesh.widened(range, sweeps_per_level));
+      grid.constants.emplace_back(rule_.levels[level], grid.mesh, grid.mesh.widened(range, sweeps_per_level));
   }
 }
 
@@ -106,10 +113,9 @@ LevelPair Multigrid::pair_at(size_t level) const {
   return {rule_.levels[level], grids_[level].mesh, grids_[std::min(level + 1, grids_.size() - 1)].mesh};
 }
 
-LevelArrays Multigrid::arrays_on(const Mesh& mesh, const Tiling& tiling) const {
-  LevelArrays arrays{.varying = rule_.varying};
-  arrays.for_each([&](TileArrays& one) { one = arrays_for(mesh, tiling, self_); });
-  return arrays;
+void Multigrid::fit(LevelArrays& arrays, const Mesh& mesh, const Tiling& tiling) const {
+  arrays.varying = rule_.varying;
+  arrays.for_each([&](TileArrays& one) { fit_arrays(one, mesh, tiling, self_); });
 }
 
 Task Multigrid::cycle(Mail& mail, TileArrays& correction) {

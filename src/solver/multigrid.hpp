@@ -21,6 +21,9 @@ class Multigrid {
   Multigrid(const World& world, const SubstanceRule& rule, const Layout& layout, const Partition& partition,
             Processors processors, size_t gather_cells);
 
+  /// For a new partition, on all nodes. Arrays that still fit are kept as they are.
+  void plan(const Layout& layout, const Partition& partition);
+
   /// The caller sets these before a cycle. Coarse levels keep the first cycle's openness, and its loss until
   /// they are told that it has changed.
   void loss_has_changed() { changed_ = std::max(changed_, LevelArrays::Part::loss); }
@@ -49,13 +52,15 @@ class Multigrid {
 
   static bool starts_stage(size_t level) { return level % 2 == 0; }
   LevelPair pair_at(size_t level) const;
-  LevelArrays arrays_on(const Mesh& mesh, const Tiling& tiling) const;
+  void fit(LevelArrays& arrays, const Mesh& mesh, const Tiling& tiling) const;
   void coarsen(size_t level, LevelArrays& coarse) const;
   void smooth_level(size_t level, TileArrays& correction);
 
+  const World& world_;
   const SubstanceRule& rule_;
   NodeIndex self_;
   Processors processors_;
+  size_t gather_cells_;
   std::vector<Grid> grids_;
   LevelArrays::Part changed_ = LevelArrays::Part::openness;  ///< since the last cycle, with those before it
   std::vector<Array<double>> scratch_;

@@ -1,5 +1,7 @@
 #include "solver/partition.hpp"
 
+#include <mutex>
+
 #include "grid/extent.hpp"
 
 namespace halo {
@@ -47,13 +49,19 @@ void fill_beyond_wall(VoxelArray& array, size_t axis, size_t side, FaceRule face
 
 }  // namespace
 
-Partition::Partition(const GridShape& grid, Tiling owners, NodeIndex node)
+struct Partition::Spares {
+  std::mutex mutex;
+  std::vector<TileArrays> arrays;
+};
+
+Partition::Partition(const GridShape& grid, Tiling owners, NodeIndex node, const Partition* last)
     : shape(grid),
       self(node),
       tiles(std::move(owners)),
       held(with_ranges(tiles, [&](const VoxelRange& tile) { return grid.mesh.around(tile, grid.margin); })),
       own(ranges_of(tiles, self)),
-      margins(shape.mesh, tiles, held, self, true, shape.margin_precision) {
+      margins(shape.mesh, tiles, held, self, true, shape.margin_precision),
+      spares_(last != nullptr && last->own == own ? last->spares_ : std::make_shared<Spares>()) {
   const Mesh& mesh = shape.mesh;
   for (const Tile& tile : tiles) {
     nodes.push_back(tile.node);
@@ -78,28 +86,28 @@ bool Partition::shares(Voxel voxel) const {
 std::shared_ptr<TileArrays> Partition::new_arrays() const {
   TileArrays arrays;
   {
-    const std::scoped_lock lock(mutex_);
-    spares_.reserve(most_spares);
-    if (!spares_.empty()) {
-      arrays = std::move(spares_.back());
-      spares_.pop_back();
+    const std::scoped_lock lock(spares_->mutex);
+    spares_->arrays.reserve(most_spares);  // so that giving back cannot throw
+    if (!spares_->arrays.empty()) {
+      arrays = std::move(spares_->arrays.back());
+      spares_->arrays.pop_back();
     }
   }
-  if (arrays.empty()) arrays = arrays_for(shape.mesh, held, self);
-  const auto give_back = [weak = weak_from_this()](TileArrays* used) {
+  fit_arrays(arrays, shape.mesh, held, self);
+  const auto give_back = [weak = std::weak_ptr(spares_)](TileArrays* used) {
     const std::unique_ptr<TileArrays> owner(used);
-    const std::shared_ptr<const Partition> partition = weak.lock();
-    if (!partition) return;
-    const std::scoped_lock lock(partition->mutex_);
-    if (partition->spares_.size() < most_spares) partition->spares_.push_back(std::move(*used));
+    const std::shared_ptr<Spares> spares = weak.lock();
+    if (!spares) return;
+    const std::scoped_lock lock(spares->mutex);
+    if (spares->arrays.size() < most_spares) spares->arrays.push_back(std::move(*used));
   };
   return {new TileArrays(std::move(arrays)), give_back};
 }
 
 uint64_t Partition::spare_bytes() const {
-  const std::scoped_lock lock(mutex_);
+  const std::scoped_lock lock(spares_->mutex);
   uint64_t bytes = 0;
-  for (const TileArrays& arrays : spares_) bytes += memory_bytes_of(arrays);
+  for (const TileArrays& arrays : spares_->arrays) bytes += memory_bytes_of(arrays);
   return bytes;
 }
 

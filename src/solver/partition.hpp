@@ -2,7 +2,6 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 #include <vector>
 
 #include "agents/multigrid_levels.hpp"
@@ -24,13 +23,13 @@ struct GridShape {
 /// Nobody changes these, and they may outlive whoever made them.
 using SharedArrays = std::shared_ptr<const TileArrays>;
 
-class Partition : public std::enable_shared_from_this<Partition> {
+class Partition {
  public:
   /// The agents in a box of the layout are at most this many voxels outside its tile.
   static constexpr int32_t agent_margin = tile_alignment / 2 + 1;
 
-  /// `owners` is from aligned_tiling.
-  Partition(const GridShape& grid, Tiling owners, NodeIndex node);
+  /// `owners` is from aligned_tiling. If our tiles are as under `last`, its spare arrays are kept.
+  Partition(const GridShape& grid, Tiling owners, NodeIndex node, const Partition* last = nullptr);
 
   GridShape shape;
   NodeIndex self;
@@ -55,9 +54,10 @@ class Partition : public std::enable_shared_from_this<Partition> {
   void fill_beyond_walls(TileArrays& arrays) const;
 
  private:
+  struct Spares;
+
   std::vector<VoxelRange> cores_;
-  mutable std::mutex mutex_;
-  mutable std::vector<TileArrays> spares_;
+  std::shared_ptr<Spares> spares_;
 };
 
 }  // namespace halo

@@ -38,6 +38,16 @@ GridShape shape_of(const Model& model, uint32_t grid, const SubstanceRule* subst
   return shape;
 }
 
+/// What is held by the nodes whose tiles have changed. The others keep what they have.
+Tiling new_holders(const Partition& last, const Partition& next) {
+  std::map<NodeIndex, std::array<std::vector<VoxelRange>, 2>> tiles;
+  for (const Tile& tile : last.tiles) tiles[tile.node][0].push_back(tile.range);
+  for (const Tile& tile : next.tiles) tiles[tile.node][1].push_back(tile.range);
+  Tiling holders = next.held;
+  std::erase_if(holders, [&](const Tile& tile) { return tiles[tile.node][0] == tiles[tile.node][1]; });
+  return holders;
+}
+
 }  // namespace
 
 Solver::Solver(ModelPtr model, const Layout& layout, NodeIndex self, Processors processors,
@@ -59,18 +69,13 @@ Solver::Solver(ModelPtr model, const Layout& layout, NodeIndex self, Processors 
   for (uint32_t grid = 0; grid < world_.grids.size(); ++grid) {
     if (!is_solved(world_, grid)) continue;
     Values::Entry& entry = next_.grids_[grid];
-    set_partition(shapes_.emplace_back(shape_of(*next_.model_, grid, entry.substance)),
-                  aligned_tiling(world_, grid, layout));
+    shapes_.push_back(shape_of(*next_.model_, grid, entry.substance));
+    entry.partition =
+        std::make_shared<const Partition>(shapes_.back(), aligned_tiling(world_, grid, layout), self);
     entry.arrays = workspaces_[grid].next = entry.partition->new_arrays();
     loaded_[grid] = exact_tiling(world_, grid, layout);
   }
   values_ = std::make_shared<const Values>(next_);
-}
-
-void Solver::set_partition(const GridShape& shape, Tiling tiles) {
-  workspaces_[shape.grid] = {};
-  next_.grids_[shape.grid].partition =
-      std::make_shared<const Partition>(shape, std::move(tiles), mail_.self());
 }
 
 void Solver::generate() {
@@ -141,10 +146,12 @@ Task Solver::hand_over(const Layout& after) {
     const std::shared_ptr<const Partition> last = entry.partition;
     Tiling tiles = aligned_tiling(world_, shape.grid, after);
     if (tiles == last->tiles) continue;
-    set_partition(shape, std::move(tiles));
-    transfers.emplace_back(shape.grid,
-                           Transfer(shape.mesh, last->tiles, entry.partition->held, mail_.self(), false));
-    transfers.back().second.send(mail_, *entry.arrays);
+    entry.partition = std::make_shared<const Partition>(shape, std::move(tiles), mail_.self(), last.get());
+    Transfer transfer(shape.mesh, last->tiles, new_holders(*last, *entry.partition), mail_.self(), false);
+    transfer.send(mail_, *entry.arrays);
+    if (entry.partition->own == last->own) continue;
+    workspaces_[shape.grid] = {};
+    transfers.emplace_back(shape.grid, std::move(transfer));
   }
   co_yield next_round;
   for (const auto& [grid, transfer] : transfers) {

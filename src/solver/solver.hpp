@@ -65,7 +65,7 @@ class Solver {
   uint64_t memory_bytes() const;
 
  private:
-  /// What a grid has besides its entry in Values. Both are made when first needed under a partition.
+  /// What a grid has besides its entry in Values. It is made when first needed, and lasts while our tiles do.
   struct Workspace {
     std::unique_ptr<ExplicitGrid> explicit_grid;
     std::unique_ptr<ImplicitGrid> implicit_grid;
@@ -75,7 +75,7 @@ class Solver {
 
   Round start(uint64_t step, Task task);
   Round proceed();
-  void set_partition(const GridShape& shape, Tiling tiles);
+
   bool is_due(const GridShape& shape, uint64_t step) const;
 
   Task fill_margins();

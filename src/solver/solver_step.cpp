@@ -99,8 +99,11 @@ Task Solver::step(Moment moment, const Layout& before, const Layout& after, Depo
         if (!workspace.explicit_grid)
           workspace.explicit_grid =
               std::make_unique<ExplicitGrid>(world_.grids[shape.grid], entry.partition, processors_);
+        workspace.explicit_grid->follow(entry.partition);
         tasks.push_back(workspace.explicit_grid->diffuse(mail_, *entry.arrays, workspace.next));
-      } else if (!workspace.implicit_grid) {
+      } else if (workspace.implicit_grid) {
+        workspace.implicit_grid->follow(before, entry.partition);
+      } else {
         workspace.implicit_grid = std::make_unique<ImplicitGrid>(world_, *entry.substance, before,
                                                                  entry.partition, processors_, tuning_);
       }

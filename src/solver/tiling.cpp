@@ -56,9 +56,17 @@ std::vector<VoxelRange> ranges_of(const Tiling& tiling, NodeIndex node) {
   return ranges;
 }
 
+void fit_arrays(TileArrays& arrays, const Mesh& mesh, const Tiling& tiling, NodeIndex node) {
+  const std::vector<VoxelRange> ranges = ranges_of(tiling, node);
+  arrays.resize(ranges.size());
+  for (size_t tile = 0; tile < ranges.size(); ++tile) {
+    if (arrays[tile].range() != ranges[tile]) arrays[tile] = VoxelArray(mesh, ranges[tile]);
+  }
+}
+
 TileArrays arrays_for(const Mesh& mesh, const Tiling& tiling, NodeIndex node) {
   TileArrays arrays;
-  for (const VoxelRange& range : ranges_of(tiling, node)) arrays.emplace_back(mesh, range);
+  fit_arrays(arrays, mesh, tiling, node);
   return arrays;
 }
 

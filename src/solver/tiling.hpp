@@ -15,9 +15,7 @@ struct Tile {
   NodeIndex node = 0;
   VoxelRange range;
 
-  bool operator==(const Tile& other) const {
-    return node == other.node && range.low == other.range.low && range.high == other.range.high;
-  }
+  bool operator==(const Tile&) const = default;
 };
 
 /// The tiles of all nodes, in the order of the layout's tree.
@@ -43,7 +41,9 @@ Tiling with_ranges(Tiling tiling, const Change& change) {
 }
 
 std::vector<VoxelRange> ranges_of(const Tiling& tiling, NodeIndex node);
-/// An array for each of the node's tiles.
+/// Gives `arrays` one for each of the node's tiles. Those that already fit keep their values.
+void fit_arrays(TileArrays& arrays, const Mesh& mesh, const Tiling& tiling, NodeIndex node);
+/// The same, with zeros.
 TileArrays arrays_for(const Mesh& mesh, const Tiling& tiling, NodeIndex node);
 
 /// One node's part in copying cells from their owners to all that hold them.

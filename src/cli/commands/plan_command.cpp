@@ -23,6 +23,8 @@ constexpr double memory_allowance = 1.25;
 constexpr double fullest_region = 1.2;
 /// A voxel has a present and a next value, and may have a source and a value between sub-steps.
 constexpr double values_per_voxel = 4;
+/// A substance has its equations and the solver's vectors besides, and more if its diffusion varies.
+constexpr double solver_values_per_voxel = 5, varying_values_per_voxel = 9;
 /// The last saved step stays until the next is whole.
 constexpr double saves_in_passing = 2;
 
@@ -76,6 +78,11 @@ State first_state(const Model& model, uint64_t seed) {
     const double bytes = 1.0 * sizeof(double) * grid.voxels[0] * grid.voxels[1] * grid.voxels[2];
     state.memory_bytes += values_per_voxel * bytes;
     state.save_bytes += bytes;
+  }
+  for (const auto& [settings, handle] : world.substances) {
+    const double bytes = 1.0 * sizeof(double) * settings.voxels[0] * settings.voxels[1] * settings.voxels[2];
+    const bool varying = settings.fixed || settings.relative_diffusion;
+    state.memory_bytes += (solver_values_per_voxel + (varying ? varying_values_per_voxel : 0)) * bytes;
   }
   return state;
 }

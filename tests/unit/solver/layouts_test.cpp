@@ -278,6 +278,22 @@ TEST(Solver, RestsBetweenAdvancesUnlessATileMoves) {
   EXPECT_TRUE(solver.acts_in({21}, cut_at(160), cut_at(205)));
 }
 
+TEST(Solver, OnlyNodesWhoseTilesMoveAreSentVoxels) {
+  const ModelPtr model = model_of(oxygen_world({64, 8, 8}, 10));
+  const auto slabs = [&](double first_cut) {
+    Layout layout{BoxTree(model->domain.box()), 1};
+    BoxTree::Index rest = BoxTree::root;
+    for (const double cut : {first_cut, 640.0, 960.0})
+      layout.tree.set(rest = layout.tree.split(rest, 0, cut) + 1, layout.nodes++);
+    return layout;
+  };
+  Nodes nodes(model, slabs(320));
+  nodes.generate();
+  nodes.step();
+  nodes.step({}, slabs(400));
+  EXPECT_EQ(nodes.traffic.messages, 3);  // the first two to each other, and the third to the second
+}
+
 TEST(Solver, LeavesGridsWithFewSubStepsAlone) {
   World world{.size = {8, 8, 8}};
   world.grid({.name = "slow", .voxels = 8, .sub_steps = most_sub_steps_with_blocks});
