@@ -242,7 +242,8 @@ void SubstanceRule::check_rates(double mass_per_time, double clearance) const {
       settings->name, mass_per_time, clearance));
 }
 
-void SubstanceRule::fail_as_unstable(const World& world, Voxel voxel, double value, double loss) const {
+void SubstanceRule::fail_as_unstable(const World& world, uint64_t state, Voxel voxel, double value,
+                                     double loss) const {
   std::vector<std::string> names;
   for (const Yield& yield : yields) {
     if (yield.units < 0) names.push_back(world.reactions[yield.reaction].name);
@@ -252,14 +253,15 @@ void SubstanceRule::fail_as_unstable(const World& world, Voxel voxel, double val
       value > 0 ? fmt::format("set its sub_steps to at least {:g}, or lower the rate or time_step",
                               std::ceil(2 * loss * handle.advance_time / value))
                 : "a law must give 0 where a substance that it uses up is 0";
-  throw ModelFailure(fmt::format(
-      "reaction '{}' is unstable: in one sub-step it takes more '{}' than there is at ({:g}, {:g}, {:g}); {}",
-      fmt::join(names, "' or '"), settings->name, at.x, at.y, at.z, advice));
+  throw ModelFailure(
+      fmt::format("step {}: reaction '{}' is unstable: in one sub-step it takes more '{}' than there is at "
+                  "({:g}, {:g}, {:g}); {}",
+                  state + 1, fmt::join(names, "' or '"), settings->name, at.x, at.y, at.z, advice));
 }
 
-void SubstanceRule::fail_as_unsolved() const {
+void SubstanceRule::fail_as_unsolved(uint64_t state) const {
   throw ModelFailure(fmt::format(
-      "substance '{}': the solver found no answer; {}", settings->name,
+      "step {}: the solver found no answer for substance '{}'; {}", state + 1, settings->name,
       settings->steady ? "a steady substance needs a way out wherever it is produced: give it decay, a fixed "
                          "wall or agents that consume it, or set .steady = false"
                        : "look for values that grow beyond 1e100, or raise tolerance, or the lowest "

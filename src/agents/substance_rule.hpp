@@ -48,10 +48,11 @@ struct SubstanceRule {
   /// Throws std::out_of_range unless an agent may set these rates.
   void check_rates(double mass_per_time, double clearance) const;
 
-  // Both throw ModelFailure.
+  // Both throw ModelFailure, for the step that reads `state`.
   /// Reactions take `loss` for each unit of time from a voxel that holds only `value`.
-  [[noreturn]] void fail_as_unstable(const World& world, Voxel voxel, double value, double loss) const;
-  [[noreturn]] void fail_as_unsolved() const;
+  [[noreturn]] void fail_as_unstable(const World& world, uint64_t state, Voxel voxel, double value,
+                                     double loss) const;
+  [[noreturn]] void fail_as_unsolved(uint64_t state) const;
 };
 
 /// One for each of the world's substances. They point into it. Throws BadInput, naming the substance or the

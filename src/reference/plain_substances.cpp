@@ -33,8 +33,8 @@ double grid_sum(Voxel voxels, Term term) {
 /// One substance in one advance.
 class Advance {
  public:
-  Advance(const SubstanceRule& rule, PlainGrid& grid)
-      : rule_(rule), voxels_(rule.grid.voxels), source_(voxels_), production_(voxels_) {
+  Advance(const SubstanceRule& rule, uint64_t state, PlainGrid& grid)
+      : rule_(rule), state_(state), voxels_(rule.grid.voxels), source_(voxels_), production_(voxels_) {
     equations_.level = rule.levels.data();
     equations_.loss = Cells(voxels_);
     for (auto& pair : equations_.openness) pair.fill(Cells(voxels_));
@@ -61,7 +61,8 @@ class Advance {
     for_each_voxel(all(), [&](Voxel voxel) {
       if (is_fixed(voxel)) return;
       const double kept = rule_.storage * start[voxel] + reacted[voxel];
-      if (reacted[voxel] < 0 && kept < 0) rule_.fail_as_unstable(world, voxel, start[voxel], -reacted[voxel]);
+      if (reacted[voxel] < 0 && kept < 0)
+        rule_.fail_as_unstable(world, state_, voxel, start[voxel], -reacted[voxel]);
       const double from_walls = equations_.over_faces(
           voxel, [](const AxisCell& constants, size_t side, Voxel) { return constants.inflow[side]; });
       gain[voxel] = ((kept + source_[voxel]) + production_[voxel]) + from_walls;
@@ -110,7 +111,7 @@ class Advance {
           voxel, [](const AxisCell& constants, size_t side, Voxel) { return constants.wall[side]; });
       return (equations_.loss[voxel] + to_walls) * result[voxel];
     });
-    if (!std::isfinite(supply + demand)) rule_.fail_as_unsolved();
+    if (!std::isfinite(supply + demand)) rule_.fail_as_unsolved(state_);
     const double tolerance = rule_.settings->tolerance;
     if (last_change > tolerance * (rule_.varying ? std::max(change, largest / 1024) : largest)) return {};
     if (std::abs(supply - demand) > tolerance * demand && supply > SubstanceRule::negligible_supply)
@@ -146,10 +147,11 @@ class Advance {
         values[at] += length * direction[at];
       });
     }
-    rule_.fail_as_unsolved();
+    rule_.fail_as_unsolved(state_);
   }
 
   const SubstanceRule& rule_;
+  uint64_t state_;
   Voxel voxels_;
   PlainOperator equations_;
   Cells fixed_;  ///< -1 for an ordinary voxel
@@ -182,7 +184,7 @@ void advance_substances(const World& world, const std::vector<SubstanceRule>& ru
   for (const SubstanceRule& rule : rules) {
     if (!rule.handle.advances_in(state)) continue;
     const uint32_t grid = rule.handle.index;
-    due.emplace_back(&rule, Advance(rule, grids[grid]));
+    due.emplace_back(&rule, Advance(rule, state, grids[grid]));
     values[grid] = sums[grid] = Cells(rule.grid.voxels);
     std::copy_n(grids[grid].whole().values, values[grid].values.size(), values[grid].values.begin());
     most_sub_steps = std::max(most_sub_steps, rule.sub_steps);

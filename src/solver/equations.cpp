@@ -135,7 +135,7 @@ void Equations::set_rates(const VoxelDeposit& total) {
   }
 }
 
-void Equations::react(const World& world, const std::vector<SharedArrays>& values) {
+void Equations::react(const World& world, uint64_t state, const std::vector<SharedArrays>& values) {
   for (size_t tile = 0; tile < reacted_.size(); ++tile) {
     const auto row_of = [&](Substance substance, Voxel first) {
       return (*values[substance.index])[tile].at(first);
@@ -164,7 +164,7 @@ void Equations::react(const World& world, const std::vector<SharedArrays>& value
         for (size_t i = 0; i < width; ++i, ++first[0]) {
           if (net[i] >= 0 || rule_.storage * start[i] + net[i] >= 0) continue;
           if (!rule_.varying || *fixed_[tile].at(first) < 0)
-            rule_.fail_as_unstable(world, mesh_.wrap(first), start[i], -net[i]);
+            rule_.fail_as_unstable(world, state, mesh_.wrap(first), start[i], -net[i]);
         }
       });
     });

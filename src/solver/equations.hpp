@@ -20,7 +20,7 @@ class Equations {
   void clear_rates();
   void set_rates(const VoxelDeposit& total);
   /// Before a sub-step. `values` has each grid's. Throws ModelFailure if a reaction is unstable.
-  void react(const World& world, const std::vector<SharedArrays>& values);
+  void react(const World& world, uint64_t state, const std::vector<SharedArrays>& values);
 
   /// `start` is where the sub-step began, and `values` are the latest guess at where it ends.
   void set_residual(const TileArrays& start, const TileArrays& values);

@@ -18,12 +18,11 @@ void ImplicitGrid::follow(const Layout& layout, const std::shared_ptr<const Part
   if (std::exchange(partition_, partition) != partition) multigrid_.plan(layout, *partition);
 }
 
-Task ImplicitGrid::sub_step(Mail& mail, SharedArrays& values) {
+Task ImplicitGrid::sub_step(Mail& mail, uint64_t state, SharedArrays& values) {
   const SharedArrays start = values;
   const std::shared_ptr<TileArrays> correction = partition_->new_arrays();
   for (int cycle = 0; cycle < SubstanceRule::most_cycles; ++cycle) {
     const TileArrays& guess = cycle == 0 ? *start : guess_;
-    ++cycles_;
     equations_.set_residual(*start, guess);
     for (Task task = multigrid_.cycle(mail, *correction); task.run();) co_yield next_round;
 
@@ -33,6 +32,7 @@ Task ImplicitGrid::sub_step(Mail& mail, SharedArrays& values) {
     tasks.push_back(all_reduce(mail, partition_->nodes, fan_out_, totals));
     while (run_all(tasks)) co_yield next_round;
 
+    if (!std::isfinite(totals.sums[Totals::supply].rounded() + totals.sums[Totals::demand].rounded())) break;
     if (const std::optional<double> scale = scale_if_solved(totals)) {
       equations_.finish(guess, *scale, *correction);
       partition_->fill_beyond_walls(*correction);
@@ -41,13 +41,12 @@ Task ImplicitGrid::sub_step(Mail& mail, SharedArrays& values) {
     }
     descend(totals, cycle == 0, guess, *correction);
   }
-  rule_.fail_as_unsolved();
+  rule_.fail_as_unsolved(state);
 }
 
 /// The factor on all values that makes the mass balance exactly.
 std::optional<double> ImplicitGrid::scale_if_solved(const Totals& totals) const {
   const double supply = totals.sums[Totals::supply].rounded(), demand = totals.sums[Totals::demand].rounded();
-  if (!std::isfinite(supply + demand)) rule_.fail_as_unsolved();
   const auto [largest, change, last_change] = totals.maxima;
   const double tolerance = rule_.settings->tolerance;
   if (last_change > tolerance * (rule_.varying ? std::max(change, largest / 1024) : largest)) return {};

@@ -28,9 +28,8 @@ class ImplicitGrid {
   Equations& equations() { return equations_; }
 
   /// Replaces `values` by those at the sub-step's end. Throws ModelFailure.
-  Task sub_step(Mail& mail, SharedArrays& values);
+  Task sub_step(Mail& mail, uint64_t state, SharedArrays& values);
 
-  uint64_t cycles() const { return cycles_; }
   uint64_t memory_bytes();
 
  private:
@@ -45,7 +44,6 @@ class ImplicitGrid {
   Equations equations_;
   TileArrays guess_, direction_;  ///< none until a sub-step needs a second cycle
   double curvature_ = 0;          ///< along `direction_`
-  uint64_t cycles_ = 0;
 };
 
 }  // namespace halo

@@ -150,8 +150,8 @@ Task Solver::advance_substances(uint64_t step) {
     std::vector<Task> tasks;
     for (const SubstanceRule* rule : due) {
       ImplicitGrid& grid = *workspaces_[rule->handle.index].implicit_grid;
-      grid.equations().react(world_, start);
-      tasks.push_back(grid.sub_step(mail_, next_.grids_[rule->handle.index].arrays));
+      grid.equations().react(world_, step, start);
+      tasks.push_back(grid.sub_step(mail_, step, next_.grids_[rule->handle.index].arrays));
     }
     while (run_all(tasks)) co_yield next_round;
 

@@ -65,7 +65,7 @@ TEST(Substances, MistakesInARunSayWhatToChange) {
   const auto fails = [](const Settings& settings, const char* words) {
     EXPECT_THAT([&] { culture(2, settings); }, ThrowsMessage<ModelFailure>(HasSubstr(words)));
   };
-  fails({{"binding", "5"}}, "reaction 'binding' is unstable");
+  fails({{"binding", "5"}}, "step 1: reaction 'binding' is unstable");
   fails({{"binding", "5"}}, "set its sub_steps to at least");
   fails({{"mistake", "negative"}}, "substance 'oxygen' needs rates from 0");
   fails({{"mistake", "twice"}}, "use each meter once in every step");
