@@ -12,6 +12,9 @@ target_compile_definitions(halo_model PRIVATE HALO_FLOAT_FLAGS="${float_flags}")
 halo_add_layer(grid halo_agents)
 
 halo_add_layer(solver halo_grid)
+if(HALO_SANITIZE MATCHES undefined AND CMAKE_CXX_COMPILER_ID STREQUAL Clang)
+  target_compile_options(halo_solver PRIVATE -fno-sanitize=function)  # clang 14 cannot do that for coroutines
+endif()
 
 halo_add_layer(step halo_solver PkgConfig::hwy)
 

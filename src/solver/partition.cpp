@@ -42,8 +42,8 @@ void fill_beyond_wall(VoxelArray& array, size_t axis, size_t side, FaceRule face
   const double twice_wall = 2 * face.value;
   for_each_row(layer, [&](Voxel first, size_t width) {
     double* beyond = array.at(first);
-    for (size_t i = 0; i < width; ++i)
-      beyond[i] = fixed ? twice_wall - beyond[i + inward] : beyond[i + inward];
+    const double* within = beyond + inward;
+    for (size_t i = 0; i < width; ++i) beyond[i] = fixed ? twice_wall - within[i] : within[i];
   });
 }
 

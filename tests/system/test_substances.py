@@ -15,6 +15,23 @@ CULTURE = Scenario(plugin_for_tests("culture"), 12)
 ENDLESS = Scenario(plugin_for_tests("culture"), 10**9, "side=10 every=2")
 
 
+def test_oxygen_in_a_ball_does_not_depend_on_the_step(tmp_path):
+    def lowest(steps, minutes):
+        outcome = run(
+            Scenario("oxygen_ball", steps, f"minutes={minutes}", seed=1),
+            tmp_path / str(minutes),
+            "--nodes",
+            2,
+        )
+        return joined(outcome.events("saved"), "observables")["lowest"]
+
+    converged = 14.858  # from tests/models/oxygen.cpp, with steps so short that its grid has one sub-step
+    assert lowest(20, 0.1)[-1] == pytest.approx(converged, rel=0.002)
+    _, after_one, after_two = lowest(3, 1)
+    assert after_one == pytest.approx(converged, rel=0.05)
+    assert after_two == pytest.approx(converged, rel=0.005)
+
+
 @pytest.mark.smoke
 def test_threads_and_changing_layouts_equal_the_reference(run_dir):
     options = ("--nodes", 3, "--threads", 3, "--random-layout-every", 2, "--save-every", 5)

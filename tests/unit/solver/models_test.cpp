@@ -1,4 +1,4 @@
-// Substances as a model's author meets them, in the reference: accuracy, mass, and what is refused.
+// Substances as a model's author meets them, in the reference: mass, and what is refused.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
@@ -12,26 +12,12 @@ namespace {
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-Reference after(int steps, const char* plugin, const Settings& settings) {
-  Reference reference(load_model(fmt::format("{}/lib/halo/{}", HALO_BUILD_DIR, plugin), settings), 1);
+Reference culture(int steps, Settings settings) {
+  settings["side"] = std::to_string(12);
+  Reference reference(load_model(HALO_BUILD_DIR "/lib/halo/test_models/culture.so", settings), 1);
   reference.generate();
   for (int step = 0; step < steps; ++step) reference.step();
   return reference;
-}
-
-Reference culture(int steps, const Settings& settings) {
-  return after(steps, "test_models/culture.so", settings);
-}
-
-TEST(Substances, OxygenInABallDoesNotDependOnTheStep) {
-  // From tests/models/oxygen.cpp, on an explicit grid with steps so short that they have one sub-step.
-  constexpr double converged = 14.858;
-  const auto lowest = [](int steps, const char* minutes) {
-    return after(steps, "models/oxygen_ball.so", {{"minutes", minutes}}).observations().numbers().at(0);
-  };
-  EXPECT_NEAR(lowest(20, "0.1"), converged, 0.002 * converged);
-  EXPECT_NEAR(lowest(2, "1"), converged, 0.05 * converged);  // this is what cells read after a single step
-  EXPECT_NEAR(lowest(3, "1"), converged, 0.005 * converged);
 }
 
 TEST(Substances, MassIsConservedThroughMetersReactionsAndBirths) {
@@ -43,7 +29,7 @@ TEST(Substances, MassIsConservedThroughMetersReactionsAndBirths) {
         const GridPart part = reference.grid(grid).whole();
         for (size_t i = 0; i < part.range.count(); ++i) total.add(part.values[i]);
       }
-      return total.rounded() * (24.0 / 23) * (10.0 / 9);
+      return total.rounded() * (12.0 / 11) * (10.0 / 9);
     };
     const double first = in_grids();
     const uint64_t founders = reference.ledger().agents;
