@@ -44,7 +44,7 @@ A region of 64³ voxels in the middle of a larger grid, on one core of a busy ma
 | 32 | 14,680,064 | 5.20 |
 
 Up to an eighth of the region's width the margin is cheap. At half, it holds seven times the region, and a round
-trip every few sub-steps would surely be better. That is not built. Voxels travel as raw doubles.
+trip every few sub-steps would surely be better. That came later, with [substances](substances.md). Voxels travel as raw doubles.
 
 The first version received 308,952 bytes with one sub-step. It counted a box's upper face as inside the box, so a
 cut that fell exactly on a voxel's face, as cuts into equal boxes do, cost a second layer on three sides.

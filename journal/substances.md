@@ -1,0 +1,124 @@
+# Substances: fast diffusion, and rates that act throughout a step
+
+## The problem
+
+Oxygen diffuses at 100,000 µm²/min, on voxels of 20 µm, in steps of 0.1 min. A [grid](grids.md) then takes over 200 sub-steps, with a
+margin wider than the region, and uptake comes once, after them all. A ball of cells (`tests/models/oxygen.cpp`) met 8.1 mmHg where the
+answer is 14.858. It took 2,000 steps of 0.001 min to get 14.79.
+
+All timings below are from a machine of 32 cores with a load of 35 to 90. Trust the counts, and only large ratios of times.
+
+## Two solvers
+
+**Runge-Kutta-Legendre** steps are explicit, and *s* stages reach about *s*² times as far as one sub-step. They need only neighbours, and
+conserve mass by themselves. **Multigrid** solves a backward-Euler step at a cost that does not depend on its length, but it is a barrier.
+Both were built on the same tiles and messages, and run on real nodes (`experiments/legendre_steps.patch`).
+
+The lowest oxygen that a cell meets, in `oxygen_ball`:
+
+| Step | Minutes | Converged | Multigrid | Legendre, first order | Legendre, second order |
+| --- | --- | --- | --- | --- | --- |
+| 0.1 | 0.1 | 20.89 | 24.66 | 12.82 | 24.55 |
+| 0.1 | 0.5 | 15.14 | 15.55 | 14.90 | 15.33 |
+| 0.1 | 2 | 14.858 | 14.858 | 14.858 | 14.858 |
+| 1 | 1 | 14.87 | 15.13 | 12.76 | 28.17 |
+| 1 | 2 | 14.858 | 14.869 | 15.15 | 22.66 |
+| 1 | 4 | 14.858 | 14.858 | 14.864 | 17.65 |
+
+Legendre steps are stable, but hardly damp what they do not resolve, so the second order is the worse with long steps. The first order
+undershoots, and a cell that meets too little oxygen may die of it.
+
+With `side=4000`: 8 million voxels, and 1.4 million cells. Times are mean steps in ms, of two runs, with the cells' own work.
+
+| | Multigrid | Legendre, first order | Second order |
+| --- | --- | --- | --- |
+| Steps of 0.1 min, 1 node | 490, 466 | 599, 614 | |
+| Steps of 0.1 min, 8 nodes | 127, 234 | 267, 361 | |
+| Steps of 1 min, 1 node | 518, 618 | 1,520 | |
+| Steps of 1 min, 8 nodes | 269 | 952 | |
+| Rounds on 8 nodes, for 0.1 min | 4, and 3 for each further cycle | 5 | 6 |
+| Messages that a node sends | 21 | 35 | 42 |
+| Bytes that it sends, without deposits | 1.3 million | 8.8 million | 11.3 million |
+
+Multigrid was chosen. It wins on each line, most of all in bytes, which cost about 5 ns each between machines. It gives a steady state for
+nothing, and takes any uptake, where Legendre steps must know the largest in the world beforehand. The Legendre kernel has not had the
+blocking for the cache that the multigrid's has, so it could gain on one node, but not in bytes.
+
+A split implicit solver, as in PhysiCell, was not built. Its sweeps run along whole lines, so for the same bits each node must wait for the
+one before it, six times a step; and splitting uptake from diffusion is the error that we set out to remove.
+
+## A cycle in three rounds
+
+An ordinary V-cycle exchanges margins after every sweep on every level: some thirty rounds. Ours smooths only on the way up.
+
+- The way down is then sums of children, which need no neighbours if cuts lie on multiples of four voxels. So the solver has *tiles*, which are
+  the layout's boxes with their cuts rounded. Most small moves of a cut change no tile.
+- The way up needs no neighbours either, if each level comes with a margin. The margin halves with each level and grows by four sweeps, so
+  it never passes ten cells.
+- After two levels the problem is a 64th of the size, and goes to fewer nodes: to one, if it has at most 2^17 cells.
+
+That is one round down, one up, and one for the correction's margins and the totals. Tiles only decide who computes what, so the bits are
+the same on every layout. The reference has none of this, and agreed to the bit on its first run, and then on 4,000 random worlds whose
+layouts changed at every step (`HALO_LONG=1 build/bin/solver_test`).
+
+## What the cycle needed
+
+The share of the worst voxel's error that is left after one cycle, and after each of twelve (`experiments/multigrid_variants.py`):
+
+| | Plain | Residuals weighed at walls | And conjugate gradients | And resistances in series |
+| --- | --- | --- | --- | --- |
+| The ball, step 0.1 min | 1.28, 0.13 | 0.24, 0.17 | 0.23, 0.10 | 0.23, 0.10 |
+| The ball, steady | 4.30, 0.16 | 0.26, 0.23 | 0.25, 0.13 | 0.25, 0.13 |
+| A sheet, steady | 19.27, 0.17 | 0.17, 0.17 | 0.17, 0.13 | 0.17, 0.13 |
+| Strong sinks in single voxels | 0.06, 0.56 | 0.06, 0.56 | 0.06, 0.36 | 0.06, 0.36 |
+| Vessels in a sheet | 0.30, 0.41 | 0.30, 0.41 | 0.31, 0.22 | 0.31, 0.22 |
+| A ball that diffuses 100 times as fast | 8.12, 0.91 | 0.52, 0.77 | 0.52, 0.43 | 0.38, 0.50 |
+| An impermeable shell | 6.45, 0.98 | 0.26, 0.68 | 0.25, 0.59 | 1.22, 0.83 |
+
+We had planned one fixed cycle a step, and expected it to leave a tenth. The first column is why not: with no smoothing on the way down, a
+residual beside a fixed wall is taken for a source half a coarse cell inside, and the first cycle overshoots up to 19 times. Weighing it by what
+the wall does not absorb cures that. Vessels and barriers stay slow, so cycles repeat until they change little, and conjugate gradients keep
+them from diverging. Both need sums over the grid. Those are exact over fixed bricks, so all nodes stop after the same cycle, and they ride in a round
+that was needed anyway. Adding resistances in series on coarse levels, which we thought would help barriers, made them worse.
+
+## Mass
+
+A solve that stops early does not conserve mass. Recomputing each voxel from the fluxes of the approximate answer would, but multiplies its
+error by the stiffness, 300 here. Carrying the residual into the next step conserves only a sum that no user can see. So the result is
+clamped at 0 and scaled by supply over demand, and a cycle is accepted only if that factor is within the tolerance of 1. The total is then right
+to 4.4e-16. The price is that the scaling is not local: 0.3% of what was made inside an impermeable shell got out.
+
+A cell's uptake is known only after the solve, when it may be on another node. Having the engine write to agents would tie the solver to migration.
+A `Meter` is an ordinary field that says where the cell was, and the means of the last advance are an ordinary grid, so saves, digests
+and exports needed no change. The random layouts found the one hole: an agent can cross a periodic wall that the substance does not. That is refused.
+
+## Sub-steps
+
+One backward-Euler step of 1 min leaves about a tenth of a transient that is really over. Two-stage schemes of second order overshoot
+there instead. So `sub_steps = 0` takes as many as keep the slowest mode within a sixteenth: one for 0.1 min, three for 1 min, and one again for 6 min.
+
+## Speed
+
+`experiments/solver_cost.cpp`, the median for one cycle on one thread:
+
+| Voxels | 20³ | 40³ | 100³ | 200³ |
+| --- | --- | --- | --- | --- |
+| ns a voxel | 13.7 | 10.5 | 11.1 | 15.7 |
+| With `relative_diffusion` | 24.3 | 24.2 | 41.5 | 51.7 |
+
+The first version took 1.50 times as much processor time on 8 nodes as on one, mostly in copies, page faults and the network. Corrections and
+coarse levels are now cut to the upper half of a double. That halves their bytes and, unlike a float, keeps the range. Deposits leave out their
+zeros, coarse losses travel once in an advance, and messages are framed in place. Aligning the sweeps' rows to cache lines took their share of
+one node's time from 27% to 19%.
+
+On 8 nodes it now takes 1.36 and 1.41 times the processor time of one (`bench/oxygen.py --steps 40`, with a load of 80). That would allow a
+speed-up of 5.7 at best, but much of it is the contention of the day. The speed-up itself has not been measured on idle cores.
+
+At first every node rebuilt its arrays, and called the model's functions again, whenever any tile moved. With cuts that slide in every step,
+that is nearly every step on a large cluster. Now only the nodes whose own tiles move do so.
+
+## Not done
+
+- Reactions are explicit, so a fast one costs a solve for each of many sub-steps.
+- A node's tile follows its box, which is balanced for agents and voxels together, but the two are computed one after the other.
+- One node solves the coarse levels for each group, while the others wait.
