@@ -79,6 +79,10 @@ std::unique_ptr<detail::Plugin> make_plugin(void* library) {
   if (plugin->fuses_multiply_add()) {
     throw BadInput("the plug-in fuses multiplications with additions; build it with -ffp-contract=off");
   }
+  if (plugin->skips_rounding()) {
+    throw BadInput(
+        "the plug-in's compiler skips the rounding of floats; build it with -fno-tree-slp-vectorize");
+  }
   return plugin;
 }
 

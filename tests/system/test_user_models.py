@@ -125,6 +125,33 @@ def test_plugins_built_with_the_wrong_flags_are_refused(tmp_path):
     assert "-ffp-contract=off" in halo("describe", build_by_hand(source, "-mfma")[1], code=2).errors
 
 
+ROUND_TRIP = """
+#include <halo/halo.hpp>
+struct Dot { halo::Vec3f heading; halo::Vec3 velocity; HALO_PRIVATE(heading, velocity) };
+[[gnu::noipa]] void turn(Dot& dot, const halo::Vec3& direction) {
+  dot.heading = narrow(direction);
+  dot.velocity = 2.0 * widen(dot.heading);
+}
+struct Dots {
+  void setup(halo::World& world) { world.size = {8, 8, 8}; }
+  void populate(halo::Plot& plot) const { plot.add(Dot{}, {4, 4, 4}); }
+  void step(halo::Self<Dot> self) const { turn(*self, self.random_direction()); }
+};
+HALO_MODEL(Dots, Dot)
+"""
+
+
+def test_a_vector_that_is_narrowed_and_widened_is_rounded(tmp_path):
+    """g++ 12 skips that unless it is told not to. A plug-in that was built so is refused."""
+    source = tmp_path / "dots.cpp"
+    source.write_text(ROUND_TRIP)
+    expected = digest_of(source, env={"CXX": "clang++"})
+    assert digest_of(source, env={"CXX": "g++"}) == expected
+    plugin = build_by_hand(source, "-O3", "-ffp-contract=off")[1]
+    described = halo("describe", plugin, code=None)
+    assert "-fno-tree-slp-vectorize" in described.errors or digest_of(plugin) == expected
+
+
 def test_a_plugin_of_another_version_is_refused(tmp_path):
     source = tmp_path / "old.cpp"
     source.write_text('extern "C" { int halo_abi_version() { return 0; } void halo_make_plugin() {} }')

@@ -27,7 +27,7 @@ struct World;
 namespace detail {
 
 /// Changes with any change to the headers that a plug-in and the engine share.
-inline constexpr uint32_t abi_version = 9;
+inline constexpr uint32_t abi_version = 10;
 
 /// The instructions that a kernel may use. Every level gives the same bits.
 enum class Simd : uint8_t { scalar, avx2, avx512 };
@@ -187,6 +187,8 @@ class Plugin {
   virtual const char* name() const = 0;
   /// True if it was built so that a * b + c rounds once on this processor, and so not alike on all.
   virtual bool fuses_multiply_add() const = 0;
+  /// True if it was built so that a double that goes to a float and back may come back unrounded.
+  virtual bool skips_rounding() const = 0;
   virtual void parameters(Parameters& parameters) = 0;
   virtual void setup(World& world) = 0;
   /// `index` is below World::plots().count().

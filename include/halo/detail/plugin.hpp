@@ -41,6 +41,13 @@ inline constexpr uint32_t abi_stamp = [] {
   return stamp;
 }();
 
+/// The shortest code that g++ 12's SLP vectoriser gets wrong.
+inline void double_as_floats(const std::array<double, 2>& given, std::array<float, 2>& kept,
+                             std::array<double, 2>& doubled) {
+  kept = {static_cast<float>(given[0]), static_cast<float>(given[1])};
+  doubled = {2.0 * kept[0], 2.0 * kept[1]};
+}
+
 template <class Kind>
 void show_each(const std::byte* records, size_t count, std::byte* visible) {
   if constexpr (visible_bytes<Kind> != 0) {
@@ -87,6 +94,17 @@ class PluginOf final : public Plugin {
     with_simd(widest_simd(), [&] { difference = above * below - 1; });
     if (difference == 0) terms_with_simd(widest_simd(), [&] { difference = above * below - 1; });
     return difference != 0;
+  }
+
+  bool skips_rounding() const override {
+    volatile double third = 1.0 / 3;
+    const std::array<double, 2> given{third, third};
+    std::array<float, 2> kept{};
+    std::array<double, 2> doubled{};
+    // Through a pointer that the compiler cannot follow, so that it compiles the function for any values.
+    auto* volatile round_trip = &double_as_floats;
+    round_trip(given, kept, doubled);
+    return doubled[0] != 2.0 * kept[0];
   }
 
   void parameters(Parameters& parameters) override {
