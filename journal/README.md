@@ -76,6 +76,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [live-page.md](live-page.md) | Looking at a run without slowing it, and planning one |
 | [cortex-model.md](cortex-model.md) | The design of the main model |
 | [cell-library.md](cell-library.md) | Nested structs, and libraries of cells and neurites as plain model code |
+| [spheroid.md](spheroid.md) | Where `spheroid` and PhysiCell differ, and timing them on a busy machine |
 | [clustering.md](clustering.md) | Whether the published figures of `clustering` make clusters |
 
 ## Checking it

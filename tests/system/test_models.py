@@ -23,6 +23,9 @@ PINNED = {
     Scenario("cortex", 400, "scale=0.005"): "1cc1233be9155e03eee0ac971be2625c",
     Scenario("monolayer", 3000, "minutes=0.5"): "d302b29a1a17f4d814d29baa874bb48a",
     Scenario("network", 220, "neurons=20"): "76b1c4549c1f58e5008477f6f93862df",
+    Scenario(
+        "spheroid", 120, "minutes=0.5 side=200 first_radius=50 therapy_radius=0 immune_cells=99"
+    ): "6f2e9e6d02caa6339ef4493ebe65a744",
     Scenario("wide_spheres", 10, "side=12"): "50df596575377f5807f2971a82b4a99f",
     Scenario("churning_spheres", 10, "side=12"): "dc09bb597f35fea4cc12f6a0d8f531f7",
     Scenario("plain_spheres", 10, "side=12"): "fa976650cc3120dd85a37d26852d508a",

@@ -23,6 +23,11 @@ VARIANTS = [
 ON_LIBRARIES = [
     Scenario("monolayer", 600, "minutes=0.5 cycle=30 side=400 gamma=0.1"),
     Scenario("network", 240, "neurons=20"),
+    Scenario(
+        "spheroid",
+        180,
+        "minutes=0.5 side=300 first_radius=70 diffusion=2000 therapy_radius=60 immune_cells=300",
+    ),
 ]
 every_scenario = pytest.mark.parametrize("scenario", SHIPPED + VARIANTS, ids=str)
 

@@ -16,6 +16,8 @@ import halosim
 from checks import check_equals_reference, joined
 from harness import HALO, ROOT, Scenario, halo, reference, run, start_run
 
+THERAPY = "minutes=0.5 side=300 first_radius=70 therapy_radius=71 immune_cells=300"
+
 
 @pytest.fixture(autouse=True)
 def this_build(monkeypatch):
@@ -23,15 +25,19 @@ def this_build(monkeypatch):
 
 
 def observables(outcome, kind="saved"):
-    return {name: np.array(values) for name, values in joined(outcome.events(kind), "observables").items()}
+    return {
+        name: np.array(values, float) for name, values in joined(outcome.events(kind), "observables").items()
+    }
 
 
-@pytest.mark.parametrize("model", ["monolayer", "network"])
+@pytest.mark.parametrize("model", ["monolayer", "network", "spheroid"])
 def test_a_model_on_a_library_is_short(model):
     assert len((ROOT / f"models/{model}/{model}.cpp").read_text().splitlines()) < 100
 
 
-@pytest.mark.parametrize("scenario", [Scenario("network", 240, "neurons=20")], ids=str)
+@pytest.mark.parametrize(
+    "scenario", [Scenario("network", 240, "neurons=20"), Scenario("spheroid", 400, THERAPY)], ids=str
+)
 def test_a_lost_node_changes_no_bit(scenario, run_dir):
     """The run has no end until it has recovered, so that it cannot finish before the fault."""
     endless = dataclasses.replace(scenario, steps=10**6)
@@ -68,6 +74,30 @@ def test_contact_inhibition_leaves_only_the_rim_growing(run_dir):
     growing = (cells["free_outline"] >= 0.5) & (cells["free_area"] >= 0.9)
     assert 50 < len(distance) < 300
     assert distance[growing].mean() > 1.1 * distance[~growing].mean()
+
+
+def test_a_spheroid_and_its_necrotic_core_grow_as_in_physicell(run_dir):
+    """With five times the usual step. docs/validation.md says why the core is a little smaller."""
+    settings = "minutes=0.5 side=400 first_radius=150 diffusion=10000 immune_cells=0"
+    run(Scenario("spheroid", 12 * 120, settings), run_dir, "--threads", 2)
+    cells = halosim.open_run(run_dir).agents("Tumour")
+    squares, fate = ((cells["position"] - 200) ** 2).sum(axis=1), cells["death.fate"]
+    recorded = pd.read_csv(ROOT / "bench/results/spheroid-growth.csv")
+    theirs = recorded.query("case == 'necrosis' and hour == 12 and program == 'PhysiCell, finer diffusion'")
+    assert (fate == 0).sum() == pytest.approx(theirs.living.mean(), rel=0.05)
+    assert (fate >= 2).sum() == pytest.approx(theirs.necrotic.mean(), rel=0.15)
+    assert np.sqrt(5 / 3 * squares.mean()) == pytest.approx(theirs.radius.mean(), rel=0.02)
+    assert np.sqrt(5 / 3 * squares[fate >= 2].mean()) == pytest.approx(theirs.core_radius.mean(), rel=0.07)
+
+
+def test_the_therapy_begins_at_its_radius_and_clears_the_tumour(run_dir):
+    outcome = run(Scenario("spheroid", 2400, THERAPY), run_dir)
+    series = observables(outcome)
+    births = np.array([row["births"] for row in joined(outcome.events("saved"), "ledger")])
+    (begun,) = np.flatnonzero(births > 100)
+    assert begun == np.argmax(series["radius"] >= 71) + 12 > 12
+    assert series["living"][begun] >= series["living"][0] > 400
+    assert series["living"][-1] == 0
 
 
 @pytest.fixture(scope="module")

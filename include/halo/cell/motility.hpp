@@ -32,10 +32,11 @@ struct MotilityModel {
     return crawl(self, motility, minutes, [] { return Vec3{}; });
   }
 
-  /// Towards more of a substance, or with a `sign` of -1 away from it.
+  /// Towards more of a Substance or a Grid, or with a `sign` of -1 away from it.
   template <class Kind>
-  Vec3 chemotaxis(Agent<Kind>& self, Motility& motility, double minutes, Grid grid, double sign = 1) const {
-    return crawl(self, motility, minutes, [&] { return sign * self.gradient(grid); });
+  Vec3 chemotaxis(Agent<Kind>& self, Motility& motility, double minutes, auto substance,
+                  double sign = 1) const {
+    return crawl(self, motility, minutes, [&] { return sign * self.gradient(substance); });
   }
 };
 

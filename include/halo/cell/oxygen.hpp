@@ -1,0 +1,63 @@
+// Oxygen, in mmHg, that comes from the world's walls, and what it does to a kind with a `body` and a `death`.
+#pragma once
+
+#include <limits>
+
+#include "halo/cell/cell_line.hpp"
+#include "halo/cell/responses.hpp"
+
+namespace halo::cell {
+
+struct Oxygen {
+  double diffusion = 1e5;
+  double decay = 0.1;
+  double at_walls = 38;
+  double voxel = 20;
+  double uptake = 10, dead_uptake = 1;  ///< in cell volumes a minute
+
+  double cycle_stops = 5, cycle_saturates = 38;
+  double necrosis_starts = 5, necrosis_saturates = 2.5;
+  /// A rate. If it is infinite, a cell dies as soon as necrosis starts; the paper's slower model has 1.0 /
+  /// 360.
+  double fastest_necrosis = std::numeric_limits<double>::infinity();
+
+  // Set by setup.
+  Substance substance;
+  double thickness = 1;  ///< a flat world stands for a slab of one voxel
+
+  /// Call it after setting world.size. Oxygen settles within a minute, so it is kept at the steady state,
+  /// which is worked out again in one step of `every`. A step lasts `minutes`.
+  void setup(World& world, double minutes, int every) {
+    const auto voxels = [&](size_t axis) {
+      return std::max(1, static_cast<int>(std::lround(world.size[axis] / voxel)));
+    };
+    thickness = world.size.x == 0 || world.size.y == 0 || world.size.z == 0 ? voxel : 1;
+    substance = world.substance({.name = "oxygen",
+                                 .voxels = {voxels(0), voxels(1), voxels(2)},
+                                 .diffusion = diffusion,
+                                 .decay = decay,
+                                 .time_step = minutes,
+                                 .every = every,
+                                 .steady = true,
+                                 .walls = GridWall::fixed,
+                                 .wall_value = at_walls,
+                                 .initial = [level = at_walls](Vec3) { return level; }});
+  }
+
+  /// Call it in every step.
+  template <class Kind>
+  void breathe(Agent<Kind>& self) const {
+    if (!substance.advances_in(self.step())) return;
+    self.consume(substance, (is_alive(self->death) ? uptake : dead_uptake) * self->body.volume() / thickness);
+  }
+
+  template <class Kind>
+  Cues cues(const Agent<Kind>& self) const {
+    const double level = self.concentration(substance);
+    const double starved = ramp(level, necrosis_starts, necrosis_saturates);
+    return {.cycle_entry = ramp(level, cycle_stops, cycle_saturates),
+            .necrosis = starved > 0 ? starved * fastest_necrosis : 0};
+  }
+};
+
+}  // namespace halo::cell
