@@ -6,7 +6,7 @@ Oxygen diffuses at 100,000 µm²/min, on voxels of 20 µm, in steps of 0.1 min. 
 margin wider than the region, and uptake comes once, after them all. A ball of cells (`tests/models/oxygen.cpp`) met 8.1 mmHg where the
 answer is 14.858. It took 2,000 steps of 0.001 min to get 14.79.
 
-All timings below are from a machine of 32 cores with a load of 35 to 90. Trust the counts, and only large ratios of times.
+Unless they say otherwise, timings below are from a machine of 32 cores with a load of 35 to 90. Trust the counts, and only large ratios of times.
 
 ## Two solvers
 
@@ -34,8 +34,8 @@ With `side=4000`: 8 million voxels, and 1.4 million cells. Times are mean steps 
 | --- | --- | --- | --- |
 | Steps of 0.1 min, 1 node | 490, 466 | 599, 614 | |
 | Steps of 0.1 min, 8 nodes | 127, 234 | 267, 361 | |
-| Steps of 1 min, 1 node | 518, 618 | 1,520 | |
-| Steps of 1 min, 8 nodes | 269 | 952 | |
+| Steps of 1 min, 1 node | 518, 618 | 1,520, 1,698 | |
+| Steps of 1 min, 8 nodes | 269, 386 | 952, 1,480 | |
 | Rounds on 8 nodes, for 0.1 min | 4, and 3 for each further cycle | 5 | 6 |
 | Messages that a node sends | 21 | 35 | 42 |
 | Bytes that it sends, without deposits | 1.3 million | 8.8 million | 11.3 million |
@@ -104,6 +104,7 @@ there instead. So `sub_steps = 0` takes as many as keep the slowest mode within 
 | Voxels | 20³ | 40³ | 100³ | 200³ |
 | --- | --- | --- | --- | --- |
 | ns a voxel | 13.7 | 10.5 | 11.1 | 15.7 |
+| With 6 threads, on a quieter machine | 21.6 | 7.5 | 3.5 | 3.6 |
 | With `relative_diffusion` | 24.3 | 24.2 | 41.5 | 51.7 |
 
 The first version took 1.50 times as much processor time on 8 nodes as on one, mostly in copies, page faults and the network. Corrections and
@@ -111,8 +112,21 @@ coarse levels are now cut to the upper half of a double. That halves their bytes
 zeros, coarse losses travel once in an advance, and messages are framed in place. Aligning the sweeps' rows to cache lines took their share of
 one node's time from 27% to 19%.
 
-On 8 nodes it now takes 1.36 and 1.41 times the processor time of one (`bench/oxygen.py --steps 40`, with a load of 80). That would allow a
-speed-up of 5.7 at best, but much of it is the contention of the day. The speed-up itself has not been measured on idle cores.
+**The aim was that 8 nodes be 6 times as fast as one, and they are 4.4 to 5.0 times.** `bench/oxygen.py`, in a few minutes when the machine was
+nearly idle:
+
+| | Seconds | Computing, ms a step | Waiting, ms a step |
+| --- | --- | --- | --- |
+| 1 node | 33.40, 33.41 | 319, 319 | 0.2 |
+| 8 nodes | 7.55, 6.67, 7.07, 7.51 | 50, 48, 47, 51 | 19, 13, 16, 18 |
+
+Margins, their deposits and their packing add a fifth to the computing, which alone would allow 6.5. The rest is waiting: for four or more rounds
+in a row, each through the loop's thread and TLS, and for the node with the coarse levels. Gathering only at 2^15 cells took 6.57 s in the one quiet
+run that it had. That is too little to go on, and it costs two more rounds, so it was not kept. Two things were not tried: sending the
+deposits with the step's own frames, and computing a tile's interior while its margins travel.
+
+The small ball takes 0.38 and 0.48 s for 20 steps of 0.1 min, of which 0.05 s is stepping. The grid needed 2.9 s for its 2,000 steps. Both
+leave out compiling the model, which takes about 3 s the first time.
 
 At first every node rebuilt its arrays, and called the model's functions again, whenever any tile moved. With cuts that slide in every step,
 that is nearly every step on a large cluster. Now only the nodes whose own tiles move do so.
