@@ -59,6 +59,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [failure-detection.md](failure-detection.md) | Telling a lost node from a busy one |
 | [unreliable-nodes.md](unreliable-nodes.md) | Nodes that keep failing, drop large packets, are too small or pause; and why the simulation missed them |
 | [runaway-rules.md](runaway-rules.md) | Ending a rule that loops, takes all the memory or gets its node killed |
+| [one-consensus.md](one-consensus.md) | Whether etcd with a guard could replace our Paxos, and what Spin found in both |
 | [founding.md](founding.md) | Why wiped keepers cannot found a second cluster, though a first start needs no extra step |
 | [draining.md](draining.md) | Releasing witnesses and etcd's members, and finding a cluster whose first machines are gone |
 | [etcd-old-disks.md](etcd-old-disks.md) | What etcd does with an old disk, and the witnesses that make up for it |

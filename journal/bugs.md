@@ -70,3 +70,7 @@
 | With large packets to one node dropped, no step was saved, and clients advised declaring the other nodes gone | The coordinator, the steward and etcd's leader all proved their health with small messages | Those are padded now and then ([more](unreliable-nodes.md)) |
 | A small node that joined failed a run with `--balance off` | It was given an equal box | It is left out |
 | One pause cost two rollbacks and 10 s of silence, and `recovery_s` showed 0.14 s | A new store ended the epoch; the client went back to the paused node; a late commit counted as progress | [unreliable-nodes.md](unreliable-nodes.md) |
+| A secured anchor was overwritten, after two witnesses had been wiped in turn while a candidate was paused (Spin, then `early_votes.txt`) | The candidate added up votes from lives whose promises were gone | It asks again on seeing a newer record or an empty disk ([more](one-consensus.md#what-spin-found-in-the-register)) |
+| A deposed steward secured an anchor, with wiped nodes for its quorum (Spin, then `wiped_after_a_drain.txt`) | An empty disk took any record, and then no longer looked empty | It takes one only after a quorum has accepted a later version |
+| With that fix, a steward whose witnesses were mostly wiped stayed in office, and nobody was told why all stood (seed 900005113) | It counted empty disks as in touch | They count as in any quorum |
+| A drain could leave two witnesses, of which one had been paused for 2 s, and the cluster then stood (met while writing a transcript) | A node counted as fit for 3 s | Those who remain must have answered within 0.5 s |

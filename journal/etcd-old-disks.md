@@ -43,6 +43,8 @@ Members of different generations refuse each other by etcd's cluster id, and so 
 No step depends on a clock. Timeouts only decide who acts and when. They can therefore be short, and
 founding anew is the answer to everything that goes wrong inside etcd, a full quota included.
 
+Models of this, and of a design with etcd as the authority, are in [one-consensus.md](one-consensus.md). They added two rules for empty disks.
+
 ## What cannot be had
 
 With three machines, `secure` must work on two, say A and B. After a power cut A and C return, and B does

@@ -177,6 +177,13 @@ Earlier seeds draw the same scenarios and faults as before.
 The first 4,000 such schedules, on an engine that already passed the new tests with real processes, had 9 failures
 of three kinds ([draining.md](draining.md), [founding.md](founding.md)). One of the nine also showed a wrong premise in the new test: its operator replaced
 every keeper before one of the first nodes had ever been in touch, which no cluster could find. The operator now waits until each has been listed once.
+Seed 900011795 later showed the same of the operator who drains several at once, who now waits too.
+
+To see what these schedules are worth, each old fault was put back. Releasing a node without the keepers fails 9 of the 90 schedules that the tests run, and
+ignoring the founding fails 31. On the final code, seeds 900,011,001 to 900,013,000 had no failure.
+
+One failure is open, and is the test's. In seed 900008485 of the engine of that day, a fault took every copy of the model of the *earlier* run that some
+schedules have, before any node had loaded it. The cluster rightly asked for it again, but the simulated user supplies only the main run's model.
 
 **Not simulated:** etcd's own Raft (a store works while most of its members do), TLS and TCP, threads, memory
 limits, a model that crashes, and nodes that share a machine. Other tests cover those.

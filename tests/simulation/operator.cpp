@@ -25,7 +25,7 @@ void Operator::begin() {
   if (!users_.has_run()) return soon(1s, [this] { begin(); });
   client_ = &make_client(cluster_, cluster_.world.add_client("administrator").process());
   soon(5s, [this] {
-    if (scenario_.operation == Operation::drain) drain_several();
+    if (scenario_.operation == Operation::drain) await_arrivals([this] { drain_several(); });
     if (scenario_.operation == Operation::replace_all) replace_next();
     if (scenario_.operation == Operation::wipe_keepers) wipe_keepers();
   });

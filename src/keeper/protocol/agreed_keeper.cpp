@@ -221,7 +221,10 @@ class AgreedKeeper final : public Keeper {
     if (!witness_.promise(write.ballot())) return send_status(from);
     if (write.last()) return leader_.reset();
     call_ = write.call();
-    const bool accepted = witness_.accept(write.record());
+    // Before the first generation there is nothing that an empty disk could have lost.
+    const bool may_take = !witness_.blank() || write.fills() == context_.seat.incarnation() ||
+                          (context_.founded == 0 && write.record().generation() == 0);
+    const bool accepted = may_take && witness_.accept(write.record());
     leader_ = {from, context_.loop.now(), witness_.record().version().ballot() == write.ballot()};
     if (from != context_.address()) campaign_.reset();
     gone_.clear();
@@ -245,6 +248,7 @@ class AgreedKeeper final : public Keeper {
     *status.mutable_accepted() = witness_.record().version();
     *status.mutable_synced() = witness_.synced();
     status.set_leaving(context_.leaving);
+    status.set_blank(witness_.blank());
     status.set_disk_failed(witness_.disk_failed());
     *status.mutable_member() = runner_.status();
     status.mutable_followers()->Assign(audience_.latest().begin(), audience_.latest().end());

@@ -82,9 +82,16 @@ std::optional<Record> Campaign::count(const Address& from, const Vote& vote) {
     begin_round(std::nullopt);
     return std::nullopt;
   }
-  if (vote.record().version() > newest_.version()) {
-    if (vote.current() && witness_.accept(vote.record())) witness_.sync([] {});
+  const bool is_newer = vote.record().version() > newest_.version();
+  if (is_newer) {
+    if (vote.current() && !witness_.blank() && witness_.accept(vote.record())) witness_.sync([] {});
     adopt(vote.record());
+  }
+  // A witness may have lost its promise with its disk since it voted. Quorums allow for one such loss. These
+  // are the signs of another, so the earlier votes are asked for again.
+  if (is_newer || (vote.blank() && blank_incarnations_.insert(vote.incarnation()).second)) {
+    id_ = context_.draw();
+    voters_.clear();
     canvass();
   }
   if (vote.led()) {
@@ -107,6 +114,7 @@ std::optional<Record> Campaign::count(const Address& from, const Vote& vote) {
   Record won = newest_;
   *won.mutable_version()->mutable_ballot() = *ballot_;
   won.mutable_version()->set_serial(1);
+  won.mutable_version()->clear_reissue();
   if (!newest_.has_version()) won.set_lineage(context_.draw());
   if (overruled_) {
     won.set_generation(won.generation() + overruling_leap);

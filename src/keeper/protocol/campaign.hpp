@@ -48,6 +48,7 @@ class Campaign {
   Record newest_;
   bool overruled_ = false;  ///< the operator has struck witnesses from `newest_`
   uint64_t highest_round_;
+  std::set<uint64_t> blank_incarnations_;
 
   uint64_t id_ = 0;
   std::optional<Ballot> ballot_;  ///< none while only asking

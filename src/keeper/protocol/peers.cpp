@@ -31,15 +31,45 @@ void Peers::update(const Record& record) {
   }
 }
 
-void Peers::heard(const Address& from, const Status& status) {
-  if (!peers_.contains(from)) return;
-  peers_[from] = {status, context_.loop.now()};
+bool Peers::heard(const Address& from, const Status& status, const Version& present) {
+  if (!peers_.contains(from)) return false;
+  Peer& sender = peers_[from];
+  const bool is_news =
+      status.blank() && !(sender.status.blank() && sender.status.incarnation() == status.incarnation());
+  const bool is_still_blank = status.blank() && !is_news;
+  sender = {.status = status,
+            .heard_at = context_.loop.now(),
+            .blank_since = is_still_blank ? sender.blank_since : present,
+            .vouched = is_still_blank && sender.vouched};
   const auto usable = [&](const auto& peer) { return !down(peer.first) && !leaving(peer.first); };
   for (const Address& follower : status.followers()) {
     const auto beside = [&](const auto& peer) { return share_machine(peer.first, follower) && usable(peer); };
     const auto count = std::ranges::count_if(peers_, usable);
     if (count < 2 || (count < max_live_peers && std::ranges::none_of(peers_, beside))) add(follower);
   }
+  return is_news;
+}
+
+std::vector<Address> Peers::vouch(const Record& record) {
+  std::vector<Address> vouched;
+  for (auto& [address, blank] : peers_) {
+    if (!blank.status.blank() || blank.vouched) continue;
+    Answers answers;
+    for (const auto& [other, peer] : peers_) {
+      const Status& status = peer.status;
+      if (status.promised() == record.version().ballot() &&
+          (status.blank() || status.synced() > blank.blank_since))
+        answers[other] = {status.incarnation(), status.blank()};
+    }
+    blank.vouched = is_quorum(record, answers);
+    if (blank.vouched) vouched.push_back(address);
+  }
+  return vouched;
+}
+
+bool Peers::prompt(const Address& address) const {
+  const auto found = peers_.find(address);
+  return found != peers_.end() && context_.since(found->second.heard_at) <= 2 * tick_interval;
 }
 
 bool Peers::leaving(const Address& address) const {
@@ -106,7 +136,7 @@ Answers Peers::in_touch(const Record& record) const {
       const Peer& peer = peers_.at(seat.address());
       if (context_.since(peer.heard_at) > steward_silence || peer.status.disk_failed()) continue;
       const uint64_t incarnation = peer.status.incarnation();
-      answers[seat.address()] = {incarnation != 0 ? incarnation : seat.incarnation()};
+      answers[seat.address()] = {incarnation != 0 ? incarnation : seat.incarnation(), peer.status.blank()};
     }
   }
   return answers;
@@ -137,7 +167,9 @@ Seats next_witnesses(const Record& record, const Peers& peers) {
     if (is_needed || std::ranges::none_of(staying, beside)) *staying.Add() = seat;
   }
   // A leaver can wait, so it stays while those who would remain are too few, or one of them is in doubt.
-  const auto is_fit = [&](const Seat& seat) { return std::ranges::count(fit, seat) > 0; };
+  const auto is_fit = [&](const Seat& seat) {
+    return std::ranges::count(fit, seat) > 0 && peers.prompt(seat.address());
+  };
   if (!has_leavers || (staying.size() >= 2 && std::ranges::all_of(staying, is_fit)))
     next = std::move(staying);
   return next.size() < std::min(2, record.witnesses_size()) ? record.witnesses() : next;

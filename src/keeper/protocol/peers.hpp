@@ -14,7 +14,14 @@ class Peers {
 
   /// Makes the peers those that `record` or the cluster file names, and a few live followers.
   void update(const Record& record);
-  void heard(const Address& from, const Status& status);
+  /// True if it tells of an empty disk that was not known. The steward must then write a later version than
+  /// `present`, even if nothing has changed.
+  bool heard(const Address& from, const Status& status, const Version& present);
+  /// The empty disks that may from now on be given `record`, since a quorum holds such a later version.
+  /// So a deposed steward cannot make a quorum of its old record out of wiped nodes. And a candidate that
+  /// still has votes from their last lives will meet that version, and ask again.
+  std::vector<Address> vouch(const Record& record);
+  bool is_vouched_for(const Address& address) const { return peers_.at(address).vouched; }
   void broken(const Address& address);
   /// This life of some node, which need not be a peer yet, is leaving.
   void note_leaver(uint64_t incarnation) { leavers_.insert(incarnation); }
@@ -24,6 +31,8 @@ class Peers {
   const Status& status(const Address& address) const;
   /// Being drained, so it is given no new duty, and relieved of those that it has.
   bool leaving(const Address& address) const;
+  /// Has answered one of the last two heartbeats.
+  bool prompt(const Address& address) const;
   /// Silent for so long that it should be replaced.
   bool down(const Address& address) const;
   /// Down, on a machine that refuses each tick's connection at once instead of being silent.
@@ -40,7 +49,9 @@ class Peers {
   struct Peer {
     Status status;
     Duration heard_at{};
-    int breaks = 0;  ///< failed connections since it was heard
+    int breaks = 0;       ///< failed connections since it was heard
+    Version blank_since;  ///< while its disk is empty: the version at the time that became known
+    bool vouched = false;
   };
 
   void add(const Address& address);

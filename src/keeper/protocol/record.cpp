@@ -12,7 +12,8 @@ std::strong_ordering operator<=>(const Ballot& a, const Ballot& b) {
 }
 
 std::strong_ordering operator<=>(const Version& a, const Version& b) {
-  return a.ballot() == b.ballot() ? a.serial() <=> b.serial() : a.ballot() <=> b.ballot();
+  if (a.ballot() != b.ballot()) return a.ballot() <=> b.ballot();
+  return std::pair(a.serial(), a.reissue()) <=> std::pair(b.serial(), b.reissue());
 }
 
 std::strong_ordering operator<=>(const StoredAnchor& a, const StoredAnchor& b) {

@@ -53,7 +53,11 @@ void Steward::heard(const Address& from, const Status& status) {
   if (status.promised() > record_.version().ballot()) {
     outvoted_by_ = std::max(outvoted_by_, status.promised().round());
   }
-  peers_.heard(from, status);
+  if (peers_.heard(from, status, record_.version())) {
+    record_.mutable_version()->set_reissue(record_.version().reissue() + 1);
+    for (const Address& address : peers_.addresses()) write(address);
+  }
+  for (const Address& address : peers_.vouch(record_)) write(address);
   directory_.heard(from, status);
   advance();
 }
@@ -124,7 +128,10 @@ void Steward::write(const Address& to) {
   Write write;
   write.set_call(call_);
   *write.mutable_ballot() = record_.version().ballot();
-  if (peers_.status(to).accepted() != record_.version()) *write.mutable_record() = record_;
+  const Status& status = peers_.status(to);
+  if (peers_.is_vouched_for(to)) write.set_fills(status.incarnation());
+  const bool would_refuse = status.blank() && write.fills() == 0 && record_.generation() != 0;
+  if (status.accepted() != record_.version() && !would_refuse) *write.mutable_record() = record_;
   context_.send(to, &Envelope::mutable_write, std::move(write));
 }
 

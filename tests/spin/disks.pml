@@ -1,0 +1,202 @@
+/*
+ * What both designs share: nodes, their disks and faults, quorums, and what must hold.
+ *
+ * There are no channels. A writer's step is one node's handling of one request, at any time after it was sent, and the
+ * writer acts on the answer at any time after that. So every delay, loss, pause and partition is some order of steps.
+ *
+ * A *log* is the sequence of all commits, one digit for each. A commit stands for a new epoch, an announcement, a
+ * submission or an order to delete. Whatever is confirmed must extend all that was confirmed before. So no epoch is
+ * used twice, no step is announced twice, nothing confirmed is lost, and no deposed writer announces or deletes.
+ */
+
+#ifndef NODES
+#define NODES 3 /* at most 5 */
+#endif
+#ifndef FIRST
+#define FIRST 7 /* the first witnesses, as a set of bits */
+#endif
+#ifndef WRITERS
+#define WRITERS 2
+#endif
+#ifndef COMMITS
+#define COMMITS 2 /* at most 3 */
+#endif
+#ifndef CHANGES
+#define CHANGES 0 /* of the witnesses; seating a restarted one is a change too */
+#endif
+#ifndef NEXT
+#define NEXT 0 /* the witnesses after a change; 0 for any two or more */
+#endif
+#ifndef RESTARTS
+#define RESTARTS 0 /* with a sound disk; a power cut everywhere counts as one */
+#endif
+#ifndef OLD
+#define OLD 0 /* restarts with an old disk */
+#endif
+#ifndef EMPTY
+#define EMPTY 0 /* and with an empty one */
+#endif
+#ifndef AT_ONCE
+#define AT_ONCE 1 /* how many bad disks there may be that have not yet been seated again */
+#endif
+
+#define BIT(n) (1 << (n))
+#define HAS(set, n) ((set) >> (n) & 1)
+#define SIZE(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
+#define ALL (BIT(NODES) - 1)
+#define FOR_ANY_NODE(step) :: step(0) :: step(1) :: step(2) :: step(3) :: step(4)
+
+/* Incarnations are packed, three bits for each node. */
+#define LIFE(lives, n) ((lives) >> (3 * (n)) & 7)
+#define SET_LIFE(lives, n, life) lives = lives & ~(7 << (3 * (n))) | (life) << (3 * (n))
+#define SAME(a, b, n) ((LIFE(a, n) == LIFE(b, n)) << (n))
+#define SAME_LIVES(a, b) (SAME(a, b, 0) | SAME(a, b, 1) | SAME(a, b, 2) | SAME(a, b, 3) | SAME(a, b, 4))
+
+#define APPEND(log, digit) ((log) * 4 + (digit))
+#define EXTENDS(log, start) ((log) == (start) || (log) / 4 == (start) || (log) / 16 == (start) || (start) == 0)
+
+#define FIRST_VERSION 17 /* sixteen times the ballot, plus the serial */
+
+typedef Record {
+  byte version; /* 0 on an empty disk */
+  byte generation;
+  byte log;
+  byte witnesses, outgoing;
+  short seats, outgoing_seats
+}
+
+#define COPY(to, from) \
+  to.version = from.version; to.generation = from.generation; to.log = from.log; \
+  to.witnesses = from.witnesses; to.outgoing = from.outgoing; \
+  to.seats = from.seats; to.outgoing_seats = from.outgoing_seats
+
+/* Who has answered a writer, who of them had an empty disk, and from which lives. */
+typedef Tally {
+  byte heard, blank;
+  short lives
+}
+
+#define CLEAR(tally) tally.heard = 0; tally.blank = 0; tally.lives = 0
+
+inline count(tally, n) {
+  tally.heard = tally.heard | BIT(n);
+  tally.blank = tally.blank & ~BIT(n) | (disk[n].version == 0) << n;
+  SET_LIFE(tally.lives, n, LIFE(lives, n))
+}
+
+/* As is_quorum in src/keeper/protocol/record.cpp. */
+#ifdef TRUST_A_MAJORITY_OF_DISKS
+#define DISK_QUORUM(size) ((size) / 2 + 1)
+#else
+#define DISK_QUORUM(size) ((size) <= 2 -> (size) : (size) - (size) / 2 + 1)
+#endif
+#define QUORUM_OF(set, seats, tally) \
+  (2 * SIZE((set) & tally.heard & SAME_LIVES(seats, tally.lives)) > SIZE(set) || \
+   SIZE((set) & tally.heard & ~tally.blank) + (((set) & tally.blank) != 0) >= DISK_QUORUM(SIZE(set)))
+#ifdef NO_JOINT_QUORUM
+#define QUORUM(record, tally) QUORUM_OF(record.witnesses, record.seats, tally)
+#else
+#define QUORUM(record, tally) \
+  (QUORUM_OF(record.witnesses, record.seats, tally) && \
+   (record.outgoing == 0 || QUORUM_OF(record.outgoing, record.outgoing_seats, tally)))
+#endif
+
+Record disk[5];
+byte promised[5]; /* on the disk too */
+short lives;
+
+byte confirmed_version;
+byte confirmed; /* the longest log that anyone has been told of */
+byte commits, changes, restarts, old_disks, empty_disks;
+byte behind;   /* nodes with a bad disk that have not been seated since */
+byte released; /* drained nodes that have not been wiped yet */
+
+Record snapshot;
+byte snapshot_promised, snapshot_node = 255;
+hidden Record nothing;
+hidden byte i;
+
+/* A quorum holds the record, so its writer tells clients and nodes. */
+inline confirm(record) {
+  assert(EXTENDS(record.log, confirmed) || record.version < confirmed_version);
+  assert(EXTENDS(record.log, confirmed) || EXTENDS(confirmed, record.log));
+  if
+  :: EXTENDS(record.log, confirmed) -> confirmed = record.log
+  :: else
+  fi;
+  confirmed_version = (record.version > confirmed_version -> record.version : confirmed_version);
+  if
+  :: record.outgoing == 0 ->
+    behind = behind & ~(record.witnesses & SAME_LIVES(record.seats, lives));
+#ifdef WIPE_DRAINED
+    released = FIRST & ~record.witnesses & SAME_LIVES(0, lives)
+#endif
+  :: else
+  fi
+}
+
+/* Begins a change to the witnesses `set`. Those that have just answered are seated as they are now. */
+#define MAY_CHANGE(record, tally, set) \
+  (changes < CHANGES && record.outgoing == 0 && (NEXT == 0 -> SIZE(set) >= 2 : (set) == NEXT) && \
+   ((set) & ~(record.witnesses | tally.heard)) == 0 && \
+   ((set) != record.witnesses || ((set) & tally.heard & ~SAME_LIVES(record.seats, tally.lives)) != 0))
+
+inline begin_change(record, tally, set) {
+  changes++;
+  record.outgoing = record.witnesses;
+  record.outgoing_seats = record.seats;
+  record.witnesses = set;
+  for (i : 0 .. NODES - 1) {
+    SET_LIFE(record.seats, i, HAS(set, i) * (HAS(tally.heard, i) -> LIFE(tally.lives, i) : LIFE(record.seats, i)))
+  }
+}
+
+inline end_change(record) {
+  record.outgoing = 0;
+  record.outgoing_seats = 0
+}
+
+inline restart(n) {
+  SET_LIFE(lives, n, LIFE(lives, n) + 1);
+  on_restart(n)
+}
+
+inline wipe(n) {
+  COPY(disk[n], nothing);
+  promised[n] = 0;
+  restart(n)
+}
+
+#ifdef ONE_SNAPSHOT /* a smaller search: only the first node's disk goes back, and to the start */
+#define MAY_SNAPSHOT(n) (n == 0 && commits + changes == 0 && disk[0].version == FIRST_VERSION && promised[0] == 1)
+#else
+#define MAY_SNAPSHOT(n) (n < NODES)
+#endif
+#define MAY_GO_BACK(n) (n < NODES && SIZE(behind | BIT(n)) <= AT_ONCE)
+
+inline strike(n) {
+  if
+  :: d_step { n < NODES && restarts < RESTARTS -> restarts++; restart(n) }
+  :: d_step {
+      MAY_SNAPSHOT(n) && old_disks < OLD && snapshot_node == 255 ->
+      snapshot_node = n; snapshot_promised = promised[n]; COPY(snapshot, disk[n]); on_snapshot()
+    }
+  :: d_step {
+      snapshot_node == n && MAY_GO_BACK(n) ->
+      old_disks++; behind = behind | BIT(n);
+      COPY(disk[n], snapshot); promised[n] = snapshot_promised; on_old_disk();
+      COPY(snapshot, nothing); snapshot_promised = 0; snapshot_node = 255;
+      restart(n)
+    }
+  :: d_step { empty_disks < EMPTY && MAY_GO_BACK(n) -> empty_disks++; behind = behind | BIT(n); wipe(n) }
+  :: d_step { HAS(released, n) -> released = released & ~BIT(n); wipe(n) }
+  fi
+}
+
+/* The model defines on_restart, on_snapshot and on_old_disk. */
+inline cause_faults() {
+  do
+  FOR_ANY_NODE(strike)
+  :: d_step { restarts < RESTARTS -> restarts++; for (i : 0 .. NODES - 1) { restart(i) } }
+  od
+}
