@@ -52,6 +52,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [lost-history.md](lost-history.md) | Recomputing a history that has lost every copy |
 | [irreplaceable-files.md](irreplaceable-files.md) | An import and a model that were confirmed, and then lost |
 | [record-size.md](record-size.md) | Thousands of kept steps, and a gigabyte of etcd |
+| [previous-save.md](previous-save.md) | A save to fall back on, scrubbing, and the nearest copy |
 | [save-path.md](save-path.md) | From memory to two disks, without holding up the steps |
 | [save-interval.md](save-interval.md) | How often to save, and how fast |
 | [save-cost.md](save-cost.md) | What a save costs, stage by stage, and what made it cheaper |

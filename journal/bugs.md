@@ -74,3 +74,4 @@
 | A deposed steward secured an anchor, with wiped nodes for its quorum (Spin, then `wiped_after_a_drain.txt`) | An empty disk took any record, and then no longer looked empty | It takes one only after a quorum has accepted a later version |
 | With that fix, a steward whose witnesses were mostly wiped stayed in office, and nobody was told why all stood (seed 900005113) | It counted empty disks as in touch | They count as in any quorum |
 | A drain could leave two witnesses, of which one had been paused for 2 s, and the cluster then stood (met while writing a transcript) | A node counted as fit for 3 s | Those who remain must have answered within 0.5 s |
+| A run that had lost its model waited for ever, and refused the client of another run, which had that very model (simulation, seeds 1151 and 1806) | Only a repetition of the same command could supply a model | Any submission supplies every run that lacks its model |

@@ -65,4 +65,4 @@ different, the run fails: the model is not pure.
 
 The record is at most 1 MB, and a manifest takes about 70 bytes a node, so 1,000 nodes can keep about a dozen
 steps. A submission that plainly asks for more is refused; a run that finds out later fails with its last
-saved step intact. Copies that nobody reads are not checked for damage, except by `halo verify`.
+saved step intact. Copies that nobody reads were not checked for damage at first; [now they are](previous-save.md).

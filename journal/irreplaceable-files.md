@@ -56,7 +56,7 @@ and must not hold the run up. The model went through the same line.
 | **Every node that loads it keeps it on its own disk** | A few hundred kilobytes and one sync for each node and run, off the path of the steps. No protocol: the node looks after its own file, and the usual repair spreads it |
 
 For that, any node must be able to make the very same file, so the model's blob is not compressed: two versions of LZ4 need
-not give the same bytes. If no node has it at all, the user does: a repeated `halo submit` stores it again, and a local run has `model.so`.
+not give the same bytes. If no node has it at all, the user does: any `halo submit` of the same model stores it again, and a local run has `model.so`.
 
 An import that has lost every copy does not hold saves up, since no saved step needs it. `halo status` warns of it.
 

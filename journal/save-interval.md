@@ -37,3 +37,35 @@ Between those two stretches, 153 other machines were started on the same hosts. 
 and **did not make saving cheaper**. The guess that a slow save is partly free was wrong. Our explanation is that the
 waiting is not shared out evenly: the slowest node has none, it sets everyone's pace, and it saves too. To reach 5% on these
 machines, a save must send fewer bytes.
+
+## The interval after faults
+
+**The problem.** The main job on 64 machines took 138 s, and 275 s with three faults. Each stall was only 6 s, and the rest was steps made again, and saves. The
+interval knew nothing of faults, and its clock began anew after each, so a second fault could go back to the same step as the first.
+
+**Now.** With a save that costs *C* and a fault every *M*, the interval that wastes least is the root of 2*CM*, start to start (Young; Daly's first correction is the *C* that this includes).
+- *M* is the stepping time in which the last four faults happened, over their number. It grows while nothing fails, so the interval finds its own way back. The
+  times are in the record, since the coordinator is often what was lost. A mean over the whole run would not notice a cluster that begins to fail after a week.
+- There is no assumed rate for a run that has met no fault. A month for each machine gives 285 s on 64 machines at *C* = 1 s, which is beyond the two minutes anyway.
+  Such a run spends 4% on saves (25 *C*), where it spent 5%, to leave slack under that bar.
+- The first save after a fault begins after 4 *C*, or 2 s. Saving at once would be useless, since the state is then the saved one.
+- While faults set the interval, a save is given 1.5 *C* and not 40% of the interval. Pacing never made it cheaper (see above), and until it ends a fault loses it.
+- *C* grows with the state between two saves, at 10 ns a byte. Scaling the measured cost in proportion would take a small save's fixed cost for a cost of its bytes.
+- The two minutes now run from the *end* of one save to the end of the next. Before, the first step was saved after 118 + 47 s.
+
+**Measured** with [three_faults.py](experiments/three_faults.py): `tumour` on 8 nodes of one machine, of which one is killed at each of steps 400, 650 and 850 of 1,000. Old and new
+alternately, with the same digest in all. Other work had the machine at a load of 70 to 130 on 32 cores, so **the wall times say nothing**, and the steps only a little.
+
+| | Steps made again at each fault | In all | Saves | Wall time |
+| --- | --- | --- | --- | --- |
+| 02fc94b | 60, 160, 84 | 304 | 8 | 176 s |
+| Now | 66, 64, 63 | 193 | 16 | 201 s |
+| 02fc94b | 79, 130, 64 | 273 | 9 | 192 s |
+| Now | 152, 50, 43 | 245 | 14 | 125 s |
+| 02fc94b | 165, 214, 110 | 489 | 5 | 112 s |
+| Now | 132, 13, 22 | 167 | 16 | 172 s |
+| 02fc94b, an earlier run | 38, 52, 36 | 126 | 13 | 260 s |
+| Now, an earlier run, still with paced saves | 195, 98, 45 | 338 | 15 | 166 s |
+
+In the three pairs, the second and third faults cost 35 to 127 steps, where they had cost 194 to 324, for about twice as many saves. The two runs outside the pairs go the other way. The first fault is
+no cheaper, and may be dearer, since nothing has warned of it. Whether the whole is quicker on real machines has not been measured.

@@ -80,4 +80,5 @@ With the padding taken out, 50 of the first 300 schedules fail. With probation t
 node that fails whenever it has a region was added. Then 2 of 300 fail.
 
 The new faults moved seed 464 onto a gap in the test: the model of the *earlier* run was lost, and the simulated user, whom the cluster rightly asked to
-submit it again, did that only for the main run. Now the user does it for both.
+submit it again, did that only for the main run. The gap was really in the engine, since the refused client had
+that very model: now [any submission supplies it](irreplaceable-files.md), and the simulated user is as before.

@@ -19,6 +19,14 @@ constexpr int most_strikes = 2;
 /// Never 0, so that no bytes are held only when no entry is.
 uint64_t weight_of(const IndexEntry& entry) { return entry.plain_bytes + sizeof entry; }
 
+/// From 0 for the node itself, by way of its machine and its rack, to 3. `self` may be null.
+int distance(const Holder* self, const Holder& other) {
+  if (self == nullptr) return 3;
+  if (other.name == self->name) return 0;
+  if (!self->machine.empty() && other.machine == self->machine) return 1;
+  return !self->rack.empty() && other.rack == self->rack ? 2 : 3;
+}
+
 struct Opened {
   std::vector<Bytes> items;
   uint64_t agents = 0;
@@ -50,7 +58,10 @@ Opened open_reply(const Reply& reply, Bytes payload, Fetch::Want want, const Mod
 }  // namespace
 
 Fetch::Fetch(Calls& calls, Order order, Vault::Done<Result> done)
-    : VaultJob(calls), order_(std::move(order)), done_(std::move(done)) {
+    : VaultJob(calls),
+      order_(std::move(order)),
+      done_(std::move(done)),
+      self_(find_holder(*order_.holders, calls.settings().name)) {
   pump();
 }
 
@@ -137,12 +148,12 @@ void Fetch::ask(Batch batch) {
 
 const Holder* Fetch::choose_holder(const Batch& batch) {
   const Holder* best = nullptr;
-  std::tuple<int, bool, size_t> best_cost{most_strikes, false, 0};
+  std::tuple<int, int, size_t> best_cost{most_strikes, 0, 0};
   for (const std::string& name : batch.from->piece->holders) {
     const Holder* holder = find_holder(*order_.holders, name);
     if (holder == nullptr || batch.unfit.contains(name)) continue;
     const Standing& standing = standing_[name];
-    const std::tuple cost{standing.strikes, name != calls_.settings().name, standing.unanswered};
+    const std::tuple cost{standing.strikes, distance(self_, *holder), standing.unanswered};
     if (cost < best_cost) std::tie(best, best_cost) = std::pair(holder, cost);
   }
   return best;

@@ -1,4 +1,5 @@
 // Reads entries of pieces from whichever holders can give them, many at once and within a bound on memory.
+// Of the holders that answer it asks the nearest, and among equals the one that has the least to do for it.
 #pragma once
 
 #include <list>
@@ -82,6 +83,7 @@ class Fetch : public VaultJob {
 
   Order order_;
   Vault::Done<Result> done_;
+  const Holder* self_;  ///< null in a client
   Result result_;
   size_t next_piece_ = 0;
   std::list<std::shared_ptr<Open>> open_;  ///< takes turns

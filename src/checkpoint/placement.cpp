@@ -25,7 +25,40 @@ Gain gain_of(const Holder& holder, const std::vector<const Holder*>& present) {
   return gain;
 }
 
+/// Chooses among the first few of `places` that share no piece of the other save with `first`.
+const Holder* place_apart(const Holder& first, std::vector<const Holder*> places, const Holders& holders,
+                          const Redundancy& wanted, uint32_t turn) {
+  const auto unit = [&](const Holder& holder) -> std::string_view {
+    return wanted.share_machines ? holder.name : holder.machine;
+  };
+  std::set<std::string_view> partners;
+  for (const auto& [one, other] : *wanted.used_pairs) {
+    if (unit(holders[one]) == unit(first)) partners.insert(unit(holders[other]));
+    if (unit(holders[other]) == unit(first)) partners.insert(unit(holders[one]));
+  }
+  // A node that sends to n others also takes from n, and two saves must not meet.
+  const size_t spread = std::max<size_t>((places.size() + 1) / 4, 1);
+  const auto is_partner = [&](const Holder* place) { return partners.contains(unit(*place)); };
+  if (!std::ranges::all_of(places, is_partner)) std::erase_if(places, is_partner);
+  return places[turn % std::min(spread, places.size())];
+}
+
 }  // namespace
+
+HolderPairs pairs_in(const std::vector<Piece>& pieces, const Holders& holders) {
+  std::unordered_map<std::string_view, uint32_t> places;
+  for (const Holder& holder : holders) places.emplace(holder.name, &holder - holders.data());
+  std::set<std::pair<uint32_t, uint32_t>> pairs;
+  for (const Piece& piece : pieces) {
+    for (const std::string& one : piece.holders) {
+      for (const std::string& other : piece.holders) {
+        if (one < other && places.contains(one) && places.contains(other))
+          pairs.emplace(places[one], places[other]);
+      }
+    }
+  }
+  return {pairs.begin(), pairs.end()};
+}
 
 const Holder* find_holder(const Holders& holders, const std::string& name) {
   const auto found = std::ranges::find(holders, name, &Holder::name);
@@ -77,7 +110,9 @@ const Holder* place_copy(const Piece& piece, const Holders& holders, const Redun
   // Neighbours in one rack or machine all find the same places first, so each starts one further on.
   size_t rank = 0;
   while (rank < home && gain_of(holders[home - rank - 1], {present.front()}) < best) ++rank;
-  return places[(rank + turn) % places.size()];
+  if (!wanted.used_pairs || present.size() != 1) return places[(rank + turn) % places.size()];
+  std::rotate(places.begin(), places.begin() + static_cast<ptrdiff_t>(rank % places.size()), places.end());
+  return place_apart(*present.front(), std::move(places), holders, wanted, turn);
 }
 
 }  // namespace halo

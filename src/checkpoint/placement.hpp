@@ -28,11 +28,19 @@ using HoldersPtr = std::shared_ptr<const Holders>;
 
 const Holder* find_holder(const Holders& holders, const std::string& name);
 
+/// Two holders each, by their places in a list of Holders.
+using HolderPairs = std::vector<std::pair<uint32_t, uint32_t>>;
+/// The holders that share any of these pieces.
+HolderPairs pairs_in(const std::vector<Piece>& pieces, const Holders& holders);
+
 /// How many copies there must be of each piece.
 struct Redundancy {
   uint32_t copies = 2;
   /// Lets copies share a machine, though never a node, when too few machines can take one.
   bool share_machines = false;
+  /// Those of another save, if any. Second copies avoid these pairs of machines where they can, and leave
+  /// enough pairs for the next save to do the same. Then no two machines take a piece of both with them.
+  std::shared_ptr<const HolderPairs> used_pairs;
 };
 
 /// The least that any of some pieces has, counting only holders that are listed and not leaving.

@@ -10,6 +10,17 @@ using vault_wire::Reply;
 /// Each copy under way takes memory on its new holder, and they may all have the same one.
 size_t most_under_way(const Holders& holders) { return std::clamp<size_t>(holders.size(), 4, 64); }
 
+void describe(const Holder& holder, vault_wire::Copy::Source& source) {
+  source.set_name(holder.name);
+  source.set_address(holder.address);
+  source.set_machine(holder.machine);
+  source.set_rack(holder.rack);
+}
+
+Holder holder_of(const vault_wire::Copy::Source& source) {
+  return {source.name(), source.address(), source.machine(), source.rack()};
+}
+
 }  // namespace
 
 Repair::Repair(Calls& calls, std::vector<Piece> pieces, HoldersPtr holders, Redundancy redundancy,
@@ -59,12 +70,9 @@ void Repair::ask(const Work& work, const Holder& target, bool again) {
   copy.set_seal(piece.seal);
   copy.set_again(again);
   copy.set_hurry(hurried_);
+  describe(target, *copy.mutable_target());
   for (const std::string& name : piece.holders) {
-    if (const Holder* holder = find_holder(*holders_, name)) {
-      vault_wire::Copy::Source& source = *copy.add_sources();
-      source.set_name(name);
-      source.set_address(holder->address);
-    }
+    if (const Holder* holder = find_holder(*holders_, name)) describe(*holder, *copy.add_sources());
   }
   calls_.call(
       target, request, {},
@@ -129,8 +137,9 @@ void Copier::start(Copying& copying, const std::string& name, const vault_wire::
   auto sources = std::make_shared<Holders>();
   for (const vault_wire::Copy::Source& source : order.sources()) {
     piece.holders.push_back(source.name());
-    sources->push_back({source.name(), source.address()});
+    sources->push_back(holder_of(source));
   }
+  sources->push_back(holder_of(order.target()));
   const auto deliver = [&copying](Fetch::Item item, std::function<void()> freed) {
     copying.early[item.number] = {StoredEntry{item.entry, std::move(item.bytes)}, std::move(freed)};
     while (auto next = copying.early.extract(copying.next_entry)) {

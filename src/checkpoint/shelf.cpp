@@ -188,6 +188,21 @@ std::vector<Piece> Shelf::held() const {
   return pieces;
 }
 
+std::vector<Piece> Shelf::held_or_damaged() const {
+  std::vector<Piece> pieces = held();
+  for (const auto& [name, piece] : damaged_) {
+    if (piece) pieces.push_back(*piece);
+  }
+  return pieces;
+}
+
+void Shelf::found_sound(const Piece& piece) {
+  const auto known = damaged_.find(piece.name);
+  if (known == damaged_.end() || !files_.contains(piece.name)) return;
+  spdlog::info("this node's copy of {} can be read again", piece.name);
+  add(piece);
+}
+
 /// Adds a file to `whole_` if it is a whole piece. An earlier process may have died before it had synced
 /// the folder.
 void Shelf::recognise(const Disk::Entry& file, std::function<void()> done) {
@@ -242,8 +257,10 @@ Piece Shelf::describe(const std::string& name, const PieceIndex& index) const {
 }
 
 Reply Shelf::report(const std::string& name, Reply::Status fault) {
-  if (fault == Reply::DAMAGED && damaged_.insert(name).second)
+  if (fault == Reply::DAMAGED && !damaged_.contains(name)) {
     spdlog::warn("this node's copy of {} is damaged", name);
+    damaged_[name] = holds(name) ? std::optional(whole_.at(name)) : std::nullopt;
+  }
   if (fault != Reply::REFUSED) whole_.erase(name);
   return reply_of(fault, "cannot read its copy");
 }

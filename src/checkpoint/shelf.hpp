@@ -23,6 +23,10 @@ class Shelf {
   void inventory(Vault::Done<std::vector<Piece>> done);
   std::vector<Piece> held() const;
   bool holds(const std::string& name) const { return whole_.contains(name); }
+  /// With the copies that were whole in this process and have since been found damaged.
+  std::vector<Piece> held_or_damaged() const;
+  /// All of the copy has been read without a fault.
+  void found_sound(const Piece& piece);
   bool hangs() const { return hang_watch_.hangs(); }
 
   /// Removes the run's files whose names are `unwanted`.
@@ -61,7 +65,7 @@ class Shelf {
 
   std::set<std::string> files_;  ///< all that have been seen, sound or not, and are not being removed
   std::map<std::string, Piece> whole_;
-  std::set<std::string> damaged_;
+  std::map<std::string, std::optional<Piece>> damaged_;  ///< with what each was, if that is known
 
   Lifetime lifetime_;
 };

@@ -7,6 +7,7 @@
 #include "checkpoint/check.hpp"
 #include "checkpoint/intake.hpp"
 #include "checkpoint/save.hpp"
+#include "checkpoint/scrubber.hpp"
 #include "checkpoint/shelf.hpp"
 
 namespace halo {
@@ -33,7 +34,9 @@ std::string CopyFault::text() const {
 struct Vault::Parts {
   Parts(Loop& loop, Network& network, Disk* disk, const VaultSettings& settings)
       : calls(loop, network, settings, std::bind_front(&Parts::serve, this)), copier(calls) {
-    if (disk != nullptr) intake.emplace(calls, *disk, shelf.emplace(calls, *disk));
+    if (disk == nullptr) return;
+    intake.emplace(calls, *disk, shelf.emplace(calls, *disk));
+    scrubber.emplace(calls, *shelf);
   }
 
   void serve(const Address& from, Request request, Bytes payload, Calls::Answer answer) {
@@ -58,6 +61,7 @@ struct Vault::Parts {
   Copier copier;
   std::optional<Shelf> shelf;
   std::optional<Intake> intake;
+  std::optional<Scrubber> scrubber;
   uint64_t model_run = 0;
   ModelPtr model;
 };

@@ -9,6 +9,7 @@
 //   restore   Reads the index of each piece that touches the region, then the parcels that do, each
 //             from whichever copy is sound. No parcel is delivered twice.
 //   repair    Has new holders copy the pieces that have too few copies.
+// Unasked, it reads its own copies to find damage (scrubber.hpp).
 // Every order is answered on the loop, never from inside the call, and a silent holder delays it by
 // twice VaultSettings::patience at most. Callbacks may give new orders, drop jobs or destroy the vault.
 #pragma once
@@ -39,6 +40,9 @@ struct VaultSettings {
   /// pace, or faster if a save is due sooner, but never beyond the limit. A limit of 0 turns pacing off.
   double gentle_bytes_per_second = 10e6;
   double bytes_per_second = 200e6;
+  /// Idle copies are read at this pace, to find damage, with a rest after each pass over them all.
+  double scrub_bytes_per_second = 4e6;
+  Duration scrub_rest = std::chrono::seconds(20);
   /// Pieces are refused that would leave less than this on the disk, which the agreed store needs too.
   uint64_t reserve_bytes = uint64_t{128} << 20;
   /// Of one write or read; a multiple of 4,096. The allocator would map a larger buffer anew each time.

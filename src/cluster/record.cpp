@@ -75,6 +75,7 @@ const RunRecord* find_run(const Record& record, uint64_t id) {
 RunFiles RunFiles::of(const RunRecord& run) {
   RunFiles files = blobs_of(run);
   if (!run.imported().empty()) files.imported = Manifest::parse(view_of(run.imported()));
+  if (!run.previous_save().empty()) files.previous = Manifest::parse(view_of(run.previous_save()));
   for (const std::string& save : run.saves()) files.saves.push_back(Manifest::parse(view_of(save)));
   return files;
 }

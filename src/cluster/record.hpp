@@ -37,6 +37,8 @@ struct RunFiles {
   Piece model;
   std::optional<Manifest> imported;
   std::vector<Manifest> saves;  ///< by rising step
+  /// Only to fall back on. It is not repaired, and is not among `pieces`.
+  std::optional<Manifest> previous;
   std::vector<Piece> chapters;  ///< each holds Announcements; History::recent follows the last
 
   /// Throws Corrupt.
@@ -45,7 +47,7 @@ struct RunFiles {
   static RunFiles blobs_of(const RunRecord& run);
   void write_to(RunRecord& run) const;
 
-  /// Every piece of all the above.
+  /// Every piece that must keep its copies.
   std::vector<Piece*> pieces();
 };
 

@@ -74,4 +74,21 @@ HoldersPtr decode(const HolderList& list) {
   return holders;
 }
 
+void encode(const HolderPairs& pairs, PairList& list) {
+  for (const auto& [one, other] : pairs) {
+    list.Add(one);
+    list.Add(other);
+  }
+}
+
+std::shared_ptr<const HolderPairs> decode(const PairList& list, size_t holders) {
+  auto pairs = std::make_shared<HolderPairs>();
+  for (int at = 0; at + 1 < list.size(); at += 2) {
+    if (std::max(list[at], list[at + 1]) >= holders)
+      throw Corrupt("a plan names a holder that is not listed");
+    pairs->emplace_back(list[at], list[at + 1]);
+  }
+  return pairs;
+}
+
 }  // namespace halo::wire

@@ -42,4 +42,9 @@ using HolderList = google::protobuf::RepeatedPtrField<Holder>;
 HolderList encode(const Holders& holders);
 HoldersPtr decode(const HolderList& holders);
 
+using PairList = google::protobuf::RepeatedField<uint32_t>;
+void encode(const HolderPairs& pairs, PairList& list);
+/// Throws Corrupt unless they are among so many holders.
+std::shared_ptr<const HolderPairs> decode(const PairList& list, size_t holders);
+
 }  // namespace halo::wire

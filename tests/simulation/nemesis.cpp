@@ -132,6 +132,12 @@ bool Nemesis::lose_chapters() {
   return true;
 }
 
+void Nemesis::damage_an_idle_copy() {
+  Machine& machine = anyone();
+  const std::vector<Disk::Entry> files = machine.drive().list(std::string(vault_folder));
+  if (!files.empty()) damage(machine, random_.pick(files).path, /*removes=*/false);
+}
+
 void Nemesis::strike_again() {
   left_ = random_.below(6);
   take_aim();

@@ -25,6 +25,7 @@ class Nemesis {
 
   /// Takes every copy of some chapters of history, and sets a new watcher on. False if it may take none.
   bool lose_chapters();
+  void damage_an_idle_copy();
   /// After relent(): a few more faults of every kind.
   void strike_again();
 

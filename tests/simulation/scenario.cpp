@@ -95,6 +95,7 @@ Scenario::Scenario(uint64_t chosen_seed) : seed(chosen_seed) {
   if (random.chance(imports ? 0.7 : 0.2)) upload_mishaps = 1 + random.below(4);
   abandons_upload = !is_large && random.chance(0.2);
   if (!is_large && seed >= first_operated_seed) draw_operation(random, *this);
+  awaits_scrubbing = random.chance(0.25);
 }
 
 std::string Scenario::describe() const {

@@ -43,6 +43,7 @@ struct Scenario {
 
   Operation operation = Operation::none;
   Files files = Files::read_only;
+  bool awaits_scrubbing = false;  ///< after the run, the nodes must find a damaged copy unasked
 
   size_t faults = 0;
   /// Whether faults may take the last copy of a saved piece, so that it must be recomputed.

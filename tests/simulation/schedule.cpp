@@ -74,6 +74,11 @@ class Play {
       wait(2s);
     }
     if (cluster_.world.random().chance(0.2)) nemesis_.cut_power_everywhere();
+    if (scenario_.awaits_scrubbing) {
+      findings_.count("an idle copy is damaged, and nobody reads it");
+      nemesis_.damage_an_idle_copy();
+      expect_tidy_disks();
+    }
     expect_sound_disks();
     if (scenario_.encores != 0) give_encores();
   }
@@ -144,7 +149,10 @@ class Play {
     users_.verify(nemesis_.surviving_machines(), [&] { verified = true; });
     findings_.expect(run_until([&] { return verified; }, time_to_tidy),
                      "the saved steps could not be read back");
+    expect_tidy_disks();
+  }
 
+  void expect_tidy_disks() {
     std::string untidiness = cluster_.auditor.untidiness();
     for (const Duration end = cluster_.world.now() + time_to_tidy;
          !untidiness.empty() && cluster_.world.now() < end;) {

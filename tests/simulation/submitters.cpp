@@ -21,7 +21,7 @@ Submitters::Submitters(const Scenario& scenario, Cluster& cluster, const Truth& 
 }
 
 /// A saved step that is read from a cluster comes in another order each time.
-Submission Submitters::submission(bool of_forerunner) {
+Submission Submitters::submission() {
   Submission submission{scenario_.definition, truth_.plugin};
   if (scenario_.imports) {
     submission.model = truth_.model;
@@ -33,11 +33,11 @@ Submission Submitters::submission(bool of_forerunner) {
       return parcel;
     };
   }
-  if (of_forerunner) {
+  if (forerunner_is_due_) {
     submission.definition.set_seed(~scenario_.definition.seed());
     submission.definition.set_steps(truth_.first_step + 3);
   }
-  submission.forget_earlier_runs = !of_forerunner;
+  submission.forget_earlier_runs = !forerunner_is_due_;
   return submission;
 }
 
@@ -47,9 +47,7 @@ void Submitters::submit(sim::Machine& machine) {
     if (answer.refusal) {
       findings_.expect(!answer.refusal->bad_input, "the submission was refused: {}", answer.refusal->text);
       findings_.count("a submission is refused or given up, and repeated");
-      if (forerunner_lacks_model(*answer.refusal)) return supply_forerunner(machine);
     } else if (std::exchange(forerunner_is_due_, false)) {
-      forerunner_ = answer.value.run();
       next = machines_;
     } else {
       return accepted_(answer.value.run());
@@ -58,29 +56,12 @@ void Submitters::submit(sim::Machine& machine) {
       for (sim::Machine* one : next) cluster_.world.after({}, [this, one] { submit(*one); });
     });
   };
-  make_client(cluster_, machine.restart()).submit(submission(forerunner_is_due_), answered);
-}
-
-bool Submitters::forerunner_lacks_model(const Refusal& refusal) {
-  constexpr size_t refusals_to_notice = 30;
-  const bool waits = scenario_.loses_saves && forerunner_ != 0 && !cluster_.has_loaded(forerunner_) &&
-                     refusal.text.find(fmt::format("busy with run {}", forerunner_)) != std::string::npos;
-  refusals_ = waits ? refusals_ + 1 : 0;
-  return waits && refusals_ % refusals_to_notice == 0;
-}
-
-void Submitters::supply_forerunner(sim::Machine& machine) {
-  findings_.count("the user supplies the earlier run's model again");
-  cluster_.world.after({}, [this, &machine] {
-    make_client(cluster_, machine.restart()).submit(submission(true), [this, &machine](const auto&) {
-      cluster_.world.after({}, [this, &machine] { submit(machine); });
-    });
-  });
+  make_client(cluster_, machine.restart()).submit(submission(), answered);
 }
 
 void Submitters::abandon_an_upload() {
   findings_.count("an upload is abandoned");
-  Submission other = submission(forerunner_is_due_);
+  Submission other = submission();
   other.definition.set_name("abandoned");
   other.forget_earlier_runs = false;
   quitters_messages_left_ = 1 + cluster_.world.random().below(4);  // the model alone takes four

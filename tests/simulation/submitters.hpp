@@ -17,9 +17,7 @@ class Submitters {
   void abandon_an_upload();
 
  private:
-  Submission submission(bool of_forerunner);
-  bool forerunner_lacks_model(const Refusal& refusal);
-  void supply_forerunner(sim::Machine& machine);
+  Submission submission();
   void submit(sim::Machine& machine);
   void on_copy(sim::Machine& machine);
 
@@ -31,8 +29,6 @@ class Submitters {
   std::vector<sim::Machine*> machines_;
   sim::Machine& quitter_;
   bool forerunner_is_due_;
-  uint64_t forerunner_ = 0;
-  size_t refusals_ = 0;
   size_t mishaps_left_;
   size_t quitters_messages_left_ = 0;
 };

@@ -44,10 +44,11 @@ void Submitter::ask_for_places(std::function<void()> next) {
   request.set_run(run_.id());
   *request.mutable_prepare()->mutable_definition() = run_.definition();
   request.mutable_prepare()->set_fingerprint(run_.fingerprint());
+  request.mutable_prepare()->mutable_supplied()->Add(supplied_.begin(), supplied_.end());
   caller_.call(std::move(request),
                lifetime_.guard([this, next = std::move(next)](const Answer<wire::Response>& answer) {
                  const wire::Response& response = answer.value;
-                 if (response.has_run_status() && !response.holders().empty()) return restore_model(response);
+                 if (response.lacks_model()) return restore_model(response);
                  if (answer.refusal || response.has_run_status())
                    return end({answer.refusal, response.run_status()});
                  take_places(response);
@@ -65,14 +66,14 @@ void Submitter::show_life() {
   if (!std::exchange(awaits_renewal_, true)) ask_for_places([this] { awaits_renewal_ = false; });
 }
 
-/// The cluster has the run, but has lost its model.
+/// Some run has this model too, and has lost it. That may be the very run that is being submitted.
 void Submitter::restore_model(const wire::Response& response) {
-  lifetime_.cancel();
-  renewing_.reset();
-  take_places(response);
-  job_ = vault_.store_blob({run_.id(), 0, 0}, submission_.plugin, holders_, redundancy_,
-                           [this, status = response.run_status()](const SaveResult& result) {
-                             result.failure.empty() ? end({.value = status}) : try_again(result.failure);
+  const Redundancy redundancy{response.copies(), run_.definition().share_machines()};
+  job_ = vault_.store_blob({response.run(), 0, 0}, submission_.plugin, wire::decode(response.holders()),
+                           redundancy, [this, run = response.run()](const SaveResult& result) {
+                             if (!result.failure.empty()) return try_again(result.failure);
+                             supplied_.push_back(run);
+                             prepare();
                            });
 }
 

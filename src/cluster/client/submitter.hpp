@@ -39,6 +39,7 @@ class Submitter {
   bool source_ended_ = false;
   uint32_t parts_ = 0;
   uint32_t failures_ = 0;
+  std::vector<uint64_t> supplied_;  ///< the runs whose model has been stored again
   Vault::JobPtr job_;
   std::optional<Ticker> renewing_;
   bool awaits_renewal_ = false;

@@ -64,11 +64,20 @@ const RunRecord* Admission::find_same(uint64_t fingerprint) const {
   return found == runs.end() ? nullptr : &*found;
 }
 
-void Admission::ask_for_model(const RunRecord& run, Response& response) {
-  Piece model = parse_piece(view_of(run.model()));
-  if (custodian_.locate(model)) return;
-  const Crew crew = choose_crew(roster_, run.definition());
-  if (crew.lack.empty()) offer_places(crew, run.id(), response);
+bool Admission::ask_for_model(const Request::Prepare& request, Response& response) {
+  for (const RunRecord& run : registry_.record().runs()) {
+    if (run.definition().model_hash() != request.definition().model_hash() ||
+        std::ranges::count(request.supplied(), run.id()) != 0)
+      continue;
+    Piece model = parse_piece(view_of(run.model()));
+    if (custodian_.locate(model)) continue;
+    const Crew crew = choose_crew(roster_, run.definition());
+    if (!crew.lack.empty()) continue;
+    offer_places(crew, run.id(), response);
+    response.set_lacks_model(true);
+    return true;
+  }
+  return false;
 }
 
 Response::Outcome Admission::prepare(const Address& client, uint64_t id, const Request::Prepare& request,

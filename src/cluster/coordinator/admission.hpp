@@ -29,8 +29,8 @@ class Admission {
 
   /// The run that the record has with this fingerprint, or null. If there is one, that is the answer.
   const RunRecord* find_same(uint64_t fingerprint) const;
-  /// If the run's model has too few copies, tells the client where to store it again.
-  void ask_for_model(const RunRecord& run, wire::Response& response);
+  /// If some run has lost every copy of the model that the client brings, tells it where to store that again.
+  bool ask_for_model(const wire::Request::Prepare& request, wire::Response& response);
 
   /// `id` is 0 until the client has been given one.
   Outcome prepare(const Address& client, uint64_t id, const wire::Request::Prepare& request,

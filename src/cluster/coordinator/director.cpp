@@ -13,6 +13,11 @@ void set_phase(RunRecord& run, RunPhase phase, const std::string& reason) {
   run.set_phase(phase);
   run.set_reason(fit_for_record(reason));
   run.set_stepping(false);
+  if (phase == RUN_DONE) run.clear_previous_save();
+}
+
+void drop_previous_saves(Record& record) {
+  for (RunRecord& run : *record.mutable_runs()) run.clear_previous_save();
 }
 
 }  // namespace
@@ -43,6 +48,10 @@ void Director::launch(const RunRecord& run) {
   const bool ahead = waypoint_ && waypoint_->manifest.id.step > last_saved_step(run).value_or(0);
   if (stop_requested_ && (!ahead || !waiting_.empty())) return finish(RUN_STOPPED, "");
   if (gives_way_to_history(run)) return;
+  if (custodian_.previous_saves_are_in_the_way(run)) {
+    services_.log("the save before the last is deleted, to make room for the next");
+    return registry_.change(drop_previous_saves);
+  }
   if (!idle_since_) idle_since_ = services_.loop.now();
   if (waypoint_ && waypoint_->manifest.id.step >= run.definition().steps()) set_waypoint(std::nullopt);
 
@@ -66,7 +75,9 @@ void Director::launch(const RunRecord& run) {
       [&](Record& record) {
         begin_epoch(record, nodes_);
         latest_run(record).set_stepping(true);
-        if (!verdict.rollback.empty()) announce_rollback(latest_run(record), step, verdict.rollback);
+        if (verdict.rollback.empty()) return;
+        announce_rollback(latest_run(record), step, verdict.rollback);
+        note_fault(latest_run(record));
       },
       [this, step, launch = std::move(*verdict.launch)]() mutable {
         const uint64_t number = registry_.record().epoch();
@@ -177,19 +188,24 @@ void Director::commit_announcement() {
   if (!announcer_->failure().empty()) return fault("the history was not stored: " + announcer_->failure());
   const uint64_t step = announcer_->step();
   const bool halted = epoch_->halts_at(step);
+  // The next save must fit too, even if the state has doubled by then.
+  bool has_room = custodian_.has_room_for(2 * announcer_->bytes(), epoch_->redundancy());
   const auto edit = [&](Record& record) {
+    if (!has_room) drop_previous_saves(record);
     RunRecord& run = latest_run(record);
-    announcer_->apply(run);
+    announcer_->apply(run, has_room);
     if (announcer_->ends_run()) run.mutable_definition()->set_steps(step);
     if (step == run.definition().steps()) return set_phase(run, RUN_DONE, "");
     if (halted && is_leaving()) run.set_stepping(false);
   };
-  const bool fits = registry_.grow(edit, [this, step] {
+  const auto saved = [this, step] {
     services_.log("step {} is saved", step);
     launcher_.note_progress(nodes_);
     set_waypoint(std::nullopt);
     registry_.active_run() ? after_save(step) : forget_run();
-  });
+  };
+  bool fits = registry_.grow(edit, saved);
+  if (!fits && std::exchange(has_room, false)) fits = registry_.grow(edit, saved);
   announcer_.reset();
   delays_.Clear();
   if (!fits)

@@ -81,10 +81,10 @@ Response::Outcome Reception::attempt(Held& held, Response& response) {
   if (registry_.record().version() < request.record_version()) return Response::ELSEWHERE;
   switch (request.what_case()) {
     case Request::kPrepare:
-      if (const RunRecord* same = admission_.find_same(request.prepare().fingerprint())) {
-        admission_.ask_for_model(*same, response);
+      if (request.run() == 0 && admission_.ask_for_model(request.prepare(), response))
+        return Response::GRANTED;
+      if (const RunRecord* same = admission_.find_same(request.prepare().fingerprint()))
         return tell(*same, response);
-      }
       return admission_.prepare(held.client, request.run(), request.prepare(), response);
     case Request::kSubmit:
       if (const RunRecord* same = admission_.find_same(request.submit().run().fingerprint()))

@@ -170,7 +170,10 @@ void Participant::adopt(const wire::Plan& message) {
   }
   through_step_ = plan.through_step;
   hurry_step_ = message.hurry_step();
-  if (!plan.captures.empty()) save_seconds_ = message.save_seconds();
+  if (!plan.captures.empty()) {
+    save_seconds_ = message.save_seconds();
+    redundancy_.used_pairs = wire::decode(message.used_pairs(), holders_->size());
+  }
   if (saving_ && save_id_.step <= hurry_step_) saving_->hurry();
   reporter_->expect(through_step_);
   stepper_->follow(plan);

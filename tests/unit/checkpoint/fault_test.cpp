@@ -171,6 +171,21 @@ TEST(VaultFault, AConfirmedFileNeverChanges) {
   }
 }
 
+TEST(VaultFault, DamageIsFoundThoughNobodyReadsAndACopyThatReadsWellAgainCounts) {
+  Vaults vaults(2);
+  const Manifest part = vaults.save(0).part;
+  const Piece& piece = part.pieces[1];
+  for (const size_t at : {size_t{0}, piece.bytes / 2, piece.bytes - 1}) {
+    vaults.damage(piece, 0, flip(at));
+    vaults.world.run_for(1min);
+    EXPECT_FALSE(vaults[0].holds(piece.name));
+    EXPECT_EQ(vaults[0].held().size(), part.pieces.size() - 1);
+    vaults.damage(piece, 0, flip(at));
+    vaults.world.run_for(1min);
+    EXPECT_TRUE(vaults[0].holds(piece.name));
+  }
+}
+
 TEST(VaultFault, WhatADeadSenderLeftIsDeleted) {
   Vaults vaults(2);
   const Vault::JobPtr job = vaults[0].save(vaults.save_order(0, {Vaults::run, 1, 1}), [](const auto&) {});

@@ -5,6 +5,7 @@
 
 #include <map>
 #include <random>
+#include <set>
 
 #include "checkpoint/piece_format.hpp"
 #include "checkpoint/placement.hpp"
@@ -88,6 +89,36 @@ TEST(PieceFormat, CompressesOnlyWhatShrinks) {
   stored = to_stored(tissue, {});
   EXPECT_LT(stored.bytes.size(), tissue.size() * 7 / 10);
   EXPECT_EQ(to_plain(stored.bytes, tissue.size()), tissue);
+}
+
+TEST(Placement, NoTwoMachinesHoldAPieceOfTwoSavesInARow) {
+  std::vector<Holders> clusters = {racked(48, 4, no_rack),
+                                   racked(24, 1, [](size_t node) { return std::to_string(node / 8); }),
+                                   racked(8, 1, [](size_t node) { return std::to_string(node % 2); })};
+  for (size_t nodes = 4; nodes <= 20; ++nodes) clusters.push_back(racked(nodes, 1, no_rack));
+  for (const Holders& holders : clusters) {
+    SCOPED_TRACE(&holders - clusters.data());
+    Redundancy wanted{.used_pairs = std::make_shared<HolderPairs>()};
+    std::set<std::set<std::string>> before;
+    for (int save = 0; save < 5; ++save) {
+      std::vector<Piece> pieces;
+      std::set<std::set<std::string>> machines;
+      std::map<std::string, int> taken;
+      for (const Holder& first : holders) {
+        for (uint32_t index = 0; index < 4; ++index) {
+          const Holder& second = *place_copy({.holders = {first.name}}, holders, wanted, index);
+          pieces.push_back({.holders = {first.name, second.name}});
+          machines.insert({first.machine, second.machine});
+          EXPECT_FALSE(before.contains({first.machine, second.machine})) << first.name << second.name;
+          EXPECT_TRUE(first.rack.empty() ? first.machine != second.machine : first.rack != second.rack);
+          ++taken[second.name];
+        }
+      }
+      for (const Holder& holder : holders) EXPECT_EQ(taken[holder.name], 4) << holder.name;
+      before = std::move(machines);
+      wanted.used_pairs = std::make_shared<HolderPairs>(pairs_in(pieces, holders));
+    }
+  }
 }
 
 TEST(Placement, IsEvenAndKeepsCopiesApart) {

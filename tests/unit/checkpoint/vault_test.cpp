@@ -57,6 +57,25 @@ TEST(Vault, ReadsItsOwnRegionFromItsOwnDisk) {
   EXPECT_EQ(vaults.restore(vaults[1], part.pieces).digest, part.digest);
 }
 
+TEST(Vault, ReadsFromTheNearestHolder) {
+  for (const auto nearness : {&Holder::machine, &Holder::rack}) {
+    for (const size_t near : {0, 1}) {
+      Vaults vaults(3);
+      const Holder reader = vaults.holders.back();
+      vaults.holders.pop_back();
+      const Manifest part = vaults.save(0).part;
+      vaults.holders.push_back(reader);
+      vaults.holders[2].*nearness = vaults.holders[near].*nearness = "shared";
+      vaults.world.on_send = [&](sim::Machine& from, const Address&, Lane, ByteView) {
+        EXPECT_NE(from.index(), 1 - near);
+      };
+      EXPECT_EQ(vaults.restore(vaults[2], part.pieces).digest, part.digest);
+      vaults.redundancy = {.copies = 3, .share_machines = true};
+      EXPECT_EQ(vaults.repair(part.pieces).failure, "");
+    }
+  }
+}
+
 TEST(Vault, SpreadsOneNodesPiecesOverSeveralHolders) {
   Vaults vaults(6);
   std::set<std::string> holders;

@@ -64,6 +64,20 @@ TEST(Admission, AClientThatWasPausedUntilItsFilesWereDeletedIsRefused) {
   EXPECT_EQ(cluster.status().runs_size(), 0);
 }
 
+TEST(Admission, AnySubmissionOfTheSameModelMendsARunThatHasLostIt) {
+  SmallCluster cluster(3);
+  const Transcript& told = cluster.run_until_saved(gossips(100), 20);
+  const std::string model = blob_name({cluster.status().runs(0).run()}, view_of("gossips"));
+  for (size_t node = 0; node < 3; ++node) {
+    cluster.machine(node).drive().remove(model);
+    cluster.machine(node).restart();
+  }
+  cluster.world.run_for(30s);
+  EXPECT_THAT(cluster.status().runs(0).warning(), HasSubstr("halo submit"));
+  EXPECT_THAT(cluster.submit(gossips(7)).refusal.value().text, HasSubstr("busy"));
+  cluster.expect_right_ending(told);
+}
+
 TEST(Admission, NoStepIsSavedWhileTheModelIsOnNoDisk) {
   SmallCluster cluster(3);
   const Transcript& told = cluster.run_until_saved(gossips(3000), 20);

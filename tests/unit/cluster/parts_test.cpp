@@ -68,20 +68,6 @@ TEST(Costs, QuantilesSurviveMerging) {
   EXPECT_EQ(figures.updates(), 5000);
 }
 
-TEST(SaveSchedule, ACostlySaveStartsEveryTwoMinutesAtMostAndIsSpreadOut) {
-  using namespace std::chrono_literals;
-  RunDefinition definition;
-  definition.set_steps(100'000);
-  SaveSchedule schedule(definition, 0);
-  schedule.started(0s, 600e6);
-  EXPECT_NEAR(schedule.begin(118s, 800, 0.15), 47, 1);
-  schedule.cost(12, 512e6);
-  EXPECT_FALSE(schedule.is_due(230s, 1e4));
-  EXPECT_TRUE(schedule.is_due(238s, 1e4));
-  EXPECT_FALSE(schedule.is_due(238s, 10));
-  EXPECT_NEAR(schedule.begin(238s, 99'900, 0.15), 6, 0.1);
-}
-
 TEST(Record, OneThatIsCutShortOrOfAnotherVersionIsRefused) {
   Record record;
   record.set_epoch(9);

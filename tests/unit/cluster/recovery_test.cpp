@@ -137,6 +137,16 @@ TEST(Recovery, ASavedStepWithNoCopyLeftIsRecomputedAndNotAnnouncedAgain) {
   EXPECT_THAT(told.rollbacks.back().reason(), HasSubstr("recomputed"));
 }
 
+TEST(Recovery, ASaveFollowsSoonEvenIfTheCoordinatorWasLost) {
+  SmallCluster cluster(4);
+  RunDefinition definition = gossips(3000);
+  definition.clear_save_every();
+  const Transcript& told = cluster.run_until_saved(definition, 1);
+  cluster.coordinator().crash();
+  cluster.await([&] { return !told.rollbacks.empty(); });
+  EXPECT_LT(time_to_recover(cluster, told), 4s);
+}
+
 TEST(Recovery, FullDisksDelayASaveAndSaySo) {
   SmallCluster cluster(3);
   const Transcript& told = cluster.run_until_saved(gossips(100), 20);

@@ -43,7 +43,8 @@ Epoch::Epoch(const Services& services, const RunRecord& run, uint64_t number, La
       merger_(model_->world, launch.opening.step, children_of(std::nullopt, nodes_)),
       ledger_(launch.opening),
       lead_(nodes_),
-      schedule_(run.definition(), launch.opening.announced_step),
+      schedule_(run.definition(), launch.opening.announced_step, FaultRate::of(run)),
+      last_pairs_(pairs_in(launch.last_saved, *holders_)),
       steering_(model_->domain, launch.capacities, run.definition(), launch.layout, launch.opening.step),
       may_end_after_(launch.may_end_after),
       planned_step_(launch.opening.step),
@@ -85,7 +86,7 @@ void Epoch::enter(const StepTotal& step) {
   const wire::StepSum& sum = step.sum;
   if (const auto mistake = ledger_.enter(step)) return give_up(wire::Trouble::FATAL, *mistake);
   last_progress_ = last_step_time_ = services_.loop.now();
-  if (!reached_step_) schedule_.started(last_progress_, static_cast<double>(sum.memory_bytes()) / nodes_);
+  schedule_.reached(last_progress_, static_cast<double>(sum.memory_bytes()) / nodes_);
   reached_step_ = sum.step();
   memory_bytes_ = sum.memory_bytes();
   lead_.note(sum);
@@ -175,7 +176,9 @@ std::optional<StoredState> Epoch::take_stored() {
   if (trouble_) return std::nullopt;
   save_->seconds = seconds_of(services_.loop.now() - *save_->reached);
   const double stepping_seconds = static_cast<double>(*reached_step_ - save_->step) * save_->step_seconds;
-  schedule_.cost(*save_->seconds - stepping_seconds, static_cast<double>(state.manifest.bytes()) / nodes_);
+  last_pairs_ = pairs_in(state.manifest.pieces, *holders_);
+  schedule_.ended(services_.loop.now(), *save_->seconds - stepping_seconds,
+                  static_cast<double>(state.manifest.bytes()) / nodes_);
   CostSums& costs = state.pages.costs;
   costs.set_saves(costs.saves() + 1);
   costs.set_save_seconds(costs.save_seconds() + *save_->seconds);
@@ -238,6 +241,7 @@ wire::Plan Epoch::next_plan() {
 
 void Epoch::plan_save(wire::Plan& plan, uint64_t step) {
   plan.add_captures(step);
+  wire::encode(last_pairs_, *plan.mutable_used_pairs());
   plan.set_save_seconds(schedule_.begin(services_.loop.now(), step, lead_.step_seconds()));
   save_ = Save{.step = step, .missing_parts = nodes_, .step_seconds = lead_.step_seconds()};
   save_->state.manifest.id = {run_, step, number_};

@@ -91,6 +91,7 @@ class Epoch {
   Ledger ledger_;
   Lead lead_;
   SaveSchedule schedule_;
+  HolderPairs last_pairs_;  ///< that share a piece of the last save
   Steering steering_;
 
   std::optional<Feedback> feedback_;  ///< once the first state's global values are known

@@ -82,12 +82,15 @@ Crew choose_crew(const Roster& roster, const RunDefinition& definition,
 Source choose_source(Custodian& custodian, const RunRecord& run, const StoredState* waypoint) {
   RunFiles files = RunFiles::of(run);
   Source source{.step = run.definition().first_step()};
+  if (files.previous && !files.saves.empty()) files.saves.insert(files.saves.end() - 1, *files.previous);
   for (auto save = files.saves.rbegin(); save != files.saves.rend() && !source.manifest; ++save) {
     if (custodian.locate(*save)) source = {save->id.step, std::move(*save)};
   }
+  if (source.manifest) source.last_saved = source.manifest->pieces;
   if (waypoint && waypoint->manifest.id.step > source.step) {
     Manifest manifest = waypoint->manifest;
-    if (custodian.locate(manifest)) source = {manifest.id.step, std::move(manifest), true};
+    if (custodian.locate(manifest))
+      source = {manifest.id.step, std::move(manifest), true, std::move(source.last_saved)};
   }
   if (source.manifest || !files.imported) return source;
   if (!custodian.locate(*files.imported))
@@ -102,6 +105,7 @@ Launch prepare_launch(const Model& model, const RunRecord& run, const Crew& crew
   launch.holders = crew.holders;
   launch.redundancy = crew.redundancy;
   launch.source = std::move(source.manifest);
+  launch.last_saved = std::move(source.last_saved);
   for (const Member* member : crew.nodes) {
     launch.capacities.push_back({.threads = std::max(1u, member->status().threads()),
                                  .memory_bytes = memory_budget(member->status().memory_limit_bytes())});

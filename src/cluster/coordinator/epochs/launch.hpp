@@ -37,7 +37,8 @@ struct Source {
   uint64_t step = 0;
   std::optional<Manifest> manifest;  ///< with holders; nothing if the model makes the state
   bool is_waypoint = false;
-  std::string lack;  ///< why there is none at all, if that is so
+  std::vector<Piece> last_saved;  ///< of the newest save in the record that can be had
+  std::string lack;               ///< why there is none at all, if that is so
 };
 
 /// `waypoint` is a state that is not in the record, or null.
@@ -49,6 +50,7 @@ struct Launch {
   std::vector<Capacity> capacities;
   bool send_plugin = false;
   std::optional<Manifest> source;
+  std::vector<Piece> last_saved;  ///< see Source
   Ledger::Opening opening;
   uint64_t may_end_after = UINT64_MAX;  ///< the run has gone on from any ending up to this step
   Layout layout;

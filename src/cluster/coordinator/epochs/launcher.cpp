@@ -212,7 +212,7 @@ bool Launcher::has_model(const RunRecord& run, Verdict& verdict) {
   Piece blob = parse_piece(view_of(run.model()));
   if (!custodian_.locate(blob)) {
     verdict.waiting =
-        "waiting for the machines that hold the model, or for the run's `halo submit` to be repeated";
+        "waiting for the machines that hold the model, or for `halo submit` to be given it again";
     return false;
   }
   fetching_model_ =

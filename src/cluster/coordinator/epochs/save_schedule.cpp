@@ -1,17 +1,26 @@
 #include "cluster/coordinator/epochs/save_schedule.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 namespace halo {
 namespace {
 
-/// Aims to spend 5% of the time on saves.
-constexpr double costs_per_interval = 20;
-constexpr double shortest_interval_seconds = 10;
-/// From start to start. Only saves that cost very much make it longer.
-constexpr double longest_interval_seconds = 118;
+/// Spends 4% of the time on saves while nothing fails.
+constexpr double costs_per_interval = 25;
+constexpr double shortest_calm_interval_seconds = 10;
+/// However often things fail, saves take a quarter of the time at most.
+constexpr double least_costs_per_interval = 4;
+constexpr double shortest_interval_seconds = 2;
+/// From one saved step to the next, unless saves would then take more than half of the time.
+constexpr double longest_gap_seconds = 116;
 /// Of the time until the next save. The rest is slack for a slow disk, and bounds the age of a saved step.
 constexpr double share_for_saving = 0.4;
+/// Until a save has ended a fault loses it. So where faults set the interval, a save takes little more than
+/// it costs.
+constexpr double costs_for_saving_under_faults = 1.5;
+/// So that a run which has begun to fail after a long calm is soon treated as one that fails.
+constexpr int faults_remembered = 4;
 /// No save is taken to cost less than at this rate, since the measured cost is noisy.
 constexpr double bytes_per_second = 100e6;
 
@@ -21,8 +30,22 @@ uint64_t next_multiple(uint64_t step, uint64_t every) {
 
 }  // namespace
 
-SaveSchedule::SaveSchedule(RunDefinition definition, uint64_t announced_step)
-    : definition_(std::move(definition)), announced_step_(announced_step) {}
+FaultRate FaultRate::of(const RunRecord& run) {
+  const auto& times = run.fault_times();
+  if (times.empty()) return {};
+  const double now = run.costs().seconds().total();
+  const double since = times.size() > faults_remembered ? times[0] : 0;
+  return {std::min(times.size(), faults_remembered), now - since, *times.rbegin() == now};
+}
+
+void note_fault(RunRecord& run) {
+  auto& times = *run.mutable_fault_times();
+  times.Add(run.costs().seconds().total());
+  if (times.size() > faults_remembered + 1) times.erase(times.begin());
+}
+
+SaveSchedule::SaveSchedule(RunDefinition definition, uint64_t announced_step, FaultRate faults)
+    : definition_(std::move(definition)), announced_step_(announced_step), faults_(faults) {}
 
 uint64_t SaveSchedule::next_after(uint64_t step) const {
   uint64_t next = std::min({last_step(), next_multiple(step, definition_.save_every()),
@@ -33,30 +56,60 @@ uint64_t SaveSchedule::next_after(uint64_t step) const {
   return announced_step_ > step ? std::min(next, announced_step_) : next;
 }
 
-void SaveSchedule::started(Duration now, double bytes_per_node) {
-  since_ = now;
-  cost(0, bytes_per_node);
+void SaveSchedule::reached(Duration now, double memory_bytes) {
+  memory_bytes_ = memory_bytes;
+  if (!started_) started_ = last_begin_ = last_end_ = now;
 }
 
 double SaveSchedule::begin(Duration now, uint64_t step, double step_seconds) {
-  since_ = now;
   const double until_named = static_cast<double>(next_after(step) - step) * step_seconds;
-  return share_for_saving * std::min(until_named, interval_seconds());
+  const double interval = interval_seconds(now);
+  double seconds = share_for_saving * std::min(until_named, interval);
+  if (interval < calm_interval_seconds())
+    seconds = std::min(seconds, costs_for_saving_under_faults * cost_seconds());
+  last_begin_ = now;
+  saved_cost_seconds_ = cost_seconds();
+  saved_memory_bytes_ = memory_bytes_;
+  return seconds;
 }
 
-void SaveSchedule::cost(double seconds, double bytes_per_node) {
-  cost_seconds_ = std::max(seconds, bytes_per_node / bytes_per_second);
+void SaveSchedule::ended(Duration now, double cost_seconds, double bytes_per_node) {
+  last_end_ = now;
+  faults_.is_fresh = false;
+  saved_cost_seconds_ = std::max(cost_seconds, bytes_per_node / bytes_per_second);
 }
 
-double SaveSchedule::interval_seconds() const {
-  const double longest = std::max(longest_interval_seconds, 4 * cost_seconds_);
-  return std::clamp(costs_per_interval * cost_seconds_, shortest_interval_seconds, longest);
+/// Of a save that would begin now.
+double SaveSchedule::cost_seconds() const {
+  return saved_cost_seconds_ + std::max(0.0, memory_bytes_ - saved_memory_bytes_) / bytes_per_second;
+}
+
+/// From the beginning of one save to that of the next, while nothing fails.
+double SaveSchedule::calm_interval_seconds() const {
+  const double cost = cost_seconds();
+  return std::clamp(costs_per_interval * cost, shortest_calm_interval_seconds,
+                    std::max(longest_gap_seconds, 2 * cost));
+}
+
+double SaveSchedule::interval_seconds(Duration now) const {
+  if (faults_.faults == 0) return calm_interval_seconds();
+  const double cost = cost_seconds();
+  const double between_faults = (faults_.seconds + seconds_of(now - started_.value_or(now))) / faults_.faults;
+  // Faults come in bursts, and until the next save some pieces have one copy.
+  const double best = faults_.is_fresh ? 0 : std::sqrt(2 * cost * between_faults);
+  return std::min(calm_interval_seconds(),
+                  std::max({best, least_costs_per_interval * cost, shortest_interval_seconds}));
 }
 
 bool SaveSchedule::is_due(Duration now, double seconds_left) const {
   // So near the end, a save would cost more than the work that it keeps safe is worth.
-  if (definition_.has_save_every() || !since_ || seconds_left < 4 * cost_seconds_) return false;
-  return seconds_of(now - *since_) >= interval_seconds();
+  if (definition_.has_save_every() || !started_ || seconds_left < 4 * cost_seconds()) return false;
+  const double interval = interval_seconds(now), since_begin = seconds_of(now - last_begin_);
+  if (since_begin >= interval) return true;
+  // A save is of use only once it has ended. It will take a little longer than the last, or all that it may.
+  const double takes =
+      last_end_ > last_begin_ ? 1.1 * seconds_of(last_end_ - last_begin_) : share_for_saving * interval;
+  return since_begin >= 2 * cost_seconds() && seconds_of(now - last_end_) + takes >= longest_gap_seconds;
 }
 
 }  // namespace halo

@@ -1,4 +1,8 @@
 // Which steps to save: those that the run names and, if it names no interval, others as their cost allows.
+//
+// While nothing fails, saves take 4% of the time. After faults the interval is the one that wastes the least
+// on saves and repeated steps together (Young and Daly), if that is shorter. journal/save-interval.md has
+// why.
 #pragma once
 
 #include <optional>
@@ -8,10 +12,22 @@
 
 namespace halo {
 
+/// A run's latest faults.
+struct FaultRate {
+  int faults = 0;
+  double seconds = 0;     ///< of stepping in which they happened, up to the last saved step
+  bool is_fresh = false;  ///< no step has been saved since the last one
+
+  static FaultRate of(const RunRecord& run);
+};
+
+/// An edit of the record: the run has to go back to a saved step.
+void note_fault(RunRecord& run);
+
 class SaveSchedule {
  public:
   /// `announced_step` is saved again if it has to be recomputed.
-  SaveSchedule(RunDefinition definition, uint64_t announced_step);
+  SaveSchedule(RunDefinition definition, uint64_t announced_step, FaultRate faults = {});
 
   uint64_t last_step() const { return definition_.steps(); }
   void set_last_step(uint64_t step) { definition_.set_steps(step); }
@@ -19,23 +35,29 @@ class SaveSchedule {
   /// The first step after `step` that must be saved. At most the last step.
   uint64_t next_after(uint64_t step) const;
 
-  /// The epoch's first state is there, and takes this much memory on the mean node.
-  void started(Duration now, double bytes_per_node);
-  /// A save of `step` is being planned. Returns how many seconds it may take: a slow one costs less, since
-  /// it fills time in which nodes would wait for each other.
+  /// All nodes have reached a step, whose state takes this much memory on the mean node.
+  void reached(Duration now, double memory_bytes);
+  /// A save of `step` is being planned. Returns how many seconds it may take, so that no step is slowed much.
   double begin(Duration now, uint64_t step, double step_seconds);
-  /// The save has held the steps up by this much in all.
-  void cost(double seconds, double bytes_per_node);
+  /// The save is on the disks. It has held the steps up by `cost_seconds` in all.
+  void ended(Duration now, double cost_seconds, double bytes_per_node);
   /// Whether it is time for a save that the run does not name.
   bool is_due(Duration now, double seconds_left) const;
 
  private:
-  double interval_seconds() const;
+  double cost_seconds() const;
+  double calm_interval_seconds() const;
+  double interval_seconds(Duration now) const;
 
   RunDefinition definition_;
   uint64_t announced_step_;
-  std::optional<Duration> since_;  ///< the start of the last save
-  double cost_seconds_ = 0;
+  FaultRate faults_;
+  std::optional<Duration> started_;  ///< the epoch's stepping
+  Duration last_begin_{};            ///< of a save, or of the epoch
+  Duration last_end_{};
+  double memory_bytes_ = 0;
+  double saved_memory_bytes_ = 0;  ///< when the last save began
+  double saved_cost_seconds_ = 0;
 };
 
 }  // namespace halo

@@ -116,12 +116,40 @@ bool Custodian::insist_on_blobs(const RunRecord& run) {
   return !urgent_;
 }
 
+/// The nodes of one machine may share a disk.
+bool Custodian::has_room_for(uint64_t bytes, const Redundancy& redundancy) const {
+  std::map<std::string_view, uint64_t> machines;
+  for (const auto& [name, member] : roster_.members()) {
+    uint64_t& free_bytes = machines[member.status().machine()];
+    if (!member.leaving) free_bytes = std::max(free_bytes, member.status().free_disk_bytes());
+  }
+  uint64_t room = 0;
+  for (const auto& [machine, free_bytes] : machines) {
+    const uint64_t usable = free_bytes - std::min(free_bytes, VaultSettings().reserve_bytes);
+    room += redundancy.share_machines ? usable : std::min(usable, bytes);
+  }
+  return room >= bytes * redundancy.copies;
+}
+
+bool Custodian::previous_saves_are_in_the_way(const RunRecord& active) {
+  const auto& runs = registry_.record().runs();
+  const auto has_previous = [](const RunRecord& run) { return !run.previous_save().empty(); };
+  if (!roster_.settled() || !roster_.roll_answered() || std::ranges::none_of(runs, has_previous))
+    return false;
+  const Redundancy redundancy = redundancy_of(active.definition(), room().copies);
+  if (!room().meets(redundancy)) return false;
+  // Nothing tells the size of a first save, so other runs make way for it in any case.
+  if (active.saves().empty()) return true;
+  Manifest last = Manifest::parse(view_of(*active.saves().rbegin()));
+  return locate(last) && !has_room_for(last.bytes() * 3 / 2, redundancy);
+}
+
 std::string Custodian::irreplaceable_loss(const RunRecord& run) {
   if (!roster_.settled()) return "";
   RunFiles files = RunFiles::of(run);
   if (!locate(files.model)) {
     return "no machine that is here has the run's model, without which it cannot be restored or read: bring "
-           "one back, or repeat the run's `halo submit`";
+           "one back, or give `halo submit` the same model again";
   }
   if (!files.imported || locate(*files.imported)) return "";
   return "part of the imported state is on no machine that is here, so nothing can be recomputed from it: if "
@@ -190,7 +218,9 @@ std::optional<Custodian::Shortfall> Custodian::find_shortfall() {
       for (const Piece* piece : pieces) {
         if (!piece->holders.empty() && !count(*piece).meets(wanted)) shortfall.pieces.push_back(*piece);
       }
-      if (!shortfall.pieces.empty()) shortfalls.push_back(std::move(shortfall));
+      if (shortfall.pieces.empty()) continue;
+      if (files.previous && locate(*files.previous)) shortfall.previous = files.previous->pieces;
+      shortfalls.push_back(std::move(shortfall));
     }
   }
   if (shortfalls.empty()) return std::nullopt;
@@ -200,7 +230,10 @@ std::optional<Custodian::Shortfall> Custodian::find_shortfall() {
 void Custodian::repair(Shortfall shortfall) {
   services_.log("copying {} pieces that have fewer than {} copies", shortfall.pieces.size(),
                 shortfall.redundancy.copies);
-  repair_ = services_.vault.repair(shortfall.pieces, holders(), shortfall.redundancy,
+  const HoldersPtr places = holders();
+  if (!shortfall.previous.empty())
+    shortfall.redundancy.used_pairs = std::make_shared<HolderPairs>(pairs_in(shortfall.previous, *places));
+  repair_ = services_.vault.repair(shortfall.pieces, places, shortfall.redundancy,
                                    [this, before = shortfall.pieces](RepairResult result) {
                                      credit_new_copies(before, result.pieces);
                                      checked_version_ = 0;
@@ -248,6 +281,7 @@ void Custodian::keep_house() {
     wire::Housekeeping::Keep& keep = *housekeeping.add_keep();
     *keep.mutable_moment() = wire::encode(moment);
     for (const Manifest& save : files.saves) *keep.add_saves() = wire::encode(save.id);
+    if (files.previous) *keep.add_saves() = wire::encode(files.previous->id);
     for (const auto& [save, until] : pins_) *keep.add_saves() = wire::encode(save);
     for (const std::optional<SaveId>& held : {held_, replayed_}) {
       if (held) *keep.add_saves() = wire::encode(*held);

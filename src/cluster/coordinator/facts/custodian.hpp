@@ -31,6 +31,12 @@ class Custodian {
   /// Whether the model and the history have as many copies as a saved step.
   /// If not, they are copied without the usual delay.
   bool insist_on_blobs(const RunRecord& run);
+  /// Whether the disks could take a save of which one copy is so large.
+  bool has_room_for(uint64_t bytes, const Redundancy& redundancy) const;
+  /// Whether the active run's next save may not fit, and some run's previous save could make way for it.
+  /// Not while the run might have to fall back.
+  bool previous_saves_are_in_the_way(const RunRecord& active);
+
   /// Words for the operator if no member has the run's model, or some piece of its imported state.
   std::string irreplaceable_loss(const RunRecord& run);
 
@@ -61,6 +67,7 @@ class Custodian {
   struct Shortfall {
     std::vector<Piece> pieces;
     Redundancy redundancy;
+    std::vector<Piece> previous;  ///< the run's previous save, whose holders are to be avoided
   };
 
   void index_copies();

@@ -42,9 +42,12 @@ Announcer::Announcer(const Services& services, Custodian& custodian, const RunRe
                                 });
 }
 
-void Announcer::apply(RunRecord& run) const {
-  if (run.has_last_saved() && !keeps(run.definition(), run.last_saved().step()))
+void Announcer::apply(RunRecord& run, bool keeps_previous) const {
+  run.clear_previous_save();
+  if (run.has_last_saved() && !keeps(run.definition(), run.last_saved().step())) {
+    if (keeps_previous) run.set_previous_save(*run.saves().rbegin());
     run.mutable_saves()->RemoveLast();
+  }
   run.add_saves(string_of(state_.manifest.serialise()));
 
   History& history = *run.mutable_history();

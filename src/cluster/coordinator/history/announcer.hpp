@@ -16,12 +16,14 @@ class Announcer {
 
   uint64_t step() const { return state_.manifest.id.step; }
   bool ends_run() const { return state_.ends_run; }
+  uint64_t bytes() const { return state_.manifest.bytes(); }
   bool ready() const { return !storing_; }
   /// Once ready: why the step cannot be announced, if that is so.
   const std::string& failure() const { return failure_; }
 
   /// Adds the step to the run as it was given to the constructor, and takes off the save that it supersedes.
-  void apply(RunRecord& run) const;
+  /// With `keeps_previous` that one stays on the disks, to fall back on.
+  void apply(RunRecord& run, bool keeps_previous) const;
 
  private:
   StoredState state_;

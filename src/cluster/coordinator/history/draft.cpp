@@ -31,6 +31,9 @@ RunRecord Draft::as_run(const RunRecord& run) const {
   for (const std::string& save : run.saves()) {
     if (can_follow(Manifest::parse(view_of(save)).id.step)) replay.add_saves(save);
   }
+  // It is later than any other save that a replay can start from.
+  if (!run.previous_save().empty() && can_follow(Manifest::parse(view_of(run.previous_save())).id.step))
+    replay.add_saves(run.previous_save());
   RunDefinition& definition = *replay.mutable_definition() = run.definition();
   definition.set_steps(gap_.step);
   definition.set_save_every(0);

@@ -1,0 +1,39 @@
+"""What makes the loss of a saved step rare and cheap: the save before it, and reading idle copies."""
+
+import itertools
+
+from cluster import JUMPERS, RECOMPUTED
+from harness import wait_until
+
+
+def test_losing_both_holders_of_a_piece_goes_back_one_save(make_cluster):
+    cluster = make_cluster(5).begin(JUMPERS, save_every=20)
+    (stopped,) = cluster.ask("stop", "--json").events("stopped")
+    cluster.watchers[0].wait_for("stopped")
+    before_last = cluster.heard()[-2]["step"]
+    cluster.cut_all_power()
+    held = {node: {file.name for file in node.pieces(stopped["step"])} for node in cluster.nodes}
+    losers = next(pair for pair in itertools.combinations(cluster.nodes, 2) if held[pair[0]] & held[pair[1]])
+    for node in losers:
+        for file in node.pieces():
+            file.unlink()
+    for node in cluster.nodes:
+        node.start()
+
+    for watcher in cluster.watchers:
+        watcher.finish(code=1)
+    cluster.watchers.clear()
+    cluster.ask("resume")
+    recovery = cluster.watch().wait_for("recovery", lambda event: RECOMPUTED in event["reason"])
+    assert recovery["from_step"] == before_last
+    cluster.goes_on(cluster.nodes)
+    cluster.finish()
+
+
+def test_damage_to_a_copy_that_nobody_reads_is_mended(make_cluster):
+    cluster = make_cluster(2).begin(JUMPERS, "--keep", 5)
+    cluster.finish()
+    file = cluster.nodes[0].pieces(5)[0]
+    sound = file.read_bytes()
+    file.write_bytes(bytes([sound[0] ^ 1]) + sound[1:])
+    wait_until(lambda: file.read_bytes() == sound, "the copy to be made again")

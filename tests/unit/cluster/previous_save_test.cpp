@@ -1,0 +1,81 @@
+// The save before the last, which a run falls back on.
+#include <set>
+
+#include "small_cluster.hpp"
+
+namespace halo {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+std::set<uint64_t> steps_on(const std::vector<sim::Machine*>& machines) {
+  std::set<uint64_t> steps;
+  for (sim::Machine* machine : machines) {
+    for (const Disk::Entry& file : machine->drive().list(std::string(vault_folder))) {
+      if (!is_blob(file.path)) steps.insert(id_in_name(file.path).value().step);
+    }
+  }
+  return steps;
+}
+
+RunDefinition rarely_saved() {
+  RunDefinition definition = gossips(500);
+  (*definition.mutable_settings())["agents"] = "60";
+  definition.set_save_every(150);
+  return definition;
+}
+
+TEST(PreviousSave, AnyTwoMachinesCanBeLostAtTheCostOfOneSave) {
+  constexpr size_t nodes = 5;
+  std::multiset<uint64_t> went_back_to;
+  for (size_t one = 0; one < nodes; ++one) {
+    for (size_t other = 0; other < one; ++other) {
+      SmallCluster cluster(nodes);
+      const Transcript& told = cluster.run_until_saved(rarely_saved(), 300);
+      ASSERT_EQ(told.saved.back().step(), 300);
+      for (const size_t lost : {one, other}) cluster.machine(lost).cut_power();
+      cluster.expect_right_ending(told);
+      went_back_to.insert(std::ranges::min(told.rollbacks, {}, &Rollback::from_step).from_step());
+    }
+  }
+  EXPECT_EQ(went_back_to.count(300), 5);
+  EXPECT_EQ(went_back_to.count(150), 5);
+}
+
+TEST(PreviousSave, IsKeptUntilTheRunIsDoneIfThereIsRoom) {
+  for (const bool roomy : {true, false}) {
+    SmallCluster cluster(3);
+    const std::vector all{&cluster.machine(0), &cluster.machine(1), &cluster.machine(2)};
+    const Transcript& told = cluster.run_until_saved(rarely_saved(), 150);
+    for (sim::Machine* machine : all) {
+      // Enough for two saves, but not for three.
+      if (!roomy)
+        machine->drive().capacity_bytes =
+            VaultSettings().reserve_bytes + machine->drive().used_bytes() * 5 / 2;
+    }
+    cluster.await([&] { return told.saved.back().step() == 300; });
+    for (sim::Machine* machine : all) machine->faults.compute_slowdown = 100;
+    cluster.world.run_for(5s);
+    EXPECT_EQ(steps_on(all), roomy ? (std::set<uint64_t>{150, 300}) : std::set<uint64_t>{300});
+    for (sim::Machine* machine : all) machine->faults = {}, machine->drive().capacity_bytes = 1 << 30;
+    cluster.expect_right_ending(told);
+    cluster.world.run_for(5s);
+    EXPECT_THAT(steps_on(all), ElementsAre(500));
+    EXPECT_THAT(told.rollbacks, IsEmpty());
+  }
+}
+
+TEST(PreviousSave, MakesWayWhenTheDisksFillUp) {
+  SmallCluster cluster(3);
+  const Transcript& told = cluster.run_until_saved(rarely_saved(), 300);
+  for (size_t node = 0; node < 3; ++node) {
+    sim::Drive& drive = cluster.machine(node).drive();
+    drive.capacity_bytes = VaultSettings().reserve_bytes + drive.used_bytes() * 6 / 5;
+  }
+  cluster.await([&] { return told.ending || told.saved.back().step() == 450; });
+  EXPECT_EQ(told.saved.back().step(), 450);
+}
+
+}  // namespace
+}  // namespace halo
