@@ -72,3 +72,5 @@ The simulation had been given the same assumptions as the code. Now up to three 
 parcels in another order; they die or are paused at messages of their upload; one more dies in an upload that is never repeated;
 a fault takes every copy of the model, and the user helps only if no node has it in memory; every file that the record names must
 have its seal on every disk; and at the end no other file may be left.
+
+To see that it would now notice, both bugs were put back (`tests/planted`, `e` and `f`). Of seeds 1 to 300, 7 fail with the first and 19 with the second.
