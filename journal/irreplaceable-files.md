@@ -22,7 +22,7 @@ There were three faults here, and each is mended by itself.
 | **The record gives each attempt its own run id** | One more commit for each submission. All names then differ, and every file has an owner |
 
 **2. A confirmed file could be written to.** Truncating would have cured one symptom. Now an upload goes to a temporary file,
-which is synced and then renamed (`checkpoint/intake.hpp`). A name that is in use is compared, and other bytes are refused. This also
+which is synced and then renamed (`checkpoint/server/intake.hpp`). A name that is in use is compared, and other bytes are refused. This also
 holds if an operator's `halo cluster recover` brings back an older record, which gives out ids and epochs a second time.
 It removed three special cases that had grown around writing in place (a failed write over a whole copy, over a damaged one, and before the
 first scan), and one of a piece's two syncs. Its price: mending a damaged copy needs room for a second file.

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "checkpoint/repair.hpp"
+#include "checkpoint/upload.hpp"
 
 namespace halo {
 

@@ -5,25 +5,10 @@
 #include <algorithm>
 
 #include "checkpoint/check.hpp"
-#include "checkpoint/intake.hpp"
 #include "checkpoint/save.hpp"
-#include "checkpoint/scrubber.hpp"
-#include "checkpoint/shelf.hpp"
+#include "checkpoint/server/vault_server.hpp"
 
 namespace halo {
-namespace {
-
-using vault_wire::Reply;
-using vault_wire::Request;
-
-bool still_needed(const KeepOrder& order, const std::string& name) {
-  const std::optional<SaveId> id = id_in_name(name);
-  if (!id || id->run != order.moment.run || id->epoch == 0) return true;
-  if (std::tie(id->epoch, id->step) > std::tie(order.moment.epoch, order.moment.step)) return true;
-  return is_blob(name) ? order.blobs.contains(name) : order.saves.contains(*id);
-}
-
-}  // namespace
 
 std::string CopyFault::text() const {
   if (kind == Kind::silent) return fmt::format("{} does not answer for its copy of {}", holder, piece);
@@ -33,37 +18,17 @@ std::string CopyFault::text() const {
 
 struct Vault::Parts {
   Parts(Loop& loop, Network& network, Disk* disk, const VaultSettings& settings)
-      : calls(loop, network, settings, std::bind_front(&Parts::serve, this)), copier(calls) {
-    if (disk == nullptr) return;
-    intake.emplace(calls, *disk, shelf.emplace(calls, *disk));
-    scrubber.emplace(calls, *shelf);
+      : calls(loop, network, settings, std::bind_front(&Parts::serve, this)) {
+    if (disk != nullptr) server.emplace(calls, *disk);
   }
 
-  void serve(const Address& from, Request request, Bytes payload, Calls::Answer answer) {
-    if (shelf && shelf->hangs()) return answer(reply_of(Reply::REFUSED, "has a disk that hangs"), {});
-    const std::string& name = request.piece();
-    const std::optional<SaveId> id = id_in_name(name);
-    switch (shelf && id ? request.order_case() : Request::ORDER_NOT_SET) {
-      case Request::kWrite:
-        return intake->write(from, name, request.write(), std::move(payload), std::move(answer));
-      case Request::kReadIndex:
-        return shelf->read_index(name, request.read_index(), std::move(answer));
-      case Request::kRead:
-        return shelf->read(name, request.read(), id->run == model_run ? model : nullptr, std::move(answer));
-      case Request::kCopy:
-        return copier.copy(name, request.copy(), std::move(answer));
-      case Request::ORDER_NOT_SET:
-        return answer(reply_of(Reply::REFUSED, "does not take such requests"), {});
-    }
+  void serve(const Address& from, vault_wire::Request request, Bytes payload, Calls::Answer answer) {
+    if (!server) return answer(reply_of(vault_wire::Reply::REFUSED, "does not take such requests"), {});
+    server->serve(from, std::move(request), std::move(payload), std::move(answer));
   }
 
   Calls calls;
-  Copier copier;
-  std::optional<Shelf> shelf;
-  std::optional<Intake> intake;
-  std::optional<Scrubber> scrubber;
-  uint64_t model_run = 0;
-  ModelPtr model;
+  std::optional<VaultServer> server;
 };
 
 Vault::Vault(Loop& loop, Network& network, Disk* disk, VaultSettings settings)
@@ -72,8 +37,7 @@ Vault::Vault(Loop& loop, Network& network, Disk* disk, VaultSettings settings)
 Vault::~Vault() = default;
 
 void Vault::set_model(uint64_t run, ModelPtr model) {
-  parts_->model_run = run;
-  parts_->model = std::move(model);
+  if (parts_->server) parts_->server->set_model(run, std::move(model));
 }
 
 Vault::JobPtr Vault::save(SaveOrder order, Done<SaveResult> done) {
@@ -135,26 +99,20 @@ Vault::JobPtr Vault::verify(std::vector<Piece> pieces, ModelPtr model, HoldersPt
   return std::make_unique<Check>(parts_->calls, std::move(order), std::move(done));
 }
 
-void Vault::inventory(Done<std::vector<Piece>> done) {
-  parts_->intake.value().cancel_stale();
-  parts_->shelf.value().inventory(std::move(done));
-}
+void Vault::inventory(Done<std::vector<Piece>> done) { parts_->server.value().inventory(std::move(done)); }
 
-bool Vault::holds(const std::string& name) const { return parts_->shelf.value().holds(name); }
+bool Vault::holds(const std::string& name) const { return parts_->server.value().shelf().holds(name); }
 
-std::vector<Piece> Vault::held() const { return parts_->shelf.value().held(); }
+std::vector<Piece> Vault::held() const { return parts_->server.value().shelf().held(); }
 
-bool Vault::disk_hangs() const { return parts_->shelf.value().hangs(); }
+bool Vault::disk_hangs() const { return parts_->server.value().shelf().hangs(); }
 
 void Vault::keep_only(const KeepOrder& order, std::function<void()> done) {
-  const auto unwanted = [&](const std::string& name) { return !still_needed(order, name); };
-  parts_->intake.value().cancel_if(unwanted);
-  parts_->shelf.value().remove_if(order.moment.run, unwanted, std::move(done));
+  parts_->server.value().keep_only(order, std::move(done));
 }
 
 void Vault::forget(const std::function<bool(uint64_t run)>& unwanted, std::function<void()> done) {
-  parts_->intake.value().cancel_if([&](const std::string& name) { return unwanted(id_in_name(name)->run); });
-  parts_->shelf.value().remove_runs(unwanted, std::move(done));
+  parts_->server.value().forget(unwanted, std::move(done));
 }
 
 }  // namespace halo

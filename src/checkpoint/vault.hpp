@@ -1,15 +1,15 @@
 // Keeps saved steps and blobs on the disks of several nodes, and brings them back.
 //
-// Every node runs one vault, which both answers other vaults and carries out its own node's orders.
-// A client runs one with no disk. The vault agrees on nothing: it reports who has synced what, and the
-// cluster decides what counts as saved.
+// Every node runs one vault, which carries out its own node's orders, and has a server/ that answers other
+// vaults. A client runs one with no disk. The vault agrees on nothing: it reports who has synced what, and
+// the cluster decides what counts as saved.
 //   save      Cuts a node's parcels into a few pieces, and streams each to this node and to other
 //             holders at once. A holder is listed only after it has synced the whole piece. If one
 //             fails, another copies the piece from one that did not.
 //   restore   Reads the index of each piece that touches the region, then the parcels that do, each
 //             from whichever copy is sound. No parcel is delivered twice.
 //   repair    Has new holders copy the pieces that have too few copies.
-// Unasked, it reads its own copies to find damage (scrubber.hpp).
+// Unasked, it reads its own copies to find damage (server/scrubber.hpp).
 // Every order is answered on the loop, never from inside the call, and a silent holder delays it by
 // twice VaultSettings::patience at most. Callbacks may give new orders, drop jobs or destroy the vault.
 #pragma once

@@ -1,7 +1,7 @@
 // No sequence of messages crashes a vault, or makes it write outside its folder.
 #include <spdlog/spdlog.h>
 
-#include "checkpoint/intake.hpp"
+#include "checkpoint/server/intake.hpp"
 #include "checkpoint/vault.hpp"
 #include "checkpoint/wire.hpp"
 #include "platform/sim/world.hpp"

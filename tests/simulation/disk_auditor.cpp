@@ -1,6 +1,6 @@
 #include "disk_auditor.hpp"
 
-#include "checkpoint/intake.hpp"
+#include "checkpoint/server/intake.hpp"
 
 namespace halo::simulation {
 namespace {

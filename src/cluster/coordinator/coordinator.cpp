@@ -9,9 +9,13 @@ Coordinator::Coordinator(const Services& services, const Office& office, size_t 
               {.changed = [this] { wake(); },
                .troubled = [this](const Member& member) { director_.troubled(member); }}),
       custodian_(services, registry_, roster_),
-      historian_(services, registry_, roster_, custodian_, [this] { wake(); }),
-      director_(services, registry_, roster_, custodian_, historian_, [this] { wake(); }),
-      reception_(services, registry_, roster_, custodian_, historian_, director_, [this] { wake(); }),
+      repairer_(services, registry_, roster_, custodian_),
+      collector_(services, registry_, roster_),
+      historian_(services, registry_, roster_, custodian_, collector_, [this] { wake(); }),
+      director_(services, registry_, roster_, custodian_, repairer_, collector_, historian_,
+                [this] { wake(); }),
+      reception_(services, registry_, roster_, custodian_, collector_, historian_, director_,
+                 [this] { wake(); }),
       ticker_(services.loop, tick_period, [this] {
         roster_.tick();
         wake();
@@ -55,7 +59,8 @@ void Coordinator::advance() {
   reception_.advance();
   if (!registry_.ready()) return;
   director_.advance();
-  custodian_.advance(director_.pace_of_repairs());
+  collector_.keep_house();
+  repairer_.advance(director_.pace_of_repairs());
 }
 
 }  // namespace halo

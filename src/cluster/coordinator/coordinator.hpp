@@ -4,7 +4,9 @@
 //
 //   facts/     Registry    changes the record, by compare-and-swap and then on the keepers' disks
 //              Roster      hears the nodes
-//              Custodian   looks after the copies
+//              Custodian   knows where the copies are
+//   upkeep/    Repairer    has missing copies made again
+//              GarbageCollector  tells the nodes what they may delete
 //   epochs/    Launcher    decides when an epoch can begin, and how
 //              Epoch       takes in reports, and sends out plans
 //   history/   Announcer   adds a saved step to a run's history
@@ -47,6 +49,8 @@ class Coordinator {
   Registry registry_;
   Roster roster_;
   Custodian custodian_;
+  Repairer repairer_;
+  GarbageCollector collector_;
   Historian historian_;
   Director director_;
   Reception reception_;

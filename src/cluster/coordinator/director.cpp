@@ -23,11 +23,14 @@ void drop_previous_saves(Record& record) {
 }  // namespace
 
 Director::Director(const Services& services, Registry& registry, Roster& roster, Custodian& custodian,
-                   Historian& historian, std::function<void()> changed)
+                   Repairer& repairer, GarbageCollector& collector, Historian& historian,
+                   std::function<void()> changed)
     : services_(services),
       registry_(registry),
       roster_(roster),
       custodian_(custodian),
+      repairer_(repairer),
+      collector_(collector),
       historian_(historian),
       changed_(changed),
       launcher_(services, registry, roster, custodian, changed) {}
@@ -123,7 +126,7 @@ void Director::supervise(const RunRecord& run) {
       delays_.set_first_step_seconds(seconds);
     }
   }
-  if (custodian_.is_repairing()) epoch_->disturb();
+  if (repairer_.is_repairing()) epoch_->disturb();
   if (stop_requested_) {
     if (!epoch_->reached_step() && !waypoint_) return finish(RUN_STOPPED, "");
     epoch_->halt();
@@ -132,7 +135,7 @@ void Director::supervise(const RunRecord& run) {
   if (!epoch_ || !registry_.idle()) return;
   if (epoch_->trouble()) return fault(services_.name, wire::Trouble(*epoch_->trouble()));
   if (announcer_ && announcer_->ready()) {
-    const bool safe = custodian_.insist_on_blobs(run);
+    const bool safe = repairer_.insist_on_blobs(run);
     waiting_ = safe ? "" : "copying the model and the history to another disk, before a step counts as saved";
     if (safe) return commit_announcement();
   }
@@ -315,7 +318,7 @@ void Director::forget_run() {
 
 void Director::set_waypoint(std::optional<StoredState> state) {
   waypoint_ = std::move(state);
-  custodian_.hold(waypoint_ ? std::optional(waypoint_->manifest.id) : std::nullopt);
+  collector_.hold(waypoint_ ? std::optional(waypoint_->manifest.id) : std::nullopt);
 }
 
 bool Director::is_leaving() const {
@@ -328,10 +331,10 @@ bool Director::needs(const std::string& node) const {
   return step() ? nodes_.contains(node) : epoch_ || waiting_.empty();
 }
 
-Custodian::Pace Director::pace_of_repairs() const {
-  if (step()) return Custodian::Pace::gentle;
+Repairer::Pace Director::pace_of_repairs() const {
+  if (step()) return Repairer::Pace::gentle;
   const bool starting = registry_.active_run() && (epoch_ || waiting_.empty());
-  return starting ? Custodian::Pace::paused : Custodian::Pace::hurried;
+  return starting ? Repairer::Pace::paused : Repairer::Pace::hurried;
 }
 
 bool Director::is_at_rest() const {

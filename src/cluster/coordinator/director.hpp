@@ -10,13 +10,15 @@
 
 #include "cluster/coordinator/history/announcer.hpp"
 #include "cluster/coordinator/history/historian.hpp"
+#include "cluster/coordinator/upkeep/repairer.hpp"
 
 namespace halo {
 
 class Director {
  public:
   Director(const Services& services, Registry& registry, Roster& roster, Custodian& custodian,
-           Historian& historian, std::function<void()> changed);
+           Repairer& repairer, GarbageCollector& collector, Historian& historian,
+           std::function<void()> changed);
 
   /// Does whatever is due. Call it after every change, and at every tick.
   void advance();
@@ -34,7 +36,7 @@ class Director {
   std::string why_left_out(const std::string& node) const { return launcher_.why_left_out(node); }
   /// Whether the node has a region, or may be restored from although no saved step needs it.
   bool needs(const std::string& node) const;
-  Custodian::Pace pace_of_repairs() const;
+  Repairer::Pace pace_of_repairs() const;
   /// Whether another coordinator could take over with no work lost.
   bool is_at_rest() const;
 
@@ -62,6 +64,8 @@ class Director {
   Registry& registry_;
   Roster& roster_;
   Custodian& custodian_;
+  Repairer& repairer_;
+  GarbageCollector& collector_;
   Historian& historian_;
   std::function<void()> changed_;
   Launcher launcher_;

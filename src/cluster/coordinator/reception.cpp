@@ -30,11 +30,13 @@ bool can_keep_record_without(const Roster& roster, const Member& leaver) {
 }  // namespace
 
 Reception::Reception(const Services& services, Registry& registry, Roster& roster, Custodian& custodian,
-                     Historian& historian, Director& director, std::function<void()> changed)
+                     GarbageCollector& collector, Historian& historian, Director& director,
+                     std::function<void()> changed)
     : services_(services),
       registry_(registry),
       roster_(roster),
       custodian_(custodian),
+      collector_(collector),
       historian_(historian),
       director_(director),
       admission_(services, registry, roster, custodian),
@@ -95,7 +97,7 @@ Response::Outcome Reception::attempt(Held& held, Response& response) {
     case Request::kDrain:
       return drain(request.drain(), response);
     case Request::kPin:
-      for (const wire::SaveId& save : request.pin().saves()) custodian_.pin(wire::decode(save));
+      for (const wire::SaveId& save : request.pin().saves()) collector_.pin(wire::decode(save));
       return Response::GRANTED;
     default:
       break;
@@ -219,7 +221,7 @@ Response::Outcome Reception::catalogue(const RunRecord& run, Response& response)
   const bool whole =
       std::ranges::none_of(files.pieces(), [](const Piece* piece) { return piece->holders.empty(); });
   if (!whole && !(roster_.settled() && roster_.roll_answered())) return Response::NOT_YET;
-  for (const Manifest& save : files.saves) custodian_.pin(save.id);
+  for (const Manifest& save : files.saves) collector_.pin(save.id);
   // A drained node may have been switched off, and then stays a member for some seconds.
   for (const auto& [name, member] : roster_.members()) {
     if (!member.leaving || !custodian_.can_spare(name)) continue;

@@ -15,7 +15,8 @@ namespace halo {
 class Reception {
  public:
   Reception(const Services& services, Registry& registry, Roster& roster, Custodian& custodian,
-            Historian& historian, Director& director, std::function<void()> changed);
+            GarbageCollector& collector, Historian& historian, Director& director,
+            std::function<void()> changed);
 
   void receive(const Address& client, wire::Request request);
   void broken(const Address& peer) { admission_.broken(peer); }
@@ -50,6 +51,7 @@ class Reception {
   Registry& registry_;
   Roster& roster_;
   Custodian& custodian_;
+  GarbageCollector& collector_;
   Historian& historian_;
   Director& director_;
   Admission admission_;

@@ -2,24 +2,16 @@
 
 #include <set>
 
-#include "cluster/run_ids.hpp"
-
 namespace halo {
 namespace {
 
 constexpr Duration credit_time = 8s;
-constexpr Duration pin_time = 30s;
-/// A copy that was on its way may arrive after the order that would have deleted it.
-constexpr Duration tidying_period = 60s;
-constexpr Duration check_period = 2s;
-constexpr Duration pause_after_failed_repair = 5s;
-constexpr uint64_t every_step = std::numeric_limits<uint64_t>::max();
 
 std::string key_of(const std::string& name, uint32_t seal) { return fmt::format("{} {}", name, seal); }
 
 }  // namespace
 
-Custodian::Custodian(const Services& services, const Registry& registry, Roster& roster)
+Custodian::Custodian(const Services& services, const Registry& registry, const Roster& roster)
     : services_(services), registry_(registry), roster_(roster) {}
 
 HoldersPtr Custodian::holders() const {
@@ -86,7 +78,6 @@ CopyCount Custodian::count(const RunRecord& run) {
   return least;
 }
 
-/// The most copies that a piece could have.
 CopyCount Custodian::room() const {
   Piece everywhere;
   for (const auto& [name, member] : roster_.members()) everywhere.holders.push_back(name);
@@ -105,15 +96,6 @@ bool Custodian::can_spare(const std::string& node) {
     }
   }
   return true;
-}
-
-bool Custodian::insist_on_blobs(const RunRecord& run) {
-  RunFiles files = RunFiles::blobs_of(run);
-  const Redundancy wanted = redundancy_of(run.definition(), room().copies);
-  // A chapter with no copy is recomputed. The model is stored again by the nodes, which have it loaded.
-  const auto lacking = [&](Piece& blob) { return locate(blob) && !count(blob).meets(wanted); };
-  urgent_ = !locate(files.model) || lacking(files.model) || std::ranges::any_of(files.chapters, lacking);
-  return !urgent_;
 }
 
 /// The nodes of one machine may share a disk.
@@ -165,130 +147,9 @@ void Custodian::credit(std::vector<Piece>& pieces) {
   for (Piece& piece : pieces) credit(piece);
 }
 
-void Custodian::pin(const SaveId& save) { pins_[save] = services_.loop.now() + pin_time; }
-
-void Custodian::hold_for_replay(uint64_t run, std::optional<SaveId> save) {
-  if (run != replayed_run_ || save != replayed_) tidied_version_.reset();
-  replayed_run_ = run;
-  replayed_ = save;
-}
-
-void Custodian::advance(Pace pace) {
+bool Custodian::expire_credits() {
   const Duration now = services_.loop.now();
-  keep_house();
-  if (pace == Pace::paused) {
-    if (std::exchange(repair_, nullptr)) checked_version_ = 0;
-    return;
-  }
-  if (repair_ && pace == Pace::hurried) repair_->hurry();
-  const bool due = (urgent_ && failed_repairs_ == 0) || (now >= next_check_ && roster_.settled());
-  if (repair_ || !due || !roster_.roll_answered()) return;
-
-  const bool expired =
-      std::erase_if(credits_, [&](const auto& entry) { return entry.second.until < now; }) > 0;
-  const uint64_t version = roster_.copies_version() + registry_.record().version();
-  const bool confirmed = std::exchange(confirming_, false);
-  if (std::exchange(checked_version_, version) == version && !expired && !confirmed) return;
-  std::optional<Shortfall> shortfall = find_shortfall();
-  if (!shortfall) {
-    failed_repairs_ = 0;
-    next_check_ = now + check_period;
-  } else if (confirmed) {
-    repair(std::move(*shortfall));
-  } else {
-    confirming_ = true;
-    roster_.call_roll();
-  }
-}
-
-/// The model and the history are small, and the dearest to lose, so they go first and get one copy more.
-/// After a failure another shortfall has its turn.
-std::optional<Custodian::Shortfall> Custodian::find_shortfall() {
-  const CopyCount most = room();
-  std::vector<Shortfall> shortfalls;
-  const auto& runs = registry_.record().runs();
-  for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
-    RunFiles files = files_of(*run);
-    std::vector<Piece*> blobs{&files.model};
-    for (Piece& chapter : files.chapters) blobs.push_back(&chapter);
-    for (const auto& [pieces, extra] : {std::pair(blobs, 1u), std::pair(files.pieces(), 0u)}) {
-      Shortfall shortfall{{}, redundancy_of(run->definition(), most.copies)};
-      Redundancy& wanted = shortfall.redundancy;
-      wanted.copies = std::min(wanted.copies + extra, wanted.share_machines ? most.copies : most.machines);
-      for (const Piece* piece : pieces) {
-        if (!piece->holders.empty() && !count(*piece).meets(wanted)) shortfall.pieces.push_back(*piece);
-      }
-      if (shortfall.pieces.empty()) continue;
-      if (files.previous && locate(*files.previous)) shortfall.previous = files.previous->pieces;
-      shortfalls.push_back(std::move(shortfall));
-    }
-  }
-  if (shortfalls.empty()) return std::nullopt;
-  return std::move(shortfalls[failed_repairs_ % shortfalls.size()]);
-}
-
-void Custodian::repair(Shortfall shortfall) {
-  services_.log("copying {} pieces that have fewer than {} copies", shortfall.pieces.size(),
-                shortfall.redundancy.copies);
-  const HoldersPtr places = holders();
-  if (!shortfall.previous.empty())
-    shortfall.redundancy.used_pairs = std::make_shared<HolderPairs>(pairs_in(shortfall.previous, *places));
-  repair_ = services_.vault.repair(shortfall.pieces, places, shortfall.redundancy,
-                                   [this, before = shortfall.pieces](RepairResult result) {
-                                     credit_new_copies(before, result.pieces);
-                                     checked_version_ = 0;
-                                     if (!result.failure.empty()) {
-                                       services_.log("cannot make all copies: {}", result.failure);
-                                       ++failed_repairs_;
-                                       next_check_ = services_.loop.now() + pause_after_failed_repair;
-                                     }
-                                     repair_.reset();
-                                   });
-}
-
-/// Credit for the old ones too would keep a lost copy listed for as long as repairs from it kept failing.
-void Custodian::credit_new_copies(const std::vector<Piece>& before, std::vector<Piece>& after) {
-  for (size_t index = 0; index < after.size(); ++index) {
-    std::erase_if(after[index].holders, [&](const std::string& name) {
-      return std::ranges::count(before[index].holders, name) > 0;
-    });
-    if (!after[index].holders.empty()) credit(after[index]);
-  }
-}
-
-/// Whatever was begun before the moment of an order, and is not in a record secured since, is of no use
-/// to this coordinator or to any later one.
-void Custodian::keep_house() {
-  const Record& record = registry_.record();
-  const Duration now = services_.loop.now();
-  if (now < tidied_at_ + tick_period) return;
-  const bool unpinned = std::erase_if(pins_, [&](const auto& pin) { return pin.second < now; }) > 0;
-  const bool changed = std::exchange(tidied_version_, record.version()) != record.version();
-  if (!changed && !unpinned && now < tidied_at_ + tidying_period) return;
-  tidied_at_ = now;
-  wire::Housekeeping housekeeping;
-  *housekeeping.mutable_run_ids() = run_ids_of(record);
-  for (const RunRecord& run : record.runs()) {
-    if (record.epoch() == 0) break;
-    const RunFiles files = RunFiles::of(run);
-    SaveId moment{run.id(), every_step, record.epoch()};
-    if (run.phase() == RUN_ACTIVE || run.id() == replayed_run_) {
-      moment.epoch = record.epoch() - 1;
-      if (!files.saves.empty() && files.saves.back().id.epoch == record.epoch())
-        moment = files.saves.back().id;
-      if (run.id() == replayed_run_ && replayed_ && replayed_->epoch == record.epoch()) moment = *replayed_;
-    }
-    wire::Housekeeping::Keep& keep = *housekeeping.add_keep();
-    *keep.mutable_moment() = wire::encode(moment);
-    for (const Manifest& save : files.saves) *keep.add_saves() = wire::encode(save.id);
-    if (files.previous) *keep.add_saves() = wire::encode(files.previous->id);
-    for (const auto& [save, until] : pins_) *keep.add_saves() = wire::encode(save);
-    for (const std::optional<SaveId>& held : {held_, replayed_}) {
-      if (held) *keep.add_saves() = wire::encode(*held);
-    }
-    for (const Piece& chapter : files.chapters) keep.add_blobs(chapter.name);
-  }
-  roster_.publish(std::move(housekeeping));
+  return std::erase_if(credits_, [&](const auto& entry) { return entry.second.until < now; }) > 0;
 }
 
 }  // namespace halo

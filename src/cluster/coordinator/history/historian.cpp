@@ -25,11 +25,12 @@ std::string words_for(const Gap& gap) {
 }  // namespace
 
 Historian::Historian(const Services& services, Registry& registry, Roster& roster, Custodian& custodian,
-                     std::function<void()> changed)
+                     GarbageCollector& collector, std::function<void()> changed)
     : services_(services),
       registry_(registry),
       roster_(roster),
       custodian_(custodian),
+      collector_(collector),
       changed_(changed),
       launcher_(services, registry, roster, custodian, changed) {}
 
@@ -121,7 +122,7 @@ void Historian::launch(const RunRecord& run) {
   if (now - unhindered_ > longest_wait) return put_off(verdict.waiting, false);
   if (!verdict.launch) return;
   nodes_ = std::move(verdict.nodes);
-  custodian_.hold_for_replay(run.id(), waypoint_ ? std::optional(waypoint_->manifest.id) : std::nullopt);
+  collector_.hold_for_replay(run.id(), waypoint_ ? std::optional(waypoint_->manifest.id) : std::nullopt);
   registry_.change([&](Record& record) { begin_epoch(record, nodes_); },
                    [this, replay = std::move(replay), launch = std::move(*verdict.launch)]() mutable {
                      epoch_number_ = registry_.record().epoch();
@@ -199,8 +200,8 @@ void Historian::commit(const std::function<void(RunRecord&)>& mend) {
 
 void Historian::set_waypoint(std::optional<StoredState> state) {
   waypoint_ = std::move(state);
-  if (!waypoint_) return custodian_.hold_for_replay(0, std::nullopt);
-  custodian_.hold_for_replay(waypoint_->manifest.id.run, waypoint_->manifest.id);
+  if (!waypoint_) return collector_.hold_for_replay(0, std::nullopt);
+  collector_.hold_for_replay(waypoint_->manifest.id.run, waypoint_->manifest.id);
 }
 
 void Historian::receive(const wire::Report& report) {

@@ -14,13 +14,14 @@
 #include "cluster/coordinator/epochs/launcher.hpp"
 #include "cluster/coordinator/epochs/stall_watch.hpp"
 #include "cluster/coordinator/history/draft.hpp"
+#include "cluster/coordinator/upkeep/garbage_collector.hpp"
 
 namespace halo {
 
 class Historian {
  public:
   Historian(const Services& services, Registry& registry, Roster& roster, Custodian& custodian,
-            std::function<void()> changed);
+            GarbageCollector& collector, std::function<void()> changed);
 
   /// What to tell someone who waits for a chapter that no member has.
   struct Prospect {
@@ -69,6 +70,7 @@ class Historian {
   Registry& registry_;
   Roster& roster_;
   Custodian& custodian_;
+  GarbageCollector& collector_;
   std::function<void()> changed_;
   Launcher launcher_;
 

@@ -1,4 +1,4 @@
-#include "checkpoint/shelf.hpp"
+#include "checkpoint/server/shelf.hpp"
 
 #include <spdlog/spdlog.h>
 

@@ -4,7 +4,7 @@
 // copy that was taken for damaged and now reads well, as after a passing error of the disk, is counted again.
 #pragma once
 
-#include "checkpoint/shelf.hpp"
+#include "checkpoint/server/shelf.hpp"
 
 namespace halo {
 

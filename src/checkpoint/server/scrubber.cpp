@@ -1,4 +1,4 @@
-#include "checkpoint/scrubber.hpp"
+#include "checkpoint/server/scrubber.hpp"
 
 namespace halo {
 namespace {

@@ -1,8 +1,8 @@
-#include "checkpoint/intake.hpp"
+#include "checkpoint/server/intake.hpp"
 
 #include <fmt/format.h>
 
-#include "checkpoint/shelf.hpp"
+#include "checkpoint/server/shelf.hpp"
 
 namespace halo {
 namespace {

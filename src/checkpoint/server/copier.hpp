@@ -1,0 +1,37 @@
+// The new holder's side of a repair: fetches a piece from other holders, and stores it here.
+#pragma once
+
+#include <map>
+
+#include "checkpoint/fetch.hpp"
+#include "checkpoint/upload.hpp"
+
+namespace halo {
+
+class Copier {
+ public:
+  explicit Copier(Calls& calls) : calls_(calls) {}
+
+  /// Starts the copy unless it is under way, and answers when it ends or, before the asker tires, BUSY.
+  void copy(const std::string& name, const vault_wire::Copy& order, Calls::Answer answer);
+
+ private:
+  struct Copying {
+    std::unique_ptr<Fetch> fetch;
+    std::unique_ptr<Upload> upload;
+    std::map<size_t, std::pair<StoredEntry, std::function<void()>>> early;  ///< by their number
+    size_t next_entry = 0;
+    std::map<uint64_t, Calls::Answer> askers;
+    std::optional<vault_wire::Reply> outcome;  ///< kept a while, for an asker who is between two calls
+    Lifetime lifetime;
+  };
+
+  void start(Copying& copying, const std::string& name, const vault_wire::Copy& order);
+  void end(const std::string& name, const vault_wire::Reply& outcome);
+
+  Calls& calls_;
+  std::map<std::string, Copying> copyings_;
+  uint64_t asks_ = 0;
+};
+
+}  // namespace halo

@@ -1,0 +1,36 @@
+// The half of a vault that has the disk, and answers the requests of all vaults, its own included.
+//
+//   Intake    takes pieces in, and syncs them       Shelf     gives them out, and deletes them
+//   Copier    fetches a piece from another holder   Scrubber  reads them to find damage
+#pragma once
+
+#include "checkpoint/server/copier.hpp"
+#include "checkpoint/server/intake.hpp"
+#include "checkpoint/server/scrubber.hpp"
+#include "checkpoint/server/shelf.hpp"
+
+namespace halo {
+
+class VaultServer {
+ public:
+  VaultServer(Calls& calls, Disk& disk);
+
+  void serve(const Address& from, vault_wire::Request request, Bytes payload, Calls::Answer answer);
+  const Shelf& shelf() const { return shelf_; }
+
+  /// For these, see Vault.
+  void set_model(uint64_t run, ModelPtr model);
+  void inventory(Vault::Done<std::vector<Piece>> done);
+  void keep_only(const KeepOrder& order, std::function<void()> done);
+  void forget(const std::function<bool(uint64_t run)>& unwanted, std::function<void()> done);
+
+ private:
+  Copier copier_;
+  Shelf shelf_;
+  Intake intake_;
+  Scrubber scrubber_;
+  uint64_t model_run_ = 0;
+  ModelPtr model_;
+};
+
+}  // namespace halo

@@ -1,0 +1,108 @@
+#include "cluster/coordinator/upkeep/repairer.hpp"
+
+namespace halo {
+namespace {
+
+constexpr Duration check_period = 2s;
+constexpr Duration pause_after_failed_repair = 5s;
+
+}  // namespace
+
+Repairer::Repairer(const Services& services, const Registry& registry, Roster& roster, Custodian& custodian)
+    : services_(services), registry_(registry), roster_(roster), custodian_(custodian) {}
+
+bool Repairer::insist_on_blobs(const RunRecord& run) {
+  RunFiles files = RunFiles::blobs_of(run);
+  const Redundancy wanted = redundancy_of(run.definition(), custodian_.room().copies);
+  // A chapter with no copy is recomputed. The model is stored again by the nodes, which have it loaded.
+  const auto lacking = [&](Piece& blob) {
+    return custodian_.locate(blob) && !custodian_.count(blob).meets(wanted);
+  };
+  urgent_ =
+      !custodian_.locate(files.model) || lacking(files.model) || std::ranges::any_of(files.chapters, lacking);
+  return !urgent_;
+}
+
+void Repairer::advance(Pace pace) {
+  const Duration now = services_.loop.now();
+  if (pace == Pace::paused) {
+    if (std::exchange(repair_, nullptr)) checked_version_ = 0;
+    return;
+  }
+  if (repair_ && pace == Pace::hurried) repair_->hurry();
+  const bool due = (urgent_ && failed_repairs_ == 0) || (now >= next_check_ && roster_.settled());
+  if (repair_ || !due || !roster_.roll_answered()) return;
+
+  const bool expired = custodian_.expire_credits();
+  const uint64_t version = roster_.copies_version() + registry_.record().version();
+  const bool confirmed = std::exchange(confirming_, false);
+  if (std::exchange(checked_version_, version) == version && !expired && !confirmed) return;
+  std::optional<Shortfall> shortfall = find_shortfall();
+  if (!shortfall) {
+    failed_repairs_ = 0;
+    next_check_ = now + check_period;
+  } else if (confirmed) {
+    repair(std::move(*shortfall));
+  } else {
+    confirming_ = true;
+    roster_.call_roll();
+  }
+}
+
+/// The model and the history are small, and the dearest to lose, so they go first and get one copy more.
+/// After a failure another shortfall has its turn.
+std::optional<Repairer::Shortfall> Repairer::find_shortfall() {
+  const CopyCount most = custodian_.room();
+  std::vector<Shortfall> shortfalls;
+  const auto& runs = registry_.record().runs();
+  for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
+    RunFiles files = custodian_.files_of(*run);
+    std::vector<Piece*> blobs{&files.model};
+    for (Piece& chapter : files.chapters) blobs.push_back(&chapter);
+    for (const auto& [pieces, extra] : {std::pair(blobs, 1u), std::pair(files.pieces(), 0u)}) {
+      Shortfall shortfall{{}, redundancy_of(run->definition(), most.copies)};
+      Redundancy& wanted = shortfall.redundancy;
+      wanted.copies = std::min(wanted.copies + extra, wanted.share_machines ? most.copies : most.machines);
+      for (const Piece* piece : pieces) {
+        if (!piece->holders.empty() && !custodian_.count(*piece).meets(wanted))
+          shortfall.pieces.push_back(*piece);
+      }
+      if (shortfall.pieces.empty()) continue;
+      if (files.previous && custodian_.locate(*files.previous)) shortfall.previous = files.previous->pieces;
+      shortfalls.push_back(std::move(shortfall));
+    }
+  }
+  if (shortfalls.empty()) return std::nullopt;
+  return std::move(shortfalls[failed_repairs_ % shortfalls.size()]);
+}
+
+void Repairer::repair(Shortfall shortfall) {
+  services_.log("copying {} pieces that have fewer than {} copies", shortfall.pieces.size(),
+                shortfall.redundancy.copies);
+  const HoldersPtr places = custodian_.holders();
+  if (!shortfall.previous.empty())
+    shortfall.redundancy.used_pairs = std::make_shared<HolderPairs>(pairs_in(shortfall.previous, *places));
+  repair_ = services_.vault.repair(shortfall.pieces, places, shortfall.redundancy,
+                                   [this, before = shortfall.pieces](RepairResult result) {
+                                     credit_new_copies(before, result.pieces);
+                                     checked_version_ = 0;
+                                     if (!result.failure.empty()) {
+                                       services_.log("cannot make all copies: {}", result.failure);
+                                       ++failed_repairs_;
+                                       next_check_ = services_.loop.now() + pause_after_failed_repair;
+                                     }
+                                     repair_.reset();
+                                   });
+}
+
+/// Credit for the old ones too would keep a lost copy listed for as long as repairs from it kept failing.
+void Repairer::credit_new_copies(const std::vector<Piece>& before, std::vector<Piece>& after) {
+  for (size_t index = 0; index < after.size(); ++index) {
+    std::erase_if(after[index].holders, [&](const std::string& name) {
+      return std::ranges::count(before[index].holders, name) > 0;
+    });
+    if (!after[index].holders.empty()) custodian_.credit(after[index]);
+  }
+}
+
+}  // namespace halo
