@@ -50,6 +50,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | --- | --- |
 | [commit-protocol.md](commit-protocol.md) | When a step counts as saved |
 | [lost-history.md](lost-history.md) | Recomputing a history that has lost every copy |
+| [one-director.md](one-director.md) | One state machine, with two jobs, for the epochs of runs and of recomputing |
 | [irreplaceable-files.md](irreplaceable-files.md) | An import and a model that were confirmed, and then lost |
 | [record-size.md](record-size.md) | Thousands of kept steps, and a gigabyte of etcd |
 | [previous-save.md](previous-save.md) | A save to fall back on, scrubbing, and the nearest copy |

@@ -11,11 +11,9 @@ Coordinator::Coordinator(const Services& services, const Office& office, size_t 
       custodian_(services, registry_, roster_),
       repairer_(services, registry_, roster_, custodian_),
       collector_(services, registry_, roster_),
-      historian_(services, registry_, roster_, custodian_, collector_, [this] { wake(); }),
-      director_(services, registry_, roster_, custodian_, repairer_, collector_, historian_,
-                [this] { wake(); }),
-      reception_(services, registry_, roster_, custodian_, collector_, historian_, director_,
-                 [this] { wake(); }),
+      director_(services, registry_, roster_, custodian_, repairer_, collector_, [this] { wake(); }),
+      reception_(services, registry_, roster_, custodian_, collector_, director_.historian(),
+                 director_.run_job(), [this] { wake(); }),
       ticker_(services.loop, tick_period, [this] {
         roster_.tick();
         wake();
@@ -43,7 +41,7 @@ bool Coordinator::should_resign(const std::vector<Address>& complainants) const 
   const bool others_can_lead =
       std::ranges::any_of(roster_.members(), [](const auto& entry) { return !entry.second.leaving; });
   return registry_.superseded() || static_cast<size_t>(unheard) > roster_.members().size() ||
-         (self && self->leaving && others_can_lead && director_.is_at_rest());
+         (self && self->leaving && others_can_lead && director_.run_job().is_at_rest());
 }
 
 void Coordinator::wake() {
@@ -60,7 +58,7 @@ void Coordinator::advance() {
   if (!registry_.ready()) return;
   director_.advance();
   collector_.keep_house();
-  repairer_.advance(director_.pace_of_repairs());
+  repairer_.advance(director_.run_job().pace_of_repairs());
 }
 
 }  // namespace halo

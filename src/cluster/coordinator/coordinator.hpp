@@ -11,12 +11,15 @@
 //              Epoch       takes in reports, and sends out plans
 //   history/   Announcer   adds a saved step to a run's history
 //              Chronicle   reads the history for clients
-//              Historian   recomputes what is lost of it
-//   here       Director    takes the run from epoch to epoch
+//              GapFinder   lists what has lost every copy
+//   jobs/      Historian   recomputes that
+//              RunJob      steps the active run, and announces its saves
+//   here       Director    runs the epochs of those jobs
 //              Admission   lets new runs into the record
 //              Reception   answers clients
 #pragma once
 
+#include "cluster/coordinator/director.hpp"
 #include "cluster/coordinator/reception.hpp"
 
 namespace halo {
@@ -51,7 +54,6 @@ class Coordinator {
   Custodian custodian_;
   Repairer repairer_;
   GarbageCollector collector_;
-  Historian historian_;
   Director director_;
   Reception reception_;
   Ticker ticker_;

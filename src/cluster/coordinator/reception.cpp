@@ -30,7 +30,7 @@ bool can_keep_record_without(const Roster& roster, const Member& leaver) {
 }  // namespace
 
 Reception::Reception(const Services& services, Registry& registry, Roster& roster, Custodian& custodian,
-                     GarbageCollector& collector, Historian& historian, Director& director,
+                     GarbageCollector& collector, Historian& historian, RunJob& run_job,
                      std::function<void()> changed)
     : services_(services),
       registry_(registry),
@@ -38,7 +38,7 @@ Reception::Reception(const Services& services, Registry& registry, Roster& roste
       custodian_(custodian),
       collector_(collector),
       historian_(historian),
-      director_(director),
+      run_job_(run_job),
       admission_(services, registry, roster, custodian),
       chronicle_(services, custodian, std::move(changed)) {}
 
@@ -120,7 +120,7 @@ Response::Outcome Reception::attempt_on_run(Held& held, const RunRecord& run, Re
       return watch(held, run, response);
     case Request::kStop:
       if (run.phase() != RUN_ACTIVE) return tell(run, response);
-      director_.request_stop(held.request.stop().at_once());
+      run_job_.request_stop(held.request.stop().at_once());
       return Response::NOT_YET;
     case Request::kResume:
       return resume(held, run, response);
@@ -144,8 +144,8 @@ Response::Outcome Reception::watch(const Held& held, const RunRecord& run, Respo
   if (!reading.done) return Response::NOT_YET;
   const bool has_all = response.next_announcement() >= announcements_in(run.history());
   if (run.phase() != RUN_ACTIVE) return has_all ? tell(run, response) : Response::GRANTED;
-  response.set_text(director_.waiting());
-  if (director_.step()) response.set_step(*director_.step());
+  response.set_text(run_job_.waiting());
+  if (run_job_.step()) response.set_step(*run_job_.step());
   const bool moved =
       response.has_step() && (!watch.has_known_step() || response.step() != watch.known_step());
   const bool news = response.next_announcement() != watch.next_announcement() ||
@@ -212,7 +212,7 @@ Response::Outcome Reception::drain(const std::string& node, Response& response) 
 /// Until a roll call is answered, the inventories may lack the copies of the last save.
 bool Reception::is_drained(const Member& member) {
   return roster_.roll_answered() && member.leaving && member.latest.released() &&
-         member.name() != services_.name && !director_.needs(member.name()) && !historian_.has_work() &&
+         member.name() != services_.name && !run_job_.needs(member.name()) && !historian_.has_work() &&
          custodian_.can_spare(member.name());
 }
 
@@ -247,8 +247,8 @@ RunStatus Reception::live_status(const RunRecord& run) {
   if (count.copies == 0) status.set_warning(custodian_.irreplaceable_loss(run));
   if (run.phase() != RUN_ACTIVE) return status;
   status.set_epoch(registry_.record().epoch());
-  status.set_reason(director_.waiting());
-  status.set_step(director_.step().value_or(status.step()));
+  status.set_reason(run_job_.waiting());
+  status.set_step(run_job_.step().value_or(status.step()));
   return status;
 }
 
@@ -258,7 +258,7 @@ Response::Outcome Reception::tell_of_cluster(Response& response) {
   for (const RunRecord& run : registry_.record().runs()) *cluster.add_runs() = live_status(run);
   for (const auto& [name, member] : roster_.members()) {
     NodeStatus& node = *cluster.add_nodes() = member.status();
-    node.set_reason(director_.why_left_out(name));
+    node.set_reason(run_job_.why_left_out(name));
     if (!node.reason().empty() && node.state() == NodeStatus::IDLE) node.set_state(NodeStatus::SET_ASIDE);
     if (member.leaving) node.set_state(is_drained(member) ? NodeStatus::DRAINED : NodeStatus::DRAINING);
   }

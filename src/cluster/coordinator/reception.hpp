@@ -7,15 +7,15 @@
 #include <list>
 
 #include "cluster/coordinator/admission.hpp"
-#include "cluster/coordinator/director.hpp"
 #include "cluster/coordinator/history/chronicle.hpp"
+#include "cluster/coordinator/jobs/run_job.hpp"
 
 namespace halo {
 
 class Reception {
  public:
   Reception(const Services& services, Registry& registry, Roster& roster, Custodian& custodian,
-            GarbageCollector& collector, Historian& historian, Director& director,
+            GarbageCollector& collector, Historian& historian, RunJob& run_job,
             std::function<void()> changed);
 
   void receive(const Address& client, wire::Request request);
@@ -53,7 +53,7 @@ class Reception {
   Custodian& custodian_;
   GarbageCollector& collector_;
   Historian& historian_;
-  Director& director_;
+  RunJob& run_job_;
   Admission admission_;
   Chronicle chronicle_;
   std::list<Held> held_;

@@ -83,7 +83,6 @@ bool CrewChooser::note_shortage(const RunDefinition& definition) {
 }
 
 void CrewChooser::forget_run() {
-  probation_ = {};
   room_needed_ = 0;
   everyone_at_.reset();
   left_out_.clear();

@@ -12,7 +12,8 @@ namespace halo {
 
 class CrewChooser {
  public:
-  CrewChooser(const Services& services, const Roster& roster) : services_(services), roster_(roster) {}
+  CrewChooser(const Services& services, const Roster& roster, Probation& probation)
+      : services_(services), roster_(roster), probation_(probation) {}
 
   Crew choose(const RunDefinition& definition);
   /// Why the last choice left the node out. Empty if it did not, or if the node is leaving.
@@ -33,7 +34,7 @@ class CrewChooser {
  private:
   const Services& services_;
   const Roster& roster_;
-  Probation probation_;
+  Probation& probation_;
   double room_needed_ = 0;
   double room_launched_ = 0;
   std::optional<uint64_t> everyone_at_;  ///< a version of the roster

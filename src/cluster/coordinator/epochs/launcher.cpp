@@ -57,13 +57,13 @@ wire::Trouble broken_link_to(const Address& peer) {
 }
 
 Launcher::Launcher(const Services& services, const Registry& registry, Roster& roster, Custodian& custodian,
-                   std::function<void()> changed)
+                   Probation& probation, std::function<void()> changed)
     : services_(services),
       registry_(registry),
       roster_(roster),
       custodian_(custodian),
       changed_(std::move(changed)),
-      chooser_(services, roster) {}
+      chooser_(services, roster, probation) {}
 
 void Launcher::note_fault(Enrolments nodes, const std::string& reporter, const wire::Trouble& trouble) {
   fault_ = {std::move(nodes), reporter, trouble};

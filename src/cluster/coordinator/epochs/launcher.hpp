@@ -25,7 +25,7 @@ wire::Trouble broken_link_to(const Address& peer);
 class Launcher {
  public:
   Launcher(const Services& services, const Registry& registry, Roster& roster, Custodian& custodian,
-           std::function<void()> changed);
+           Probation& probation, std::function<void()> changed);
 
   /// An epoch on `nodes` has ended by a fault, which `reporter` may have seen.
   void note_fault(Enrolments nodes, const std::string& reporter, const wire::Trouble& trouble);

@@ -7,12 +7,22 @@ namespace {
 
 constexpr Duration credit_time = 8s;
 
-std::string key_of(const std::string& name, uint32_t seal) { return fmt::format("{} {}", name, seal); }
+std::string key_for(const std::string& name, uint32_t seal) { return fmt::format("{} {}", name, seal); }
 
 }  // namespace
 
 Custodian::Custodian(const Services& services, const Registry& registry, const Roster& roster)
     : services_(services), registry_(registry), roster_(roster) {}
+
+std::string Custodian::key_of(const Piece& piece) { return key_for(piece.name, piece.seal); }
+
+bool Custodian::has_copy(const std::string& key) {
+  index_copies();
+  if (copies_.contains(key)) return true;
+  const auto credit = credits_.find(key);
+  const auto is_member = [this](const std::string& name) { return roster_.find(name) != nullptr; };
+  return credit != credits_.end() && std::ranges::any_of(credit->second.holders, is_member);
+}
 
 HoldersPtr Custodian::holders() const {
   auto holders = std::make_shared<Holders>();
@@ -25,13 +35,13 @@ void Custodian::index_copies() {
   copies_.clear();
   for (const auto& [name, member] : roster_.members()) {
     for (const auto& copy : member.inventory.copies())
-      copies_[key_of(copy.name(), copy.seal())].push_back(name);
+      copies_[key_for(copy.name(), copy.seal())].push_back(name);
   }
 }
 
 bool Custodian::locate(Piece& piece) {
   index_copies();
-  const std::string key = key_of(piece.name, piece.seal);
+  const std::string key = key_of(piece);
   const auto listed = copies_.find(key);
   piece.holders = listed == copies_.end() ? std::vector<std::string>() : listed->second;
   const auto credit = credits_.find(key);
@@ -139,17 +149,23 @@ std::string Custodian::irreplaceable_loss(const RunRecord& run) {
 }
 
 void Custodian::credit(Piece& piece) {
-  credits_[key_of(piece.name, piece.seal)] = {std::exchange(piece.holders, {}),
-                                              services_.loop.now() + credit_time};
+  ++credit_changes_;
+  credits_[key_of(piece)] = {std::exchange(piece.holders, {}), services_.loop.now() + credit_time};
 }
 
 void Custodian::credit(std::vector<Piece>& pieces) {
   for (Piece& piece : pieces) credit(piece);
 }
 
-bool Custodian::expire_credits() {
+void Custodian::forget_credits() {
+  credit_changes_ += credits_.size();
+  credits_.clear();
+}
+
+uint64_t Custodian::version() {
   const Duration now = services_.loop.now();
-  return std::erase_if(credits_, [&](const auto& entry) { return entry.second.until < now; }) > 0;
+  credit_changes_ += std::erase_if(credits_, [&](const auto& entry) { return entry.second.until < now; });
+  return roster_.copies_version() + credit_changes_;
 }
 
 }  // namespace halo

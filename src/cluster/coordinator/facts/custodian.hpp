@@ -45,9 +45,13 @@ class Custodian {
   void credit(Piece& piece);
   void credit(std::vector<Piece>& pieces);
   /// For when a roll call has made the inventories fresh.
-  void forget_credits() { credits_.clear(); }
-  /// Returns whether any has expired.
-  bool expire_credits();
+  void forget_credits();
+
+  /// Rises whenever the holders of any piece may have changed.
+  uint64_t version();
+  /// For those who ask about the same pieces again and again. `has_copy` is as of the last `version`.
+  static std::string key_of(const Piece& piece);
+  bool has_copy(const std::string& key);
 
  private:
   struct Credit {
@@ -64,6 +68,7 @@ class Custodian {
   std::unordered_map<std::string, std::vector<std::string>> copies_;  ///< holders, by name and seal
   uint64_t indexed_version_ = 0;
   std::map<std::string, Credit> credits_;
+  uint64_t credit_changes_ = 0;
 };
 
 }  // namespace halo

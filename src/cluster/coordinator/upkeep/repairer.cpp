@@ -33,10 +33,9 @@ void Repairer::advance(Pace pace) {
   const bool due = (urgent_ && failed_repairs_ == 0) || (now >= next_check_ && roster_.settled());
   if (repair_ || !due || !roster_.roll_answered()) return;
 
-  const bool expired = custodian_.expire_credits();
-  const uint64_t version = roster_.copies_version() + registry_.record().version();
+  const uint64_t version = custodian_.version() + registry_.record().version();
   const bool confirmed = std::exchange(confirming_, false);
-  if (std::exchange(checked_version_, version) == version && !expired && !confirmed) return;
+  if (std::exchange(checked_version_, version) == version && !confirmed) return;
   std::optional<Shortfall> shortfall = find_shortfall();
   if (!shortfall) {
     failed_repairs_ = 0;

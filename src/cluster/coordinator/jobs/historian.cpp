@@ -1,4 +1,4 @@
-#include "cluster/coordinator/history/historian.hpp"
+#include "cluster/coordinator/jobs/historian.hpp"
 
 namespace halo {
 namespace {
@@ -13,26 +13,13 @@ constexpr Duration longest_wait = 10s;
 constexpr Duration pause_after_obstacle = 30s;
 constexpr const char* impure = "the model does not give the same results again";
 
-Gap chapter_gap(const RunRecord& run, int chapter) {
-  const History::Chapter& listed = run.history().chapters(chapter);
-  return {listed.blob(), chapter, listed.latest_step()};
-}
-
 std::string words_for(const Gap& gap) {
   return fmt::format("{} step {}", gap.chapter ? "the history up to" : "part of saved", gap.step);
 }
 
 }  // namespace
 
-Historian::Historian(const Services& services, Registry& registry, Roster& roster, Custodian& custodian,
-                     GarbageCollector& collector, std::function<void()> changed)
-    : services_(services),
-      registry_(registry),
-      roster_(roster),
-      custodian_(custodian),
-      collector_(collector),
-      changed_(changed),
-      launcher_(services, registry, roster, custodian, changed) {}
+Historian::Historian(const JobContext& context) : Job(context), gap_finder_(registry_, custodian_) {}
 
 Historian::Prospect Historian::ask_for(const RunRecord& run, int chapter) {
   return ask_for(run, chapter_gap(run, chapter));
@@ -52,23 +39,9 @@ Historian::Prospect Historian::ask_for(const RunRecord& run, const Gap& gap) {
 }
 
 std::optional<Historian::Prospect> Historian::ask_for_all(const RunRecord& run, bool with_saves) {
-  const std::vector<Gap> gaps = gaps_in(run);
+  const std::vector<Gap>& gaps = gap_finder_.gaps_in(run);
   if (gaps.empty() || !(gaps.front().chapter || with_saves)) return std::nullopt;
   return ask_for(run, gaps.front());
-}
-
-/// Chapters come first.
-std::vector<Gap> Historian::gaps_in(const RunRecord& run) {
-  std::vector<Gap> gaps;
-  RunFiles files = RunFiles::of(run);
-  for (int chapter = 0; chapter < run.history().chapters_size(); ++chapter) {
-    if (!custodian_.locate(files.chapters[chapter])) gaps.push_back(chapter_gap(run, chapter));
-  }
-  for (int save = 0; save < run.saves_size() - (run.phase() == RUN_ACTIVE ? 1 : 0); ++save) {
-    if (!custodian_.locate(files.saves[save]))
-      gaps.push_back({run.saves(save), std::nullopt, files.saves[save].id.step});
-  }
-  return gaps;
 }
 
 bool Historian::may_work_on(uint64_t run) const {
@@ -93,7 +66,7 @@ void Historian::look_for_losses() {
   const Duration now = services_.loop.now();
   auto known = std::exchange(losses_, {});
   for (const RunRecord& run : registry_.record().runs()) {
-    for (const Gap& gap : gaps_in(run)) {
+    for (const Gap& gap : gap_finder_.gaps_in(run)) {
       const Duration due = now + (gap.chapter ? time_for_holders_of_chapters : time_for_holders_of_saves);
       const Loss& loss = losses_[gap.listing] = known.try_emplace(gap.listing, Loss{due}).first->second;
       if (draft_ || loss.hopeless || now < loss.due || !may_work_on(run.id())) continue;
@@ -106,52 +79,52 @@ void Historian::look_for_losses() {
   }
 }
 
-void Historian::advance() {
-  if (!fatal_.empty()) return put_off(std::exchange(fatal_, {}), false);
+bool Historian::prepare() {
+  review();
+  if (!draft_) return false;
+  if (!fatal_.empty()) {
+    put_off(std::exchange(fatal_, {}), false);
+    return false;
+  }
+  if (!draft_->is_complete()) return true;
   const RunRecord& run = *find_run(registry_.record(), draft_->run());
-  if (draft_->is_complete()) return draft_->gap().chapter ? store_chapter(run) : replace_save(run);
-  epoch_ ? supervise() : launch(run);
+  draft_->gap().chapter ? store_chapter(run) : replace_save(run);
+  return false;
 }
 
-void Historian::launch(const RunRecord& run) {
-  RunRecord replay = draft_->as_run(run);
-  Launcher::Verdict verdict = launcher_.consider(replay, waypoint_ ? &*waypoint_ : nullptr, true);
-  if (!verdict.fatal.empty()) return put_off(verdict.fatal, false);
+Launcher::Verdict Historian::consider_launch() {
+  replay_ = draft_->as_run(*find_run(registry_.record(), draft_->run()));
+  Launcher::Verdict verdict = launcher_.consider(replay_, waypoint(), true);
   const Duration now = services_.loop.now();
   if (verdict.waiting.empty()) unhindered_ = now;
-  if (now - unhindered_ > longest_wait) return put_off(verdict.waiting, false);
-  if (!verdict.launch) return;
-  nodes_ = std::move(verdict.nodes);
-  collector_.hold_for_replay(run.id(), waypoint_ ? std::optional(waypoint_->manifest.id) : std::nullopt);
-  registry_.change([&](Record& record) { begin_epoch(record, nodes_); },
-                   [this, replay = std::move(replay), launch = std::move(*verdict.launch)]() mutable {
-                     epoch_number_ = registry_.record().epoch();
-                     services_.log("epoch {} recomputes run {} from step {} to step {}", epoch_number_,
-                                   replay.id(), launch.opening.step, replay.definition().steps());
-                     epoch_.emplace(services_, replay, epoch_number_, std::move(launch), changed_);
-                   });
+  if (!verdict.fatal.empty() || now - unhindered_ > longest_wait) {
+    put_off(verdict.fatal.empty() ? verdict.waiting : verdict.fatal, false);
+    return {};
+  }
+  if (verdict.launch)
+    collector_.hold_for_replay(replay_.id(),
+                               waypoint_ ? std::optional(waypoint_->manifest.id) : std::nullopt);
+  return verdict;
 }
 
-void Historian::supervise() {
-  if (const std::vector<std::string> lost = lost_of(nodes_, roster_); !lost.empty())
-    return fault(services_.name, passing_trouble(fmt::format("node {} was lost", lost.front())));
-  if (epoch_->trouble()) return fault(services_.name, wire::Trouble(*epoch_->trouble()));
-  if (!epoch_->shortage().empty()) return put_off(std::string(epoch_->shortage()), false);
-  std::optional<StoredState> state = epoch_->take_stored();
-  if (!state) {
-    if (stall_watch_.is_stalled(*epoch_, roster_, services_.loop.now(), false))
-      fault(services_.name, passing_trouble("all nodes were waiting"));
-    return;
-  }
-  custodian_.credit(state->manifest.pieces);
-  launcher_.note_progress(nodes_);
-  draft_->take(*state);
+std::string Historian::describe_launch(const Launch& launch) {
+  return fmt::format("recomputes run {} from step {} to step {}", replay_.id(), launch.opening.step,
+                     replay_.definition().steps());
+}
+
+void Historian::steer(Epoch& epoch) {
+  if (!epoch.shortage().empty()) put_off(std::string(epoch.shortage()), false);
+}
+
+void Historian::take(Epoch& epoch, StoredState state) {
+  launcher_.note_progress(control_.nodes());
+  draft_->take(state);
   if (draft_->is_complete()) {
     ending_ = std::move(state);
-    return end_epoch();
+    return control_.end_epoch();
   }
-  if (draft_->can_follow(state->manifest.id.step)) set_waypoint(std::move(state));
-  epoch_->release();
+  if (draft_->can_follow(state.manifest.id.step)) set_waypoint(std::move(state));
+  epoch.release();
 }
 
 /// The blob is named after `ending_`, which is later than the waypoint, so no housekeeping deletes it.
@@ -204,32 +177,12 @@ void Historian::set_waypoint(std::optional<StoredState> state) {
   collector_.hold_for_replay(waypoint_->manifest.id.run, waypoint_->manifest.id);
 }
 
-void Historian::receive(const wire::Report& report) {
-  if (epoch_) epoch_->receive(report);
+void Historian::note_fault(const Epoch& epoch, const std::string& reporter, const wire::Trouble& trouble) {
+  Job::note_fault(epoch, reporter, trouble);
+  if (trouble.kind() == wire::Trouble::CRASH) fatal_ = trouble.text();
 }
 
-bool Historian::troubled(const Member& member) {
-  if (member.latest.epoch() != epoch_number_) return false;
-  if (epoch_) fault(member.name(), member.latest.trouble());
-  return true;
-}
-
-void Historian::broken(const Address& peer) {
-  if (epoch_ && epoch_->sends_to(peer)) fault(services_.name, broken_link_to(peer));
-}
-
-void Historian::fault(const std::string& reporter, const wire::Trouble& trouble) {
-  services_.log("epoch {} ends: {}", epoch_number_, trouble.text());
-  launcher_.note_fault(nodes_, reporter, trouble);
-  custodian_.forget_credits();
-  end_epoch();
-  const auto kind = trouble.kind();
-  if (kind == wire::Trouble::FATAL || kind == wire::Trouble::MISTAKE || kind == wire::Trouble::CRASH)
-    fatal_ = trouble.text();
-  const RunRecord* run = find_run(registry_.record(), draft_->run());
-  if (kind == wire::Trouble::TOO_SMALL && run && !launcher_.note_shortage(run->definition(), trouble.text()))
-    fatal_ = trouble.text();
-}
+void Historian::epoch_ends(const Epoch& /*epoch*/) { unhindered_ = services_.loop.now(); }
 
 /// The active run, if there is one, has the nodes meanwhile.
 void Historian::put_off(const std::string& obstacle, bool hopeless) {
@@ -238,15 +191,9 @@ void Historian::put_off(const std::string& obstacle, bool hopeless) {
   drop_draft();
 }
 
-void Historian::end_epoch() {
-  roster_.end_epoch(epoch_number_);
-  epoch_.reset();
-  unhindered_ = services_.loop.now();
-  changed_();
-}
-
 void Historian::drop_draft() {
-  if (epoch_) end_epoch();
+  if (epoch()) control_.end_epoch();
+  launcher_.forget_run();
   draft_.reset();
   ending_.reset();
   storing_.reset();

@@ -1,0 +1,45 @@
+#include "cluster/coordinator/history/gap_finder.hpp"
+
+namespace halo {
+
+Gap chapter_gap(const RunRecord& run, int chapter) {
+  const History::Chapter& listed = run.history().chapters(chapter);
+  return {listed.blob(), chapter, listed.latest_step()};
+}
+
+const std::vector<Gap>& GapFinder::gaps_in(const RunRecord& run) {
+  const Record& record = registry_.record();
+  OfRun& known = runs_[run.id()];
+  const std::pair versions(record.version(), custodian_.version());
+  if (std::exchange(known.versions, versions) == versions) return known.gaps;
+
+  const auto look_up = [&](const std::string& listing, bool is_save) -> const Listed& {
+    const auto [entry, is_new] = known.parsed.try_emplace(listing);
+    Listed& listed = entry->second;
+    listed.seen_in = record.version();
+    if (!is_new) return listed;
+    const Manifest manifest =
+        is_save ? Manifest::parse(view_of(listing)) : Manifest{.pieces = {parse_piece(view_of(listing))}};
+    listed.step = manifest.id.step;
+    for (const Piece& piece : manifest.pieces) listed.keys.push_back(Custodian::key_of(piece));
+    return listed;
+  };
+  const auto is_whole = [this](const Listed& listed) {
+    return std::ranges::all_of(listed.keys,
+                               [this](const std::string& key) { return custodian_.has_copy(key); });
+  };
+  known.gaps.clear();
+  for (int chapter = 0; chapter < run.history().chapters_size(); ++chapter) {
+    if (!is_whole(look_up(run.history().chapters(chapter).blob(), false)))
+      known.gaps.push_back(chapter_gap(run, chapter));
+  }
+  for (int save = 0; save < run.saves_size() - (run.phase() == RUN_ACTIVE ? 1 : 0); ++save) {
+    const Listed& listed = look_up(run.saves(save), true);
+    if (!is_whole(listed)) known.gaps.push_back({run.saves(save), std::nullopt, listed.step});
+  }
+  std::erase_if(known.parsed, [&](const auto& entry) { return entry.second.seen_in != record.version(); });
+  std::erase_if(runs_, [&](const auto& entry) { return find_run(record, entry.first) == nullptr; });
+  return known.gaps;
+}
+
+}  // namespace halo

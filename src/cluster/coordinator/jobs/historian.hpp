@@ -1,0 +1,75 @@
+// The job of recomputing chapters of history, and saved steps, that have lost every copy of a piece.
+//
+// Its epochs announce nothing: they step from an earlier state, and store the lost
+// step, or each that a chapter's outline names. The result must have the lost one's digest or checksum.
+//
+// A run needs neither to go on, so this waits for an idle cluster unless a client is waiting for it.
+// (The step from which an active run must go on is RunJob's.) If the copies turn up, the work is
+// dropped.
+#pragma once
+
+#include <map>
+
+#include "cluster/coordinator/history/gap_finder.hpp"
+#include "cluster/coordinator/jobs/job.hpp"
+
+namespace halo {
+
+class Historian final : public Job {
+ public:
+  explicit Historian(const JobContext& context);
+
+  /// What to tell someone who waits for a chapter that no member has.
+  struct Prospect {
+    std::string text;
+    bool hopeless = false;
+  };
+  /// Makes the run's gaps urgent, for as long as this is called now and then.
+  Prospect ask_for(const RunRecord& run, int chapter);
+  /// The same for the first lost chapter, or else, `with_saves`, the first lost save, if there is one.
+  std::optional<Prospect> ask_for_all(const RunRecord& run, bool with_saves);
+
+  /// Whether it needs the nodes.
+  bool has_work() const { return draft_.has_value(); }
+
+ private:
+  struct Loss {
+    Duration due{};  ///< when to recompute it
+    std::string obstacle;
+    bool hopeless = false;
+  };
+
+  bool prepare() override;
+  Launcher::Verdict consider_launch() override;
+  std::string describe_launch(const Launch& launch) override;
+  const RunRecord& run() override { return replay_; }
+  void steer(Epoch& epoch) override;
+  void take(Epoch& epoch, StoredState state) override;
+  void note_fault(const Epoch& epoch, const std::string& reporter, const wire::Trouble& trouble) override;
+  void epoch_ends(const Epoch& epoch) override;
+
+  Prospect ask_for(const RunRecord& run, const Gap& gap);
+  bool may_work_on(uint64_t run) const;
+  void review();
+  void look_for_losses();
+  void store_chapter(const RunRecord& run);
+  void replace_save(const RunRecord& run);
+  void commit(const std::function<void(RunRecord&)>& mend);
+  void set_waypoint(std::optional<StoredState> state);
+  void put_off(const std::string& obstacle, bool hopeless);
+  void drop_draft();
+
+  GapFinder gap_finder_;
+  std::map<std::string, Loss> losses_;  ///< by listing
+  std::map<uint64_t, Duration> asked_;  ///< when, by run
+  Duration next_look_{};
+
+  std::optional<Draft> draft_;
+  RunRecord replay_;                   ///< the rest of the draft, as of the last launch
+  std::optional<StoredState> ending_;  ///< the state that completed it
+  Duration unhindered_{};              ///< when the draft last had nothing to wait for
+  Vault::JobPtr storing_;
+  std::optional<SaveResult> stored_;
+};
+
+}  // namespace halo

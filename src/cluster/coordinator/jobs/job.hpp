@@ -1,0 +1,90 @@
+// A reason to run epochs. There are two: RunJob steps the active run, and Historian recomputes what is lost.
+//
+// The Director calls a job in the order in which the functions are listed. Those that may change the record
+// are called only while the registry is idle.
+#pragma once
+
+#include "cluster/coordinator/epochs/epoch.hpp"
+#include "cluster/coordinator/epochs/launcher.hpp"
+#include "cluster/coordinator/upkeep/garbage_collector.hpp"
+#include "cluster/coordinator/upkeep/repairer.hpp"
+
+namespace halo {
+
+class Job;
+
+/// What a job may ask of the Director.
+class EpochControl {
+ public:
+  /// Null unless an epoch of that job is running. The rest are only for that job.
+  virtual Epoch* epoch_of(const Job& job) = 0;
+  virtual const Enrolments& nodes() const = 0;
+  virtual void end_epoch() = 0;
+  /// Ends it too, and gives up what it has not stored.
+  virtual void fault(const std::string& text) = 0;
+
+ protected:
+  ~EpochControl() = default;
+};
+
+struct JobContext {
+  const Services& services;
+  Registry& registry;
+  Roster& roster;
+  Custodian& custodian;
+  Repairer& repairer;
+  GarbageCollector& collector;
+  Probation& probation;
+  EpochControl& control;
+  std::function<void()> changed;
+};
+
+class Job {
+ public:
+  /// Does what needs no nodes. Returns whether the job wants them, or wants to keep them.
+  virtual bool prepare() = 0;
+
+  /// The job has acted on the verdict, but for its launch.
+  virtual Launcher::Verdict consider_launch() = 0;
+  /// Adds to the edit of the record that begins the epoch.
+  virtual void record_launch(Record& /*record*/, uint64_t /*step*/, const std::string& /*rollback*/) {}
+  /// Words for the log, to follow "epoch 7".
+  virtual std::string describe_launch(const Launch& launch) = 0;
+  /// What its epochs compute.
+  virtual const RunRecord& run() = 0;
+
+  /// Called also while the record is being changed. No node of the epoch has been lost.
+  virtual void watch_members(Epoch& /*epoch*/) {}
+  virtual void steer(Epoch& epoch) = 0;
+  /// The job must release or end the epoch, now or later.
+  virtual void take(Epoch& epoch, StoredState state) = 0;
+  /// Goes on with a state that it has taken. Returns whether that is holding the epoch up.
+  virtual bool commit_taken(Epoch& /*epoch*/) { return false; }
+
+  /// The epoch is about to end, of trouble that `reporter` has seen.
+  virtual void note_fault(const Epoch& epoch, const std::string& reporter, const wire::Trouble& trouble);
+  virtual void epoch_ends(const Epoch& epoch) = 0;
+
+ protected:
+  explicit Job(const JobContext& context);
+  ~Job() = default;
+
+  Epoch* epoch() const { return control_.epoch_of(*this); }
+  const StoredState* waypoint() const { return waypoint_ ? &*waypoint_ : nullptr; }
+  /// Some node has run out of memory. That is fatal, unless other nodes have more room.
+  void note_shortage(const std::string& text);
+
+  const Services& services_;
+  Registry& registry_;
+  Roster& roster_;
+  Custodian& custodian_;
+  GarbageCollector& collector_;
+  EpochControl& control_;
+  const std::function<void()>& changed_;
+
+  Launcher launcher_;
+  std::optional<StoredState> waypoint_;  ///< a stored state that the record does not list, to go on from
+  std::string fatal_;                    ///< why another epoch would be of no use
+};
+
+}  // namespace halo
