@@ -127,6 +127,7 @@ class Cluster:
         self.network = Bridge() if may_make_namespaces() else Loopback()
         self.nodes = [Node(self, f"n{i}") for i in range(size)]
         self.watchers = []
+        self.names_nodes_to_clients = True  # If not, they have only the cluster's files.
         halo("cluster", "init", *(node.address for node in self.nodes), "--out", self.file)
 
     def __enter__(self):
@@ -151,7 +152,8 @@ class Cluster:
 
     def _via(self, first=()):
         """Dead nodes keep their places in the list, so that clients have to get past them."""
-        return [f"--via={node.address}" for node in dict.fromkeys([*first, *self.nodes])]
+        nodes = [*first, *self.nodes] if self.names_nodes_to_clients else []
+        return [f"--via={node.address}" for node in dict.fromkeys(nodes)]
 
     def command(self, *words, via=(), on=None):
         """Starts a client that tries the nodes `via` first, then all. It runs on the machine `on`, if any."""

@@ -8,6 +8,8 @@ from harness import halo
 
 
 def drain(cluster, nodes):
+    """From then on, clients must find the cluster by themselves."""
+    cluster.names_nodes_to_clients = False
     with contextlib.ExitStack() as stack:
         for client in [stack.enter_context(cluster.command("drain", node.name)) for node in nodes]:
             client.finish()
