@@ -65,6 +65,12 @@ struct ReadingSpec {
   double at_first = 0;
 };
 
+struct LongMove {
+  uint32_t kind = 0;
+  double distance = 0;
+  Trigger trigger;
+};
+
 struct Addition {
   Trigger trigger;
   Box box;
@@ -201,6 +207,12 @@ struct World {
                    std::function<double(double, Vec3)> new_value) {
     change_grid(trigger, Grid{substance.index}, box, std::move(new_value));
   }
+  /// Lets one kind move, or give birth, beyond longest_move: in every step, or in those in which `trigger`
+  /// fires.
+  template <class Kind>
+  void allow_long_moves(double distance, Trigger trigger = at_step(0).every(1)) {
+    long_moves.push_back({detail::index_of<Kind>, distance, trigger});
+  }
   /// The step in which it fires is the run's last.
   void end_run(Trigger trigger) { endings.push_back(trigger); }
 
@@ -217,6 +229,7 @@ struct World {
   std::vector<detail::Addition> additions;
   std::vector<detail::GridChange> grid_changes;
   std::vector<Trigger> endings;
+  std::vector<detail::LongMove> long_moves;
 
   size_t letter_bytes() const {
     size_t longest = 0;

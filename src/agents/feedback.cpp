@@ -15,6 +15,14 @@ bool Moment::ends_run(const World& world) const {
   return std::ranges::any_of(world.endings, [&](const Trigger& trigger) { return fires(trigger); });
 }
 
+double Moment::longest_move(const World& world, uint32_t kind) const {
+  double longest = world.longest_move;
+  for (const detail::LongMove& move : world.long_moves) {
+    if (move.kind == kind && fires(move.trigger)) longest = std::max(longest, move.distance);
+  }
+  return longest;
+}
+
 Feedback::Feedback(const World& world, uint64_t state, std::span<const GlobalValue> values)
     : world_(world),
       state_(state),

@@ -19,6 +19,8 @@ struct Moment {
   std::vector<uint64_t> met_in;  ///< for each condition; Trigger::never if it has not been met yet
 
   bool fires(const Trigger& trigger) const { return trigger.steps_since(step, met_in.data()) == 0; }
+  /// As the model declares it for one kind in this step.
+  double longest_move(const World& world, uint32_t kind) const;
   /// Whether the state that this step makes is the run's last.
   bool ends_run(const World& world) const;
 };

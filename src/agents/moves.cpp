@@ -27,15 +27,19 @@ ModelFailure rule_threw(const Model& model, const Culprit& culprit) {
   }
 }
 
-std::optional<Vec3> end_of_move(const Model& model, const Culprit& mover, Vec3 from, Vec3 target) {
+std::optional<Vec3> end_of_move(const Model& model, const Culprit& mover, Vec3 from, Vec3 target,
+                                double longest_move) {
   if (!(std::isfinite(target.x) && std::isfinite(target.y) && std::isfinite(target.z))) {
     throw model_failure(model, mover, "gave a position that is NaN or infinite; look for a division by zero");
   }
   const std::optional<Vec3> placed = model.domain.place(target);
-  if (placed && !model.domain.allows_move(from, *placed)) {
-    throw model_failure(model, mover,
-                        fmt::format("moved or gave birth {:g} away, but world.longest_move is {:g}",
-                                    length(model.domain.offset(from, *placed)), model.world.longest_move));
+  if (placed && !model.domain.within(from, *placed, model.domain.with_allowance(longest_move))) {
+    throw model_failure(
+        model, mover,
+        fmt::format("moved or gave birth {:g} away, but {} {:g}", length(model.domain.offset(from, *placed)),
+                    longest_move > model.world.longest_move ? "world.allow_long_moves allows"
+                                                            : "world.longest_move is",
+                    longest_move));
   }
   return placed;
 }

@@ -27,7 +27,8 @@ ModelFailure model_failure(const Model& model, const Culprit& culprit, std::stri
 ModelFailure rule_threw(const Model& model, const Culprit& culprit);
 
 /// Where a move or a birth from `from` towards `target` ends, or nothing if a wall absorbs the agent.
-/// Throws ModelFailure if the target is not finite or the move is too long.
-std::optional<Vec3> end_of_move(const Model& model, const Culprit& mover, Vec3 from, Vec3 target);
+/// Throws ModelFailure if the target is not finite or the move is longer than the model declares.
+std::optional<Vec3> end_of_move(const Model& model, const Culprit& mover, Vec3 from, Vec3 target,
+                                double longest_move);
 
 }  // namespace halo

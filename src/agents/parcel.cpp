@@ -150,6 +150,18 @@ VoxelRange intersection(const VoxelRange& a, const VoxelRange& b) {
   return both;
 }
 
+void split_for_parcels(const VoxelRange& range, std::vector<VoxelRange>& parts) {
+  if (range.count() * sizeof(double) <= max_parcel_bytes * 3 / 4) {
+    if (range.count() != 0) parts.push_back(range);
+    return;
+  }
+  const size_t axis = range.high[2] - range.low[2] > 1 ? 2 : 1;
+  VoxelRange lower = range, upper = range;
+  lower.high[axis] = upper.low[axis] = (range.low[axis] + range.high[axis]) / 2;
+  split_for_parcels(lower, parts);
+  split_for_parcels(upper, parts);
+}
+
 uint64_t ParcelView::agents() const {
   uint64_t count = 0;
   for (const AgentColumns& kind : kinds) count += kind.count;

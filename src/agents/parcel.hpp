@@ -1,5 +1,5 @@
 // A parcel is part of one state, as bytes: some agents, the letters waiting for them, and some voxels.
-// Saves, imports and hand-overs between nodes all carry parcels.
+// Saves, imports and exports all carry parcels.
 #pragma once
 
 #include <array>
@@ -85,6 +85,9 @@ struct ParcelView {
 
 /// Whoever makes parcels keeps them below this.
 constexpr size_t max_parcel_bytes = size_t{16} << 20;
+
+/// Cuts a range along z, and then y, until each part fits a parcel.
+void split_for_parcels(const VoxelRange& range, std::vector<VoxelRange>& parts);
 
 /// Takes over the memory of `room`, whatever its size and content.
 Bytes pack(const World& world, const ParcelView& parcel, Bytes room = {});

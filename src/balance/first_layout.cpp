@@ -7,8 +7,23 @@
 #include <random>
 #include <vector>
 
+#include "balance/cuts.hpp"
+#include "space/layout_path.hpp"
+
 namespace halo {
 namespace {
+
+struct Share {
+  NodeIndex node = 0;
+  double weight = 1;  ///< above 0
+};
+
+double weight_of(std::span<const Share> shares) {
+  return std::accumulate(shares.begin(), shares.end(), 0.0,
+                         [](double sum, const Share& share) { return sum + share.weight; });
+}
+
+double uniform(std::mt19937_64& random) { return static_cast<double>(random() >> 11) * 0x1p-53; }
 
 /// Cuts a box into slabs across its longest axis, those into columns, and those into boxes.
 class SlabCutter {
@@ -78,16 +93,6 @@ Box worth_cutting(const Domain& domain, const Box& populated, size_t nodes) {
 
 }  // namespace
 
-double weight_of(std::span<const Share> shares) {
-  return std::accumulate(shares.begin(), shares.end(), 0.0,
-                         [](double sum, const Share& share) { return sum + share.weight; });
-}
-
-void share_out(BoxTree& tree, BoxTree::Index leaf, const Box& populated, std::span<const Share> shares) {
-  HALO_CHECK(!shares.empty());
-  SlabCutter(tree, populated).cut(leaf, shares);
-}
-
 Layout equal_boxes(const Domain& domain, uint32_t nodes) {
   return first_layout(domain, {{}, domain.size()}, std::vector<Capacity>(nodes));
 }
@@ -102,29 +107,47 @@ Layout first_layout(const Domain& domain, const Box& populated, std::span<const 
     shares.push_back({node, nodes[node].power() * room});
   }
   Layout layout{BoxTree(domain.box()), static_cast<uint32_t>(nodes.size())};
-  share_out(layout.tree, BoxTree::root, worth_cutting(domain, populated, nodes.size()), shares);
+  SlabCutter(layout.tree, worth_cutting(domain, populated, nodes.size())).cut(BoxTree::root, shares);
   return layout;
 }
 
 Layout random_layout(const Domain& domain, uint32_t nodes, uint64_t seed) {
   std::mt19937_64 random(seed);
-  const auto uniform = [&] { return static_cast<double>(random() >> 11) * 0x1p-53; };
   Layout layout{BoxTree(domain.box()), nodes};
   std::vector<BoxTree::Index> leaves{BoxTree::root};
-  for (uint64_t cuts = nodes * (1 + random() % 4) + 2; cuts > 0; --cuts) {
+  const size_t regions = random() % 3 == 0 ? 1 + random() % nodes : nodes;
+  for (size_t tries = 0; leaves.size() < regions && tries < 8 * regions; ++tries) {
     BoxTree::Index& leaf = leaves[random() % leaves.size()];
     const Box box = layout.tree[leaf].box;
     const size_t axis = random() % 3;
-    double at = box.low[axis] + box.size()[axis] * uniform();
+    double at = box.low[axis] + box.size()[axis] * uniform(random);
     const uint64_t style = random() % 6;
-    if (style == 0) at = box.low[axis] + domain.radius() * uniform();
+    if (style == 0) at = box.low[axis] + domain.radius() * uniform(random);
     if (style == 1) at = std::round(at / domain.radius()) * domain.radius();
     if (at <= box.low[axis] || at >= box.high[axis]) continue;
     leaf = layout.tree.split(leaf, axis, at);
     leaves.push_back(leaf + 1);
   }
-  for (const BoxTree::Index leaf : leaves) layout.tree.set(leaf, random() % nodes);
+  std::vector<NodeIndex> owners(nodes);
+  std::iota(owners.begin(), owners.end(), 0);
+  for (const BoxTree::Index leaf : leaves) {
+    std::swap(owners[random() % owners.size()], owners.back());
+    layout.tree.set(leaf, owners.back());
+    owners.pop_back();
+  }
   return layout;
+}
+
+Layout randomly_shifted(const Layout& layout, uint64_t seed) {
+  std::mt19937_64 random(seed);
+  Claims claims(layout.tree.branches().size());
+  for (size_t index = 0; index < claims.size(); ++index) {
+    const BoxTree::Branch& branch = layout.tree[index];
+    if (branch.leaf())
+      claims[index] = {{branch.value, volume(branch.box) * (0.3 + uniform(random)), INFINITY}};
+  }
+  Layout shifted = shift_cuts(layout.tree, layout.nodes, claims, {{layout.tree[BoxTree::root].box, 1, 1}});
+  return same_shape(layout, shifted) ? shifted : layout;
 }
 
 }  // namespace halo

@@ -1,9 +1,24 @@
 #include "balance/loads.hpp"
 
+#include <algorithm>
+
 namespace halo {
 namespace {
 
-Box widened(const Box& box, double by) { return {box.low - Vec3{by, by, by}, box.high + Vec3{by, by, by}}; }
+/// Calls visit(owner, part) for each part into which the layout cuts the load.
+void for_each_part(const Layout& layout, const Load& load, const auto& visit,
+                   BoxTree::Index from = BoxTree::root) {
+  const BoxTree::Branch& branch = layout.tree[from];
+  if (branch.leaf()) return visit(branch.value, load.clipped(branch.box));
+  if (load.box.low[branch.axis] < branch.cut) for_each_part(layout, load, visit, branch.lower);
+  if (load.box.high[branch.axis] > branch.cut) for_each_part(layout, load, visit, branch.lower + 1);
+}
+
+void add(Load& sum, const Load& part) {
+  sum.work += part.work;
+  sum.bytes += part.bytes;
+  sum.agents += part.agents;
+}
 
 }  // namespace
 
@@ -12,17 +27,7 @@ Load Load::clipped(const Box& within) const {
   if (part.empty()) return {};
   double share = 1;
   for (size_t axis = 0; axis < 3; ++axis) share *= part.size()[axis] / box.size()[axis];
-  return {part, share * work, share * bytes, share * agents, growth, owner};
-}
-
-std::vector<Loads> loads_by_leaf(const BoxTree& tree, const Loads& loads) {
-  std::vector<Loads> leaves(tree.branches().size());
-  for (const Load& load : loads) {
-    for_each_leaf_in(tree, load.box, [&](BoxTree::Index leaf) {
-      if (const Load part = load.clipped(tree[leaf].box); !part.box.empty()) leaves[leaf].push_back(part);
-    });
-  }
-  return leaves;
+  return {part, share * work, share * bytes, share * agents};
 }
 
 double total(const Loads& loads, double Load::*amount) {
@@ -31,23 +36,41 @@ double total(const Loads& loads, double Load::*amount) {
   return sum;
 }
 
-std::vector<Burden> burdens(const Layout& layout, const Loads& loads, double radius) {
-  std::vector<Burden> nodes(layout.nodes);
-  for (const BoxTree::Branch& branch : layout.tree.branches()) nodes[branch.value].boxes += branch.leaf();
+std::vector<Load> loads_by_node(const Layout& layout, const Loads& loads) {
+  std::vector<Load> nodes;
+  for (const Box& region : layout.regions()) nodes.push_back({region});
   for (const Load& load : loads) {
-    for_each_leaf_in(layout.tree, widened(load.box, radius), [&](BoxTree::Index index) {
-      const BoxTree::Branch& leaf = layout.tree[index];
-      const Load inside = load.clipped(leaf.box);
-      Burden& node = nodes[leaf.value];
-      node.work += inside.work;
-      node.ghost_work += load.clipped(widened(leaf.box, radius)).work - inside.work;
-      node.bytes += inside.bytes;
-      if (leaf.value == load.owner) return;
-      node.bytes_in += inside.bytes;
-      nodes[load.owner].bytes_out += inside.bytes;
-    });
+    for_each_part(layout, load, [&](NodeIndex node, const Load& part) { add(nodes[node], part); });
   }
   return nodes;
+}
+
+Loads loads_in(const Layout& layout, const Loads& places, const Loads& loads) {
+  std::vector<Loads> by_node(layout.nodes);
+  for (const Load& load : loads)
+    for_each_part(layout, load, [&](NodeIndex node, const Load& part) { by_node[node].push_back(part); });
+  Loads found;
+  for (const Load& place : places) {
+    Load& sum = found.emplace_back(Load{place.box});
+    for_each_part(layout, place, [&](NodeIndex node, const Load& part) {
+      for (const Load& load : by_node[node]) add(sum, load.clipped(part.box));
+    });
+  }
+  return found;
+}
+
+double most_bytes_moved(const Layout& from, const Layout& to, const Loads& loads) {
+  std::vector<double> moved(std::max(from.nodes, to.nodes));
+  for (const Load& load : loads) {
+    for_each_part(from, load, [&](NodeIndex giver, const Load& held) {
+      for_each_part(to, held, [&](NodeIndex taker, const Load& part) {
+        if (giver == taker) return;
+        moved[giver] += part.bytes;
+        moved[taker] += part.bytes;
+      });
+    });
+  }
+  return std::ranges::max(moved);
 }
 
 }  // namespace halo

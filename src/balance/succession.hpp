@@ -21,11 +21,10 @@ struct Succession {
   uint64_t bytes_needed = 0;
 };
 
-/// Survivors keep their space, which they can read from their own disks. A newcomer takes the region of
-/// a node that has gone or, if there is none, part of the fullest region. Other regions that have lost
-/// their owner are cut up among the nodes around them, or among more if those lack the memory.
-/// `old_bytes` is the memory that each old region needs.
-Succession succeed(const Domain& domain, const Layout& old, std::span<const uint64_t> old_bytes,
+/// A newcomer takes the region of a node that has gone or, if there is none, half of the fullest. Then all
+/// cuts shift, so that everyone gains or loses alike. Survivors keep most of their space, which is on their
+/// own disks. `old_bytes` is the memory that each old region needs.
+Succession succeed(const Layout& old, std::span<const uint64_t> old_bytes,
                    std::span<const Successor> successors);
 
 }  // namespace halo

@@ -56,7 +56,7 @@ struct Source {
 
 /// A patch, and the cut that would most improve it.
 struct Draft {
-  Patch patch;
+  Load patch;
   std::vector<const Source*> sources;
   double error = 0;
   size_t axis = 0;
@@ -98,8 +98,8 @@ void add_to(Marginals& below, const Box& box, const Spread& spread, double share
 }
 
 /// `whole` holds the node's totals.
-Draft draft_of(const Box& box, std::span<const Source* const> sources, const Patch& whole) {
-  const double per_second = whole.seconds > 0 ? 0.75 / whole.seconds : 0;
+Draft draft_of(const Box& box, std::span<const Source* const> sources, const Load& whole) {
+  const double per_second = whole.work > 0 ? 0.75 / whole.work : 0;
   const double per_byte = whole.bytes > 0 ? 0.25 / whole.bytes : 0;
   Draft draft{.patch = {box}};
   Marginals below{};
@@ -109,13 +109,13 @@ Draft draft_of(const Box& box, std::span<const Source* const> sources, const Pat
     const double seconds = source->seconds.share_in(box) * source->block->seconds;
     const double bytes = inside * static_cast<double>(source->block->bytes);
     draft.sources.push_back(source);
-    draft.patch.seconds += seconds;
+    draft.patch.work += seconds;
     draft.patch.bytes += bytes;
     draft.patch.agents += inside * static_cast<double>(source->block->agents);
     add_to(below, box, source->seconds, per_second * seconds);
     add_to(below, box, source->agents, per_byte * bytes);
   }
-  choose_cut(draft, below, per_second * draft.patch.seconds + per_byte * draft.patch.bytes);
+  choose_cut(draft, below, per_second * draft.patch.work + per_byte * draft.patch.bytes);
   return draft;
 }
 
@@ -123,23 +123,17 @@ bool plausible(double amount) { return amount >= 0 && amount < 1e30; }
 
 }  // namespace
 
-double LoadSummary::total(double Patch::*amount) const {
-  double sum = 0;
-  for (const Patch& patch : patches) sum += patch.*amount;
-  return sum;
-}
-
 Bytes LoadSummary::serialise() const {
   Bytes out;
-  for (const Patch& patch : patches) put(out, patch);
+  for (const Load& patch : patches) put(out, patch);
   return out;
 }
 
 LoadSummary LoadSummary::parse(ByteView bytes) {
   LoadSummary summary;
   for (Reader in(bytes); in.left() > 0;) {
-    const auto patch = in.get<Patch>();
-    if (patch.box.empty() || !std::isfinite(length(patch.box.size())) || !plausible(patch.seconds) ||
+    const auto patch = in.get<Load>();
+    if (patch.box.empty() || !std::isfinite(length(patch.box.size())) || !plausible(patch.work) ||
         !plausible(patch.bytes) || !plausible(patch.agents)) {
       throw Corrupt("a summary of loads has an impossible patch");
     }
@@ -148,18 +142,19 @@ LoadSummary LoadSummary::parse(ByteView bytes) {
   return summary;
 }
 
-LoadSummary summarise(std::span<const Box> region, std::span<const BlockLoad> blocks) {
+LoadSummary summarise(std::span<const BlockLoad> blocks) {
   const std::vector<Source> sources(blocks.begin(), blocks.end());
   std::vector<const Source*> all;
-  Patch whole;
+  Load whole;
   for (const Source& source : sources) {
     all.push_back(&source);
-    whole.seconds += source.block->seconds;
+    whole.box = hull(whole.box, source.block->box);
+    whole.work += source.block->seconds;
     whole.bytes += static_cast<double>(source.block->bytes);
   }
 
   std::vector<Draft> drafts;
-  for (const Box& box : region) drafts.push_back(draft_of(box, all, whole));
+  if (!whole.box.empty()) drafts.push_back(draft_of(whole.box, all, whole));
   for (size_t cuts = 0; cuts < LoadSummary::most_cuts && !drafts.empty(); ++cuts) {
     Draft& worst = *std::ranges::max_element(drafts, {}, &Draft::error);
     if (worst.error < tolerated_error) break;
@@ -172,7 +167,7 @@ LoadSummary summarise(std::span<const Box> region, std::span<const BlockLoad> bl
 
   LoadSummary summary;
   for (const Draft& draft : drafts) {
-    if (draft.patch.seconds > 0 || draft.patch.bytes > 0) summary.patches.push_back(draft.patch);
+    if (draft.patch.work > 0 || draft.patch.bytes > 0) summary.patches.push_back(draft.patch);
   }
   return summary;
 }

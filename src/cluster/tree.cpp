@@ -18,7 +18,6 @@ void merge(wire::StepSum& sum, const wire::StepSum& part) {
   sum.set_hand_over_bytes(sum.hand_over_bytes() + part.hand_over_bytes());
   sum.set_memory_bytes(sum.memory_bytes() + part.memory_bytes());
   add_split(*sum.mutable_seconds(), part.seconds());
-  sum.set_longest_hand_over(std::max(sum.longest_hand_over(), part.longest_hand_over()));
   sum.set_fullest(std::max(sum.fullest(), part.fullest()));
   if (!part.globals().empty()) sum.set_globals(part.globals());
   sum.set_window_compute(sum.window_compute() + part.window_compute());

@@ -9,29 +9,25 @@
 #include <vector>
 
 #include "agents/feedback.hpp"
-#include "space/layout.hpp"
+#include "space/layout_path.hpp"
 
 namespace halo {
 
 /// How far a node may go, and what it must do on the way. Every node gets the same plans in the same
-/// order. What is to happen at a step is in the first plan that reaches that step.
+/// order. What is to happen at a step is in the first plan that reaches that step, or in an earlier one.
 struct Plan {
-  struct LayoutChange {
-    uint64_t step = 0;
-    std::shared_ptr<const Layout> layout;  ///< for the same nodes
-  };
   uint64_t through_step = 0;
-  std::vector<uint64_t> captures;     ///< states to copy out for a save
-  std::vector<LayoutChange> layouts;  ///< adopted after that state has been captured and reported
-  std::vector<uint64_t> surveys;      ///< states at which to tell the blocks' loads
-  std::vector<Moment> moments;        ///< of every step, if the model has readings
+  std::vector<uint64_t> captures;  ///< states to copy out for a save
+  std::vector<LayoutChange> layouts;
+  std::vector<uint64_t> surveys;  ///< states at which to tell the blocks' loads
+  std::vector<Moment> moments;    ///< of every step, if the model has readings
 };
 
 /// All plans so far. What has been done is taken out.
 struct Agenda {
+  LayoutPath layouts;
   uint64_t through_step = 0;
   std::set<uint64_t> captures, surveys;
-  std::map<uint64_t, std::shared_ptr<const Layout>> layouts;
   std::map<uint64_t, Moment> moments;
 
   Moment take_moment(uint64_t step) {
@@ -39,16 +35,13 @@ struct Agenda {
     return known ? std::move(known.mapped()) : Moment{step};
   }
 
+  /// Throws Corrupt.
   void add(const Plan& plan) {
     for (const Moment& moment : plan.moments) moments[moment.step] = moment;
     through_step = std::max(through_step, plan.through_step);
     captures.insert(plan.captures.begin(), plan.captures.end());
     surveys.insert(plan.surveys.begin(), plan.surveys.end());
-    for (const Plan::LayoutChange& change : plan.layouts) layouts[change.step] = change.layout;
-  }
-
-  bool needs_whole_state(uint64_t step) const {
-    return captures.contains(step) || surveys.contains(step) || layouts.contains(step);
+    for (const LayoutChange& change : plan.layouts) layouts.add(change);
   }
 };
 

@@ -9,16 +9,25 @@
 
 namespace halo {
 
-/// The rounds that can lead to one state, in the order in which they happen. See stepper.hpp.
-enum class Round : uint8_t { step, tally_up, tally_down, forward, hand_over, introduce, reintroduce, solve };
+/// What a frame is for. See stepper.hpp.
+enum class Round : uint8_t {
+  introduce,  ///< a peer's frame for an epoch's first state
+  step,       ///< for any other
+  hand_over,  ///< the same, in a step that changes the layout
+  far,
+  far_end,  ///< the last far frame that one node sends another in a step
+  tally_up,
+  tally_down,
+  solve,
+};
 
 struct FrameHeader {
-  static constexpr uint16_t current_version = 1;
+  static constexpr uint16_t current_version = 2;
 
   uint64_t checksum = 0;  ///< of all that follows it
   uint16_t version = current_version;
   Round round = Round::step;
-  uint8_t last = 1;  ///< 0 if the sender has more frames for this node in this round
+  uint8_t last = 1;  ///< 0 if this is a piece of a very long frame, and more follow
   NodeIndex sender = 0;
   uint64_t run = 0;
   uint64_t epoch = 0;
@@ -36,16 +45,20 @@ void seal_frame(FrameHeader header, Bytes& frame);
 /// What follows the header. Throws Corrupt if the checksum is wrong.
 ByteView frame_body(ByteView frame);
 
+/// What follows the header, unchecked.
+inline ByteView after_header(ByteView frame) { return frame.subspan(sizeof(FrameHeader)); }
+
 /// Room for a header, to which a body is appended.
 inline Bytes new_frame() { return Bytes(sizeof(FrameHeader)); }
 
-/// The body of a step, forward or introduce frame is a list of sections, each aligned to eight bytes.
+/// The body of a frame from a peer, or of a far one, is a list of sections, each aligned to eight bytes.
 enum class SectionType : uint16_t {
-  raw_ghosts,    ///< the Box that they are in, and their rows; starts or replaces the table `key`
+  raw_ghosts,    ///< the Box of their block, and their rows; starts or replaces the table `key`
   delta_ghosts,  ///< patches the table `key`. A table that a frame does not name is gone
   loose_ghosts,
   migrants,
   letters,
+  deposits,
   voxels,
 };
 

@@ -19,7 +19,7 @@ void GhostReceiver::update(const World& world, const std::vector<RowFormat>& for
     if (section.type == SectionType::raw_ghosts) {
       Reader in(section.bytes);
       const auto bounds = in.get<Box>();
-      if (std::exchange(table.bounds, bounds) != bounds) table.readers_version = Table().readers_version;
+      if (std::exchange(table.bounds, bounds) != bounds) table.readers.reset();
       table.rows = in.take(in.left());
       table.patched = {};
       if (table.rows.size() % row_bytes != 0) throw Corrupt("a table of ghosts ends in the middle of a row");
@@ -35,14 +35,18 @@ void GhostReceiver::update(const World& world, const std::vector<RowFormat>& for
   frame_ = std::move(frame);
 }
 
-void GhostReceiver::show_to(const BlockSet& blocks, double radius) {
+void GhostReceiver::show(const Transition& transition, const Transition::Peer& peer, double radius,
+                         Router& router) {
+  const bool stale = blocks_.lock() != transition.to || region_ != peer.region_after;
+  blocks_ = transition.to;
+  region_ = peer.region_after;
   for (auto& [name, table] : tables_) {
-    std::vector<Block*>& readers = table.readers;
-    if (std::exchange(table.readers_version, blocks.version()) != blocks.version()) {
-      readers.clear();
-      blocks.for_each_near(table.bounds, radius, [&](Block& block) { readers.push_back(&block); });
+    if (stale || !table.readers) {
+      std::vector<uint32_t>& readers = table.readers.emplace();
+      if (const Box box = intersection(table.bounds, region_); !box.empty())
+        transition.to->for_each_near(box, radius, [&](uint32_t index) { readers.push_back(index); });
     }
-    for (Block* block : readers) block->kinds[name.second].remote_ghosts.push_back(table.rows);
+    router.add_ghost_table(name.second, table.rows, *table.readers);
   }
 }
 

@@ -3,10 +3,12 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "exchange/frame.hpp"
-#include "step/block_set.hpp"
+#include "step/router.hpp"
+#include "step/transition.hpp"
 
 namespace halo {
 
@@ -17,21 +19,22 @@ class GhostReceiver {
   void update(const World& world, const std::vector<RowFormat>& formats, std::shared_ptr<const Bytes> frame,
               const std::vector<Section>& sections);
 
-  /// Adds each table to the `remote_ghosts` of the blocks that can see into it.
-  void show_to(const BlockSet& blocks, double radius);
+  /// Gives each table to the blocks of transition.to that can see into it.
+  void show(const Transition& transition, const Transition::Peer& peer, double radius, Router& router);
 
  private:
   struct Table {
     Box bounds;
     ByteView rows;  ///< in frame_, or `patched`
     Bytes patched;
-    std::vector<Block*> readers;
-    uint64_t readers_version = ~uint64_t{0};
+    std::optional<std::vector<uint32_t>> readers;
   };
   using Tables = std::map<std::pair<uint32_t, uint32_t>, Table>;  ///< by key and kind
 
   Tables tables_;
   std::shared_ptr<const Bytes> frame_;
+  std::weak_ptr<const BlockSet> blocks_;  ///< this and the peer's region: for which the readers were found
+  Box region_;
 };
 
 }  // namespace halo

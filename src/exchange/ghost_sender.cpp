@@ -38,50 +38,17 @@ void mark_inside(const AgentColumns agents, const Box box, uint8_t* __restrict m
 
 }  // namespace
 
-GhostSender::GhostSender(const Model& model, NodeIndex self, HaloCodec codec, Simd simd,
-                         std::function<double()> clock_seconds)
-    : model_(model), self_(self), codec_(codec), simd_(simd), clock_seconds_(std::move(clock_seconds)) {}
+GhostSender::GhostSender(const Domain& domain, Simd simd, std::function<double()> clock_seconds)
+    : domain_(domain), simd_(simd), clock_seconds_(std::move(clock_seconds)) {}
 
-GhostSender::Links GhostSender::links_of(const Block& block, const Layout& layout) const {
-  Links links;
-  layout.tree.for_each_near(
-      model_.domain, block.box, model_.domain.radius(), [&](const BoxTree::Branch& leaf) {
-        if (leaf.value == self_) return;
-        for (const Box& part : parts_in_sight(model_.domain, block.box, leaf.box)) {
-          Link& link = links.try_emplace(leaf.value, Link{.bounds = part}).first->second;
-          link.kinds.resize(block.kinds.size());
-          link.in_sight.push_back(part);
-          for (size_t axis = 0; axis < 3; ++axis) {
-            link.bounds.low[axis] = std::min(link.bounds.low[axis], part.low[axis]);
-            link.bounds.high[axis] = std::max(link.bounds.high[axis], part.high[axis]);
-          }
-        }
-      });
-  return links;
-}
-
-void GhostSender::prepare(const BlockSet& blocks, const Layout& layout) {
-  if (std::exchange(blocks_version_, blocks.version()) == blocks.version()) return;
-  std::map<uint64_t, Links> old = std::exchange(blocks_, {});
-  for (auto& [node, peer] : peers_) peer.links.clear();
-  for (const auto& block : blocks.all()) {
-    if (!block->border) continue;
-    const auto known = old.find(block->serial);
-    Links& links = blocks_[block->serial] =
-        known != old.end() ? std::move(known->second) : links_of(*block, layout);
-    for (auto& [node, link] : links) {
-      peers_.try_emplace(node, Peer{CodecChoice(codec_)}).first->second.links.push_back(&link);
-    }
-  }
-}
-
-void GhostSender::update_rows(const AgentTable& agents, const Link& link, Table& table, Bytes& rows) const {
+void GhostSender::update_rows(const AgentTable& agents, std::span<const Box> in_sight,
+                              Block::SentGhosts& table) {
   thread_local Array<uint8_t> scratch_marks;
   thread_local Array<uint32_t> holes;
   const AgentColumns columns = agents.columns(0, agents.size());
   scratch_marks.assign(columns.count + 1, 0);
   uint8_t* const marks = scratch_marks.data();
-  for (const Box& box : link.in_sight) detail::with_simd(simd_, [&] { mark_inside(columns, box, marks); });
+  for (const Box& box : in_sight) detail::with_simd(simd_, [&] { mark_inside(columns, box, marks); });
 
   const RowFormat format = agents.format;
   Array<uint32_t>& owners = table.agents;
@@ -109,8 +76,8 @@ void GhostSender::update_rows(const AgentTable& agents, const Link& link, Table&
     owners.resize(owners.size() - 1);
   }
 
-  rows.resize(owners.size() * format.ghost_bytes);
-  std::byte* row = rows.data();
+  rows_.resize(owners.size() * format.ghost_bytes);
+  std::byte* row = rows_.data();
   const std::byte* const visible = agents.visible.data();
   for (const uint32_t agent : owners) {
     format.write_ghost(row, columns.ids[agent], columns.position(agent),
@@ -119,57 +86,45 @@ void GhostSender::update_rows(const AgentTable& agents, const Link& link, Table&
   }
 }
 
-void GhostSender::encode(const Block& block) {
-  thread_local Bytes rows;
-  const auto key = static_cast<uint32_t>(block.serial);
-  for (auto& [node, link] : blocks_.at(block.serial)) {
-    for (uint32_t kind = 0; kind < link.kinds.size(); ++kind) {
-      const AgentTable& agents = block.kinds[kind].agents;
-      Table& table = link.kinds[kind];
-      update_rows(agents, link, table, rows);
-      Bytes& out = table.section;
-      out.clear();
-      if (!rows.empty()) {
-        const size_t begin = begin_section(out);
-        bool delta = !table.rows.empty() && peers_.at(node).choice.use_delta();
-        if (delta) {
-          const double began = clock_seconds_();
-          encode_delta(agents.format.ghost_bytes, table.rows, rows, out);
-          link.trial += {rows.size(), out.size() - begin, clock_seconds_() - began};
-          delta = out.size() - begin < sizeof(Box) + rows.size();
-        }
-        if (!delta) {
-          out.resize(begin);
-          put(out, link.bounds);
-          out.append(rows);
-        }
-        end_section(out, begin, delta ? SectionType::delta_ghosts : SectionType::raw_ghosts, kind, key);
+uint64_t GhostSender::encode(Block& block, const Transition::Peer& peer, uint64_t state, DeltaTrial* trial,
+                             Bytes& out) {
+  if (peer.region_after.empty() || !domain_.near(block.box, peer.region_after, domain_.radius())) return 0;
+  const std::vector<Box> in_sight = parts_in_sight(domain_, block.box, peer.region_after);
+  uint64_t ghosts = 0;
+  for (uint32_t kind = 0; kind < block.kinds.size(); ++kind) {
+    const AgentTable& agents = block.kinds[kind].agents;
+    if (agents.size() == 0) continue;
+    Block::SentGhosts& table = block.kinds[kind].sent[peer.node];
+    if (table.state + 1 != state) table = {};
+    update_rows(agents, in_sight, table);
+    if (!rows_.empty()) {
+      const size_t begin = begin_section(out);
+      bool delta = !table.rows.empty() && trial != nullptr;
+      if (delta) {
+        const double began = clock_seconds_();
+        encode_delta(agents.format.ghost_bytes, table.rows, rows_, out);
+        *trial += {rows_.size(), out.size() - begin, clock_seconds_() - began};
+        delta = out.size() - begin < sizeof(Box) + rows_.size();
       }
-      table.rows.clear();
-      table.rows.append(rows);
+      if (!delta) {
+        out.resize(begin);
+        put(out, block.box);
+        out.append(rows_);
+      }
+      end_section(out, begin, delta ? SectionType::delta_ghosts : SectionType::raw_ghosts, kind,
+                  block.serial);
     }
+    table.state = state;
+    table.rows.clear();
+    table.rows.append(rows_);
+    ghosts += table.agents.size();
   }
+  return ghosts;
 }
 
-uint64_t GhostSender::write_for(NodeIndex node, Bytes& frame) {
-  const auto peer = peers_.find(node);
-  if (peer == peers_.end()) return 0;
-  size_t bytes = frame.size();
-  for (const Link* link : peer->second.links) {
-    for (const Table& table : link->kinds) bytes += table.section.size();
-  }
-  frame.reserve(bytes);
-  uint64_t ghosts = 0;
-  DeltaTrial trial;
-  for (Link* link : peer->second.links) {
-    trial += std::exchange(link->trial, {});
-    for (const Table& table : link->kinds) {
-      frame.append(table.section);
-      ghosts += table.agents.size();
-    }
-  }
-  peer->second.choice.end_step(trial);
-  return ghosts;
+void GhostSender::forget_others(Block& block, uint64_t state) {
+  for (Block::Kind& kind : block.kinds)
+    std::erase_if(kind.sent, [&](const auto& entry) { return entry.second.state != state; });
 }
 
 }  // namespace halo

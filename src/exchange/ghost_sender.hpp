@@ -5,59 +5,31 @@
 // step's border is matched to this step's by one comparison of ids each, with no search.
 #pragma once
 
-#include <atomic>
 #include <functional>
-#include <map>
-#include <vector>
 
 #include "exchange/codec_choice.hpp"
-#include "step/block_set.hpp"
+#include "step/transition.hpp"
 
 namespace halo {
 
+/// Each thread has one. The tables are the blocks'.
 class GhostSender {
  public:
-  GhostSender(const Model& model, NodeIndex self, HaloCodec codec, Simd simd,
-              std::function<double()> clock_seconds);
+  GhostSender(const Domain& domain, Simd simd, std::function<double()> clock_seconds);
 
-  /// Call before each round of encode(), to follow changes in the blocks.
-  void prepare(const BlockSet& blocks, const Layout& layout);
-  /// Call for every border block. Different blocks may be encoded at once.
-  void encode(const Block& block);
-  /// Appends the sections of all tables for `peer`, and returns how many ghosts they stand for.
-  /// Different peers may be written at once.
-  uint64_t write_for(NodeIndex peer, Bytes& frame);
+  /// Appends the sections for a block that has just been stepped to `state`, and returns how many ghosts they
+  /// stand for. They are raw unless there is a `trial`, to which the deltas' bytes and time are added.
+  uint64_t encode(Block& block, const Transition::Peer& peer, uint64_t state, DeltaTrial* trial, Bytes& out);
+  /// Drops the block's tables that were not sent for `state`.
+  static void forget_others(Block& block, uint64_t state);
 
  private:
-  struct Table {
-    Array<uint32_t> agents;  ///< for each row
-    Bytes rows;
-    Bytes section;
-  };
-  /// From one block to one peer.
-  struct Link {
-    std::vector<Box> in_sight;  ///< the parts of the block within a radius of the peer, faces included
-    Box bounds;
-    std::vector<Table> kinds;
-    DeltaTrial trial;
-  };
-  struct Peer {
-    CodecChoice choice;
-    std::vector<Link*> links;
-  };
-  using Links = std::map<NodeIndex, Link>;
+  void update_rows(const AgentTable& agents, std::span<const Box> in_sight, Block::SentGhosts& table);
 
-  Links links_of(const Block& block, const Layout& layout) const;
-  void update_rows(const AgentTable& agents, const Link& link, Table& table, Bytes& rows) const;
-
-  const Model& model_;
-  NodeIndex self_;
-  HaloCodec codec_;
+  const Domain& domain_;
   Simd simd_;
   std::function<double()> clock_seconds_;
-  uint64_t blocks_version_ = ~uint64_t{0};
-  std::map<uint64_t, Links> blocks_;  ///< by serial
-  std::map<NodeIndex, Peer> peers_;
+  Bytes rows_;
 };
 
 }  // namespace halo

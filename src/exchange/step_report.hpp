@@ -13,7 +13,7 @@ struct StepTimes {
   double compute = 0;    ///< rules, search, grids and moving agents between blocks
   double codec = 0;      ///< finding the border, encoding and decoding
   double waiting = 0;    ///< for frames, or to be allowed on
-  double hand_over = 0;  ///< adopting a new layout
+  double hand_over = 0;  ///< cutting the region into other blocks
   double capture = 0;    ///< copying the state for a save
   double total = 0;      ///< since the last report
   /// The part of the first two in which the compute thread was off its core: with one core, the network's.
@@ -32,12 +32,14 @@ struct StepReport {
   uint64_t step = 0;
   uint64_t agents = 0;              ///< counted in the blocks, once all migrants are in
   uint64_t births = 0, deaths = 0;  ///< counted as the rules ran
-  uint64_t letters_sent = 0, letters_dropped = 0;
+  uint64_t letters_sent = 0,
+           letters_dropped = 0;  ///< the second means something only in a sum over all nodes
   uint64_t ghosts_sent = 0;
-  uint64_t halo_bytes_sent = 0;  ///< in frames of all rounds but hand_over
-  uint64_t hand_over_bytes_sent = 0;
-  uint64_t memory_bytes = 0;  ///< of the state, without any copy for a save
-  StepTimes times;
+  uint64_t halo_bytes_sent = 0;       ///< in all frames
+  uint64_t hand_over_bytes_sent = 0;  ///< the part of that which a change of layout caused
+  uint64_t memory_bytes = 0;          ///< of the state, without any copy for a save
+  StepTimes times;                    ///< since the last report, whichever states they were spent on
+  double compute_seconds = 0;         ///< spent on this state
   Observations observations;
   Bytes globals;  ///< in the first state, as a parcel, if this node has loaded them
 };

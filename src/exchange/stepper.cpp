@@ -1,102 +1,106 @@
 #include "exchange/stepper.hpp"
 
-#include <algorithm>
 #include <atomic>
-#include <cmath>
 
-#include "exchange/arrivals.hpp"
-#include "exchange/halo.hpp"
+#include "exchange/far_tally.hpp"
+#include "exchange/job_runner.hpp"
+#include "exchange/schedule.hpp"
+#include "step/first_state.hpp"
 
 namespace halo {
 
-// The region and its halo are touched only by jobs on the compute thread, which run in the order given.
-// All else belongs to the loop. Jobs keep this alive, so the Stepper can go at any time.
-class Stepper::Rounds : public std::enable_shared_from_this<Rounds> {
+// The first state and the job runner are touched only on the compute thread and its helpers, and the schedule
+// has a lock. All else belongs to the loop. Work keeps this alive, so the Stepper can go at any time.
+class Stepper::Parts : public std::enable_shared_from_this<Parts> {
  public:
-  Rounds(Loop& loop, std::shared_ptr<Workers> workers, ModelPtr model, std::shared_ptr<const Layout> layout,
-         const StepperSettings& settings, Hooks hooks)
+  Parts(Loop& loop, std::shared_ptr<Workers> workers, ModelPtr model, std::shared_ptr<const Layout> layout,
+        const StepperSettings& settings, Hooks hooks)
       : loop_(loop),
         workers_(std::move(workers)),
-        model_(std::move(model)),
         layout_(std::move(layout)),
-        codec_(settings.codec),
-        settings_{settings.seed,
-                  settings.self,
-                  settings.block_agents,
-                  settings.simd,
-                  [&loop, modelled = settings.modelled_seconds_per_agent != 0] {
-                    return modelled ? 0 : seconds_of(loop.now());
-                  },
-                  settings.modelled_seconds_per_agent,
-                  sizeof(FrameHeader)},
+        settings_(settings),
         hooks_(std::move(hooks)),
-        links_({.sender = settings.self, .run = settings.run, .epoch = settings.epoch}, layout_->nodes,
+        rules_(model, settings.seed, settings.self, workers_->threads(), settings.block_agents),
+        links_({.sender = settings.self, .run = settings.run, .epoch = settings.epoch},
                [this](NodeIndex to, Bytes frame) {
                  if (!stopped_) hooks_.send(to, std::move(frame));
                }),
-        region_(model_, layout_, *workers_, settings_) {}
+        solver_(model, *layout_, settings.self, {*workers_, kernels_for(settings.simd).simd},
+                {.header_bytes = sizeof(FrameHeader)}),
+        first_state_(rules_, *workers_, layout_->region(settings.self), stopped_),
+        runner_(rules_, solver_,
+                {settings.simd, [this] { return clock_seconds(); }, settings.modelled_seconds_per_agent}),
+        schedule_(rules_, layout_, {settings.codec, settings.capture_bytes}) {}
 
   void stop() {
     stopped_ = true;
-    region_.abandon();
+    schedule_.stop();
+  }
+
+  void expect(uint64_t agents) {
+    fill([this, agents] { first_state_.expect(agents); });
   }
 
   void generate(bool agents, uint64_t most_bytes) {
-    run(&StepTimes::hand_over, [this, agents, most_bytes] {
-      region_.grids().generate();
-      region_.solver().generate();
-      if (agents) region_.populate(most_bytes);
+    fill([this, agents, most_bytes] {
+      if (agents) first_state_.populate(most_bytes);
+      first_state_.generate_grids();
+      solver_.generate();
     });
   }
 
-  /// The parcel begins `skip` bytes in.
-  void load(Bytes bytes, size_t skip, std::function<void()> done) {
-    auto held = std::make_shared<Bytes>(std::move(bytes));
-    run(
-        &StepTimes::hand_over,
-        [this, held, skip] {
+  void load(Bytes bytes, std::function<void()> done) {
+    fill(
+        [this, held = std::make_shared<Bytes>(std::move(bytes))] {
           const Bytes parcel = std::move(*held);
-          const ParcelView view = unpack(model_->world, ByteView(parcel).subspan(skip));
-          region_.load(view);
-          if (!view.globals.empty()) loaded_globals_ = pack_globals(model_->world, view.globals);
+          const ParcelView view = unpack(rules_.model->world, parcel);
+          first_state_.load(view);
+          for (const GridPart& part : view.grids) solver_.load(part);
+          if (!view.globals.empty()) globals_ = pack_globals(rules_.model->world, view.globals);
         },
         std::move(done));
   }
 
   void start(uint64_t step) {
-    step_ = step;
-    introduce(Round::introduce);
+    first_step_ = step;
+    fill(
+        [this, step] {
+          const std::shared_ptr<const BlockSet> blocks = std::move(first_state_).finish(step);
+          schedule_.start(step, std::make_shared<Transition>(rules_, blocks, blocks, layout_, layout_));
+        },
+        [this] { advance(); });
   }
 
   void follow(const Plan& plan) {
-    agenda_.add(plan);
+    schedule_.follow(plan);
     loop_.after({}, [self = shared_from_this()] { self->guarded([&] { self->advance(); }); });
   }
 
-  void receive(Bytes frame) {
+  void receive(Bytes piece) {
     guarded([&] {
-      links_.receive(std::move(frame));
+      std::optional<Bytes> frame = links_.receive(std::move(piece));
+      if (!frame) return;
+      const FrameHeader header = peek_frame(*frame);
+      if (header.round == Round::tally_up || header.round == Round::tally_down) {
+        tally_of(header.step).receive(std::move(*frame));
+        advance_tally(header.step);
+      } else {
+        schedule_.receive(std::move(*frame));
+      }
       advance();
     });
   }
 
-  uint64_t working_on() const { return step_ + (stepping_ahead_ ? 1 : 0); }
+  bool is_busy() const { return !stopped_ && (filling_ != 0 || schedule_.is_busy()); }
 
-  std::vector<NodeIndex> waiting_for() {
-    if (solving_) return links_.missing_solver_frames(solving_->round.await);
-    return arrivals_ ? arrivals_->waiting_for(links_) : std::vector<NodeIndex>();
+  std::vector<NodeIndex> waiting_for() const {
+    std::vector<NodeIndex> nodes = schedule_.waiting_for();
+    return nodes.empty() && !tallies_.empty() ? tallies_.begin()->second.waiting_for() : nodes;
   }
 
  private:
-  using Frames = std::map<NodeIndex, Bytes>;
-
-  /// From the arrival of a state's frames to its report.
-  struct Settling {
-    Links::Arrived frames, forwarded;
-    Tally tally;
-    uint64_t agents = 0, memory_bytes = 0, ghosts_sent = 0;
-    Solver::Round round;  ///< its messages are frames
-  };
+  bool is_modelled() const { return settings_.modelled_seconds_per_agent != 0; }
+  double clock_seconds() const { return is_modelled() ? 0 : seconds_of(loop_.now()); }
 
   void guarded(const auto& action) {
     const auto alive = shared_from_this();
@@ -108,290 +112,175 @@ class Stepper::Rounds : public std::enable_shared_from_this<Rounds> {
   }
 
   void fail(const Failure& failure) {
-    if (stopped_) return;
+    if (std::exchange(failed_, true) || dropped_) return;
     stop();
     hooks_.failed(failure);
   }
 
-  /// Runs `job` on the compute thread, adds its time to `account`, and calls `then` on the loop.
-  void run(double StepTimes::*account, std::function<void()> job, std::function<void()> then = {}) {
-    struct Outcome {
-      double seconds = 0, codec_seconds = 0, processor_seconds = 0;
-      std::optional<Failure> failure;
-    };
-    auto outcome = std::make_shared<Outcome>();
-    const auto work = [this, alive = shared_from_this(), outcome, job = std::move(job)] {
-      if (region_.abandoned()) return;
-      const double began = settings_.clock_seconds();
-      const Duration used = loop_.thread_time();
-      try {
-        job();
-      } catch (...) {
-        region_.abandon();
-        outcome->failure = Failure::current();
-      }
-      outcome->processor_seconds = seconds_of(loop_.thread_time() - used);
-      outcome->seconds = settings_.clock_seconds() - began;
-      outcome->codec_seconds = halo_ ? halo_->take_codec_seconds() : 0;
-    };
-    loop_.compute(work, [this, alive = shared_from_this(), outcome, account, then = std::move(then)] {
-      if (outcome->failure) fail(*outcome->failure);
-      report_.times.*account += outcome->seconds - outcome->codec_seconds;
-      report_.times.codec += outcome->codec_seconds;
-      if (account == &StepTimes::compute && workers_->threads() == 1) {
-        report_.times.interrupted += std::max(0.0, outcome->seconds - outcome->processor_seconds);
-      }
-      if (then) guarded(then);
-    });
-  }
-
-  void advance() {
-    if (resting_ && step_ < agenda_.through_step) take_step();
-    if (solving_ && links_.missing_solver_frames(solving_->round.await).empty()) resume_solver();
-    if (!arrivals_) return;
-    if (round_ == Round::hand_over) {
-      for (Bytes& piece : links_.take_pieces(step_)) load(std::move(piece), sizeof(FrameHeader), {});
-    }
-    report_.halo_bytes_sent += arrivals_->advance(links_);
-    if (!arrivals_->complete(links_)) return;
-    arrivals_.reset();
-    frames_are_in_ = true;
-    if (round_ == Round::hand_over) {
-      links_.take(round_, step_);
-      introduce(Round::reintroduce);
-    } else {
-      settle();
-    }
-  }
-
-  void introduce(Round round) {
-    round_ = round;
-    peers_ = peers_of(*model_, *layout_, settings_.self);
-    auto frames = std::make_shared<Frames>();
-    run(
-        &StepTimes::hand_over,
-        [this, frames, step = step_.load()] {
-          region_.begin_at(step);
-          halo_.emplace(region_, *workers_, settings_, codec_);
-          *frames = halo_->introduce();
-        },
-        [this, frames] { send_and_await(std::move(*frames), std::nullopt); });
-  }
-
-  void take_step() {
-    resting_ = false;
-    round_ = Round::step;
-    frames_are_in_ = false;
-    ++step_;
-    struct Border {
-      Frames frames;
-      std::optional<Forwarder> forwarder;
-    };
-    auto border = std::make_shared<Border>();
-    run(
-        &StepTimes::compute,
-        [this, border, layout = layout_, moment = agenda_.take_moment(step_ - 1)] {
-          region_.set_moment(moment);
-          border->frames = halo_->step_border();
-          if (!model_->world.messages.empty()) {
-            border->forwarder.emplace(model_->world, layout, settings_.self, region_.border_outboxes());
+  /// Runs `work` on the compute thread, and then `then` on the loop.
+  void fill(std::function<void()> work, std::function<void()> then = {}) {
+    auto failure = std::make_shared<std::optional<Failure>>();
+    ++filling_;
+    loop_.compute(
+        [this, alive = shared_from_this(), failure, work = std::move(work)] {
+          try {
+            if (!stopped_) work();
+          } catch (...) {
+            stopped_ = true;
+            *failure = Failure::current();
           }
         },
-        [this, border] { send_and_await(std::move(border->frames), std::move(border->forwarder)); });
-    run(&StepTimes::compute,
-        [this, ahead = !peers_.empty() && !agenda_.needs_whole_state(step_)] { step_interior(ahead); });
-    if (const auto next = agenda_.captures.lower_bound(step_); next != agenda_.captures.end()) {
-      run(&StepTimes::capture, [this, steps = *next - step_ + 1] { region_.prepare_capture(steps); });
-    }
-  }
-
-  /// On the compute thread.
-  void step_interior(bool and_ahead) {
-    region_.step_interior();
-    stepping_ahead_ = and_ahead;
-    if (and_ahead) region_.step_ahead([this] { return frames_are_in_.load(); });
-    stepping_ahead_ = false;
-  }
-
-  void send_and_await(Frames frames, std::optional<Forwarder> forwarder) {
-    std::vector<NodeIndex> far;
-    for (auto& [node, frame] : frames) {
-      if (!std::ranges::binary_search(peers_, node)) far.push_back(node);
-      report_.halo_bytes_sent += links_.send(node, round_, step_, std::move(frame));
-    }
-    std::optional<FarTally> tally;
-    if (round_ == Round::step && std::isinf(model_->domain.longest_move())) {
-      tally.emplace(settings_.self, layout_->nodes, step_, far);
-    } else {
-      HALO_CHECK(far.empty());
-    }
-    arrivals_.emplace(model_->world, round_, step_, peers_, std::move(tally), std::move(forwarder));
-    advance();
-  }
-
-  void settle() {
-    auto held =
-        std::make_shared<Settling>(Settling{links_.take(round_, step_), links_.take(Round::forward, step_)});
-    run(
-        round_ == Round::step ? &StepTimes::compute : &StepTimes::hand_over,
-        [this, held, round = round_, step = step_.load()] {
-          held->tally = halo_->settle(std::move(held->frames), held->forwarded);
-          held->agents = region_.agents();
-          held->ghosts_sent = halo_->take_ghosts_sent();
-          call_solver(*held, [&](Solver& solver) -> Solver::Round {
-            if (!solver.has_grids()) return {.last = true};
-            if (round == Round::step) return region_.begin_solving();
-            return round == Round::introduce ? solver.introduce(step) : solver.adopt(step, region_.layout());
-          });
-        },
-        [this, held] { after_solver(held); });
-  }
-
-  /// On the compute thread.
-  void call_solver(Settling& held, const std::function<Solver::Round(Solver&)>& call) {
-    const double began = settings_.clock_seconds();
-    held.round = call(region_.solver());
-    if (region_.solver().has_grids()) region_.add_grid_seconds(settings_.clock_seconds() - began);
-    if (!held.round.last) return;
-    held.memory_bytes = region_.memory_bytes();
-    region_.solver().record_uptakes(held.tally.observations);
-  }
-
-  void after_solver(const std::shared_ptr<Settling>& held) {
-    for (auto& [node, frame] : held->round.send)
-      report_.halo_bytes_sent += links_.send(node, Round::solve, step_, std::move(frame));
-    if (!held->round.last) {
-      solving_ = held;
-      return advance();
-    }
-    report_.ghosts_sent += held->ghosts_sent;
-    if (round_ != Round::reintroduce) report(held->agents, held->memory_bytes, std::move(held->tally));
-    finish_state();
-  }
-
-  void resume_solver() {
-    const std::shared_ptr<Settling> held = std::move(solving_);
-    held->frames = links_.take_solver_frames(held->round.await);
-    run(
-        round_ == Round::step ? &StepTimes::compute : &StepTimes::hand_over,
-        [this, held] {
-          call_solver(*held, [&](Solver& solver) { return solver.resume(std::move(held->frames)); });
-        },
-        [this, held] { after_solver(held); });
-  }
-
-  void report(uint64_t agents, uint64_t memory_bytes, Tally tally) {
-    StepReport made = std::exchange(report_, {});
-    const double now = settings_.clock_seconds();
-    made.times.compute += settings_.modelled_seconds_per_agent * static_cast<double>(agents) /
-                          static_cast<double>(workers_->threads());
-    made.times.close(now - std::exchange(reported_at_, now));
-    if (round_ == Round::introduce) made = {.globals = std::move(loaded_globals_)};
-    made.step = step_;
-    made.agents = agents;
-    made.memory_bytes = memory_bytes;
-    made.births = tally.births;
-    made.deaths = tally.deaths;
-    made.letters_sent = tally.letters_sent;
-    made.letters_dropped = tally.letters_dropped;
-    made.observations = std::move(tally.observations);
-    hooks_.stepped(std::move(made));
-  }
-
-  /// Does what the plans ask of the state that has been reached.
-  void finish_state() {
-    const uint64_t step = step_;
-    if (agenda_.captures.erase(step) != 0) {
-      auto parcels = std::make_shared<std::vector<Bytes>>();
-      run(
-          &StepTimes::capture, [this, parcels] { *parcels = region_.capture(); },
-          [this, parcels, step] { hooks_.captured(step, std::move(*parcels)); });
-    }
-    if (agenda_.surveys.erase(step) != 0) {
-      auto loads = std::make_shared<std::vector<BlockLoad>>();
-      run(
-          &StepTimes::hand_over, [this, loads] { *loads = region_.survey(); },
-          [this, loads, step] { hooks_.surveyed(step, std::move(*loads)); });
-    }
-    if (auto change = agenda_.layouts.extract(step)) return hand_over(std::move(change.mapped()));
-    resting_ = true;
-    advance();
-  }
-
-  void hand_over(std::shared_ptr<const Layout> next) {
-    round_ = Round::hand_over;
-    const std::shared_ptr<const Layout> last = std::exchange(layout_, std::move(next));
-    auto given = std::make_shared<std::map<NodeIndex, std::vector<Bytes>>>();
-    run(
-        &StepTimes::hand_over,
-        [this, given, layout = layout_] {
-          halo_.reset();
-          *given = region_.adopt(layout);
-        },
-        [this, given, last] {
-          for (const NodeIndex taker : overlapping(model_->domain, *last, *layout_, settings_.self)) {
-            give(taker, std::move((*given)[taker]));
-            given->erase(taker);
-          }
-          HALO_CHECK(given->empty());
-          arrivals_.emplace(model_->world, round_, step_,
-                            overlapping(model_->domain, *layout_, *last, settings_.self), std::nullopt,
-                            std::nullopt);
-          advance();
+        [this, alive = shared_from_this(), failure, then = std::move(then)] {
+          --filling_;
+          if (*failure) fail(**failure);
+          if (then) guarded(then);
         });
   }
 
-  void give(NodeIndex taker, std::vector<Bytes> parcels) {
-    if (parcels.empty()) parcels.emplace_back();
-    for (Bytes& parcel : parcels) {
-      Bytes frame = new_frame();
-      frame.append(std::exchange(parcel, {}));
-      report_.hand_over_bytes_sent +=
-          links_.send_piece(taker, round_, step_, std::move(frame), &parcel == &parcels.back());
+  /// Passes on what has happened, and sets the threads to work if they have any.
+  void advance() {
+    for (Schedule::Event& event : schedule_.take_events()) {
+      if (!stopped_) std::visit([this](auto& what) { handle(what); }, event);
+    }
+    // In a simulation no frame can come while work runs, so bursts are of all lengths up to half a step.
+    const uint64_t most_jobs =
+        is_modelled() ? 1 + (bursts_ * 0x9e3779b97f4a7c15 >> 32) % (schedule_.jobs_in_a_step() / 2 + 1)
+                      : UINT64_MAX;
+    if (!schedule_.begin_burst(most_jobs)) return;
+    ++bursts_;
+    loop_.compute([this, alive = shared_from_this()] { burst(); },
+                  [this, alive = shared_from_this()] { guarded([&] { advance(); }); });
+  }
+
+  void burst() {
+    std::pair clocks{loop_.now(), loop_.thread_time()};
+    const auto count_interruptions = [&] {
+      if (workers_->threads() > 1 || is_modelled()) return;
+      const auto [wall, used] = std::exchange(clocks, {loop_.now(), loop_.thread_time()});
+      interrupted_seconds_ += std::max(0.0, seconds_of((clocks.first - wall) - (clocks.second - used)));
+    };
+    const auto run = [&](Job& job, size_t thread) {
+      runner_.run(job, thread);
+      if (!schedule_.finish(std::move(job))) return;
+      count_interruptions();
+      loop_.post([this, alive = weak_from_this()] {
+        if (const auto self = alive.lock()) guarded([&] { advance(); });
+      });
+    };
+    do {
+      workers_->for_each(workers_->threads(), [&](size_t, size_t thread) {
+        while (std::optional<Job> job = schedule_.take()) run(*job, thread);
+      });
+      while (std::optional<Job> job = schedule_.take_exclusive()) run(*job, 0);
+    } while (schedule_.goes_on());
+    count_interruptions();
+  }
+
+  FarTally& tally_of(uint64_t state) {
+    return tallies_.try_emplace(state, settings_.self, state).first->second;
+  }
+
+  void advance_tally(uint64_t state) {
+    FarTally& tally = tally_of(state);
+    bytes_sent_[state] += tally.advance(links_);
+    if (const std::optional<uint32_t> senders = tally.expected()) {
+      tallies_.erase(state);
+      schedule_.expect_far(state, *senders);
+      loop_.after({}, [self = shared_from_this()] { self->guarded([&] { self->advance(); }); });
     }
   }
 
+  void handle(OutgoingFrame& outgoing) {
+    bytes_sent_[outgoing.state] +=
+        links_.send(outgoing.to, outgoing.round, outgoing.state, std::move(outgoing.frame));
+  }
+
+  void handle(Schedule::FarClosed& closed) {
+    tally_of(closed.state).close(std::move(closed.members), closed.sent_to);
+    advance_tally(closed.state);
+  }
+
+  void handle(Schedule::Captured& captured) {
+    const size_t bytes = captured.parcel.size();
+    hooks_.captured(captured.state, std::move(captured.parcel), [alive = weak_from_this(), bytes] {
+      const auto self = alive.lock();
+      if (!self) return;
+      self->schedule_.free_captured(bytes);
+      self->loop_.after({}, [self] { self->guarded([&] { self->advance(); }); });
+    });
+  }
+
+  void handle(Schedule::Reached& reached) {
+    StepReport& report = reached.report;
+    const uint64_t step = report.step;
+    const double now = clock_seconds();
+    const double modelled = settings_.modelled_seconds_per_agent * static_cast<double>(report.agents) /
+                            static_cast<double>(workers_->threads());
+    report.halo_bytes_sent = bytes_sent_[step];
+    bytes_sent_.erase(bytes_sent_.begin(), bytes_sent_.upper_bound(step));
+    report.compute_seconds += modelled;
+    report.times.compute += modelled;
+    report.times.interrupted = interrupted_seconds_.exchange(0);
+    report.times.close(now - std::exchange(reported_at_, now));
+    if (step == first_step_) {
+      report = {.step = step,
+                .agents = report.agents,
+                .memory_bytes = report.memory_bytes,
+                .globals = std::move(globals_)};
+    }
+    hooks_.stepped(std::move(report));
+    if (reached.captured && !stopped_) hooks_.capture_ended(step);
+    if (reached.loads && !stopped_) hooks_.surveyed(step, std::move(*reached.loads));
+  }
+
+  void handle(const Failure& failure) { fail(failure); }
+
+  friend class Stepper;
+
   Loop& loop_;
   std::shared_ptr<Workers> workers_;
-  ModelPtr model_;
-  std::shared_ptr<const Layout> layout_;
-  HaloCodec codec_;
-  RegionSettings settings_;
+  std::shared_ptr<const Layout> layout_;  ///< of the first state
+  StepperSettings settings_;
   Hooks hooks_;
+  std::atomic<bool> stopped_ = false;
+  bool failed_ = false, dropped_ = false;
+
+  StepRules rules_;
   Links links_;
+  Solver solver_;
+  FirstState first_state_;
+  JobRunner runner_;
+  Schedule schedule_;
+  std::map<uint64_t, FarTally> tallies_;
 
-  Region region_;
-  std::optional<Halo> halo_;
-  Bytes loaded_globals_;
-
-  Agenda agenda_;
-  bool stopped_ = false;
-  bool resting_ = false;  ///< state step_ is whole, and nothing more is to be done with it
-  std::atomic<uint64_t> step_ = 0;
-  std::atomic<bool> frames_are_in_ = false, stepping_ahead_ = false;
-  Round round_ = Round::introduce;
-  std::vector<NodeIndex> peers_;
-  std::optional<Arrivals> arrivals_;
-  std::shared_ptr<Settling> solving_;  ///< while the solver waits for frames
-  StepReport report_;
+  uint64_t first_step_ = 0;
+  Bytes globals_;
+  uint32_t filling_ = 0;
+  uint64_t bursts_ = 0;
+  std::map<uint64_t, uint64_t> bytes_sent_;  ///< by state
+  std::atomic<double> interrupted_seconds_ = 0;
   double reported_at_ = 0;
 };
 
 Stepper::Stepper(Loop& loop, std::shared_ptr<Workers> workers, ModelPtr model,
                  std::shared_ptr<const Layout> layout, const StepperSettings& settings, Hooks hooks)
-    : rounds_(std::make_shared<Rounds>(loop, std::move(workers), std::move(model), std::move(layout),
-                                       settings, std::move(hooks))) {}
+    : parts_(std::make_shared<Parts>(loop, std::move(workers), std::move(model), std::move(layout), settings,
+                                     std::move(hooks))) {}
 
-Stepper::~Stepper() { rounds_->stop(); }
-
-void Stepper::generate(bool agents, uint64_t most_bytes) { rounds_->generate(agents, most_bytes); }
-void Stepper::load(Bytes parcel, std::function<void()> done) {
-  rounds_->load(std::move(parcel), 0, std::move(done));
+Stepper::~Stepper() {
+  parts_->dropped_ = true;
+  parts_->stop();
 }
-void Stepper::start(uint64_t step) { rounds_->start(step); }
-void Stepper::follow(const Plan& plan) { rounds_->follow(plan); }
-void Stepper::receive(Bytes frame) { rounds_->receive(std::move(frame)); }
-uint64_t Stepper::working_on() const { return rounds_->working_on(); }
-std::vector<NodeIndex> Stepper::waiting_for() const { return rounds_->waiting_for(); }
+
+void Stepper::expect(uint64_t agents) { parts_->expect(agents); }
+void Stepper::generate(bool agents, uint64_t most_bytes) { parts_->generate(agents, most_bytes); }
+void Stepper::load(Bytes parcel, std::function<void()> done) {
+  parts_->load(std::move(parcel), std::move(done));
+}
+void Stepper::start(uint64_t step) { parts_->start(step); }
+void Stepper::follow(const Plan& plan) { parts_->follow(plan); }
+void Stepper::receive(Bytes frame) { parts_->receive(std::move(frame)); }
+bool Stepper::is_busy() const { return parts_->is_busy(); }
+std::vector<NodeIndex> Stepper::waiting_for() const { return parts_->waiting_for(); }
 
 }  // namespace halo

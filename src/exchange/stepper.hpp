@@ -1,18 +1,17 @@
 // One node's part of one epoch: holds its region's state, and steps it in time with its neighbours.
 //
-// State s + 1 is reached in these rounds. A round ends when every expected frame has arrived whole.
-//   step        Blocks near other regions are stepped first. Then one frame goes to each peer, even if
-//               empty, with ghosts, migrants, letters and voxels. The other blocks are stepped meanwhile,
-//               and if frames are still missing then, they begin on the step after.
-//   tally       Only if the model declares no longest move. Migrants go straight to their new owners,
-//               and counts go up and down a tree to tell each node how many far senders to wait for.
-//   forward     Only if the model has messages, and only where migrants went: their letters follow them.
-//   hand_over   Only if a new layout starts here. Parcels go from old owners to new.
-//   introduce   Only at the start, and as `reintroduce` after a hand-over. Peers swap their first ghosts.
-//   solve       After step, introduce or reintroduce, only if the solver acts: its rounds
-//   (solver/solver.hpp).
-// No node can be more than one step ahead of a peer, which bounds every queue. No block that a frame can
-// concern is stepped before all frames of the last state are in, so a lost one can stall a run but not
+// Blocks step on their own, as schedule.hpp says. These frames lead to a state:
+//   step    One to each peer, even if empty, as soon as the blocks near that peer have stepped. It has
+//   ghosts,
+//           migrants, letters, deposits and voxels. If the layout changes, the agents in space that changes
+//           hands are just more migrants, and the peers are those of both layouts.
+//   far     Only in a step that allows long moves. Agents that go far travel straight to their new owners,
+//           and their letters after them. Every node within range gets a last frame.
+//   tally   If there is no such range, only nodes that get something do, and counts go up and down a tree to
+//           tell each node how many senders to wait for.
+//   solve   Only in a step in which the solver acts: its rounds (solver/solver.hpp).
+// No block is more than one step ahead of a block within its reach, on any node, which bounds every queue. No
+// block that a frame can concern is stepped before that frame is in, so a lost one can stall a run but not
 // falsify it.
 #pragma once
 
@@ -37,8 +36,9 @@ struct StepperSettings {
   uint64_t seed = 0;
   NodeIndex self = 0;
   HaloCodec codec = HaloCodec::automatic;
-  size_t block_agents = 0;   ///< about how many agents a block should hold; 0 for the default
-  Simd simd = Simd::avx512;  ///< the most to use, if the processor has it
+  size_t block_agents = 0;              ///< about how many agents a block should hold; 0 for the default
+  Simd simd = Simd::avx512;             ///< the most to use, if the processor has it
+  uint64_t capture_bytes = UINT64_MAX;  ///< blocks wait to be captured while so many are not yet freed
   /// If not 0, compute times are worked out from this and not measured, so that a simulation replays.
   double modelled_seconds_per_agent = 0;
 };
@@ -51,9 +51,11 @@ class Stepper {
   struct Hooks {
     std::function<void(NodeIndex to, Bytes frame)> send;
     std::function<void(StepReport)> stepped;
-    /// All of this node's part of the state, after its report. May be no parcels at all.
-    std::function<void(uint64_t step, std::vector<Bytes> parcels)> captured;
-    /// Means since the last survey or layout, after the step's report.
+    /// Each parcel of this node's part of a state that is to be saved, as its block comes to that state.
+    std::function<void(uint64_t step, Bytes parcel, std::function<void()> freed)> captured;
+    /// After the last of them, if there were any, and after the step's report.
+    std::function<void(uint64_t step)> capture_ended;
+    /// What each block costs, judged by its steps since the last survey. After the step's report.
     std::function<void(uint64_t step, std::vector<BlockLoad>)> surveyed;
     /// Nothing is called after this.
     std::function<void(Failure)> failed;
@@ -64,6 +66,8 @@ class Stepper {
   /// May be called at any time. Work under way on the compute thread ends soon, and unseen.
   ~Stepper();
 
+  /// Before anything is loaded: about how many agents the region will have.
+  void expect(uint64_t agents);
   /// Makes the region's part of the first state: the grids, and with `agents` the model's own population.
   /// Fails as soon as that takes more than `most_bytes`.
   void generate(bool agents = true, uint64_t most_bytes = UINT64_MAX);
@@ -73,19 +77,20 @@ class Stepper {
   /// first.
   void start(uint64_t step);
 
+  /// Throws Corrupt.
   void follow(const Plan& plan);
 
   /// Takes a frame from the halo lane, at any time. One of another run or epoch is ignored.
   void receive(Bytes frame);
 
-  /// The state that is being made. Safe to read from a signal handler or any thread.
-  uint64_t working_on() const;
+  /// Whether it has work, and is not only waiting.
+  bool is_busy() const;
   /// The nodes whose frames are holding this one up.
   std::vector<NodeIndex> waiting_for() const;
 
  private:
-  class Rounds;
-  std::shared_ptr<Rounds> rounds_;
+  class Parts;
+  std::shared_ptr<Parts> parts_;
 };
 
 }  // namespace halo

@@ -30,8 +30,6 @@ Extent::Extent(const World& world, uint32_t grid, const GridRule& rule, const Bo
   VoxelRange touched{Spot(rule, box.low).voxel, Spot(rule, last_point_in(box)).voxel};
   for (int32_t& high : touched.high) ++high;
   held = grown(touched, 1);
-  // Another box touches at most our outermost voxels, and holds at most a margin more.
-  core = grown(touched, -(rule.sub_steps + 1));
 
   const VoxelRange margin = grown(owned, rule.sub_steps);
   for (size_t axis = 0; axis < 3; ++axis) {

@@ -38,8 +38,6 @@ struct Extent {
   /// The owned ones with a margin of one voxel for each sub-step, and all that an agent in the box reads.
   /// It may run past a periodic wall, but holds no voxel twice: at most it is the whole axis, from 0.
   VoxelRange held;
-  /// No other box of the layout holds these.
-  VoxelRange core;
   /// The number of voxels after which each axis repeats; 0 if it does not.
   Voxel period{};
 

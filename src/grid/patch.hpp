@@ -4,54 +4,39 @@
 
 #include <cstddef>
 
-#include "base/workers.hpp"
-#include "grid/extent.hpp"
+#include "grid/voxel_store.hpp"
 
 namespace halo {
 
+/// A thread's scratch: it serves one box after another.
 class GridPatch {
  public:
-  /// Every value starts as 0.
-  GridPatch(const GridSettings& settings, const GridRule& rule, const Extent& extent);
+  explicit GridPatch(const GridRule& rule) : rule_(rule) {}
 
-  const Extent& extent() const { return extent_; }
-  uint64_t memory_bytes() const;
+  /// `extent` must last until the next call. Set all its held values next, and then call close().
+  void cover(const Extent& extent);
+  VoxelSpan values() { return {present_.data(), shape_}; }
+  void close() { fill_beyond_walls(present_); }
 
   double concentration(const Vec3& position) const;
   Vec3 gradient(const Vec3& position) const;
 
-  /// Starts the next state, with the owned voxels only. The margin shrinks by one with each sub-step.
-  void diffuse(Workers& workers, Simd simd);
-  /// Makes the newest values the ones that agents read. All held voxels must have been set.
-  void publish();
-
-  /// A held voxel of the state that is being made, or of the present one if none is.
-  double& newest(Voxel voxel) { return (diffused_ ? next_ : present_)[index(voxel)]; }
-  const double& newest(Voxel voxel) const { return (diffused_ ? next_ : present_)[index(voxel)]; }
-
-  /// Copy the newest values of a range, with x running fastest. `read` takes range.count() values.
-  void write(const VoxelRange& range, Bytes& out) const;
-  void read(const VoxelRange& range, const std::byte* values);
+  /// What diffuse() needs for this extent; empty if the grid has no source. Throws ModelFailure.
+  Array<double> sources(const GridSettings& settings) const;
+  /// The next values of the owned voxels. The margin shrinks by one with each sub-step.
+  VoxelSpan diffuse(std::span<const double> sources, Simd simd);
 
  private:
-  ptrdiff_t index(Voxel voxel) const {
-    return origin_ + voxel[0] + voxel[1] * strides_[1] + voxel[2] * strides_[2];
-  }
   bool holds_whole(size_t axis) const;
   VoxelRange still_exact(int sub_steps_left) const;
-  void sub_step(const VoxelRange& range, const Array<double>& from, Array<double>& to, Workers& workers,
-                Simd simd) const;
   void fill_beyond_walls(Array<double>& values) const;
   void fill_beyond_wall(Array<double>& values, size_t axis, bool upper) const;
 
   GridRule rule_;
-  Extent extent_;
-  std::array<ptrdiff_t, 3> strides_{};
-  ptrdiff_t origin_ = 0;
+  const Extent* extent_ = nullptr;
+  VoxelLayout shape_;
   Array<double> present_, next_;
   Array<double> between_;  ///< empty with one sub-step
-  Array<double> sources_;  ///< empty if the grid has none
-  bool diffused_ = false;
 };
 
 }  // namespace halo

@@ -51,6 +51,11 @@ void validate_space(const World& world) {
   require(std::isfinite(world.radius) && world.radius > 0, "world.radius must be above 0, not {}",
           world.radius);
   require(world.longest_move >= 0, "world.longest_move must be 0 or more, not {}", world.longest_move);
+  for (const detail::LongMove& move : world.long_moves) {
+    require(move.kind < world.kinds.size(), "world.allow_long_moves names a kind that HALO_MODEL does not");
+    require(move.distance >= 0, "world.allow_long_moves needs a distance of 0 or more, not {}",
+            move.distance);
+  }
   require(world.size != Vec3{}, "setup must set world.size");
   for (size_t axis = 0; axis < 3; ++axis) {
     const double side = world.size[axis];

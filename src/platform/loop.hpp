@@ -29,6 +29,9 @@ class Loop {
   /// Runs `task` on the loop, after `delay`. Tasks with no delay run in the order given.
   virtual void after(Duration delay, Task task) = 0;
 
+  /// The same with no delay, from any thread.
+  virtual void post(Task task) = 0;
+
   /// Runs `work` on the compute thread, one at a time and in order, then `done` on the loop.
   /// `work` must not throw.
   virtual void compute(Task work, Task done) = 0;

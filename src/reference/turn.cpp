@@ -103,7 +103,8 @@ void Reference::Turn::run_rule(uint32_t kind, uint32_t agent) {
   }
   std::optional<Vec3>& arrival = kinds_[kind].arrival[agent];
   if (outcomes_.dead[0] == 0)
-    arrival = end_of_move(model_, self_, position_, {outcomes_.x[0], outcomes_.y[0], outcomes_.z[0]});
+    arrival = end_of_move(model_, self_, position_, {outcomes_.x[0], outcomes_.y[0], outcomes_.z[0]},
+                          reference_.moment_.longest_move(model_.world, kind));
   if (!arrival) ++reference_.ledger_.deaths;
 }
 
@@ -201,7 +202,8 @@ void Reference::Turn::send(const Letter& letter, std::span<const std::byte> fiel
 
 void Reference::Turn::give_birth(size_t /*agent*/, uint32_t kind, Id child, Vec3 target, const void* record) {
   ++reference_.ledger_.births;
-  if (const std::optional<Vec3> placed = end_of_move(model_, self_, position_, target)) {
+  if (const std::optional<Vec3> placed = end_of_move(
+          model_, self_, position_, target, reference_.moment_.longest_move(model_.world, self_.kind))) {
     kinds_[kind].children.add(child, *placed, record);
   } else {
     ++reference_.ledger_.deaths;

@@ -137,8 +137,6 @@ Solver::Round Solver::begin(const Moment& moment, const Layout& before, const La
   return start(moment.step + 1, step(moment, before, after, deposits));
 }
 
-Solver::Round Solver::adopt(uint64_t state, const Layout& after) { return start(state, hand_over(after)); }
-
 Task Solver::hand_over(const Layout& after) {
   std::vector<std::pair<uint32_t, Transfer>> transfers;
   for (const GridShape& shape : shapes_) {

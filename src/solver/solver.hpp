@@ -53,8 +53,6 @@ class Solver {
   /// Once all rules of the step have run here. `deposits` has what they gave Values::note, and is emptied.
   /// It and the layouts must last until the last round. Throws ModelFailure, as resume() does.
   Round begin(const Moment& moment, const Layout& before, const Layout& after, DepositTable& deposits);
-  /// Only stage 4, for a change of layout between steps.
-  Round adopt(uint64_t state, const Layout& after);
   /// Throws Corrupt for bytes that no node could have sent. After any exception the solver is of no use.
   Round resume(std::map<NodeIndex, Bytes> received);
 

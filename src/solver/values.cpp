@@ -7,23 +7,6 @@
 #include "grid/reading.hpp"
 
 namespace halo {
-namespace {
-
-/// Cuts a range along z, and then y, until each part fits a parcel.
-void split_for_parcels(const VoxelRange& range, std::vector<VoxelRange>& parts) {
-  if (range.count() * sizeof(double) <= max_parcel_bytes * 3 / 4) {
-    if (range.count() != 0) parts.push_back(range);
-    return;
-  }
-  const size_t axis = range.high[2] - range.low[2] > 1 ? 2 : 1;
-  VoxelRange lower = range, upper = range;
-  lower.high[axis] = upper.low[axis] = (range.low[axis] + range.high[axis]) / 2;
-  split_for_parcels(lower, parts);
-  split_for_parcels(upper, parts);
-}
-
-}  // namespace
-
 const VoxelArray& Values::Entry::array_near(Voxel voxel) const {
   size_t tile = 0;
   while (tile + 1 < arrays->size() && !contains(grown(partition->own[tile], Partition::agent_margin), voxel))
@@ -72,27 +55,25 @@ void Values::note(uint32_t grid, const Vec3& position, double amount, double upt
   table.add(grid, voxel, amount, uptake, entry.partition->shares(voxel));
 }
 
-std::vector<Bytes> Values::parcels(const Layout& layout) const {
+std::vector<Bytes> Values::parcels(const Box& region) const {
   const World& world = model_->world;
   std::vector<Bytes> parcels;
   for (uint32_t grid = 0; grid < grids_.size(); ++grid) {
     if (!has(grid)) continue;
-    for (const Box& box : layout.region(grids_[grid].partition->self)) {
-      std::vector<VoxelRange> parts;
-      split_for_parcels(voxels_in(world, grid, box), parts);
-      for (const VoxelRange& range : parts) {
-        const TileArrays& arrays = *grids_[grid].arrays;
-        const auto array = std::ranges::find_if(arrays, [&](const VoxelArray& held) {
-          return intersection(held.range(), range).count() == range.count();
-        });
-        HALO_CHECK(array != arrays.end());
-        Bytes values;
-        array->write(range, values);
-        parcels.push_back(
-            pack(world, {.box = box,
-                         .kinds = std::vector<AgentColumns>(world.kinds.size()),
-                         .grids = {{grid, range, reinterpret_cast<const double*>(values.data())}}}));
-      }
+    std::vector<VoxelRange> parts;
+    split_for_parcels(voxels_in(world, grid, region), parts);
+    for (const VoxelRange& range : parts) {
+      const TileArrays& arrays = *grids_[grid].arrays;
+      const auto array = std::ranges::find_if(arrays, [&](const VoxelArray& held) {
+        return intersection(held.range(), range).count() == range.count();
+      });
+      HALO_CHECK(array != arrays.end());
+      Bytes values;
+      array->write(range, values);
+      parcels.push_back(
+          pack(world, {.box = region,
+                       .kinds = std::vector<AgentColumns>(world.kinds.size()),
+                       .grids = {{grid, range, reinterpret_cast<const double*>(values.data())}}}));
     }
   }
   return parcels;

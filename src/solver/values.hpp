@@ -22,9 +22,9 @@ class Values {
   /// Adds a rule's deposit to its thread's table. Throws std::out_of_range if a rule may not make it.
   void note(uint32_t grid, const Vec3& position, double amount, double uptake, DepositTable& table) const;
 
-  /// The voxels whose centres are in the node's region, which `layout` may give a little otherwise than the
-  /// layout that these values were made for, if the solver has not acted since.
-  std::vector<Bytes> parcels(const Layout& layout) const;
+  /// The voxels whose centres are in the node's region, which may differ a little from the one that these
+  /// values were made for, if the solver has not acted since.
+  std::vector<Bytes> parcels(const Box& region) const;
 
  private:
   friend class Solver;

@@ -31,7 +31,9 @@ Domain::Domain(const World& world)
       radius_(world.radius),
       resolution_(world.fixed_point_bits == 0 ? 0 : std::ldexp(1.0, -world.fixed_point_bits)),
       slack_(0x1p-44 * std::max({size_.x, size_.y, size_.z, radius_})),
-      longest_move_(world.longest_move * (1 + 0x1p-20) + slack_ + resolution_) {
+      longest_move_(with_allowance(world.longest_move)) {
+  for (const detail::LongMove& move : world.long_moves)
+    longest_move_ = std::max(longest_move_, with_allowance(move.distance));
   for (size_t axis = 0; axis < 3; ++axis) {
     period_[axis] = periodic(axis) ? size_[axis] : std::numeric_limits<double>::infinity();
     box_.high[axis] = periodic(axis) ? size_[axis] : size_[axis] + slack_;
@@ -55,18 +57,6 @@ std::optional<Vec3> Domain::place(Vec3 target) const {
     at += 0.0;                         // one zero, not two
   }
   return target;
-}
-
-bool Domain::near(const Box& a, const Box& b, double reach) const {
-  for (size_t axis = 0; axis < 3; ++axis) {
-    double gap = std::max(a.low[axis] - b.high[axis], b.low[axis] - a.high[axis]);
-    if (periodic(axis)) {
-      const double span = std::max(a.high[axis] - b.low[axis], b.high[axis] - a.low[axis]);
-      gap = std::min(gap, size_[axis] - span);
-    }
-    if (gap > reach + slack_) return false;
-  }
-  return true;
 }
 
 }  // namespace halo

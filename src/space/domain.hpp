@@ -1,6 +1,7 @@
 // The world's box and walls: where a move ends, and how far apart two things are.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <halo/world.hpp>
 #include <optional>
@@ -11,6 +12,8 @@ namespace halo {
 Box intersection(const Box& a, const Box& b);
 /// The least box that holds both. An empty box counts as nothing.
 Box hull(const Box& a, const Box& b);
+inline bool overlap(const Box& a, const Box& b) { return !intersection(a, b).empty(); }
+inline double volume(const Box& box) { return box.empty() ? 0 : box.size().x * box.size().y * box.size().z; }
 
 class Domain {
  public:
@@ -33,12 +36,14 @@ class Domain {
   /// Where an agent with this finite target ends up, or nothing if a wall absorbs it.
   std::optional<Vec3> place(Vec3 target) const;
 
-  /// Whether a move from `from` to `placed` is within the model's longest move, give or take rounding.
-  bool allows_move(Vec3 from, Vec3 placed) const {
+  /// Whether a move from `from` to `placed` is no longer than `limit`.
+  bool within(Vec3 from, Vec3 placed, double limit) const {
     const Vec3 move = offset(from, placed);
-    return dot(move, move) <= longest_move_ * longest_move_;
+    return dot(move, move) <= limit * limit;
   }
-  /// The model's longest move, with the allowance for rounding. Infinite if it declares none.
+  /// A limit on moves as the model declares it, with the allowance for rounding.
+  double with_allowance(double move) const { return move * (1 + 0x1p-20) + slack_ + resolution_; }
+  /// Of any kind in any step, with that allowance. Infinite if the model declares none.
   double longest_move() const { return longest_move_; }
 
   /// A length larger than any rounding error in a position. Searches reach this much too far.
@@ -46,7 +51,19 @@ class Domain {
 
   /// Whether the boxes come within `reach` of each other on every axis, also round periodic walls.
   /// It is symmetric to the last bit. A point is the box {p, p}.
-  bool near(const Box& a, const Box& b, double reach) const;
+  bool near(const Box& a, const Box& b, double reach) const {
+    return near_along(0, a, b, reach) && near_along(1, a, b, reach) && near_along(2, a, b, reach);
+  }
+  bool near_along(size_t axis, const Box& a, const Box& b, double reach) const {
+    const double gap = std::max(a.low[axis] - b.high[axis], b.low[axis] - a.high[axis]);
+    const double span = std::max(a.high[axis] - b.low[axis], b.high[axis] - a.low[axis]);
+    return std::min(gap, period_[axis] - span) <= reach + slack_;
+  }
+  /// Whether other space lies beyond the lower or the upper face of a box that is not empty.
+  bool is_open(const Box& box, size_t axis, bool upper) const {
+    const bool at_low = box.low[axis] <= 0, at_high = box.high[axis] >= box_.high[axis];
+    return periodic(axis) ? !(at_low && at_high) : !(upper ? at_high : at_low);
+  }
 
  private:
   Vec3 size_, period_;

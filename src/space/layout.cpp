@@ -1,27 +1,16 @@
 #include "space/layout.hpp"
 
-#include <algorithm>
+#include <utility>
 
 namespace halo {
 
-std::vector<Box> Layout::region(NodeIndex node) const {
-  std::vector<Box> boxes;
+std::vector<Box> Layout::regions() const {
+  std::vector<Box> boxes(nodes);
   for (const BoxTree::Branch& branch : tree.branches()) {
-    if (branch.leaf() && branch.value == node) boxes.push_back(branch.box);
+    if (branch.leaf() && !std::exchange(boxes[branch.value], branch.box).empty())
+      throw Corrupt("a layout gives a node two boxes");
   }
   return boxes;
-}
-
-std::vector<NodeIndex> Layout::owners_near(const Domain& domain, const std::vector<Box>& boxes,
-                                           double reach) const {
-  std::vector<NodeIndex> owners;
-  for (const Box& box : boxes) {
-    tree.for_each_near(domain, box, reach,
-                       [&](const BoxTree::Branch& leaf) { owners.push_back(leaf.value); });
-  }
-  std::ranges::sort(owners);
-  owners.erase(std::unique(owners.begin(), owners.end()), owners.end());
-  return owners;
 }
 
 Bytes Layout::serialise() const {

@@ -1,4 +1,4 @@
-// Who owns which part of space. A region is any set of boxes, or none, and cuts may lie anywhere.
+// Who owns which part of space. A region is one box, or none, and cuts may lie anywhere.
 // A layout's size follows the number of nodes: how a node cuts its region into blocks is its own affair.
 #pragma once
 
@@ -18,10 +18,10 @@ struct Layout {
   uint32_t nodes = 1;
 
   NodeIndex owner(Vec3 position) const { return tree.leaf_at(position).value; }
-  std::vector<Box> region(NodeIndex node) const;
-
-  /// The nodes that own space within `reach` of any of `boxes`, sorted.
-  std::vector<NodeIndex> owners_near(const Domain& domain, const std::vector<Box>& boxes, double reach) const;
+  /// For each node; an empty box if it has none. Throws Corrupt if a node has several, as in old saves.
+  std::vector<Box> regions() const;
+  /// Also empty for a node that has not joined yet.
+  Box region(NodeIndex node) const { return node < nodes ? regions()[node] : Box(); }
 
   Bytes serialise() const;
   /// Throws Corrupt.

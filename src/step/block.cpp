@@ -59,6 +59,28 @@ void AgentTable::append(const Model& model, uint32_t kind, Id id, Vec3 position,
   model.rules->show(kind, record(index), 1, shown(index));
 }
 
+size_t AgentTable::append_inside(const AgentTable& other, const Box& box) {
+  thread_local Array<uint32_t> chosen;
+  chosen.resize(other.size() + 1);
+  size_t count = 0;
+  for (uint32_t i = 0; i < other.size(); ++i) {
+    chosen[count] = i;
+    count += box.contains(other.position(i)) ? 1 : 0;
+  }
+  size_t to = size();
+  reserve(to + count);
+  resize(to + count);
+  for (const uint32_t from : std::span(chosen).first(count)) {
+    ids[to] = other.ids[from];
+    x[to] = other.x[from];
+    y[to] = other.y[from];
+    z[to] = other.z[from];
+    std::memcpy(record(to), other.records.data() + from * format.record_bytes, format.record_bytes);
+    copy_small(shown(to++), other.visible.data() + from * format.visible_bytes, format.visible_bytes);
+  }
+  return count;
+}
+
 void AgentTable::remove(size_t index) {
   const size_t last = size() - 1;
   if (index != last) {
@@ -112,19 +134,26 @@ Zones::Zones(const Domain& domain, const Box& box) {
   }
 }
 
-Box Zones::part(const Box& box, size_t zone) const {
-  Box piece;
-  for (size_t axis = 0; axis < 3; ++axis, zone /= 3) {
+uint32_t Zones::seen_from(const Domain& domain, const Box& box, const Box& reader) const {
+  uint32_t seen = 1;
+  for (uint32_t axis = 0, stride = 1; axis < 3; ++axis, stride *= 3) {
     const std::array edges{box.low[axis], inner.low[axis], inner.high[axis], box.high[axis]};
-    piece.low[axis] = edges[zone % 3];
-    piece.high[axis] = edges[zone % 3 + 1];
+    const uint32_t below = std::exchange(seen, 0);
+    for (uint32_t third = 0; third < 3; ++third) {
+      Box part;
+      part.low[axis] = edges[third];
+      part.high[axis] = edges[third + 1];
+      if (part.low[axis] < part.high[axis] && domain.near_along(axis, part, reader, domain.radius()))
+        seen |= below << third * stride;
+    }
   }
-  return piece;
+  return seen;
 }
 
-Block::Block(const Model& model, const Box& its_box, uint64_t its_serial)
+Block::Block(const Model& model, const Box& its_box, uint32_t its_serial)
     : box(its_box), zones(model.domain, its_box), serial(its_serial) {
   for (const RowFormat& format : row_formats(model)) kinds.push_back({AgentTable(format)});
+  for (Arrivals& arrived : arrivals) arrived.kinds.resize(kinds.size());
 }
 
 size_t Block::agents() const {
@@ -134,11 +163,11 @@ size_t Block::agents() const {
 }
 
 size_t Block::memory_bytes() const {
-  size_t bytes = sizeof(Block) + letters.capacity();
+  size_t bytes = sizeof(Block) + letters.capacity() + voxels.memory_bytes();
   for (const Kind& kind : kinds) {
-    bytes += sizeof(Kind) + kind.agents.memory_bytes() + kind.loose_ghosts.capacity() +
-             kind.guesses.capacity() * sizeof(detail::Guesses);
+    bytes += sizeof(Kind) + kind.agents.memory_bytes() + kind.guesses.capacity() * sizeof(detail::Guesses);
     for (const Bytes& zone : kind.rim[0]) bytes += 2 * zone.capacity();
+    for (const auto& [node, sent] : kind.sent) bytes += 2 * sent.rows.capacity();  // and as many come in
   }
   return bytes;
 }
@@ -162,22 +191,24 @@ void Block::clear_rim(uint64_t state) {
   }
 }
 
-void Block::publish_all(uint64_t state) {
+void Block::publish_all(uint64_t state, uint32_t read_zones) {
   clear_rim(state);
   Array<uint8_t> zone_of;
-  for (uint32_t kind = 0; kind < kinds.size(); ++kind) {
-    const AgentTable& table = kinds[kind].agents;
+  for (Kind& kind : kinds) {
+    const AgentTable& table = kind.agents;
     std::array<size_t, Zones::count> rows{};
     zone_of.resize(table.size());
     for (size_t agent = 0; agent < table.size(); ++agent)
       ++rows[zone_of[agent] = zones.at(table.position(agent))];
     // Growing fifty small tables from nothing would cost more than filling them.
     for (size_t zone = 0; zone < Zones::count; ++zone) {
-      if (!read_zones[zone]) continue;
-      for (auto& rim : kinds[kind].rim)
-        rim[zone].reserve((rows[zone] + rows[zone] / 16) * table.format.ghost_bytes);
+      if ((read_zones >> zone & 1) == 0) continue;
+      for (auto& rim : kind.rim) rim[zone].reserve((rows[zone] + rows[zone] / 16) * table.format.ghost_bytes);
     }
-    for (size_t agent = 0; agent < table.size(); ++agent) publish(kind, agent, zone_of[agent], state);
+    for (size_t agent = 0; agent < table.size(); ++agent) {
+      if ((read_zones >> zone_of[agent] & 1) != 0)
+        table.write_ghost(agent, kind.rim[state % 2][zone_of[agent]].extend(table.format.ghost_bytes));
+    }
   }
 }
 

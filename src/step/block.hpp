@@ -1,15 +1,21 @@
-// A box of one node's region and the agents in it: the unit of threading, of cost and of saving.
+// A box of space and this node's agents in it: the unit of scheduling, of cost and of saving.
 //
 // Agents keep their places in the columns from step to step, and their records are changed in place.
 // Other blocks never read the columns. They read the rim: copies, as ghosts, of the agents within a
 // radius of the faces, of which there is one set for even states and one for odd.
+//
+// A block's box never changes. It may reach beyond the node's region, whose faces move through it.
 #pragma once
 
 #include <array>
-#include <bitset>
+#include <map>
+#include <mutex>
 #include <vector>
 
 #include "agents/parcel.hpp"
+#include "grid/block_grids.hpp"
+#include "space/layout.hpp"
+#include "step/block_plan.hpp"
 #include "step/rows.hpp"
 
 namespace halo {
@@ -36,6 +42,8 @@ class AgentTable {
   }
 
   void append(const Model& model, uint32_t kind, Id id, Vec3 position, const std::byte* record);
+  /// Appends the agents of another table that lie in `box`, and returns how many they are.
+  size_t append_inside(const AgentTable& other, const Box& box);
   /// Moves the last agent into the hole.
   void remove(size_t index);
   /// Puts agents that are near each other in `box` near each other in the columns.
@@ -59,13 +67,25 @@ struct Zones {
     return third(p.x, inner.low.x, inner.high.x) + 3 * third(p.y, inner.low.y, inner.high.y) +
            9 * third(p.z, inner.low.z, inner.high.z);
   }
-  /// May be empty.
-  Box part(const Box& box, size_t zone) const;
+  /// The zones within a radius of `reader`, one bit each.
+  uint32_t seen_from(const Domain& domain, const Box& box, const Box& reader) const;
 
  private:
   static uint32_t third(double at, double low, double high) {
     return uint32_t{at >= low} + uint32_t{at >= high};
   }
+};
+
+/// What has come to a block for one state, from other blocks and other nodes.
+struct Arrivals {
+  struct Kind {
+    Bytes migrants;                       ///< the newly born are migrants too
+    Bytes loose_ghosts;                   ///< of migrants that have landed near, and so are in no rim
+    std::vector<ByteView> remote_ghosts;  ///< tables of other nodes' blocks, where they were received
+  };
+  std::vector<Kind> kinds;
+  Bytes letters;  ///< for agents that may be here
+  Array<VoxelDeposit> deposits;
 };
 
 struct Block {
@@ -74,50 +94,46 @@ struct Block {
     uint32_t kind = 0, agent = 0;
     uint32_t first = 0, count = 0;
   };
-  struct Rim {
-    const Block* block = nullptr;
-    uint32_t zone = 0;
+  /// The ghosts of one kind that a peer was last sent, so that the next can go as differences.
+  struct SentGhosts {
+    uint64_t state = 0;
+    Array<uint32_t> agents;  ///< for each row
+    Bytes rows;
   };
   /// All that is kept once for each kind.
   struct Kind {
     AgentTable agents;
     std::array<std::array<Bytes, Zones::count>, 2> rim{};
-    std::vector<ByteView> remote_ghosts;  ///< tables of other nodes' blocks, where they were received
-    Bytes loose_ghosts;                   ///< of agents that have just landed near, in another region
-    Array<detail::Guesses> guesses;       ///< for each agent, once the kind has been seen to follow links
-    size_t unsorted = 0;                  ///< arrivals since the agents were last sorted
-    Array<const std::byte*> arrivals;     ///< migrants' rows, until they are taken in
+    std::map<NodeIndex, SentGhosts> sent;
+    Array<detail::Guesses> guesses;  ///< for each agent, once the kind has been seen to follow links
+    size_t unsorted = 0;             ///< arrivals since the agents were last sorted
   };
 
-  Block(const Model& model, const Box& box, uint64_t serial);
+  Block(const Model& model, const Box& box, uint32_t serial);
 
-  Box box;
-  Zones zones;
-  uint64_t serial = 0;  ///< never used again on this node
+  const Box box;
+  const Zones zones;
+  const uint32_t serial;  ///< no other block of this node has it at the same time
   std::vector<Kind> kinds;
   Bytes letters;
   std::vector<Mailbox> mailboxes;  ///< sorted by kind and agent
+  BlockVoxels voxels;
 
-  bool border = false;                   ///< what happens here can concern another node
-  bool ahead = false;                    ///< it holds the state after the region's
-  std::vector<Rim> near_rims;            ///< of other blocks, within a radius
-  std::bitset<Zones::count> read_zones;  ///< those that are in some block's near_rims
-  double seconds = 0;                    ///< spent on it since the last survey
+  /// For even states and odd. No block that feeds this one can be two steps ahead of it.
+  std::array<Arrivals, 2> arrivals;
+  std::mutex arrivals_mutex;  ///< held by those who add to them
+
+  double seconds = 0, work_done = 0;  ///< since the last survey
+  Clump census;                       ///< the scheduler's, which reads it while the block is being stepped
 
   size_t agents() const;
   size_t memory_bytes() const;
   /// The smallest box, faces included, that holds the agents. There must be some.
   Box occupied() const;
 
-  /// Adds an agent to the rim of `state`, if it is in a zone that is read.
-  void publish(uint32_t kind, size_t agent, uint32_t zone, uint64_t state) {
-    if (!read_zones[zone]) return;
-    const AgentTable& table = kinds[kind].agents;
-    table.write_ghost(agent, kinds[kind].rim[state % 2][zone].extend(table.format.ghost_bytes));
-  }
   void clear_rim(uint64_t state);
-  /// Makes the rim of `state` anew.
-  void publish_all(uint64_t state);
+  /// Makes the rim of `state` anew, in the zones that have a bit in `read_zones`.
+  void publish_all(uint64_t state, uint32_t read_zones);
 };
 
 }  // namespace halo

@@ -1,36 +1,45 @@
 // How a node cuts its region into blocks. It tells no one, and no result depends on it.
+//
+// Where the region meets others it is cut into nested *shells*. A block waits only for those next to it, so
+// the block in the nth shell may be n steps ahead of the border or behind it. That is the node's slack.
 #pragma once
 
 #include <vector>
 
-#include "space/layout.hpp"
+#include "space/box_tree.hpp"
+#include "step/step_rules.hpp"
 
 namespace halo {
 
 /// Agents that are taken to be spread evenly over `occupied`, which may have no volume.
 struct Clump {
-  Box block;  ///< the block that they are in now
   Box occupied;
   double agents = 0;
+
+  double agents_in(const Box& box) const;
 };
 
-struct BlockPlanSettings {
-  NodeIndex self = 0;
-  double reach = 0;  ///< what happens farther than this from another region cannot concern it
-  double block_agents = 0;
+struct BlockPlan {
+  /// The values of leaves. No block reaches into a foreign one.
+  static constexpr uint32_t block = 0, foreign = ~uint32_t{0};
+
+  BoxTree tree;                ///< over the whole domain
+  Box anchor;                  ///< the region for which it was last planned afresh
+  double shell_thickness = 0;  ///< 0 if it has no shells
+  double block_work = 0;       ///< that it aimed at
+
+  /// Whether a block with so many agents should be cut before the next regular plan.
+  bool is_overfull(const StepRules& rules, const Box& box, size_t agents) const;
+  bool covers(const Box& region) const;
 };
 
-inline double volume(const Box& box) { return box.empty() ? 0 : box.size().x * box.size().y * box.size().z; }
+/// What a step of these costs, in agents.
+inline double work_of(double agents, double voxels) { return agents + voxels / 8; }
 
-/// Whether a block that was `before` can serve as `after`, with most of its agents left in place.
-bool alike(const Box& before, const Box& after);
-
-/// The layout's tree, with this node's leaves cut further. Every leaf's value is still its owner.
-/// Where the region meets others it gets a thin shell of blocks, so that little work comes before the
-/// halo is sent. The rest is halved until each part holds few enough agents. A block that exists is
-/// left as it is until it holds well over that. The cuts of the `last` plan are kept wherever they still
-/// serve, so when a face of the region moves, only the blocks near it change.
-BoxTree plan_blocks(const Domain& domain, const Layout& layout, const BlockPlanSettings& settings,
-                    const std::vector<Clump>& clumps, const BoxTree& last);
+/// Blocks that cover `region`, with at most about StepRules::block_agents each. As long as the `last` plan,
+/// if any, still suits the region, only the blocks that need it change. Unless it `may_merge`, it only adds
+/// cuts.
+BlockPlan plan_blocks(const StepRules& rules, const Box& region, const std::vector<Clump>& clumps,
+                      const BlockPlan* last, bool may_merge = true);
 
 }  // namespace halo

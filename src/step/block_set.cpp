@@ -1,176 +1,93 @@
 #include "step/block_set.hpp"
 
 #include <algorithm>
-#include <map>
-
-#include "grid/grid_set.hpp"
+#include <bit>
 
 namespace halo {
 namespace {
 
-constexpr double fewest_agents_worth_a_thread = 512;
+/// The voxels get this much of a side more room than they need, so that a moving face seldom asks for more.
+constexpr double spare_share = 0.04;
 
-/// A block's surroundings should fit a second-level cache, but a smaller block has more ghosts per agent.
-double default_block_agents(const World& world) {
-  const bool wide =
-      std::ranges::any_of(world.kinds, [](const Schema& kind) { return kind.visible_bytes >= 32; });
-  return wide ? 4096 : 8192;
+Box with_room_to_spare(const Domain& domain, const Box& box) {
+  if (box.empty()) return box;
+  return intersection({box.low - spare_share * box.size(), box.high + spare_share * box.size()},
+                      domain.box());
 }
 
 }  // namespace
 
-BlockSet::BlockSet(const Model& model, NodeIndex self, size_t block_agents, size_t threads)
-    : model_(model),
-      self_(self),
-      block_agents_(block_agents),
-      threads_(threads),
-      tree_(model.domain.box(), foreign) {}
-
-double BlockSet::reach(const Model& model) {
-  const Domain& domain = model.domain;
-  return std::max(domain.radius() + domain.longest_move() + domain.slack(), GridSet::reach(model.world));
-}
-
-uint64_t BlockSet::agents() const {
-  uint64_t count = 0;
-  for (const auto& block : blocks_) count += block->agents();
-  return count;
-}
-
-double BlockSet::target_agents() const {
-  if (block_agents_ != 0) return static_cast<double>(block_agents_);
-  const double most = default_block_agents(model_.world);
-  if (threads_ == 1) return most;
-  const double shared_out = static_cast<double>(agents()) / static_cast<double>(4 * threads_);
-  return std::clamp(shared_out, fewest_agents_worth_a_thread, most);
-}
-
-bool BlockSet::overfull() const {
-  const double limit = 2 * target_agents();
-  return std::ranges::any_of(blocks_, [&](const auto& block) {
-    const Vec3 size = block->box.size();
-    return static_cast<double>(block->agents()) > limit &&
-           std::max({size.x, size.y, size.z}) > 2 * model_.domain.radius();
-  });
-}
-
-bool BlockSet::replan(const Layout& layout, const Evict& evict) {
-  const double target = target_agents();
-  std::vector<Clump> clumps;
-  for (const auto& block : blocks_) {
-    const auto agents = static_cast<double>(block->agents());
-    if (agents > 0)
-      clumps.push_back({block->box, agents > 2 * target ? block->occupied() : block->box, agents});
-  }
-  BoxTree tree = plan_blocks(model_.domain, layout, {self_, reach(model_), target}, clumps, tree_);
-
-  std::vector<std::unique_ptr<Block>> blocks;
-  const uint64_t first_new_serial = next_serial_;
+BlockSet::BlockSet(const StepRules& rules, BlockPlan plan, const Box& span, const BlockSet* last)
+    : domain_(rules.model->domain),
+      plan_(std::move(plan)),
+      next_serial_(last != nullptr ? last->next_serial_ : 0) {
   // Depth first, so that blocks that are stepped one after another are near each other.
   for (std::vector<BoxTree::Index> open{BoxTree::root}; !open.empty();) {
     const BoxTree::Index index = open.back();
     open.pop_back();
-    const BoxTree::Branch branch = tree[index];
+    const BoxTree::Branch branch = plan_.tree[index];
     if (!branch.leaf()) {
       open.insert(open.end(), {branch.lower + 1, branch.lower});
-    } else if (branch.value != self_) {
-      tree.set(index, foreign);
-    } else {
-      tree.set(index, static_cast<uint32_t>(blocks.size()));
-      blocks.push_back(block_for(branch.box));
+    } else if (branch.value != none) {
+      plan_.tree.set(index, size());
+      const uint32_t old = last != nullptr ? last->with_box(branch.box) : none;
+      entries_.push_back(
+          old != none ? Entry{.block = (*last)[old].block, .extents = (*last)[old].extents}
+                      : Entry{.block = std::make_shared<Block>(*rules.model, branch.box, next_serial_++),
+                              .extents = rules.grids.extents_of(branch.box)});
     }
   }
-  tree_ = std::move(tree);
-  blocks_.swap(blocks);
-  const bool changed = next_serial_ != first_new_serial || blocks_.size() != blocks.size();
-  for (const auto& block : blocks_) {
-    if (block->serial >= first_new_serial) evict_strays(*block, evict);
-  }
-  for (auto& old : blocks) {
-    if (old) rehouse(*std::exchange(old, nullptr), evict);
-  }
-  if (changed) ++version_;
-  return changed;
+  link(rules);
+  if (last != nullptr) voxels_ = last->voxels_;
+  if (!voxels_ || hull(voxels_->box(), span) != voxels_->box() || volume(voxels_->box()) > 2 * volume(span))
+    voxels_ = std::make_shared<VoxelStore>(rules.grids, with_room_to_spare(domain_, span));
 }
 
-/// Takes the old block that is like `box` out of blocks_, if there is one. Some agents may lie outside.
-std::unique_ptr<Block> BlockSet::block_for(const Box& box) {
-  const BoxTree::Branch& leaf = tree_.leaf_at(box.centre());
-  const bool inherits = leaf.value != foreign && (leaf.box == box || alike(leaf.box, box));
-  std::unique_ptr<Block> old = inherits ? std::move(blocks_[leaf.value]) : nullptr;
-  if (old && old->box == box) return old;
-  auto block = std::make_unique<Block>(model_, box, next_serial_++);
-  if (old) {
-    block->kinds = std::move(old->kinds);
-    block->seconds = old->seconds;
+bool BlockSet::follows(const BlockPlan& plan) const {
+  uint32_t blocks = 0;
+  for (const BoxTree::Branch& branch : plan.tree.branches()) {
+    if (!branch.leaf() || branch.value == none) continue;
+    if (with_box(branch.box) == none) return false;
+    ++blocks;
   }
-  return block;
+  return blocks == size();
 }
 
-void BlockSet::evict_strays(Block& block, const Evict& evict) {
-  rehouse(block, evict);
-  for (Block::Kind& kind : block.kinds) {
-    for (size_t i = kind.agents.size(); i-- > 0;) {
-      if (block.box.contains(kind.agents.position(i))) continue;
-      kind.agents.remove(i);
-      ++kind.unsorted;
-    }
-  }
-}
-
-/// Copies the agents that belong elsewhere to their new homes.
-void BlockSet::rehouse(Block& block, const Evict& evict) {
-  const double seconds_each = block.seconds / static_cast<double>(std::max<size_t>(block.agents(), 1));
-  std::vector<Block*> homes;
-  std::map<Block*, size_t> incoming;
-  for (uint32_t kind = 0; kind < block.kinds.size(); ++kind) {
-    AgentTable& table = block.kinds[kind].agents;
-    homes.resize(table.size());
-    incoming.clear();
-    for (size_t i = 0; i < table.size(); ++i) {
-      homes[i] = at(table.position(i));
-      if (homes[i] != nullptr && homes[i] != &block) ++incoming[homes[i]];
-    }
-    for (const auto& [home, count] : incoming) {
-      Block::Kind& taker = home->kinds[kind];
-      home->seconds += seconds_each * static_cast<double>(count);
-      block.seconds = std::max(0.0, block.seconds - seconds_each * static_cast<double>(count));
-      taker.unsorted += block.kinds[kind].unsorted * count / table.size();
-      taker.agents.reserve(taker.agents.size() + count);
-    }
-    for (size_t i = 0; i < table.size(); ++i) {
-      if (homes[i] == nullptr) {
-        evict(kind, table.ids[i], table.position(i), table.record(i));
-      } else if (homes[i] != &block) {
-        homes[i]->kinds[kind].agents.append(model_, kind, table.ids[i], table.position(i), table.record(i));
-      }
-    }
-  }
-}
-
-void BlockSet::link(const Layout& layout, uint64_t state, Workers& workers) {
-  const Domain& domain = model_.domain;
-  const double border_reach = reach(model_);
-  const auto for_each_pair = [&](const Block& block, const Block& reader, const auto& visit) {
-    for (uint32_t zone = 0; zone < Zones::count && &block != &reader; ++zone) {
-      const Box part = block.zones.part(block.box, zone);
-      if (!part.empty() && domain.near(part, reader.box, domain.radius())) visit(zone);
-    }
-  };
-  workers.for_each(blocks_.size(), [&](size_t index, size_t) {
-    Block& block = *blocks_[index];
-    block.border = std::isinf(border_reach)
-                       ? layout.nodes > 1
-                       : layout.owners_near(domain, {block.box}, border_reach).size() > 1;
-    block.near_rims.clear();
-    const auto read_before = std::exchange(block.read_zones, {});
-    for_each_near(block.box, domain.radius(), [&](const Block& other) {
-      for_each_pair(other, block, [&](uint32_t zone) { block.near_rims.push_back({&other, zone}); });
-      for_each_pair(block, other, [&](uint32_t zone) { block.read_zones.set(zone); });
+void BlockSet::link(const StepRules& rules) {
+  for (uint32_t index = 0; index < size(); ++index) {
+    Entry& entry = entries_[index];
+    const Block& block = *entry.block;
+    for_each_near(block.box, rules.reach, [&](uint32_t other) {
+      entry.near.push_back(other);
+      uint32_t zones =
+          other == index ? 0 : block.zones.seen_from(domain_, block.box, entries_[other].block->box);
+      if (zones != 0) entry.readers.push_back({other, zones});
+      entry.read_zones |= zones;
+      for (; zones != 0; zones &= zones - 1)
+        entries_[other].near_rims.push_back({&block, static_cast<uint32_t>(std::countr_zero(zones))});
     });
-    if (block.serial >= linked_serials_ || block.read_zones != read_before) block.publish_all(state);
-  });
-  linked_serials_ = next_serial_;
+  }
+}
+
+Clump census_of(const StepRules& rules, const BlockPlan& plan, const Block& block, const Box& region) {
+  const size_t agents = block.agents();
+  return {plan.is_overfull(rules, block.box, agents) ? block.occupied() : intersection(block.box, region),
+          static_cast<double>(agents)};
+}
+
+void inherit(Block& heir, std::span<const Block* const> ancestors) {
+  for (const Block* ancestor : ancestors) {
+    size_t taken = 0;
+    for (size_t kind = 0; kind < heir.kinds.size(); ++kind) {
+      const Block::Kind& from = ancestor->kinds[kind];
+      const size_t count = heir.kinds[kind].agents.append_inside(from.agents, heir.box);
+      if (count != 0) heir.kinds[kind].unsorted += from.unsorted * count / from.agents.size();
+      taken += count;
+    }
+    const double share = static_cast<double>(taken + 1) / static_cast<double>(ancestor->agents() + 1);
+    heir.seconds += share * ancestor->seconds;
+    heir.work_done += share * ancestor->work_done;
+  }
 }
 
 }  // namespace halo

@@ -1,11 +1,12 @@
-// The blocks of one region: which there are, how to find them, and whose rims each one reads.
+// The blocks that hold one state of a node: how to find them, and which can affect which.
+//
+// A set never changes. When the blocks must, a new set takes over from some state on, and shares with the old
+// one every block whose box stays. So blocks at different steps may belong to different sets.
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <vector>
 
-#include "base/workers.hpp"
 #include "step/block.hpp"
 #include "step/block_plan.hpp"
 
@@ -13,60 +14,70 @@ namespace halo {
 
 class BlockSet {
  public:
-  /// Takes an agent that is no longer in the region.
-  using Evict = std::function<void(uint32_t kind, Id id, Vec3 position, const std::byte* record)>;
+  static constexpr uint32_t none = BlockPlan::foreign;
 
-  /// `block_agents` is 0 for the default.
-  BlockSet(const Model& model, NodeIndex self, size_t block_agents, size_t threads);
+  struct Rim {
+    const Block* block = nullptr;
+    uint32_t zone = 0;
+  };
+  struct Reader {
+    uint32_t index = 0;
+    uint32_t zones = 0;  ///< a bit for each that it sees into
+  };
+  struct Entry {
+    std::shared_ptr<Block> block;
+    std::vector<uint32_t> near;   ///< the blocks within StepRules::reach, with this one
+    std::vector<Rim> near_rims;   ///< of other blocks, within a radius
+    std::vector<Reader> readers;  ///< the other blocks within a radius
+    uint32_t read_zones = 0;      ///< a bit for each zone that some of them sees into
+    std::vector<Extent> extents;  ///< of the whole box, for each local grid
+  };
 
-  /// What happens farther than this from another region cannot concern it. May be infinite.
-  static double reach(const Model& model);
+  /// `last` may be null. The voxels have room for `span`, which holds the region before and after the change.
+  BlockSet(const StepRules& rules, BlockPlan plan, const Box& span, const BlockSet* last);
 
-  const std::vector<std::unique_ptr<Block>>& all() const { return blocks_; }
-  /// Changes whenever the set of blocks does.
-  uint64_t version() const { return version_; }
-  uint64_t agents() const;
+  const BlockPlan& plan() const { return plan_; }
+  /// Whether `plan` has the same blocks.
+  bool follows(const BlockPlan& plan) const;
+  VoxelStore& voxels() const { return *voxels_; }
 
-  /// Null outside the region.
-  Block* at(Vec3 position) const {
-    const BoxTree::Branch& leaf = tree_.leaf_at(position);
-    return leaf.value != foreign && leaf.box.contains(position) ? blocks_[leaf.value].get() : nullptr;
+  uint32_t size() const { return static_cast<uint32_t>(entries_.size()); }
+  const Entry& operator[](uint32_t index) const { return entries_[index]; }
+  auto begin() const { return entries_.begin(); }
+  auto end() const { return entries_.end(); }
+
+  /// `none` if no block is there.
+  uint32_t at(Vec3 position) const {
+    const BoxTree::Branch& leaf = plan_.tree.leaf_at(position);
+    return leaf.box.contains(position) ? leaf.value : none;
   }
-
+  /// The block with just this box, or `none`.
+  uint32_t with_box(const Box& box) const {
+    const BoxTree::Branch& leaf = plan_.tree.leaf_at(box.low);
+    return leaf.box == box ? leaf.value : none;
+  }
+  /// Calls visit(index).
   void for_each_near(const Box& box, double distance, const auto& visit) const {
-    tree_.for_each_near(model_.domain, box, distance, [&](const BoxTree::Branch& leaf) {
-      if (leaf.value != foreign) visit(*blocks_[leaf.value]);
+    plan_.tree.for_each_near(domain_, box, distance, [&](const BoxTree::Branch& leaf) {
+      if (leaf.value != none) visit(leaf.value);
     });
   }
 
-  /// Whether some block is so full that it should not wait for the next regular replan.
-  bool overfull() const;
-
-  /// Cuts the region anew and moves agents, but not letters, to their new blocks. Blocks whose boxes
-  /// stay are untouched, and those whose boxes change little keep most of their agents. Returns whether
-  /// anything changed; if so, call link() before the next step.
-  bool replan(const Layout& layout, const Evict& evict = {});
-
-  /// Says that agents were added to blocks but not to their rims, so that link() must make them all.
-  void distrust_rims() { linked_serials_ = 0; }
-  /// Sets each block's `border`, `near_rims` and `read_zones`, and makes the rims of `state` that need it.
-  void link(const Layout& layout, uint64_t state, Workers& workers);
-
  private:
-  static constexpr uint32_t foreign = ~uint32_t{0};
+  void link(const StepRules& rules);
 
-  double target_agents() const;
-  std::unique_ptr<Block> block_for(const Box& box);
-  void evict_strays(Block& block, const Evict& evict);
-  void rehouse(Block& block, const Evict& evict);
-
-  const Model& model_;
-  NodeIndex self_;
-  size_t block_agents_, threads_;
-  BoxTree tree_;  ///< leaves hold places in blocks_
-  std::vector<std::unique_ptr<Block>> blocks_;
-  uint64_t version_ = 0, next_serial_ = 0;
-  uint64_t linked_serials_ = 0;  ///< blocks with lower serials have been linked before
+  const Domain& domain_;
+  BlockPlan plan_;  ///< its leaves hold places in entries_
+  std::vector<Entry> entries_;
+  std::shared_ptr<VoxelStore> voxels_;
+  uint32_t next_serial_ = 0;
 };
+
+/// Where the block's agents are, as closely as the next plan needs to know.
+Clump census_of(const StepRules& rules, const BlockPlan& plan, const Block& block, const Box& region);
+
+/// Copies into a new block, which is then at their state, what lies in its box of the blocks that it
+/// replaces.
+void inherit(Block& heir, std::span<const Block* const> ancestors);
 
 }  // namespace halo

@@ -19,6 +19,7 @@ double plainly_near(const Domain& domain) {
 
 /// Targets from `low` to `high`, both included, are rounded to places in the box and meet no wall.
 Box plain_targets(const Domain& domain, const Box& box) {
+  if (box.empty()) return {{1, 1, 1}, {}};
   const double lattice = domain.resolution();
   Box targets = box;
   for (size_t axis = 0; axis < 3; ++axis) {
@@ -30,39 +31,88 @@ Box plain_targets(const Domain& domain, const Box& box) {
   return targets;
 }
 
+/// Takes the agents that an addition puts in one box.
+class Newcomers final : public detail::Nursery {
+ public:
+  Newcomers(const Domain& domain, const Box& box, Outbox& outbox, Tally& tally)
+      : domain_(domain), box_(box), outbox_(outbox), tally_(tally) {}
+
+  void add(uint32_t kind, Id id, Vec3 position, const void* record) override {
+    const std::optional<Vec3> placed = domain_.place(position);
+    if (!placed || !box_.contains(*placed)) return;
+    outbox_.add_migrant(kind, id, *placed, *placed, record);
+    ++tally_.births;
+  }
+
+ private:
+  const Domain& domain_;
+  Box box_;
+  Outbox& outbox_;
+  Tally& tally_;
+};
+
 }  // namespace
 
-BlockStepper::BlockStepper(const Model& model, const Kernels& kernels, uint64_t seed)
-    : model_(model),
+BlockStepper::BlockStepper(const StepRules& shared, const Kernels& kernels)
+    : shared_(shared),
+      model_(*shared.model),
       kernels_(kernels),
-      seed_(seed),
-      letter_bytes_(model.world.letter_bytes()),
-      plainly_near_(plainly_near(model.domain)),
-      surroundings_(model, kernels),
-      pair_sums_(model, kernels, surroundings_),
-      lists_(model.domain, kernels, surroundings_),
-      zones_(model.world.kinds.size()),
-      habits_(model.world.kinds.size()) {}
+      seed_(shared.seed),
+      letter_bytes_(model_.world.letter_bytes()),
+      plainly_near_(plainly_near(model_.domain)),
+      surroundings_(model_, kernels),
+      pair_sums_(model_, kernels, surroundings_),
+      lists_(model_.domain, kernels, surroundings_),
+      grids_(shared.grids, kernels.simd),
+      outbox_(shared),
+      zones_(model_.world.kinds.size()),
+      habits_(model_.world.kinds.size()) {}
 
-void BlockStepper::step(Block& block, uint64_t state, const Moment& moment, const GridSet& grids,
-                        const Values& solved, Outbox& outbox) {
-  block.clear_rim(state + 1);
-  if (block.agents() == 0) return;
+void BlockStepper::step(const Transition& transition, uint32_t index, const Moment& moment,
+                        const Values& solved, Tally& tally) {
+  const BlockSet::Entry& entry = (*transition.from)[index];
+  Block& block = *entry.block;
+  const uint32_t successor = transition.successors[index];
   block_ = &block;
   moment_ = &moment;
-  grids_ = &grids;
   solved_ = &solved;
-  outbox_ = &outbox;
-  state_ = state;
+  tally_ = &tally;
+  state_ = moment.step;
+  read_zones_ = successor == BlockSet::none ? 0 : (*transition.to)[successor].read_zones;
+  home_ = intersection(block.box, transition.region_after);
+  block.clear_rim(state_ + 1);
+  outbox_.begin(transition, moment, tally);
+
+  if (const Box box = intersection(block.box, transition.region_before); !box.empty()) {
+    const bool has_grids = !shared_.grids.all().empty();
+    if (has_grids) grids_.enter(box, block.voxels, transition.from->voxels(), state_);
+    if (block.agents() != 0) step_agents(entry.near_rims);
+    if (!model_.world.additions.empty()) {
+      Newcomers newcomers(model_.domain, box, outbox_, tally);
+      halo::add_agents(model_, seed_, moment, {box}, newcomers);
+    }
+    if (has_grids)
+      outbox_.add_deposits(index, grids_.finish(moment, transition.to->voxels(), tally.observations));
+  }
+  for (Arrivals::Kind& arrived : block.arrivals[state_ % 2].kinds) {
+    empty_out(arrived.loose_ghosts);
+    arrived.remote_ghosts.clear();
+  }
+}
+
+void BlockStepper::step_agents(std::span<const BlockSet::Rim> near_rims) {
+  Block& block = *block_;
+  const uint64_t state = state_;
   key_ = detail::step_key(seed_, state + 1);
   next_mailbox_ = 0;
-  plain_targets_ = plain_targets(model_.domain, block.box);
-  surroundings_.enter(block, state);
+  plain_targets_ = plain_targets(model_.domain, home_);
+  surroundings_.enter(block, near_rims, state);
   pair_sums_.reset();
 
   for (kind_ = 0; kind_ < block.kinds.size(); ++kind_) {
     const size_t agents = block.kinds[kind_].agents.size();
     zones_[kind_].resize(agents);
+    longest_move_ = moment_->longest_move(model_.world, kind_);
 
     for (const Bytes& rows : block.kinds[kind_].rim[(state + 1) % 2])
       detail::prefetch(rows.data(), 0, std::min(rows.capacity(), rim_lead_bytes));
@@ -139,7 +189,8 @@ void BlockStepper::move_inside_block(size_t count, uint8_t* __restrict zones) {
   const std::array targets{outcomes_.x.data(), outcomes_.y.data(), outcomes_.z.data()};
   const Box inner = block_->zones.inner;
   const Box allowed = plain_targets_;
-  const double longest_squared = model_.domain.longest_move() * model_.domain.longest_move();
+  const double longest = std::min(model_.domain.with_allowance(longest_move_), shared_.near_move);
+  const double longest_squared = longest * longest;
   const double rounder = model_.domain.resolution() * 0x1p52;  // adding it rounds to the fixed-point lattice
 
   constexpr size_t lanes = sizeof(Lanes) / sizeof(double);
@@ -180,15 +231,16 @@ uint8_t BlockStepper::move_with_care(size_t agent) {
   std::optional<Vec3> placed;
   if (outcomes_.dead[agent] == 0) {
     placed = end_of_move(model_, culprit(agent), table.position(index),
-                         {outcomes_.x[agent], outcomes_.y[agent], outcomes_.z[agent]});
+                         {outcomes_.x[agent], outcomes_.y[agent], outcomes_.z[agent]}, longest_move_);
   }
   if (!placed) {
-    ++outbox_->deaths;
+    ++tally_->deaths;
     return gone;
   }
-  if (!block_->box.contains(*placed)) {
-    outbox_->add_migrant(kind_, table.ids[index], *placed, table.record(index));
-    if (!model_.world.messages.empty()) outbox_->departures.push_back({table.ids[index], *placed});
+  // Letters look for an agent only near where it was, so one that goes far leaves even if it lands in the
+  // block.
+  if (!home_.contains(*placed) || outbox_.goes_far(table.position(index), *placed)) {
+    outbox_.add_migrant(kind_, table.ids[index], table.position(index), *placed, table.record(index));
     return gone;
   }
   table.x[index] = placed->x;
@@ -217,7 +269,7 @@ void BlockStepper::remove_gone(uint32_t kind) {
 // It is done batch by batch, while what is copied is still in the nearest cache.
 void BlockStepper::publish(size_t count, const uint8_t* zones) {
   std::array<uint8_t, batch_agents> in_rim;
-  const uint64_t read_zones = block_->read_zones.to_ulong();
+  const uint64_t read_zones = read_zones_;
   size_t published = 0;
   for (size_t agent = 0; agent < count; ++agent) {
     in_rim[published] = static_cast<uint8_t>(agent);
@@ -263,34 +315,34 @@ ByteView BlockStepper::inbox(size_t agent) {
   return ByteView(block_->letters).subspan(mailbox.first * letter_bytes_, mailbox.count * letter_bytes_);
 }
 
-void BlockStepper::send(const Letter& letter, ByteView fields) { outbox_->add_letter(letter, fields); }
+void BlockStepper::send(const Letter& letter, ByteView fields) { outbox_.add_letter(letter, fields); }
 
 void BlockStepper::give_birth(size_t agent, uint32_t kind, Id child, Vec3 target, const void* record) {
   const Vec3 from = block_->kinds[kind_].agents.position(first_ + agent);
-  const std::optional<Vec3> placed = end_of_move(model_, culprit(agent), from, target);
-  ++outbox_->births;
+  const std::optional<Vec3> placed = end_of_move(model_, culprit(agent), from, target, longest_move_);
+  ++tally_->births;
   if (placed) {
-    outbox_->add_migrant(kind, child, *placed, record);
+    outbox_.add_migrant(kind, child, from, *placed, record);
   } else {
-    ++outbox_->deaths;
+    ++tally_->deaths;
   }
 }
 
 double BlockStepper::concentration(uint32_t grid, Vec3 position) {
-  return solved_->has(grid) ? solved_->concentration(grid, position) : grids_->concentration(grid, position);
+  return solved_->has(grid) ? solved_->concentration(grid, position) : grids_.concentration(grid, position);
 }
 
 Vec3 BlockStepper::gradient(uint32_t grid, Vec3 position) {
-  return solved_->has(grid) ? solved_->gradient(grid, position) : grids_->gradient(grid, position);
+  return solved_->has(grid) ? solved_->gradient(grid, position) : grids_.gradient(grid, position);
 }
 
 void BlockStepper::deposit(uint32_t grid, Vec3 position, double amount, double uptake) {
-  if (solved_->has(grid)) return solved_->note(grid, position, amount, uptake, outbox_->solver_deposits);
-  grids_->note({grid, position, amount, uptake}, outbox_->deposits);
+  if (solved_->has(grid)) return solved_->note(grid, position, amount, uptake, outbox_.solver_deposits);
+  grids_.deposit(grid, position, amount, uptake);
 }
 
 void BlockStepper::observe(uint32_t observable, double value) {
-  outbox_->observations.record(observable, value);
+  tally_->observations.record(observable, value);
 }
 
 }  // namespace halo

@@ -6,7 +6,6 @@
 
 #include "agents/exact_total.hpp"
 #include "agents/moves.hpp"
-#include "grid/grid_set.hpp"
 #include "solver/values.hpp"
 #include "step/neighbour_lists.hpp"
 #include "step/outbox.hpp"
@@ -16,12 +15,16 @@ namespace halo {
 
 class BlockStepper final : detail::Host {
  public:
-  BlockStepper(const Model& model, const Kernels& kernels, uint64_t seed);
+  /// `shared` must outlive this.
+  BlockStepper(const StepRules& shared, const Kernels& kernels);
 
-  /// Takes the block from `state` to the next, but for the agents that will arrive. Those that leave
-  /// go to `outbox`. Throws ModelFailure.
-  void step(Block& block, uint64_t state, const Moment& moment, const GridSet& grids, const Values& solved,
-            Outbox& outbox);
+  /// Takes the block at `index` of transition.from to the next state, but for the agents that will arrive.
+  /// What leaves it goes through outbox(). Throws ModelFailure.
+  void step(const Transition& transition, uint32_t index, const Moment& moment, const Values& solved,
+            Tally& tally);
+
+  Outbox& outbox() { return outbox_; }
+  BlockGrids& grids() { return grids_; }
 
  private:
   static constexpr size_t batch_agents = detail::batch_agents;
@@ -34,6 +37,7 @@ class BlockStepper final : detail::Host {
     bool mostly_draws = false;   ///< in the last batch, enough to make drawing for all at once the cheaper
   };
 
+  void step_agents(std::span<const BlockSet::Rim> near_rims);
   const uint8_t* mark_letters(size_t count);
   void run_rules(size_t count);
   void move_inside_block(size_t count, uint8_t* zones);
@@ -55,6 +59,7 @@ class BlockStepper final : detail::Host {
   void deposit(uint32_t grid, Vec3 position, double amount, double uptake) override;
   void observe(uint32_t observable, double value) override;
 
+  const StepRules& shared_;
   const Model& model_;
   Kernels kernels_;
   uint64_t seed_;
@@ -63,18 +68,22 @@ class BlockStepper final : detail::Host {
   Surroundings surroundings_;
   PairSums pair_sums_;
   NeighbourLists lists_;
+  BlockGrids grids_;
+  Outbox outbox_;
 
   // What is being stepped. Agent 0 of the batch is agent first_ of the block's kind_.
   Block* block_ = nullptr;
   const Moment* moment_ = nullptr;
-  const GridSet* grids_ = nullptr;
   const Values* solved_ = nullptr;
-  Outbox* outbox_ = nullptr;
+  Tally* tally_ = nullptr;
   uint64_t state_ = 0, key_ = 0;
   uint32_t kind_ = 0;
   size_t first_ = 0;
   size_t next_mailbox_ = 0;
+  uint32_t read_zones_ = 0;
+  Box home_;  ///< an agent that ends its move here stays in the block
   Box plain_targets_;
+  double longest_move_ = 0;  ///< as declared for the kind
 
   std::vector<Array<uint8_t>> zones_;  ///< for each kind and agent, where it is after its move
   std::vector<Habits> habits_;         ///< for each kind

@@ -4,62 +4,101 @@
 
 namespace halo {
 
-Outbox::Outbox(const Model& model, NodeIndex self)
-    : observations(model.world),
-      model_(model),
-      self_(self),
-      formats_(row_formats(model)),
-      letter_bytes_(model.world.letter_bytes()) {}
+Outbox::Outbox(const StepRules& rules)
+    : rules_(rules),
+      domain_(rules.model->domain),
+      letter_bytes_(rules.model->world.letter_bytes()),
+      router_(rules) {}
 
-Shipment& Outbox::shipment_for(NodeIndex node) {
+void Outbox::begin(const Transition& transition, const Moment& moment, Tally& tally) {
+  transition_ = &transition;
+  tally_ = &tally;
+  has_far_moves_ = rules_.far_move(moment) != 0;
+  router_.aim(*transition.to, moment.step + 1);
+  const Box& region = transition.region_after;
+  const double margin = std::max(domain_.radius(), rules_.near_move) + 2 * domain_.slack();
+  unshared_ = region;
+  for (size_t axis = 0; axis < 3 && !region.empty(); ++axis) {
+    if (domain_.is_open(region, axis, false)) unshared_.low[axis] += margin;
+    if (domain_.is_open(region, axis, true)) unshared_.high[axis] -= margin;
+  }
+}
+
+void Outbox::discard() {
+  near.clear();
+  far.clear();
+  departures.clear();
+  letters_to_own.clear();
+}
+
+Shipment& Outbox::shipment_for(std::map<NodeIndex, Shipment>& shipments, NodeIndex node) {
   Shipment& shipment = shipments[node];
-  shipment.migrants.resize(formats_.size());
-  shipment.ghosts.resize(formats_.size());
+  shipment.migrants.resize(rules_.formats.size());
+  shipment.ghosts.resize(rules_.formats.size());
   return shipment;
 }
 
-void Outbox::add_migrant(uint32_t kind, Id id, Vec3 position, const void* record) {
-  const RowFormat& format = formats_[kind];
-  const NodeIndex owner = layout_ != nullptr ? layout_->owner(position) : self_;
-  format.write_migrant(shipment_for(owner).migrants[kind].extend(format.migrant_bytes), id, position, record);
-  if (layout_ == nullptr) return;
+void Outbox::add_migrant(uint32_t kind, Id id, Vec3 from, Vec3 to, const void* record) {
+  const bool is_far = goes_far(from, to);
+  if (!is_far && unshared_.contains(to)) return router_.add_migrant(kind, id, to, record);
+
+  const RowFormat& format = rules_.formats[kind];
+  const Layout& layout = *transition_->after;
+  std::map<NodeIndex, Shipment>& shipments = is_far ? far : near;
+  const NodeIndex owner = layout.owner(to);
+  if (owner == rules_.self && !is_far) {
+    router_.add_migrant(kind, id, to, record);
+  } else {
+    format.write_migrant(shipment_for(shipments, owner).migrants[kind].extend(format.migrant_bytes), id, to,
+                         record);
+    if (transition_->region_before.contains(to) && owner != rules_.self)
+      tally_->hand_over_bytes += format.migrant_bytes;
+  }
+  if (is_far && !rules_.model->world.messages.empty()) departures.push_back({id, to});
 
   // The new owner learns of the agent too late to pass it on, so its neighbours hear from here.
-  told_.assign(1, owner);
-  const auto tell = [&](const BoxTree::Branch& leaf) {
-    if (std::ranges::find(told_, leaf.value) != told_.end()) return;
-    told_.push_back(leaf.value);
-    visible_.resize(format.visible_bytes);
-    model_.rules->show(kind, static_cast<const std::byte*>(record), 1, visible_.data());
-    format.write_ghost(shipment_for(leaf.value).ghosts[kind].extend(format.ghost_bytes), id, position,
-                       visible_.data());
-  };
-  layout_->tree.for_each_near(model_.domain, {position, position}, model_.domain.radius(), tell);
+  layout.tree.for_each_near(domain_, {to, to}, domain_.radius(), [&](const BoxTree::Branch& leaf) {
+    if (leaf.value == owner) return;
+    const std::byte* ghost = router_.ghost_of(kind, id, to, record);
+    if (leaf.value == rules_.self && !is_far) return router_.add_ghost(kind, ghost);
+    shipment_for(shipments, leaf.value).ghosts[kind].append({ghost, format.ghost_bytes});
+    ++tally_->ghosts_sent;
+  });
 }
 
 void Outbox::add_letter(const Letter& letter, ByteView fields) {
-  Bytes& rows = shipment_for(layout_ != nullptr ? layout_->owner(letter.place) : self_).letters;
-  const size_t end = rows.size() + letter_bytes_;
-  put(rows, letter);
-  rows.append(fields);
-  rows.resize(end, std::byte{});
-  ++letters;
+  letter_.clear();
+  put(letter_, letter);
+  letter_.append(fields);
+  letter_.resize(letter_bytes_, std::byte{});
+  ++tally_->letters_sent;
+
+  NodeIndex forwarder = rules_.self;
+  if (has_far_moves_ && !transition_->region_before.contains(letter.place)) {
+    forwarder = transition_->before->owner(letter.place);
+    shipment_for(near, forwarder).letters.append(letter_);
+  } else if (has_far_moves_) {
+    letters_to_own.append(letter_);
+  }
+  if (unshared_.contains(letter.place)) return router_.add_letter(letter_.data());
+  const Box place{letter.place, letter.place};
+  transition_->after->tree.for_each_near(domain_, place, rules_.near_move, [&](const BoxTree::Branch& leaf) {
+    if (leaf.value == rules_.self) return router_.add_letter(letter_.data());
+    if (leaf.value != forwarder) shipment_for(near, leaf.value).letters.append(letter_);
+  });
 }
 
-void Outbox::clear() {
-  const auto empty = [](Bytes& rows) {
-    rows.trim();  // keeps what this step needed, but not what some earlier burst did
-    rows.clear();
-  };
-  for (auto& [node, shipment] : shipments) {
-    std::ranges::for_each(shipment.migrants, empty);
-    std::ranges::for_each(shipment.ghosts, empty);
-    empty(shipment.letters);
+void Outbox::add_deposits(uint32_t index, std::span<const VoxelDeposit> deposits) {
+  const Transition::Source& source = transition_->sources[index];
+  for (const VoxelDeposit& deposit : deposits) {
+    router_.add_deposit(deposit, source.feeds);
+    for (const uint32_t place : source.peers) {
+      const Transition::Peer& peer = transition_->peers[place];
+      if (!peer.extents_after.empty() &&
+          peer.extents_after[rules_.grids.slot_of(deposit.grid)].find(deposit.voxel))
+        shipment_for(near, peer.node).deposits.push_back(deposit);
+    }
   }
-  departures.clear();
-  deposits.clear();
-  observations.clear();
-  births = deaths = letters = 0;
 }
 
 }  // namespace halo

@@ -1,74 +1,77 @@
-// All that leaves the blocks that one thread steps, sorted by the node that it is for.
+// All that leaves the block that a thread is stepping. What stays on this node goes straight to its blocks;
+// the rest waits here, sorted by node, until the block's step has ended.
 #pragma once
 
 #include <map>
 #include <vector>
 
 #include "agents/observations.hpp"
-#include "grid/grid_set.hpp"
-#include "space/layout.hpp"
-#include "step/rows.hpp"
+#include "step/post.hpp"
+#include "step/router.hpp"
+#include "step/transition.hpp"
 
 namespace halo {
 
-/// Rows for one node, which may be this one.
+/// What one thread has counted of the making of one state.
+struct Tally {
+  uint64_t agents = 0, births = 0, deaths = 0;
+  uint64_t letters_sent = 0, letters_delivered = 0;
+  uint64_t ghosts_sent = 0;
+  uint64_t hand_over_bytes = 0;  ///< of agents that left only because the layout changed
+  uint64_t memory_bytes = 0;
+  Observations observations;
+};
+
+/// Rows for one node.
 struct Shipment {
-  std::vector<Bytes> migrants;  ///< for each kind; the newly born are migrants too
+  std::vector<Bytes> migrants;  ///< for each kind
   std::vector<Bytes> ghosts;    ///< for each kind: of migrants that landed near the node's region
   Bytes letters;
-};
-
-/// Rows that have reached a node. Their memory must last until the region has settled.
-struct Delivery {
-  enum class Type : uint8_t { migrants, ghosts, letters };
-  Type type = Type::migrants;
-  uint32_t kind = 0;
-  ByteView rows;
-};
-
-/// Calls visit(delivery) for each part of a shipment that is not empty.
-void for_each_delivery(const Shipment& shipment, const auto& visit) {
-  for (uint32_t kind = 0; kind < shipment.migrants.size(); ++kind) {
-    if (!shipment.migrants[kind].empty())
-      visit(Delivery{Delivery::Type::migrants, kind, shipment.migrants[kind]});
-    if (!shipment.ghosts[kind].empty()) visit(Delivery{Delivery::Type::ghosts, kind, shipment.ghosts[kind]});
-  }
-  if (!shipment.letters.empty()) visit(Delivery{Delivery::Type::letters, 0, shipment.letters});
-}
-
-/// Where an agent went that left its block.
-struct Departure {
-  Id id;
-  Vec3 position;
+  Array<VoxelDeposit> deposits;
 };
 
 class Outbox {
  public:
-  Outbox(const Model& model, NodeIndex self);
+  /// `rules` must outlive this.
+  explicit Outbox(const StepRules& rules);
 
-  std::map<NodeIndex, Shipment> shipments;
-  Array<Departure> departures;  ///< kept only if the model has messages
-  DepositTable deposits, solver_deposits;
-  Observations observations;
-  uint64_t births = 0, deaths = 0, letters = 0;
+  /// Whoever sends these empties them.
+  std::map<NodeIndex, Shipment> near;  ///< for peers
+  std::map<NodeIndex, Shipment> far;   ///< of agents that go far; this node gets one too
+  /// Only in a step that has far moves, of a model that has messages.
+  Array<Departure> departures;
+  Bytes letters_to_own;  ///< copies of those whose recipients were in this node's region
 
-  /// Must be called before anything is added. `layout` is null where nothing can concern another node.
-  void route_by(const Layout* layout) { layout_ = layout; }
+  DepositTable solver_deposits;
 
-  void add_migrant(uint32_t kind, Id id, Vec3 position, const void* record);
+  void begin(const Transition& transition, const Moment& moment, Tally& tally);
+
+  /// Drops all that a step which has failed has left here.
+  void discard();
+
+  bool goes_far(Vec3 from, Vec3 to) const {
+    return has_far_moves_ && !domain_.within(from, to, rules_.near_move);
+  }
+  void add_migrant(uint32_t kind, Id id, Vec3 from, Vec3 to, const void* record);
   void add_letter(const Letter& letter, ByteView fields);
-  void clear();
+  /// Of the block at `index` of Transition::from.
+  void add_deposits(uint32_t index, std::span<const VoxelDeposit> deposits);
+
+  Router& router() { return router_; }
 
  private:
-  Shipment& shipment_for(NodeIndex node);
+  Shipment& shipment_for(std::map<NodeIndex, Shipment>& shipments, NodeIndex node);
 
-  const Model& model_;
-  NodeIndex self_;
-  std::vector<RowFormat> formats_;
+  const StepRules& rules_;
+  const Domain& domain_;
   size_t letter_bytes_;
-  const Layout* layout_ = nullptr;
-  std::vector<NodeIndex> told_;
-  Bytes visible_;
+  Router router_;
+
+  const Transition* transition_ = nullptr;
+  Tally* tally_ = nullptr;
+  bool has_far_moves_ = false;
+  Box unshared_;  ///< what lands here concerns no other node
+  Bytes letter_;
 };
 
 }  // namespace halo

@@ -1,6 +1,7 @@
 #include "step/post.hpp"
 
 #include <algorithm>
+#include <bitset>
 #include <tuple>
 
 namespace halo {
@@ -9,26 +10,24 @@ AddressBook::AddressBook(Array<Departure> departures) : departures_(std::move(de
   table_.build(departures_.size(), [&](uint32_t place) { return departures_[place].id; });
 }
 
-Vec3 AddressBook::place_of(const Letter& letter) const {
-  const uint32_t found = table_.find(letter.to, [&](uint32_t place) { return departures_[place].id; });
-  return found == IdTable::absent ? letter.place : departures_[found].position;
+const Departure* AddressBook::find(Id id) const {
+  const uint32_t found = table_.find(id, [&](uint32_t place) { return departures_[place].id; });
+  return found == IdTable::absent ? nullptr : &departures_[found];
 }
 
-uint64_t fill_mailboxes(Block& block, size_t letter_bytes) {
+uint64_t fill_mailboxes(Block& block, ByteView arrived, size_t letter_bytes) {
   block.mailboxes.clear();
-  if (block.letters.empty()) return 0;
-  thread_local Bytes unsorted;
+  empty_out(block.letters);
+  if (arrived.empty()) return 0;
   thread_local std::vector<const Letter*> letters;
   thread_local IdTable firsts;
-  unsorted.clear();
-  unsorted.append(block.letters);
-  block.letters.clear();
   letters.clear();
-  for (size_t at = 0; at < unsorted.size(); at += letter_bytes) {
-    letters.push_back(reinterpret_cast<const Letter*>(unsorted.data() + at));
+  for (size_t at = 0; at < arrived.size(); at += letter_bytes) {
+    letters.push_back(reinterpret_cast<const Letter*>(arrived.data() + at));
   }
-  std::ranges::sort(
-      letters, {}, [](const Letter* letter) { return std::tie(letter->to, letter->from, letter->sequence); });
+  const auto name = [](const Letter* letter) { return std::tie(letter->to, letter->from, letter->sequence); };
+  std::ranges::sort(letters, {}, name);
+  letters.erase(std::ranges::unique(letters, {}, name).begin(), letters.end());
   const auto recipient = [&](uint32_t place) { return letters[place]->to; };
   firsts.build(letters.size(), recipient);
 
@@ -53,7 +52,7 @@ uint64_t fill_mailboxes(Block& block, size_t letter_bytes) {
       if (delivered != first) block.mailboxes.push_back({kind, agent, first, delivered - first});
     }
   }
-  return letters.size() - delivered;
+  return delivered;
 }
 
 }  // namespace halo

@@ -1,33 +1,36 @@
 // Gets letters to the agents that they are for.
 //
-// A letter is first sent to where its recipient was. The node there knows where the agent went, and
-// readdresses it. The block in which it ends up puts it in the agent's mailbox, or drops it.
+// A letter goes to every block within a near move of where its recipient was, and the one that holds the
+// recipient keeps it. If the recipient has gone far, its old node knows where, and sends a copy after it.
 #pragma once
 
 #include <span>
 
 #include "step/block.hpp"
 #include "step/id_table.hpp"
-#include "step/outbox.hpp"
 
 namespace halo {
 
+/// Where an agent landed that has gone far.
+struct Departure {
+  Id id;
+  Vec3 position;
+};
+
 class AddressBook {
  public:
-  AddressBook() : AddressBook(Array<Departure>()) {}
   explicit AddressBook(Array<Departure> departures);
 
-  /// Where the letter's recipient is, if it is alive: its new position if it left its block, else a
-  /// place in that block.
-  Vec3 place_of(const Letter& letter) const;
+  /// Null if that agent has not gone far.
+  const Departure* find(Id id) const;
 
  private:
   Array<Departure> departures_;
   IdTable table_;
 };
 
-/// Sorts the block's letters into mailboxes, and drops those for agents that it does not hold.
-/// Returns how many it dropped.
-uint64_t fill_mailboxes(Block& block, size_t letter_bytes);
+/// Replaces the block's letters by those of `arrived` that are for its agents, once each, sorted into
+/// mailboxes. Returns how many they are.
+uint64_t fill_mailboxes(Block& block, ByteView arrived, size_t letter_bytes);
 
 }  // namespace halo

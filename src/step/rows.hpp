@@ -36,6 +36,17 @@ inline void copy_small(std::byte* to, const std::byte* from, size_t bytes) {
   with_copier(bytes, [&](auto copy) { copy(to, from); });
 }
 
+/// Keeps the room that this step needed, but not what some earlier burst did.
+inline void empty_out(Bytes& rows) {
+  if (rows.capacity() > 4 * rows.size() + 4096) rows = {};
+  rows.clear();
+}
+
+void for_each_row(ByteView rows, size_t row_bytes, const auto& visit) {
+  if (rows.size() % row_bytes != 0) throw Corrupt("a table ends in the middle of a row");
+  for (size_t at = 0; at < rows.size(); at += row_bytes) visit(rows.data() + at);
+}
+
 /// A Point in registers. Move it with memcpy: compilers disagree on how to say that a vector is not aligned.
 using Lanes [[gnu::vector_size(32)]] = double;
 using Masks [[gnu::vector_size(32)]] = int64_t;  ///< of comparing them: -1 where it holds

@@ -85,8 +85,9 @@ Surroundings::Surroundings(const Model& model, const Kernels& kernels)
   }
 }
 
-void Surroundings::enter(const Block& block, uint64_t state) {
+void Surroundings::enter(const Block& block, std::span<const BlockSet::Rim> near_rims, uint64_t state) {
   block_ = &block;
+  near_rims_ = near_rims;
   state_ = state;
   Box occupied{block.box.high, block.box.low};
   for (uint32_t k = 0; k < kinds_.size(); ++k) copy_own(k, occupied);
@@ -111,9 +112,10 @@ void Surroundings::copy_own(uint32_t k, Box& occupied) {
   kind.crowd.count = 0;
   kind.built_indices = 0;
 
-  kind.tables = own.remote_ghosts;
-  kind.tables.emplace_back(own.loose_ghosts);
-  for (const Block::Rim& rim : block_->near_rims) {
+  const Arrivals::Kind& arrived = block_->arrivals[state_ % 2].kinds[k];
+  kind.tables = arrived.remote_ghosts;
+  kind.tables.emplace_back(arrived.loose_ghosts);
+  for (const BlockSet::Rim& rim : near_rims_) {
     const Bytes& rows = rim.block->kinds[k].rim[state_ % 2][rim.zone];
     if (!rows.empty()) kind.tables.emplace_back(rows);
   }

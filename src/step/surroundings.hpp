@@ -9,7 +9,7 @@
 #include <span>
 #include <vector>
 
-#include "step/block.hpp"
+#include "step/block_set.hpp"
 #include "step/cell_index.hpp"
 #include "step/id_table.hpp"
 
@@ -37,7 +37,7 @@ class Surroundings {
   Surroundings(const Model& model, const Kernels& kernels);
 
   /// Call before any rule runs. The block must have agents, and lose none until its rules have all run.
-  void enter(const Block& block, uint64_t state);
+  void enter(const Block& block, std::span<const BlockSet::Rim> near_rims, uint64_t state);
 
   size_t own(uint32_t kind) const { return kinds_[kind].own; }
   const Point* own_points(uint32_t kind) const { return kinds_[kind].points.data(); }
@@ -76,6 +76,7 @@ class Surroundings {
   const Domain& domain_;
   Kernels kernels_;
   const Block* block_ = nullptr;
+  std::span<const BlockSet::Rim> near_rims_;
   uint64_t state_ = 0;
   Window occupied_;  ///< just holds the block's agents
   Ruler ruler_;

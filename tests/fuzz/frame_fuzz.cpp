@@ -20,8 +20,9 @@ class Recording {
     settings.insert({{"x", "6"}, {"y", "1.5"}, {"z", "0"}, {"density", "0.8"}, {"voxel", "1.5"}});
     model_ = medley::Case{"", settings}.load();
     layout_ = std::make_shared<Layout>(equal_boxes(model_->domain, nodes));
-    plan_.through_step = hands_over ? 1 : 2;
-    if (hands_over) plan_.layouts = {{0, std::make_shared<Layout>(random_layout(model_->domain, nodes, 5))}};
+    plan_.through_step = 2;
+    if (hands_over)
+      plan_.layouts = {{1, 1, std::make_shared<Layout>(random_layout(model_->domain, nodes, 5))}};
     record();
   }
 

@@ -11,7 +11,7 @@ namespace halo::simulation {
 enum class Moment : uint8_t {
   step,       ///< a frame of an ordinary step is sent
   tally,      ///< a frame that counts far migrants or forwards their letters
-  hand_over,  ///< a frame that moves blocks
+  hand_over,  ///< a frame of a step that changes the layout
   introduce,  ///< a frame that opens an epoch or a layout
   copy,       ///< a message of a save, a restore or a repair
   control,    ///< a message between a node and its coordinator or a client

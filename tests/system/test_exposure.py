@@ -65,8 +65,17 @@ def test_only_its_owner_can_read_saved_data_whatever_the_umask(run_dir):
     run(Scenario("spheres", 3, "side=12"), run_dir, "--nodes=2", prefix=PERMISSIVE)
     halo("archive", run_dir, "--out", run_dir / "archive", prefix=PERMISSIVE)
     files = [run_dir, *run_dir.rglob("*")]
-    assert {"vault", "keeper", "etcd", "archive"} <= {file.name for file in files}
+    assert {"vault", "keeper", "archive"} <= {file.name for file in files}
     assert [file for file in files if not is_private(file)] == []
+
+
+def test_only_its_owner_can_read_etcds_files_which_last_only_while_the_run_does(run_dir):
+    endless = Scenario("spheres", 10**9, "side=12")
+    with start_run(endless, run_dir, "--nodes=2", "--save-every=0", prefix=PERMISSIVE) as process:
+        process.wait_for("progress")
+        files = [file for folder in run_dir.rglob("etcd") for file in (folder, *folder.rglob("*"))]
+        assert any(file.suffix == ".wal" for file in files)
+        assert [file for file in files if not is_private(file)] == []
 
 
 def test_a_node_keeps_its_data_private_and_closes_folders_that_were_open(tmp_path):

@@ -86,7 +86,7 @@ def test_a_slice_has_the_middle_voxels_of_a_grid(grown, tmp_path):
 
 def test_pictures_from_a_cluster_that_loses_a_node_are_those_of_an_undisturbed_run(make_cluster, tmp_path):
     scenario = Scenario("cortex", 10**9, "scale=0.002")
-    cluster = make_cluster(4).begin(scenario, save_every=50)
+    cluster = make_cluster(5).begin(scenario, save_every=50)
     view, seen = "/cloud?colour=layer&grid=cue", {}
 
     def picture_after(served, step):

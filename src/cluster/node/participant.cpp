@@ -58,8 +58,8 @@ void Participant::stop_tracing() {
 }
 
 void Participant::join_tree(const wire::Begin& begin) {
-  layouts_.push_back({0, parse_layout(begin.layout())});
-  const uint32_t nodes = layouts_.front().layout->nodes;
+  layout_ = parse_layout(begin.layout());
+  const uint32_t nodes = layout_->nodes;
   self_ = std::ranges::find(*holders_, services_.name, &Holder::name) - holders_->begin();
   if (nodes > holders_->size() || self_ >= nodes) throw Corrupt("an epoch does not list its nodes");
   const std::optional<NodeIndex> parent = parent_of(self_);
@@ -82,10 +82,9 @@ void Participant::make_stepper(const wire::Begin& begin) {
            begin.trace_calls()};
   if (options_.model_work) options_.model_work(work_);
   services_.vault.set_model(begin.run(), model_);
-  reporter_.emplace(
-      services_, model_->world,
-      Reporter::Place{begin.epoch(), begin.step(), self_, layouts_.front().layout->nodes, children_,
-                      tree_peers_.front(), memory_budget(options_.memory_limit_bytes)});
+  reporter_.emplace(services_, model_->world,
+                    Reporter::Place{begin.epoch(), begin.step(), self_, layout_->nodes, children_,
+                                    tree_peers_.front(), memory_budget(options_.memory_limit_bytes)});
   const StepperSettings settings{.run = begin.run(),
                                  .epoch = begin.epoch(),
                                  .seed = definition.seed(),
@@ -94,17 +93,24 @@ void Participant::make_stepper(const wire::Begin& begin) {
                                  .block_agents = definition.block_agents(),
                                  .simd = simd_of(definition),
                                  .modelled_seconds_per_agent = options_.modelled_seconds_per_agent};
-  Stepper::Hooks hooks{
-      .send =
-          [this](NodeIndex to, Bytes frame) {
-            halo_peers_.insert(address_of(to));
-            services_.network.send(address_of(to), Lane::halo, std::move(frame));
-          },
-      .stepped = [this](StepReport report) { stepped(std::move(report)); },
-      .captured = [this](uint64_t step, std::vector<Bytes> parcels) { save(step, std::move(parcels)); },
-      .surveyed = [this](uint64_t, const std::vector<BlockLoad>& blocks) { survey(blocks); },
-      .failed = [this](const Stepper::Failure& failure) { stepper_failed(failure); }};
-  stepper_.emplace(services_.loop, workers_, model_, layouts_.front().layout, settings, std::move(hooks));
+  Stepper::Hooks hooks{.send =
+                           [this](NodeIndex to, Bytes frame) {
+                             halo_peers_.insert(address_of(to));
+                             services_.network.send(address_of(to), Lane::halo, std::move(frame));
+                           },
+                       .stepped = [this](StepReport report) { stepped(std::move(report)); },
+                       .captured =
+                           [this](uint64_t, Bytes parcel, const std::function<void()>& freed) {
+                             captured_.push_back(std::move(parcel));
+                             freed();
+                           },
+                       .capture_ended = [this](uint64_t step) { save(step); },
+                       .surveyed =
+                           [this](uint64_t step, const std::vector<BlockLoad>& blocks) {
+                             reporter_->add_survey(step, summarise(blocks).serialise());
+                           },
+                       .failed = [this](const Stepper::Failure& failure) { stepper_failed(failure); }};
+  stepper_.emplace(services_.loop, workers_, model_, layout_, settings, std::move(hooks));
 }
 
 void Participant::load_state(const wire::Begin& begin) {
@@ -114,9 +120,11 @@ void Participant::load_state(const wire::Begin& begin) {
   }
   Manifest source = Manifest::parse(view_of(begin.source()));
   const bool imported = source.id.epoch == 0;
+  const Box region = layout_->region(self_);
+  stepper_->expect(source.agents / layout_->nodes);
   if (imported) stepper_->generate(false);
   RestoreOrder order{.pieces = std::move(source.pieces),
-                     .region = layouts_.front().layout->region(self_),
+                     .region = region.empty() ? std::vector<Box>() : std::vector{region},
                      .holders = holders_,
                      .deliver = [this](Bytes parcel, std::function<void()> freed) {
                        stepper_->load(std::move(parcel), std::move(freed));
@@ -145,11 +153,8 @@ void Participant::adopt(const wire::Plan& message) {
             .captures = {message.captures().begin(), message.captures().end()},
             .surveys = {message.surveys().begin(), message.surveys().end()}};
   for (const auto& change : message.layouts()) {
-    plan.layouts.push_back({change.step(), parse_layout(change.layout())});
-    if (plan.layouts.back().layout->nodes != layouts_.back().layout->nodes) {
-      throw Corrupt("a new layout is for other nodes");
-    }
-    layouts_.push_back(plan.layouts.back());
+    plan.layouts.push_back({change.step(), change.steps(), parse_layout(change.layout())});
+    if (plan.layouts.back().layout->nodes != layout_->nodes) throw Corrupt("a new layout is for other nodes");
   }
   const World& world = model_->world;
   for (const auto& moment : message.moments()) {
@@ -166,7 +171,7 @@ void Participant::adopt(const wire::Plan& message) {
     throw Corrupt("a plan lacks the readings of a step");
   if (self_ == 0 && !message.globals().empty()) {
     globals_ = bytes_of(message.globals());
-    if (captured_) begin_save();
+    if (capture_ended_) begin_save();
   }
   through_step_ = plan.through_step;
   hurry_step_ = message.hurry_step();
@@ -198,7 +203,6 @@ void Participant::stepped(StepReport report) {
   stepped_at_ = services_.loop.now();
   memory_bytes_ = report.memory_bytes;
   link_watch_.progressed();
-  while (layouts_.size() > 1 && layouts_[1].step < report.step) layouts_.pop_front();
   const double budget = static_cast<double>(memory_budget(options_.memory_limit_bytes));
   if (static_cast<double>(memory_bytes_) > fullness_to_abort * budget) {
     return give_up(wire::Trouble::TOO_SMALL,
@@ -209,16 +213,17 @@ void Participant::stepped(StepReport report) {
   reporter_->add_step(std::move(report));
 }
 
-void Participant::save(uint64_t step, std::vector<Bytes> parcels) {
+void Participant::save(uint64_t step) {
   if (++saves_ == 2) stop_tracing();  // the first has been committed
   save_id_.step = step;
-  captured_ = std::move(parcels);
+  capture_ended_ = true;
   if (self_ != 0 || model_->world.readings.empty() || !globals_.empty()) begin_save();
 }
 
 void Participant::begin_save() {
   const uint64_t step = save_id_.step;
-  std::vector<Bytes> parcels = *std::exchange(captured_, std::nullopt);
+  std::vector<Bytes> parcels = std::exchange(captured_, {});
+  capture_ended_ = false;
   if (!globals_.empty()) parcels.push_back(std::exchange(globals_, {}));
   saving_ = services_.vault.save(
       {save_id_, self_, model_, std::move(parcels), holders_, redundancy_, save_seconds_, workers_},
@@ -231,10 +236,6 @@ void Participant::begin_save() {
         saving_.reset();
       });
   if (step <= hurry_step_) saving_->hurry();
-}
-
-void Participant::survey(const std::vector<BlockLoad>& blocks) {
-  reporter_->add_survey(summarise(layouts_.front().layout->region(self_), blocks).serialise());
 }
 
 void Participant::stepper_failed(const Stepper::Failure& failure) {
@@ -317,8 +318,7 @@ void Participant::describe(wire::Heartbeat& heartbeat) const {
   reporter_->describe(*heartbeat.mutable_status());
   heartbeat.mutable_status()->set_state(reached_step_ ? NodeStatus::STEPPING : NodeStatus::RESTORING);
   if (mistake_) *heartbeat.mutable_trouble() = *mistake_;
-  const bool may_step = !mistake_ && (!reached_step_ || *reached_step_ < through_step_);
-  heartbeat.set_busy(restoring_ || saving_ || (may_step && stepper_->waiting_for().empty()));
+  heartbeat.set_busy(restoring_ || saving_ || stepper_->is_busy());
 }
 
 }  // namespace halo

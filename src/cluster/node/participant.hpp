@@ -4,7 +4,6 @@
 // coordinator ends the epoch.
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -51,9 +50,8 @@ class Participant {
   void adopt(const wire::Plan& plan);
   void stop_tracing();
   void stepped(StepReport report);
-  void save(uint64_t step, std::vector<Bytes> parcels);
+  void save(uint64_t step);
   void begin_save();
-  void survey(const std::vector<BlockLoad>& blocks);
   void stepper_failed(const Stepper::Failure& failure);
   void give_up(wire::Trouble::Kind kind, const std::string& text, const Address& peer = {});
   void send_to_children(const Bytes& message);
@@ -78,7 +76,7 @@ class Participant {
 
   ModelPtr model_;
   ModelWork work_;
-  std::deque<Plan::LayoutChange> layouts_;  ///< the one in force, then those to come
+  std::shared_ptr<const Layout> layout_;  ///< of the first state
   uint64_t plans_ = 0;
   uint64_t saves_ = 0;
   uint64_t through_step_ = 0;
@@ -89,7 +87,8 @@ class Participant {
   uint64_t memory_bytes_ = 0;
 
   /// Node 0 saves the global values too, which come from the coordinator after the capture.
-  std::optional<std::vector<Bytes>> captured_;
+  std::vector<Bytes> captured_;
+  bool capture_ended_ = false;
   Bytes globals_;
 
   LinkWatch link_watch_;

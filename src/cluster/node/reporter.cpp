@@ -72,15 +72,13 @@ wire::StepSum Reporter::sum_of(const StepReport& report) {
   sum.set_memory_bytes(report.memory_bytes);
   sum.set_fullest(static_cast<double>(report.memory_bytes) / static_cast<double>(place_.memory_budget));
   *sum.mutable_seconds() = split_of(report.times);
-  // On a slow network, most of a hand-over is spent waiting for parcels.
-  sum.set_longest_hand_over(report.times.hand_over + report.times.waiting);
 
   // Halo bytes are counted at the sockets, where hand-overs pass too, and frames may still be queued.
   halo_bytes_counted_ += report.hand_over_bytes_sent;
   const uint64_t sent = std::max(services_.network.sent_bytes(Lane::halo), halo_bytes_counted_);
   sum.set_halo_bytes(sent - std::exchange(halo_bytes_counted_, sent));
 
-  window_compute_ += report.times.compute;
+  window_compute_ += report.compute_seconds;
   if (report.step % window_steps == 0) {
     sum.set_window_compute(window_compute_);
     sum.set_window_slowest(std::exchange(window_compute_, 0));
@@ -88,9 +86,10 @@ wire::StepSum Reporter::sum_of(const StepReport& report) {
   return sum;
 }
 
-void Reporter::add_survey(ByteView summary) {
+void Reporter::add_survey(uint64_t step, ByteView summary) {
   wire::Report::Survey& survey = *batch_.add_surveys();
   survey.set_node(place_.self);
+  survey.set_step(step);
   survey.set_summary(string_of(summary));
   send();
 }

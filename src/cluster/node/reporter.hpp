@@ -26,7 +26,7 @@ class Reporter {
   void expect(uint64_t through_step) { through_step_ = through_step; }
 
   void add_step(StepReport report);
-  void add_survey(ByteView summary);
+  void add_survey(uint64_t step, ByteView summary);
   void add_save(const Manifest& part, uint64_t memory_bytes);
   /// Takes a child's report. Throws Corrupt.
   void relay(const wire::Report& report);

@@ -29,7 +29,7 @@ class RealLoop final : public Loop {
 
   /// Any thread may call these two.
   void stop();
-  void post(Task task);
+  void post(Task task) override;
 
   /// Calls `handler` on the loop each time the process gets the signal.
   void on_signal(int signal, Task handler);

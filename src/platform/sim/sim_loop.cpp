@@ -27,6 +27,12 @@ void SimLoop::after(Duration delay, Task task) {
   process_.world().schedule(process_.world().now() + wait, &process_, std::move(task));
 }
 
+// The world stands still while work runs, so only the work's own threads can meet here.
+void SimLoop::post(Task task) {
+  const std::scoped_lock lock(posting_);
+  after({}, std::move(task));
+}
+
 void SimLoop::compute(Task work, Task done) {
   enqueue(compute_busy_until_, std::move(work), std::move(done));
 }

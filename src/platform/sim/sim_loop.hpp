@@ -1,6 +1,7 @@
 // The Loop of a simulated process, with a clock that has its own origin and rate.
 #pragma once
 
+#include <mutex>
 #include <optional>
 
 #include "platform/loop.hpp"
@@ -18,6 +19,7 @@ class SimLoop final : public Loop {
 
   Duration now() const override;
   void after(Duration delay, Task task) override;
+  void post(Task task) override;
   void compute(Task work, Task done) override;
   void background(Task work, Task done) override;
 
@@ -25,6 +27,7 @@ class SimLoop final : public Loop {
   void enqueue(Duration& busy_until, Task work, Task done);
 
   Process& process_;
+  std::mutex posting_;
   double rate_;
   Duration origin_;
   Duration compute_busy_until_{};

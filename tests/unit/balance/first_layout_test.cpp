@@ -14,10 +14,9 @@ TEST(EqualBoxes, CubeNumbersGiveRegularGrids) {
   for (const uint32_t along : {1, 2, 3, 4, 6, 10}) {
     const Layout layout = equal_boxes(cube(120.0 * along), along * along * along);
     for (NodeIndex node = 0; node < layout.nodes; ++node) {
-      const std::vector<Box> region = layout.region(node);
-      ASSERT_EQ(region.size(), 1U);
-      EXPECT_EQ(region[0].size(), (Vec3{120, 120, 120}));
-      for (size_t axis = 0; axis < 3; ++axis) EXPECT_EQ(std::fmod(region[0].low[axis], 120), 0);
+      const Box region = layout.region(node);
+      EXPECT_EQ(region.size(), (Vec3{120, 120, 120}));
+      for (size_t axis = 0; axis < 3; ++axis) EXPECT_EQ(std::fmod(region.low[axis], 120), 0);
     }
   }
 }
@@ -27,7 +26,7 @@ TEST(EqualBoxes, AnyCountGivesEqualAndCompactBoxes) {
     const Layout layout = equal_boxes(cube(100), nodes);
     for (NodeIndex node = 0; node < nodes; ++node) {
       EXPECT_NEAR(volume_of(layout, node) * nodes, 1e6, 1e-3);
-      const Vec3 size = layout.region(node).at(0).size();
+      const Vec3 size = layout.region(node).size();
       EXPECT_LT(std::max({size.x, size.y, size.z}), 3.01 * std::min({size.x, size.y, size.z})) << nodes;
     }
   }
@@ -38,7 +37,7 @@ TEST(EqualBoxes, ThinSidesAreNotCut) {
     const Domain domain = domain_of({300, thickness, 200}, Wall::closed);
     const Layout layout = equal_boxes(domain, 27);
     for (NodeIndex node = 0; node < 27; ++node) {
-      EXPECT_EQ(layout.region(node).at(0).size().y, domain.box().size().y);
+      EXPECT_EQ(layout.region(node).size().y, domain.box().size().y);
     }
   }
 }
@@ -50,7 +49,7 @@ TEST(FirstLayout, SharesOutThePopulatedPartByPower) {
   const Layout layout = first_layout(cube(400), sheet, nodes);
   for (NodeIndex node = 0; node < 4; ++node) {
     EXPECT_NEAR(volume_in(layout.region(node), sheet), 400'000 * nodes[node].power() / 8, 1e-3);
-    EXPECT_EQ(layout.region(node).at(0).size().z, 400);
+    EXPECT_EQ(layout.region(node).size().z, 400);
   }
 }
 
@@ -60,19 +59,18 @@ TEST(FirstLayout, OneCellIsNotCutUp) {
 }
 
 TEST(RandomLayout, FollowsItsSeedAndHasAwkwardRegions) {
-  bool empty = false, scattered = false, thin = false;
+  bool empty = false, thin = false;
   for (uint64_t seed = 0; seed < 20; ++seed) {
     const Layout layout = Layout::parse(random_layout(cube(30), 8, seed).serialise());
     EXPECT_EQ(layout.serialise(), random_layout(cube(30), 8, seed).serialise());
     EXPECT_NE(layout.serialise(), random_layout(cube(30), 8, seed + 1).serialise());
     for (NodeIndex node = 0; node < 8; ++node) {
-      const std::vector<Box> region = layout.region(node);
+      const Box region = layout.region(node);
       empty |= region.empty();
-      scattered |= region.size() > 3;
-      thin |= std::ranges::any_of(region, [](const Box& box) { return box.size().x < 1; });
+      thin |= !region.empty() && region.size().x < 1;
     }
   }
-  EXPECT_TRUE(empty && scattered && thin);
+  EXPECT_TRUE(empty && thin);
 }
 
 }  // namespace

@@ -28,8 +28,7 @@ inline ToyCluster unequal(size_t nodes, double side, uint64_t steps) {
     cluster.true_speeds.push_back(1 / (1 + 0.5 * random() * 0x1p-32));
   cluster.wanderers = nodes / 16;
   cluster.steps = steps;
-  cluster.lead_steps = 10;
-  cluster.seconds_per_byte = 20e-9;
+  cluster.seconds_per_byte = 5e-9;
   return cluster;
 }
 

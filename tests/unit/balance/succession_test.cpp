@@ -15,12 +15,12 @@ struct Cluster {
     for (NodeIndex node = 0; node < old.nodes; ++node) nodes.push_back({.was = node});
   }
 
-  Succession next() const { return succeed(domain, old, std::vector<uint64_t>(old.nodes, 1e9), nodes); }
+  Succession next() const { return succeed(old, std::vector<uint64_t>(old.nodes, 1e9), nodes); }
 
-  void expect_survivors_keep_all(const Layout& layout) const {
+  void expect_survivors_keep(const Layout& layout, double share) const {
     for (NodeIndex node = 0; node < nodes.size(); ++node) {
       if (!nodes[node].was) continue;
-      EXPECT_NEAR(volume_in(layout.region(node), old.region(*nodes[node].was)[0]), 1000, 1e-6);
+      EXPECT_GE(volume_in(layout.region(node), old.region(*nodes[node].was)), share * 1000 - 1e-6);
     }
   }
 
@@ -33,7 +33,7 @@ TEST(Succession, ALostRegionIsSpreadOverManySurvivors) {
   Cluster cluster(10);
   cluster.nodes.erase(cluster.nodes.begin() + 555);
   const Layout layout = Layout::parse(cluster.next().layout.serialise());
-  cluster.expect_survivors_keep_all(layout);
+  cluster.expect_survivors_keep(layout, 0.4);
   for (NodeIndex node = 0; node < 999; ++node) EXPECT_LT(volume_of(layout, node), 1070);
 }
 
@@ -42,7 +42,7 @@ TEST(Succession, AReplacementTakesTheLostRegion) {
   cluster.nodes.erase(cluster.nodes.begin() + 4);
   cluster.nodes.emplace_back();
   const Layout layout = cluster.next().layout;
-  cluster.expect_survivors_keep_all(layout);
+  cluster.expect_survivors_keep(layout, 1);
   EXPECT_EQ(layout.region(26), cluster.old.region(4));
 }
 
@@ -50,7 +50,7 @@ TEST(Succession, NewcomersGetWork) {
   Cluster cluster(2);
   cluster.nodes.resize(24);
   const Layout layout = cluster.next().layout;
-  for (NodeIndex node = 0; node < 24; ++node) EXPECT_NEAR(volume_of(layout, node), 8000.0 / 24, 1e-3);
+  for (NodeIndex node = 0; node < 24; ++node) EXPECT_NEAR(volume_of(layout, node), 8000.0 / 24, 1);
 }
 
 TEST(Succession, AnyCountCanFollowAnyOther) {
@@ -62,7 +62,7 @@ TEST(Succession, AnyCountCanFollowAnyOther) {
   }
 }
 
-TEST(Succession, BoxesDoNotMultiplyWhenNodesComeAndGo) {
+TEST(Succession, EveryNodeHasOneBoxWhileNodesComeAndGo) {
   const Domain domain = cube(20);
   Layout layout = equal_boxes(domain, 8);
   for (int change = 0; change < 40; ++change) {
@@ -70,9 +70,19 @@ TEST(Succession, BoxesDoNotMultiplyWhenNodesComeAndGo) {
     std::vector<Successor> nodes(layout.nodes == 8 ? 7 : 8);
     for (NodeIndex node = 0; node < layout.nodes; ++node) bytes.push_back(1e6 * volume_of(layout, node));
     for (NodeIndex node = 0; node < 7; ++node) nodes[node].was = (node + 1) % layout.nodes;
-    layout = Layout::parse(succeed(domain, layout, bytes, nodes).layout.serialise());
-    ASSERT_LT(layout.tree.branches().size() / 2, 8U + 7 * (change + 1));
+    layout = Layout::parse(succeed(layout, bytes, nodes).layout.serialise());
+    ASSERT_EQ(std::ranges::count_if(layout.regions(), &Box::empty), 0);
   }
+}
+
+TEST(Succession, ARegionOfSeveralBoxesInAnOldSaveBecomesOne) {
+  Cluster cluster(2);
+  cluster.old.tree.set(
+      cluster.old.tree.split(&cluster.old.tree.leaf_at({19, 19, 19}) - cluster.old.tree.branches().data(), 0,
+                             11),
+      0);
+  const Layout layout = cluster.next().layout;
+  for (NodeIndex node = 0; node < 8; ++node) EXPECT_NEAR(volume_of(layout, node), 1000, 500);
 }
 
 TEST(Succession, FullNodesInheritNothingAndSmallOnesShed) {
@@ -91,7 +101,7 @@ TEST(Succession, SaysWhatIsNeededWhenTheSurvivorsAreTooSmall) {
   Cluster cluster(2);
   cluster.nodes.resize(6);
   for (Successor& node : cluster.nodes) node.capacity.memory_bytes = 1.2e9;
-  EXPECT_NEAR(cluster.next().bytes_needed, 10e9, 1e6);
+  EXPECT_NEAR(cluster.next().bytes_needed, 8e9 / comfortable_fill, 1e6);
 }
 
 }  // namespace

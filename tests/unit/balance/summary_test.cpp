@@ -9,7 +9,7 @@
 namespace halo {
 namespace {
 
-const std::vector<Box> region{{{0, 0, 0}, {20, 20, 20}}};
+const Box region{{0, 0, 0}, {20, 20, 20}};
 
 /// 8,000 unit blocks.
 std::vector<BlockLoad> blocks(const std::function<double(Vec3)>& seconds) {
@@ -23,41 +23,39 @@ std::vector<BlockLoad> blocks(const std::function<double(Vec3)>& seconds) {
 
 double seconds_in(const LoadSummary& summary, const Box& box) {
   double sum = 0;
-  for (const Patch& patch : summary.patches) sum += Load{patch.box, patch.seconds}.clipped(box).work;
+  for (const Load& patch : summary.patches) sum += patch.clipped(box).work;
   return sum;
 }
 
 TEST(Summary, OfAnEvenRegionIsShortAndKeepsTheTotals) {
-  const LoadSummary summary = summarise(region, blocks([](Vec3) { return 1; }));
+  const LoadSummary summary = summarise(blocks([](Vec3) { return 1; }));
   EXPECT_LE(summary.patches.size(), 8U);
-  EXPECT_NEAR(summary.total(&Patch::seconds), 8000, 1e-6);
-  EXPECT_NEAR(summary.total(&Patch::agents), 80'000, 1e-6);
-  EXPECT_NEAR(summary.total(&Patch::bytes), 24e6, 1e-3);
+  EXPECT_NEAR(total(summary.patches, &Load::work), 8000, 1e-6);
+  EXPECT_NEAR(total(summary.patches, &Load::bytes), 24e6, 1e-3);
 }
 
 TEST(Summary, IsBoundedAndStillShowsAHotSpot) {
   const Box hot{{3, 11, 7}, {6, 14, 10}};
-  const LoadSummary summary =
-      summarise(region, blocks([&](Vec3 at) { return hot.contains(at) ? 1000 : at.x; }));
+  const LoadSummary summary = summarise(blocks([&](Vec3 at) { return hot.contains(at) ? 1000 : at.x; }));
   EXPECT_LE(summary.patches.size(), 1 + LoadSummary::most_cuts);
   EXPECT_NEAR(seconds_in(summary, hot), 27'000, 2000);
 }
 
 TEST(Summary, LooksInsideABlock) {
-  BlockLoad block{region[0], 100, 30'000, 1};
+  BlockLoad block{region, 100, 30'000, 1};
   for (auto& spread : block.spread) spread[5] = 1;
-  const LoadSummary summary = summarise(region, std::vector{block});
+  const LoadSummary summary = summarise(std::vector{block});
   EXPECT_NEAR(seconds_in(summary, {{6.25, 6.25, 6.25}, {7.5, 7.5, 7.5}}), 1, 0.02);
 }
 
 TEST(Summary, SurvivesTheWireAndDamageIsRefused) {
-  const LoadSummary summary = summarise(region, blocks([](Vec3 at) { return at.y; }));
+  const LoadSummary summary = summarise(blocks([](Vec3 at) { return at.y; }));
   Bytes bytes = summary.serialise();
   EXPECT_EQ(LoadSummary::parse(bytes).serialise(), bytes);
   EXPECT_THROW(LoadSummary::parse(ByteView(bytes).first(bytes.size() - 1)), Corrupt);
   store(&bytes[sizeof(Box)], std::nan(""));
   EXPECT_THROW(LoadSummary::parse(bytes), Corrupt);
-  EXPECT_TRUE(summarise({}, {}).patches.empty());
+  EXPECT_TRUE(summarise({}).patches.empty());
 }
 
 }  // namespace

@@ -1,155 +1,85 @@
 #include "unit/balance/toy_cluster.hpp"
 
-#include <spdlog/spdlog.h>
+#include "space/layout_path.hpp"
 
 namespace halo {
 namespace {
 
-constexpr double ghost_share = 0.3;                  // of what the agent costs
-constexpr double box_seconds = 200e-6;               // not compute
-constexpr double rebuild_seconds_per_byte = 0.2e-9;  // of all of a node's bytes, in every hand-over
+constexpr uint64_t steps_between_surveys = 8;
 
-/// Each crowd's part of the box is one block.
-void add_blocks(const Loads& parts, double slowness, std::vector<BlockLoad>& blocks) {
-  for (const Load& part : parts) {
-    blocks.push_back({part.box, static_cast<uint64_t>(part.agents), static_cast<uint64_t>(part.bytes),
-                      part.work * slowness});
-  }
-}
-
-class ToyRun {
+/// Each node's time over what it would be without noise.
+class Noise {
  public:
-  ToyRun(const ToyCluster& cluster, uint64_t seed)
-      : cluster_(cluster),
-        random_(seed),
-        balancer_(cube(cluster.side), cluster.nodes, true, cluster.planners),
-        noise_(cluster.nodes.size()),
-        slowness_sums_(cluster.nodes.size()) {
-    result_.layout = equal_boxes(cube(cluster.side), cluster.nodes.size());
-    for (double& noise : noise_) noise = cluster.noise * normal_(random_);
-  }
+  Noise(const ToyCluster& toy, uint64_t seed) : toy_(toy), random_(seed), drift_(toy.nodes.size()) {}
 
-  ToyCluster::Result run() {
-    uint64_t survey_step = Balancer::steps_to_first_survey, move_step = 0;
-    std::optional<Layout> next;
-    for (uint64_t step = 1; step <= cluster_.steps && result_.bytes_needed == 0; ++step) {
-      const Loads crowds = cluster_.crowds(static_cast<double>(step));
-      take_step(crowds);
-      if (step == survey_step) {
-        Advice advice = balancer_.advise(result_.layout, survey(step, crowds));
-        result_.bytes_needed = advice.bytes_needed;
-        next = std::move(advice.layout);
-        move_step = step + cluster_.lead_steps;
-        survey_step = next ? move_step + advice.steps_to_next_survey
-                           : step + std::max(advice.steps_to_next_survey, cluster_.lead_steps);
-      }
-      if (next && step == move_step) {
-        hand_over(Layout::parse(next->serialise()), crowds);
-        result_.move_steps.push_back(step);
-      }
-    }
-    return result_;
+  double next(NodeIndex node, uint64_t step) {
+    const double kept = std::exp(-1 / toy_.noise_steps);
+    drift_[node] =
+        kept * drift_[node] + std::sqrt(1 - kept * kept) * std::normal_distribution(0.0, 1.0)(random_);
+    const bool slow = node < toy_.wanderers && (step + 170 * node) / 300 % 2 == 1;
+    return std::exp(toy_.noise * drift_[node]) * (slow ? 1.8 : 1);
   }
 
  private:
-  double true_speed(NodeIndex node) const {
-    if (cluster_.slowness) return 1 / cluster_.slowness(node, result_.seconds);
-    const double speed = cluster_.true_speeds.empty() ? 1 : cluster_.true_speeds[node];
-    const double phase = result_.imbalances.size() / (30.0 + 7 * node) + 2 * node;
-    return node < cluster_.wanderers ? speed / (1.4 + 0.4 * std::sin(phase)) : speed;
-  }
-
-  void take_step(const Loads& crowds) {
-    const std::vector<Burden> nodes = burdens(result_.layout, crowds, 1);
-    const double memory = std::exp(-1 / cluster_.noise_steps);
-    double slowest = 0, slowest_compute = 0, all_compute = 0;
-    for (NodeIndex node = 0; node < nodes.size(); ++node) {
-      noise_[node] =
-          memory * noise_[node] + std::sqrt(1 - memory * memory) * cluster_.noise * normal_(random_);
-      const double speed = true_speed(node);
-      const double work = (nodes[node].work + ghost_share * nodes[node].ghost_work) / speed;
-      const double compute = work / cluster_.nodes[node].threads;
-      slowness_sums_[node] += std::exp(noise_[node]) * work / std::max(nodes[node].work, 1e-30);
-      slowest = std::max(slowest, compute * std::exp(noise_[node]) + box_seconds * nodes[node].boxes);
-      slowest_compute = std::max(slowest_compute, compute);
-      all_compute += compute;
-      result_.ghost_share += nodes[node].ghost_work / total(crowds, &Load::work) / cluster_.steps;
-      result_.fill = std::max(result_.fill, nodes[node].bytes / cluster_.nodes[node].memory_bytes);
-    }
-    ++steps_measured_;
-    result_.seconds += slowest;
-    result_.imbalances.push_back(slowest_compute * nodes.size() / all_compute);
-  }
-
-  void restart_measuring() {
-    steps_measured_ = 0;
-    std::ranges::fill(slowness_sums_, 0);
-  }
-
-  Survey survey(uint64_t step, const Loads& crowds) {
-    const Layout& layout = result_.layout;
-    const std::vector<Loads> leaves = loads_by_leaf(layout.tree, crowds);
-    std::vector<std::vector<Box>> regions(layout.nodes);
-    std::vector<std::vector<BlockLoad>> blocks(layout.nodes);
-    for (BoxTree::Index leaf = 0; leaf < leaves.size(); ++leaf) {
-      if (!layout.tree[leaf].leaf()) continue;
-      const NodeIndex node = layout.tree[leaf].value;
-      regions[node].push_back(layout.tree[leaf].box);
-      add_blocks(leaves[leaf], slowness_sums_[node] / steps_measured_, blocks[node]);
-    }
-    Survey survey{step, cluster_.steps - step, cluster_.lead_steps};
-    for (NodeIndex node = 0; node < layout.nodes; ++node)
-      survey.loads.push_back(summarise(regions[node], blocks[node]));
-    restart_measuring();
-    ++result_.surveys;
-    return survey;
-  }
-
-  void hand_over(Layout next, const Loads& crowds) {
-    const std::vector<Burden> nodes = burdens(next, owned(result_.layout, crowds), 0);
-    double seconds = 0;
-    for (NodeIndex node = 0; node < nodes.size(); ++node) {
-      const Burden& burden = nodes[node];
-      const double bytes = burden.bytes_in + burden.bytes_out;
-      seconds = std::max(seconds,
-                         2e-3 + cluster_.seconds_per_byte * bytes + rebuild_seconds_per_byte * burden.bytes);
-      result_.bytes_moved += burden.bytes_in;
-      result_.fill =
-          std::max(result_.fill, (burden.bytes + burden.bytes_out) / cluster_.nodes[node].memory_bytes);
-    }
-    balancer_.handed_over(seconds);
-    result_.seconds += seconds;
-    result_.hand_over_seconds += seconds;
-    result_.layout = std::move(next);
-    restart_measuring();
-  }
-
-  const ToyCluster& cluster_;
+  const ToyCluster& toy_;
   std::mt19937_64 random_;
-  std::normal_distribution<double> normal_;
-  Balancer balancer_;
-  std::vector<double> noise_, slowness_sums_;
-  double steps_measured_ = 0;
-  ToyCluster::Result result_;
+  std::vector<double> drift_;
 };
 
 }  // namespace
 
-Loads owned(const Layout& layout, const Loads& crowds) {
-  const std::vector<Loads> leaves = loads_by_leaf(layout.tree, crowds);
-  Loads loads;
-  for (BoxTree::Index leaf = 0; leaf < leaves.size(); ++leaf) {
-    for (Load load : leaves[leaf]) {
-      load.owner = layout.tree[leaf].value;
-      loads.push_back(load);
-    }
-  }
-  return loads;
-}
-
 ToyCluster::Result ToyCluster::run(uint64_t seed) const {
-  spdlog::set_level(spdlog::level::warn);
-  return ToyRun(*this, seed).run();
+  const auto count = static_cast<uint32_t>(nodes.size());
+  LayoutPath path(0, std::make_shared<const Layout>(equal_boxes(cube(side), count)));
+  Balancer balancer(nodes);
+  Noise noises(*this, seed);
+  Result result;
+  std::vector<double> slowness(count);
+  double last_fullest = 0;
+  std::shared_ptr<const Layout> layout = path.at(0);
+  for (uint64_t step = 0; step < steps && result.bytes_needed == 0; ++step) {
+    const Loads loads = crowds(static_cast<double>(step));
+    const std::shared_ptr<const Layout> last = std::exchange(layout, path.at(step));
+    const std::vector<Load> held = loads_by_node(*layout, loads);
+    double fullest = 0, slowest = 0, slowest_without_noise = 0, power = 0;
+    for (NodeIndex node = 0; node < count; ++node) {
+      const double speed = true_speeds.empty() ? 1 : true_speeds[node], factor = noises.next(node, step);
+      const double seconds = held[node].work / (nodes[node].threads * speed);
+      slowest = std::max(slowest, seconds * factor);
+      slowest_without_noise = std::max(slowest_without_noise, seconds);
+      power += nodes[node].threads * speed;
+      slowness[node] += factor / speed / steps_between_surveys;
+      fullest = std::max(fullest, held[node].bytes / static_cast<double>(nodes[node].memory_bytes));
+    }
+    const double growth = fullest - std::exchange(last_fullest, fullest);
+    result.fill = std::max(result.fill, fullest);
+    const double moving = layout == last ? 0 : seconds_per_byte * most_bytes_moved(*last, *layout, loads);
+    result.seconds += slowest + moving;
+    result.hand_over_seconds += moving;
+    result.imbalances.push_back(slowest_without_noise * power / total(loads, &Load::work));
+    if ((step + 1) % steps_between_surveys != 0) continue;
+
+    // As in the engine, plans reach less far while memory fills.
+    const auto lead = static_cast<uint64_t>(
+        std::clamp(growth > 0 ? (1.1 - fullest) / growth / 4 : INFINITY, 2.0, 1.0 * lead_steps));
+    const uint64_t first_step = std::max(step + lead, path.last_step()) + 1;
+    Survey survey{steps_between_surveys, first_step - step, steps - std::min(steps, first_step)};
+    for (NodeIndex node = 0; node < count; ++node) {
+      for (const Load& load : loads) {
+        Load part = load.clipped(held[node].box);
+        part.work *= slowness[node];
+        if (!part.box.empty()) survey.loads.push_back(part);
+      }
+      slowness[node] = 0;
+    }
+    Advice advice = balancer.advise(path.last(), survey, balances);
+    result.bytes_needed = advice.bytes_needed;
+    if (!advice.layout) continue;
+    path.add({first_step, advice.steps, std::make_shared<const Layout>(std::move(*advice.layout))});
+    result.move_steps.push_back(first_step);
+  }
+  result.layout = *layout;
+  return result;
 }
 
 }  // namespace halo

@@ -19,31 +19,25 @@ inline Load crowd(const Box& box, double agents, double cost = 1) {
   return {box, 60e-9 * cost * agents, 300 * agents, agents};
 }
 
-/// The crowds, cut up as the layout has them.
-Loads owned(const Layout& layout, const Loads& crowds);
-
 struct ToyCluster {
   double side = 120;
   std::vector<Capacity> nodes = std::vector<Capacity>(27);
   std::function<Loads(double step)> crowds;
   uint64_t steps = 2000;
-  uint64_t lead_steps = 4;
+  uint64_t lead_steps = 16;         ///< from a survey to the first step that it can change
   std::vector<double> true_speeds;  ///< hidden from the balancer; all 1 if empty
-  /// If given, a factor on each node's time, by the run's clock.
-  std::function<double(NodeIndex, double seconds)> slowness;
-  double noise = 0.03;             ///< of each node's time
-  double noise_steps = 10;         ///< for how long the noise is correlated
-  size_t wanderers = 0;            ///< the first nodes, which also slow by up to 1.8 times, and recover
+  double noise = 0.03;              ///< of each node's time
+  double noise_steps = 10;          ///< for how long the noise is correlated
+  size_t wanderers = 0;  ///< the first nodes, which also slow by 1.8 times for 300 steps, and recover
   double seconds_per_byte = 2e-9;  ///< sent or received in a hand-over
-  std::vector<Planner> planners = {shift_cuts, cut_afresh, hand_out_boxes};
+  bool balances = true;
 
   struct Result {
-    double seconds = 0, hand_over_seconds = 0, bytes_moved = 0;
-    double ghost_share = 0;          ///< of the work, over the run
-    double fill = 0;                 ///< the most of any node at any time, hand-overs included
+    double seconds = 0, hand_over_seconds = 0;
+    double fill = 0;                 ///< the most of any node at any time
     std::vector<double> imbalances;  ///< of each step, without the noise
     std::vector<uint64_t> move_steps;
-    uint64_t surveys = 0, bytes_needed = 0;
+    uint64_t bytes_needed = 0;
     Layout layout;
 
     double imbalance(double quantile) const {

@@ -40,20 +40,21 @@ struct Shape {
   StepperSettings settings;
   uint64_t layout_seed = 0;  ///< 0 for equal boxes
   uint64_t steps_per_layout = 0;
-  double unevenness = 0;  ///< of the equal boxes, and different in each layout
+  double unevenness = 0;  ///< of the equal boxes, and different in each layout; the cuts then glide
 };
 
 class Nodes {
  public:
   Nodes(const ModelPtr& model, const Shape& shape) : model_(model), shape_(shape), world_(shape.layout_seed) {
     for (NodeIndex node = 0; node < shape.nodes; ++node) {
-      sim::Process& process = world_.add_machine(std::to_string(node)).process();
+      machines.push_back(&world_.add_machine(std::to_string(node)));
+      sim::Process& process = machines.back()->process();
       StepperSettings settings = shape.settings;
       settings.self = node;
       settings.seed = seed;
       settings.modelled_seconds_per_agent = 1e-7;
       steppers.push_back(&process.emplace<Stepper>(process.loop(), std::make_shared<Workers>(shape.threads),
-                                                   model, layout_at(0), settings, hooks_for(process)));
+                                                   model, layout_at(0), settings, hooks_for(process, node)));
       process.network().listen(Lane::halo, {[stepper = steppers.back()](const Address&, Bytes frame) {
                                               stepper->receive(std::move(frame));
                                             },
@@ -67,8 +68,9 @@ class Nodes {
     for (uint64_t step = first; step <= last; ++step) {
       plan.captures.push_back(step);
       plan.surveys.push_back(step);
-      if (shape_.steps_per_layout != 0 && step % shape_.steps_per_layout == 0)
-        plan.layouts.push_back({step, layout_at(step + 1)});
+      if (step != first && shape_.steps_per_layout != 0 && step % shape_.steps_per_layout == 0)
+        plan.layouts.push_back(
+            {step, shape_.layout_seed == 0 ? shape_.steps_per_layout : 1, layout_at(step)});
     }
     for (Stepper* stepper : steppers) {
       if (first == 0) stepper->generate();
@@ -80,9 +82,14 @@ class Nodes {
   }
 
   static constexpr uint64_t seed = 7;
+  std::vector<sim::Machine*> machines;
   std::vector<Stepper*> steppers;
   std::map<uint64_t, State> states;
   std::map<uint64_t, std::vector<Bytes>> saved;
+  std::map<NodeIndex, uint64_t> reached, furthest;  ///< by all of a node's blocks, and by any
+  std::map<NodeIndex, size_t> unfreed;
+  uint64_t widest_spread = 0;
+  size_t most_unfreed = 0;
   std::vector<Stepper::Failure> failures;
   uint64_t halo_bytes = 0, ghosts = 0;
   /// May damage a frame, or return false to lose it.
@@ -100,17 +107,20 @@ class Nodes {
     return std::make_shared<Layout>(first_layout(domain, {{}, domain.size()}, nodes));
   }
 
-  Stepper::Hooks hooks_for(sim::Process& process) {
+  State& state_at(uint64_t step) {
+    return states.try_emplace(step, State{.observations = Observations(model_->world)}).first->second;
+  }
+
+  Stepper::Hooks hooks_for(sim::Process& process, NodeIndex node) {
     return {.send =
                 [&](NodeIndex to, Bytes frame) {
                   if (on_frame(frame))
                     process.network().send(std::to_string(to), Lane::halo, std::move(frame));
                 },
             .stepped =
-                [this](const StepReport& report) {
-                  State& state =
-                      states.try_emplace(report.step, State{.observations = Observations(model_->world)})
-                          .first->second;
+                [this, node](const StepReport& report) {
+                  reached[node] = report.step;
+                  State& state = state_at(report.step);
                   state.agents += report.agents;
                   state.births += report.births;
                   state.deaths += report.deaths;
@@ -121,12 +131,18 @@ class Nodes {
                   ghosts += report.ghosts_sent;
                 },
             .captured =
-                [this](uint64_t step, std::vector<Bytes> parcels) {
-                  for (Bytes& parcel : parcels) {
-                    states[step].digest += digest_of(model_->world, unpack(model_->world, parcel));
-                    saved[step].push_back(std::move(parcel));
-                  }
+                [this, &process, node](uint64_t step, Bytes parcel, std::function<void()> freed) {
+                  state_at(step).digest += digest_of(model_->world, unpack(model_->world, parcel));
+                  most_unfreed = std::max(most_unfreed, unfreed[node] += parcel.size());
+                  furthest[node] = std::max(furthest[node], step);
+                  widest_spread = std::max(widest_spread, furthest[node] - reached[node]);
+                  process.loop().after(3ms, [this, node, bytes = parcel.size(), freed = std::move(freed)] {
+                    unfreed[node] -= bytes;
+                    freed();
+                  });
+                  saved[step].push_back(std::move(parcel));
                 },
+            .capture_ended = [](uint64_t) {},
             .surveyed = [](uint64_t, const std::vector<BlockLoad>&) {},
             .failed = [this](const Stepper::Failure& failure) { failures.push_back(failure); }};
   }
@@ -237,6 +253,78 @@ TEST(Stepper, RegionsWithAShellAndAnInteriorEqualTheReference) {
               {.nodes = 8, .settings = {.block_agents = 500}, .steps_per_layout = 5, .unevenness = 0.1});
 }
 
+/// A long, thin world, whose two halves have many shells.
+ModelPtr ribbon(Settings settings = {}) {
+  settings.insert({{"x", "160"}, {"y", "4"}, {"z", "3"}, {"density", "1"}, {"wall_x", "periodic"}});
+  return medley::Case{"", settings}.load();
+}
+
+TEST(Stepper, ShellsAtDifferentStepsEqualTheReference) {
+  for (const Settings& settings : {Settings{}, Settings{{"turnover", "0.4"}}, Settings{{"grids", "false"}},
+                                   Settings{{"voxel", "1.3"}, {"fixed_point_bits", "20"}}}) {
+    const ModelPtr model = ribbon(settings);
+    const std::vector<State> expected = reference_states(model, 40);
+    for (const uint64_t steps_per_layout : {0, 7}) {
+      Nodes nodes(model, {.nodes = 2,
+                          .settings = {.block_agents = 30},
+                          .steps_per_layout = steps_per_layout,
+                          .unevenness = 0.4});
+      nodes.machines[1]->faults.compute_slowdown = 3;
+      nodes.run(40);
+      EXPECT_GE(nodes.widest_spread, 5U);
+      for (uint64_t step = 0; step <= 40; ++step)
+        ASSERT_EQ(nodes.states[step].text(), expected[step].text()) << step;
+    }
+  }
+}
+
+TEST(Stepper, TheInsideGoesAheadWhileAFrameIsMissing) {
+  Nodes nodes(ribbon(), {.nodes = 2, .settings = {.block_agents = 30}});
+  nodes.on_frame = [](Bytes& frame) { return peek_frame(frame).step < 3 || peek_frame(frame).sender == 0; };
+  nodes.run(40);
+  EXPECT_EQ(nodes.reached[0], 2);
+  EXPECT_GE(nodes.furthest[0], 7U);
+}
+
+TEST(Stepper, BlocksWaitForTheirCapturesToBeFreed) {
+  const ModelPtr model = ribbon();
+  Nodes unbounded(model, {.nodes = 2, .settings = {.block_agents = 30}});
+  Nodes bounded(model, {.nodes = 2, .settings = {.block_agents = 30, .capture_bytes = 1}});
+  unbounded.run(6);
+  bounded.run(6);
+  EXPECT_EQ(bounded.states[6].text(), unbounded.states[6].text());
+  EXPECT_LT(4 * bounded.most_unfreed, unbounded.most_unfreed);
+}
+
+ModelPtr leapers(const Settings& settings) {
+  return load_model(HALO_BUILD_DIR "/lib/halo/test_models/leapers.so", settings);
+}
+
+TEST(Stepper, LongMovesOfOneKindInSomeStepsEqualTheReference) {
+  for (const char* leap : {"20", "0"}) {
+    for (const char* talks : {"true", "false"}) {
+      const ModelPtr model = leapers({{"leap", leap}, {"talks", talks}});
+      const std::vector<State> expected = reference_states(model, 14);
+      expect_same(model, expected, {.threads = 3, .settings = {.block_agents = 40}});
+      expect_same(model, expected,
+                  {.nodes = 4, .settings = {.block_agents = 40}, .steps_per_layout = 3, .unevenness = 0.5});
+      expect_same(model, expected, {.nodes = 40, .threads = 2, .layout_seed = 600, .steps_per_layout = 1});
+    }
+  }
+}
+
+TEST(Stepper, AMistakeIsToldOnlyOnceAllEarlierStatesHaveBeen) {
+  Nodes nodes(leapers({{"cheats_in", "14"}}), {.nodes = 2, .settings = {.block_agents = 20}});
+  nodes.machines[1]->faults.compute_slowdown = 20;
+  nodes.run(30);
+  ASSERT_FALSE(nodes.failures.empty());
+  EXPECT_THAT(nodes.failures[0].text,
+              testing::AllOf(HasSubstr("step 15:"), HasSubstr("longest_move is 0.4")));
+  EXPECT_EQ(nodes.states[14].text(), reference_states(leapers({}), 14)[14].text());
+  EXPECT_EQ(nodes.reached[0], 14);
+  EXPECT_EQ(nodes.reached[1], 14);
+}
+
 TEST(Stepper, DeltasShrinkTheHaloAndChangeNothing) {
   Nodes raw(small_spheres(), {.nodes = 2, .settings = {.codec = HaloCodec::raw}});
   Nodes delta(small_spheres(), {.nodes = 2, .settings = {.codec = HaloCodec::delta}});
@@ -251,9 +339,9 @@ TEST(Stepper, StallsRatherThanStepOnAMissingFrame) {
   Nodes nodes(small_spheres(), {.nodes = 2});
   nodes.on_frame = [](Bytes& frame) { return peek_frame(frame).step < 3 || peek_frame(frame).sender == 0; };
   nodes.run(8);
-  EXPECT_EQ(nodes.steppers[0]->working_on(), 3);
+  EXPECT_EQ(nodes.reached[0], 2);
   EXPECT_THAT(nodes.steppers[0]->waiting_for(), testing::ElementsAre(1));
-  EXPECT_LE(nodes.steppers[1]->working_on(), 4);
+  EXPECT_LE(nodes.reached[1], 3);
 }
 
 TEST(Stepper, NoticesThatAFrameWasLost) {
@@ -273,7 +361,7 @@ TEST(Stepper, RefusesADamagedFrame) {
   nodes.run(8);
   ASSERT_FALSE(nodes.failures.empty());
   EXPECT_EQ(nodes.failures[0].cause, Stepper::Failure::Cause::frame);
-  EXPECT_FALSE(nodes.states.contains(2));
+  EXPECT_LT(std::max(nodes.reached[0], nodes.reached[1]), 2);
 }
 
 TEST(Stepper, RefusesAForgedBool) {
@@ -308,8 +396,8 @@ TEST(Stepper, IgnoresAFrameOfAnotherEpoch) {
     return true;
   };
   nodes.run(8);
-  EXPECT_TRUE(nodes.states.contains(1));
-  EXPECT_FALSE(nodes.states.contains(2));
+  EXPECT_EQ(nodes.reached[0], 1);
+  EXPECT_EQ(nodes.reached[1], 1);
 }
 
 }  // namespace

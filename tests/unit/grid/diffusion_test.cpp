@@ -7,7 +7,7 @@
 #include <numeric>
 
 #include "agents/grid_rule.hpp"
-#include "grid/grid_set.hpp"
+#include "grid/block_grids.hpp"
 
 namespace halo {
 namespace {
@@ -25,40 +25,55 @@ World world_with(GridSettings grid, Vec3 size = {1, 1, 1}) {
   return world;
 }
 
+struct Deposit {
+  Vec3 position;
+  double amount = 0, uptake = 0;
+};
+
+/// As one block.
 class OneGrid {
  public:
-  explicit OneGrid(const World& world)
-      : model_(std::make_shared<const Model>(Model{.world = world, .domain = Domain(world)})),
-        set_(model_, Layout{BoxTree(model_->domain.box())}, 0) {
-    set_.generate();
-    set_.finish_step();
+  explicit OneGrid(World world) : world_(std::move(world)) {
+    const VoxelRange all = voxels_in(world_, 0, box_);
+    Array<double> values;
+    for_each_voxel(all, [&](Voxel voxel) {
+      values.push_back(initial_value(world_.grids[0], grids_.all()[0].rule, voxel));
+    });
+    store_.write(0, 0, all, values.data(), VoxelLayout(all));
   }
 
   void step(const std::vector<Deposit>& deposits = {}) {
-    set_.diffuse(workers_);
-    std::array<DepositTable, 3> threads;
-    for (size_t i = 0; i < deposits.size(); ++i) set_.note(deposits[i], threads[i % threads.size()]);
-    for (DepositTable& table : threads) set_.deposit(table);
-    set_.finish_step();
+    Observations observations(world_);
+    for (BlockGrids& grids = set(); const Deposit& one : deposits)
+      grids.deposit(0, one.position, one.amount, one.uptake);
+    EXPECT_TRUE(block_.finish({state_++}, store_, observations).empty());
   }
 
-  const GridSet& set() const { return set_; }
+  BlockGrids& set() {
+    block_.enter(box_, voxels_, store_, state_);
+    return block_;
+  }
 
-  double total() const {
-    const Bytes parcel = set_.parcels().at(0);
-    const GridPart part = unpack(model_->world, parcel).grids.at(0);
+  double total() {
+    std::vector<Bytes> parcels;
+    set().capture(parcels);
+    const GridPart part = unpack(world_, parcels.at(0)).grids.at(0);
     return std::accumulate(part.values, part.values + part.range.count(), 0.0);
   }
 
  private:
-  ModelPtr model_;
-  Workers workers_{1};
-  GridSet set_;
+  World world_;
+  Box box_ = Domain(world_).box();
+  LocalGrids grids_{world_};
+  VoxelStore store_{grids_, box_};
+  BlockGrids block_{grids_, detail::widest_simd()};
+  BlockVoxels voxels_;
+  uint64_t state_ = 0;
 };
 
 TEST(Diffusion, SpreadsADepositIntoAGaussianInAFlatWorld) {
   OneGrid grid(world_with({.name = "spot", .voxels = {101, 101, 1}, .diffusion = 0.9}, {101, 101, 0}));
-  grid.step({{0, {50.5, 50.5, 0}, 1, 0}});
+  grid.step({{{50.5, 50.5, 0}, 1, 0}});
   for (int step = 0; step < 60; ++step) grid.step();
   const double spread = 4 * 0.9 * 60;
   for (const double away : {0.0, 5.0, 12.3, 25.0}) {
@@ -70,7 +85,7 @@ TEST(Diffusion, SpreadsADepositIntoAGaussianInAFlatWorld) {
 
 TEST(Diffusion, AddsSecretionAndThenDividesByUptake) {
   OneGrid grid(world_with({.name = "pool", .initial = [](Vec3) { return 4; }}));
-  grid.step({{0, {}, 0, 1}, {0, {}, 6, 0}, {0, {}, 0, 3}});
+  grid.step({{{}, 0, 1}, {{}, 6, 0}, {{}, 0, 3}});
   EXPECT_EQ(grid.total(), 2);
 }
 

@@ -87,8 +87,8 @@ class Nodes {
 
   std::vector<Bytes> parcels() const {
     std::vector<Bytes> all;
-    for (const Solver& solver : solvers)
-      std::ranges::move(solver.values()->parcels(layout), std::back_inserter(all));
+    for (NodeIndex node = 0; node < solvers.size(); ++node)
+      std::ranges::move(solvers[node].values()->parcels(layout.region(node)), std::back_inserter(all));
     return all;
   }
 

@@ -2,66 +2,100 @@
 
 #include <gtest/gtest.h>
 
-#include <algorithm>
-
-#include "unit/balance/worlds.hpp"
+#include "step/transition.hpp"
 
 namespace halo {
 namespace {
 
-constexpr double side = 200, block_agents = 4096;
+const Box cube{{120, 120, 120}, {240, 240, 240}};
 
-/// Node 0's blocks, when it owns an evenly filled world up to some x.
-class Slab {
- public:
-  std::vector<Box> replan(double face) {
-    Layout layout{BoxTree(domain_.box()), 2};
-    layout.tree.set(layout.tree.split(BoxTree::root, 0, face) + 1, 1);
-    std::vector<Clump> clumps;
-    for (const Box& box : blocks_.empty() ? layout.region(0) : blocks_)
-      clumps.push_back({box, box, volume(box)});
-    tree_ = plan_blocks(domain_, layout, {.reach = 2, .block_agents = block_agents}, clumps, tree_);
-    blocks_.clear();
-    for (const BoxTree::Branch& branch : tree_.branches()) {
-      if (branch.leaf() && branch.value == 0) blocks_.push_back(branch.box);
-    }
-    return blocks_;
+ModelPtr model_with(double longest_move) {
+  World world;
+  world.size = {480, 480, 480};
+  world.walls = Wall::periodic;
+  world.longest_move = longest_move;
+  return std::make_shared<const Model>(Model{.world = world, .domain = Domain(world)});
+}
+
+/// Node 0 has `region`, and each slab that is cut off round it goes to another node.
+std::shared_ptr<const Layout> layout_round(const Domain& domain, const Box& region) {
+  Layout layout{BoxTree(domain.box())};
+  BoxTree::Index leaf = BoxTree::root;
+  for (size_t axis = 0; axis < 3; ++axis) {
+    leaf = layout.tree.split(leaf, axis, region.low[axis]) + 1;
+    layout.tree.set(leaf - 1, layout.nodes++);
+    leaf = layout.tree.split(leaf, axis, region.high[axis]);
+    layout.tree.set(leaf + 1, layout.nodes++);
+  }
+  return std::make_shared<const Layout>(layout);
+}
+
+class Blocks : public testing::Test {
+ protected:
+  /// At the density of `spheres`, unless more are added.
+  std::shared_ptr<const BlockSet> plan(const Box& region, const BlockSet* last = nullptr,
+                                       std::vector<Clump> clumps = {}) const {
+    clumps.push_back({region, 250.0 / 216 * volume(region)});
+    return std::make_shared<BlockSet>(
+        *rules, plan_blocks(*rules, region, clumps, last ? &last->plan() : nullptr), region, last);
   }
 
- private:
-  Domain domain_ = cube(side);
-  BoxTree tree_{domain_.box()};
-  std::vector<Box> blocks_;
+  /// How many steps of work the inside may be ahead of the border, or behind it.
+  double slack(const std::shared_ptr<const BlockSet>& blocks, const Box& region) const {
+    const auto layout = layout_round(rules->model->domain, region);
+    const Transition transition(*rules, blocks, blocks, layout, layout);
+    double sum = 0;
+    for (uint32_t index = 0; index < blocks->size(); ++index)
+      sum += transition.targets[index].depth * volume(intersection((*blocks)[index].block->box, region));
+    return sum / volume(region);
+  }
+
+  static size_t new_blocks(const BlockSet& last, const BlockSet& next) {
+    return std::ranges::count_if(
+        next, [&](const auto& entry) { return last.with_box(entry.block->box) == BlockSet::none; });
+  }
+
+  std::optional<StepRules> rules{std::in_place, model_with(0.8), 1, 0, 1, 0};
 };
 
-TEST(BlockPlan, StaysWhileNothingChanges) {
-  Slab slab;
-  slab.replan(100);
-  slab.replan(109);
-  const std::vector<Box> blocks = slab.replan(109);
-  EXPECT_EQ(slab.replan(109), blocks);
+TEST_F(Blocks, ShellsGiveARegionOverTwoStepsOfSlack) {
+  const auto blocks = plan(cube);
+  EXPECT_TRUE(blocks->plan().covers(cube));
+  EXPECT_GT(slack(blocks, cube), 2);
+  EXPECT_LT(blocks->size(), 500U);
 }
 
-TEST(BlockPlan, ChangesOnlyNearAFaceThatMoves) {
-  for (const double face : {91.0, 99.0, 104.0}) {
-    Slab slab;
-    const std::vector<Box> before = slab.replan(100), after = slab.replan(face);
-    for (const Box& box : before) {
-      if (box.low.x < 10 || box.high.x > 70) continue;
-      EXPECT_EQ(std::ranges::count(after, box), 1) << face;
+TEST_F(Blocks, AModelThatWaitsInEveryStepGetsNoShells) {
+  rules.emplace(model_with(INFINITY), 1, 0, 1, 0);
+  EXPECT_EQ(plan(cube)->plan().shell_thickness, 0);
+}
+
+TEST_F(Blocks, StayWhileNothingChanges) {
+  const auto blocks = plan(cube);
+  EXPECT_TRUE(blocks->follows(plan(cube, blocks.get())->plan()));
+}
+
+TEST_F(Blocks, AFaceThatMovesChangesOnlyThoseBesideItAndKeepsMostOfTheSlack) {
+  for (const double pace : {-0.7, 0.7}) {
+    Box region = cube;
+    auto blocks = plan(region);
+    for (int step = 0; step < 20; ++step) {
+      region.high.x += pace;
+      const auto next = plan(region, blocks.get());
+      ASSERT_TRUE(next->plan().covers(region));
+      ASSERT_LT(new_blocks(*blocks, *next), blocks->size() / 10);
+      blocks = next;
     }
+    EXPECT_GT(slack(blocks, region), 1.4);
   }
 }
 
-TEST(BlockPlan, KeepsBlocksCompactWhileAFaceTravelsFar) {
-  Slab slab;
-  for (double face = 150; face > 50; face -= 3) {
-    for (const Box& box : slab.replan(face)) {
-      EXPECT_LT(volume(box), 2 * block_agents);
-      EXPECT_GT(volume(box), block_agents / 8);
-      EXPECT_GT(std::min({box.size().x, box.size().y, box.size().z}), 2);
-    }
-  }
+TEST_F(Blocks, AreCutWhereAgentsCrowdAndJoinedWhenTheyHaveGone) {
+  const auto even = plan(cube);
+  const auto crowded = plan(cube, even.get(), {{{{170, 170, 170}, {180, 180, 180}}, 2e5}});
+  EXPECT_GT(crowded->size(), even->size() + 16);
+  EXPECT_LT(new_blocks(*even, *crowded), 80U);
+  EXPECT_LT(plan(cube, crowded.get())->size(), even->size() + 8);
 }
 
 }  // namespace

@@ -26,7 +26,7 @@ class OneBlock : public testing::Test {
       table.append(*model, 0, {random() & high_bits, random()},
                    {inside(random), inside(random), inside(random)}, record.data());
     }
-    surroundings.enter(block, 0);
+    surroundings.enter(block, {}, 0);
     lists.begin(0);
   }
 

@@ -90,8 +90,7 @@ void Epoch::enter(const StepTotal& step) {
   reached_step_ = sum.step();
   memory_bytes_ = sum.memory_bytes();
   lead_.note(sum);
-  if (save_ && save_->reached) steering_.disturb();
-  if (steering_.note(sum)) ledger_.costs().set_rebalances(ledger_.costs().rebalances() + 1);
+  ledger_.costs().set_rebalances(ledger_.costs().rebalances() + steering_.note(sum.step()));
   check_memory(sum);
   feed_back(step);
   if (save_ && save_->step == sum.step()) {
@@ -235,7 +234,7 @@ wire::Plan Epoch::next_plan() {
   plan.set_through_step(planned_step_);
   plan.set_hurry_step(hurry_step_);
   add_feedback(plan);
-  steering_.add_to(plan, from_step, final_step_);
+  steering_.add_to(plan, from_step, final_step_, lead_.step_seconds());
   return plan;
 }
 
@@ -258,7 +257,8 @@ void Epoch::extend() {
   }
   const auto before = std::pair(planned_step_, hurry_step_);
   wire::Plan plan = next_plan();
-  if (before == std::pair(planned_step_, hurry_step_) && plan.globals().empty()) return;
+  if (before == std::pair(planned_step_, hurry_step_) && plan.globals().empty() && plan.layouts().empty())
+    return;
   plan.set_serial(plans_++);
   send_down(wire::seal(std::move(plan)));
 }

@@ -46,9 +46,6 @@ class Epoch {
   std::optional<StoredState> take_stored();
   void release();
 
-  /// Other work is taking the nodes' time just now.
-  void disturb() { steering_.disturb(); }
-
   /// Saves as soon as it can, and goes no further.
   void halt();
   bool halts_at(uint64_t step) const { return final_step_ == step && halting_; }

@@ -17,8 +17,7 @@ Box bounds_of(const Manifest& manifest, const Box& otherwise) {
   return bounds;
 }
 
-Succession inherit(const Domain& domain, const Ownership& old, const Crew& crew,
-                   const std::vector<Capacity>& capacities) {
+Succession inherit(const Ownership& old, const Crew& crew, const std::vector<Capacity>& capacities) {
   std::map<std::string_view, NodeIndex> places;
   for (const std::string& name : old.nodes()) places.emplace(name, static_cast<NodeIndex>(places.size()));
   std::vector<Successor> successors;
@@ -27,7 +26,7 @@ Succession inherit(const Domain& domain, const Ownership& old, const Crew& crew,
     if (const auto place = places.find(member->name()); place != places.end()) successor.was = place->second;
   }
   const std::vector<uint64_t> bytes(old.memory_bytes().begin(), old.memory_bytes().end());
-  return succeed(domain, Layout::parse(view_of(old.layout())), bytes, successors);
+  return succeed(Layout::parse(view_of(old.layout())), bytes, successors);
 }
 
 void lay_out(Launch& launch, const Model& model, const RunDefinition& definition, const Ownership& old,
@@ -43,7 +42,7 @@ void lay_out(Launch& launch, const Model& model, const RunDefinition& definition
     if (launch.source) needed = static_cast<double>(launch.source->bytes());
     if (needed <= budget) needed = 0;
   } else {
-    Succession succession = inherit(model.domain, old, crew, launch.capacities);
+    Succession succession = inherit(old, crew, launch.capacities);
     launch.layout = std::move(succession.layout);
     needed = static_cast<double>(succession.bytes_needed);
   }

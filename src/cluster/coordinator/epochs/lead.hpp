@@ -44,12 +44,20 @@ class Lead {
     // In a larger cluster, nodes that are far apart drift further.
     const auto least = static_cast<double>(3 + std::bit_width(nodes_));
     const double lead_seconds = lead_periods * seconds_of(report_period(nodes_));
-    double steps = busy_seconds_ > 0 ? std::clamp(lead_seconds / busy_seconds_, least, most_steps) : least;
+    double steps = least;
+    if (busy_seconds_ > 0) {
+      const double slack = nodes_ > 1 ? std::min(slack_steps, slack_seconds / busy_seconds_) : 0;
+      steps = std::clamp(lead_seconds / busy_seconds_, least, most_steps) + slack;
+    }
     if (growth_ > 0) steps = std::clamp((fullness_to_stop - fullness_) / growth_ / 4, 2.0, steps);
     return static_cast<uint64_t>(steps);
   }
 
   static constexpr double lead_periods = 5;
+  /// A node reports a step when its inside has reached it, and the inside of another may be so far ahead.
+  /// Where steps are slow, it matters more that a new layout or a stop comes soon.
+  static constexpr double slack_steps = 16;
+  static constexpr double slack_seconds = 2.5;
   static constexpr double most_steps = 256;
   static constexpr double weight = 0.2;
 

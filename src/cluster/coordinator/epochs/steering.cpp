@@ -3,6 +3,8 @@
 #include <cmath>
 
 #include "balance/first_layout.hpp"
+#include "balance/summary.hpp"
+#include "cluster/wire.hpp"
 
 namespace halo {
 
@@ -11,68 +13,70 @@ Steering::Steering(const Domain& domain, std::vector<Capacity> nodes, const RunD
     : domain_(domain),
       random_every_(definition.random_layout_every()),
       seed_(definition.seed()),
-      balancer_(domain, std::move(nodes), !definition.balance_off()) {
-  layouts_.push_back({first_step, std::move(layout)});
-  if (random_every_ == 0) next_survey_ = first_step + Balancer::steps_to_first_survey;
+      may_move_(!definition.balance_off()),
+      balancer_(std::move(nodes)),
+      path_(first_step, std::make_shared<const Layout>(std::move(layout))),
+      noted_(path_.at(first_step)),
+      surveyed_step_(first_step) {}
+
+/// Every 8 steps, but fewer if they take over a second, and more if surveys would keep the coordinator busy.
+uint64_t Steering::steps_between_surveys(double step_seconds) const {
+  if (step_seconds <= 0) return 4;
+  const double least_seconds = std::max(0.1, 1e-3 * layout().nodes);
+  return static_cast<uint64_t>(
+      std::max(std::clamp(1 / step_seconds, 2.0, 8.0), std::min(least_seconds / step_seconds, 64.0)));
 }
 
-void Steering::add_to(wire::Plan& plan, uint64_t from_step, uint64_t final_step) {
-  const uint64_t through_step = std::min(plan.through_step(), final_step - 1);
-  if (through_step <= from_step) return;
+void Steering::add_to(wire::Plan& plan, uint64_t from_step, uint64_t final_step, double step_seconds) {
+  const uint64_t through_step = plan.through_step();
   for (uint64_t step = from_step + 1; random_every_ != 0 && step <= through_step; ++step) {
-    if (step % random_every_ == 0) change(plan, step, random_layout(domain_, layout().nodes, seed_ + step));
+    if (step % random_every_ != 0) continue;
+    const bool jumps = step / random_every_ % 3 != 2;
+    Layout next = jumps ? random_layout(domain_, path_.last().nodes, seed_ + step)
+                        : randomly_shifted(path_.last(), seed_ + step);
+    change({step, jumps ? 1 : random_every_, std::make_shared<const Layout>(std::move(next))});
   }
-  if (advised_) {
-    change(plan, from_step + 1, *std::exchange(advised_, std::nullopt));
-    next_survey_ = from_step + 1 + steps_to_survey_;
+  for (const LayoutChange& change : std::exchange(unsent_, {})) {
+    wire::Plan::LayoutChange& sent = *plan.add_layouts();
+    sent.set_step(change.first_step);
+    sent.set_steps(change.steps);
+    sent.set_layout(string_of(change.layout->serialise()));
   }
-  if (next_survey_ && *next_survey_ <= through_step) {
-    survey_ = {.step = std::max(*std::exchange(next_survey_, std::nullopt), from_step + 1)};
-    survey_.loads.resize(layout().nodes);
-    missing_loads_ = layout().nodes;
-    plan.add_surveys(survey_.step);
+  while (random_every_ == 0) {
+    const uint64_t step = std::max(surveyed_step_ + steps_between_surveys(step_seconds), from_step + 1);
+    if (step > through_step || step >= final_step) break;
+    surveys_[step] = {{.steps = step - std::exchange(surveyed_step_, step)}, path_.last().nodes};
+    plan.add_surveys(step);
   }
 }
 
-void Steering::change(wire::Plan& plan, uint64_t step, Layout layout) {
-  wire::Plan::LayoutChange& change = *plan.add_layouts();
-  change.set_step(step);
-  change.set_layout(string_of(layout.serialise()));
-  layouts_.push_back({step, std::move(layout)});
+void Steering::change(LayoutChange change) {
+  path_.add(change);
+  unsent_.push_back(std::move(change));
 }
 
 void Steering::take(const wire::Report::Survey& part, uint64_t last_step, uint64_t planned_step) {
-  if (missing_loads_ == 0 || part.node() >= survey_.loads.size()) throw Corrupt("a survey was not asked for");
-  survey_.loads[part.node()] = LoadSummary::parse(view_of(part.summary()));
-  if (--missing_loads_ > 0) return;
-  if (passes_over_survey()) {
-    next_survey_ = survey_.step + steps_to_survey_;
-    return;
-  }
-  survey_.steps_left = last_step - survey_.step;
-  survey_.lead_steps = planned_step + 1 - survey_.step;
-  Advice advice = balancer_.advise(layouts_.back().layout, survey_);
+  const auto open = surveys_.find(part.step());
+  if (open == surveys_.end()) throw Corrupt("a survey was not asked for");
+  std::ranges::copy(LoadSummary::parse(view_of(part.summary())).patches,
+                    std::back_inserter(open->second.survey.loads));
+  if (--open->second.missing_parts > 0) return;
+  Survey survey = std::move(surveys_.extract(open).mapped().survey);
+
+  const uint64_t first_step = std::max(planned_step, path_.last_step()) + 1;
+  survey.lead_steps = first_step - part.step();
+  survey.steps_left = last_step - std::min(last_step, first_step);
+  const bool may_move = may_move_ && first_step <= planned_step + survey.steps;
+  Advice advice = balancer_.advise(path_.last(), survey, may_move);
   bytes_needed_ = advice.bytes_needed;
-  steps_to_survey_ = std::max<uint64_t>(1, advice.steps_to_next_survey);
-  advised_ = std::move(advice.layout);
-  if (!advised_) next_survey_ = survey_.step + steps_to_survey_;
+  if (advice.layout)
+    change({first_step, advice.steps, std::make_shared<const Layout>(std::move(*advice.layout))});
 }
 
-bool Steering::passes_over_survey() {
-  constexpr double real_change = 0.05;
-  std::vector<double> bytes;
-  for (const LoadSummary& load : survey_.loads) bytes.push_back(load.total(&Patch::bytes));
-  const auto alike = [](double now, double then) { return std::abs(now - then) <= real_change * then; };
-  if (std::exchange(disturbed_, false) && std::ranges::equal(bytes, known_bytes_, alike)) return true;
-  known_bytes_ = std::move(bytes);
-  return false;
-}
-
-bool Steering::note(const wire::StepSum& sum) {
-  if (layouts_.size() == 1 || layouts_[1].step >= sum.step()) return false;
-  layouts_.pop_front();
-  if (random_every_ == 0) balancer_.handed_over(sum.longest_hand_over());
-  return true;
+uint64_t Steering::note(uint64_t step) {
+  const uint64_t before = path_.changes_begun();
+  noted_ = path_.at(step);
+  return path_.changes_begun() - before;
 }
 
 }  // namespace halo

@@ -120,7 +120,6 @@ void RunJob::steer(Epoch& epoch) {
       delays_.set_first_step_seconds(seconds);
     }
   }
-  if (repairer_.is_repairing()) epoch.disturb();
   if (stop_requested_) {
     if (!epoch.reached_step() && !waypoint_) return finish(RUN_STOPPED, "");
     epoch.halt();

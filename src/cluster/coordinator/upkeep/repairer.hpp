@@ -16,7 +16,6 @@ class Repairer {
   /// Repairs wait while nodes are restoring, and are paced while they step.
   enum class Pace : uint8_t { paused, gentle, hurried };
   void advance(Pace pace);
-  bool is_repairing() const { return repair_ != nullptr; }
 
  private:
   struct Shortfall {

@@ -1,0 +1,345 @@
+#include "exchange/job_runner.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "agents/bools.hpp"
+#include "step/settle.hpp"
+
+namespace halo {
+namespace {
+
+/// A far frame leaves once it is this long, so that it travels while other blocks are stepped.
+constexpr size_t far_frame_bytes = size_t{192} << 10;
+
+/// Appends the shipment's rows as sections, and empties it.
+void add_sections(Shipment& shipment, Bytes& out) {
+  const auto add = [&](SectionType type, uint32_t kind, Bytes& rows) {
+    if (!rows.empty()) add_section(out, type, kind, rows);
+    empty_out(rows);
+  };
+  for (uint32_t kind = 0; kind < shipment.migrants.size(); ++kind) {
+    add(SectionType::migrants, kind, shipment.migrants[kind]);
+    add(SectionType::loose_ghosts, kind, shipment.ghosts[kind]);
+  }
+  add(SectionType::letters, 0, shipment.letters);
+  if (!shipment.deposits.empty())
+    add_section(out, SectionType::deposits, 0, std::as_bytes(std::span(shipment.deposits)));
+  shipment.deposits.clear();
+}
+
+bool is_empty(const Shipment& shipment) {
+  return std::ranges::all_of(shipment.migrants, &Bytes::empty) &&
+         std::ranges::all_of(shipment.ghosts, &Bytes::empty) && shipment.letters.empty() &&
+         shipment.deposits.empty();
+}
+
+Bytes& far_frame(Stage::Far& far, NodeIndex node) {
+  Bytes& frame = far.outgoing[node];
+  if (frame.empty()) frame = new_frame();
+  return frame;
+}
+
+double StepTimes::*account_of(Job::Type type) {
+  switch (type) {
+    case Job::Type::prepare:
+    case Job::Type::inherit:
+      return &StepTimes::hand_over;
+    case Job::Type::send:
+    case Job::Type::receive:
+      return &StepTimes::codec;
+    case Job::Type::capture_solved:
+      return &StepTimes::capture;
+    default:
+      return &StepTimes::compute;
+  }
+}
+
+}  // namespace
+
+JobRunner::JobRunner(const StepRules& rules, Solver& solver, Settings settings)
+    : rules_(rules), world_(rules.model->world), solver_(solver), settings_(std::move(settings)) {
+  const Kernels kernels = kernels_for(settings_.simd);
+  for (size_t thread = 0; thread < rules.threads; ++thread) {
+    threads_.emplace_back(
+        new Thread{BlockStepper(rules, kernels),
+                   GhostSender(rules.model->domain, kernels.simd, settings_.clock_seconds)});
+  }
+}
+
+void JobRunner::run(Job& job, size_t thread) {
+  const double began = settings_.clock_seconds();
+  try {
+    dispatch(job, *threads_[thread], job.stage->tallies[thread]);
+  } catch (...) {
+    job.failure = StepFailure::current();
+    threads_[thread]->stepper.outbox().discard();  // the thread may go on with earlier states
+  }
+  const double seconds = settings_.clock_seconds() - began;
+  job.times.*account_of(job.type) += seconds - job.times.codec - job.times.capture;
+  if (job.type == Job::Type::step && !job.stage->is_first)
+    (*job.stage->transition->from)[job.index].block->seconds += job.times.compute + job.times.codec;
+  if (job.type == Job::Type::settle && !job.stage->is_first)
+    (*job.stage->transition->to)[job.index].block->seconds += job.times.compute;
+}
+
+void JobRunner::dispatch(Job& job, Thread& thread, Tally& tally) {
+  Stage& stage = *job.stage;
+  Router& router = thread.stepper.outbox().router();
+  switch (job.type) {
+    case Job::Type::prepare:
+      return prepare(job);
+    case Job::Type::step:
+      return step(job, thread, tally);
+    case Job::Type::inherit: {
+      std::vector<const Block*> ancestors;
+      for (const uint32_t index : stage.transition->targets[job.index].ancestors)
+        ancestors.push_back((*stage.transition->from)[index].block.get());
+      const BlockSet::Entry& heir = (*stage.transition->to)[job.index];
+      inherit(*heir.block, ancestors);
+      return heir.block->publish_all(stage.state, heir.read_zones);
+    }
+    case Job::Type::settle:
+      return settle(job, thread, tally);
+    case Job::Type::send:
+      return send(job);
+    case Job::Type::receive:
+      return receive(job, router);
+    case Job::Type::close_far:
+      return close_far(job);
+    case Job::Type::receive_far:
+      router.aim(*stage.transition->to, stage.state);
+      return deliver(stage, sections_of(job.received.begin()->second, rules_.formats.size()), router);
+    case Job::Type::solve:
+      return solve(job, tally);
+    case Job::Type::capture_solved:
+      job.parcels = stage.values->parcels(stage.transition->region_after);
+  }
+}
+
+void JobRunner::prepare(Job& job) {
+  Stage& stage = *job.stage;
+  const Transition& last = *job.last;
+  std::shared_ptr<const BlockSet> blocks = last.to;
+  if (job.census) {
+    const Box region = stage.layout->region(rules_.self), span = hull(last.region_after, region);
+    const Box& room = blocks->voxels().box();
+    const bool cramped = !rules_.grids.all().empty() && hull(room, span) != room;
+    if (job.replans || cramped || !blocks->plan().covers(region)) {
+      BlockPlan plan = plan_blocks(rules_, region, *job.census, &blocks->plan());
+      if (cramped || !blocks->follows(plan))
+        blocks = std::make_shared<BlockSet>(rules_, std::move(plan), span, blocks.get());
+    }
+  }
+  if (last.changes_nothing() && blocks == last.to && stage.layout == last.after) {
+    stage.transition = job.last;
+  } else {
+    stage.transition = std::make_shared<Transition>(rules_, last.to, blocks, last.after, stage.layout);
+  }
+  const Transition& transition = *stage.transition;
+  for (uint32_t index = 0; blocks != last.to && index < blocks->size(); ++index) {
+    Block& block = *(*blocks)[index].block;
+    if (transition.targets[index].is_new) block.census = {block.box};
+    for (const uint32_t ancestor : transition.targets[index].ancestors)
+      block.census.agents += (*job.census)[ancestor].agents_in(block.box);
+  }
+
+  stage.solves = solver_.has_grids() && solver_.acts_in(stage.moment, *transition.before, *transition.after);
+  if (const double move = rules_.far_move(stage.moment); move != 0) {
+    stage.far.emplace().move = move;
+    const Domain& domain = rules_.model->domain;
+    if (std::isfinite(move))
+      stage.far->nodes =
+          transition.nodes_within(domain, rules_.self, move + domain.radius() + 4 * domain.slack());
+  }
+}
+
+void JobRunner::step(Job& job, Thread& thread, Tally& tally) {
+  Stage& stage = *job.stage;
+  const BlockSet::Entry& entry = (*stage.transition->from)[job.index];
+  Block& block = *entry.block;
+  if (stage.is_first) {
+    block.publish_all(stage.state, entry.read_zones);
+  } else {
+    block.work_done += work_of(block);
+    block.seconds += settings_.modelled_seconds_per_agent * static_cast<double>(block.agents());
+    thread.stepper.step(*stage.transition, job.index, stage.moment, *stage.values_before, tally);
+  }
+  if (!stage.transition->sources[job.index].peers.empty()) {
+    const double began = settings_.clock_seconds();
+    ship_near(job, thread, tally);
+    job.times.codec = settings_.clock_seconds() - began;
+  }
+  GhostSender::forget_others(block, stage.state);
+  Outbox& outbox = thread.stepper.outbox();
+  HALO_CHECK(outbox.near.empty());
+  if (stage.far) ship_far(job, outbox);
+}
+
+void JobRunner::ship_near(Job& job, Thread& thread, Tally& tally) {
+  Stage& stage = *job.stage;
+  Block& block = *(*stage.transition->from)[job.index].block;
+  for (const uint32_t place : stage.transition->sources[job.index].peers) {
+    const Transition::Peer& peer = stage.transition->peers[place];
+    Stage::Peer& exchange = stage.peers[place];
+    Bytes& sections = thread.sections;
+    sections.clear();
+    DeltaTrial trial;
+    tally.ghosts_sent +=
+        thread.ghosts.encode(block, peer, stage.state, exchange.use_delta ? &trial : nullptr, sections);
+    if (auto shipment = thread.stepper.outbox().near.extract(peer.node))
+      add_sections(shipment.mapped(), sections);
+    const std::scoped_lock lock(exchange.mutex);
+    exchange.outgoing.append(sections);
+    exchange.trial += trial;
+  }
+}
+
+void JobRunner::ship_far(Job& job, Outbox& outbox) {
+  Stage::Far& far = *job.stage->far;
+  const std::scoped_lock lock(far.mutex);
+  for (auto& [node, shipment] : outbox.far) {
+    if (is_empty(shipment)) continue;
+    Bytes& frame = far_frame(far, node);
+    add_sections(shipment, frame);
+    if (frame.size() >= far_frame_bytes)
+      job.frames.push_back({node, Round::far, job.stage->state, std::exchange(frame, {})});
+  }
+  far.departures.append(outbox.departures);
+  far.letters.append(outbox.letters_to_own);
+  outbox.departures.clear();
+  outbox.letters_to_own.clear();
+}
+
+void JobRunner::settle(Job& job, Thread& thread, Tally& tally) {
+  Stage& stage = *job.stage;
+  const BlockSet& blocks = *stage.transition->to;
+  const Box& region = stage.transition->region_after;
+  Block& block = *blocks[job.index].block;
+  halo::settle(rules_, block, stage.state, thread.stepper.grids(), tally);
+  job.occupied = census_of(rules_, blocks.plan(), block, region);
+  if (stage.surveys) stage.loads[job.index] = survey(block, region);
+  if (!stage.captures) return;
+  const double began = settings_.clock_seconds();
+  capture(rules_, block, region, blocks.voxels(), stage.state, thread.stepper.grids(), job.parcels);
+  job.times.capture = settings_.clock_seconds() - began;
+}
+
+void JobRunner::send(Job& job) {
+  Stage& stage = *job.stage;
+  const Transition& transition = *stage.transition;
+  const Transition::Peer& peer = transition.peers[job.index];
+  Bytes frame = std::move(stage.peers[job.index].outgoing);
+  if (!rules_.grids.all().empty()) {
+    const size_t begin = begin_section(frame);
+    transition.to->voxels().write_margin(transition.extents_before, peer.extents_after, stage.state, frame);
+    end_section(frame, begin, SectionType::voxels);
+  }
+  const Round round = stage.is_first                          ? Round::introduce
+                      : transition.before == transition.after ? Round::step
+                                                              : Round::hand_over;
+  job.frames.push_back({peer.node, round, stage.state, std::move(frame)});
+}
+
+void JobRunner::receive(Job& job, Router& router) {
+  Stage& stage = *job.stage;
+  const Transition& transition = *stage.transition;
+  const Transition::Peer& peer = transition.peers[job.index];
+  const auto frame = std::make_shared<const Bytes>(std::move(job.received.begin()->second));
+  const std::vector<Section> sections = sections_of(*frame, rules_.formats.size());
+  router.aim(*transition.to, stage.state, &peer.is_receiver);
+  deliver(stage, sections, router);
+
+  const auto voxels = std::ranges::find(sections, SectionType::voxels, &Section::type);
+  transition.to->voxels().read_margin(peer.extents_before, transition.extents_after, stage.state,
+                                      voxels != sections.end() ? voxels->bytes : ByteView());
+  GhostReceiver& ghosts = stage.peers[job.index].link->ghosts;
+  ghosts.update(world_, rules_.formats, frame, sections);
+  ghosts.show(transition, peer, rules_.model->domain.radius(), router);
+
+  if (!stage.far) return;
+  const std::scoped_lock lock(stage.far->mutex);
+  for (const Section& section : sections) {
+    if (section.type == SectionType::letters) stage.far->letters.append(section.bytes);
+  }
+}
+
+void JobRunner::deliver(const Stage& stage, const std::vector<Section>& sections, Router& router) const {
+  std::vector<uint32_t> holders;
+  for (const Section& section : sections) {
+    const RowFormat& format = rules_.formats[section.kind];
+    const Schema& schema = world_.kinds[section.kind];
+    if (section.type == SectionType::migrants) {
+      Bools::of_record(schema, RowFormat::record_at).check(section.bytes, format.migrant_bytes);
+      for_each_row(section.bytes, format.migrant_bytes, [&](const std::byte* row) {
+        const Vec3 position = RowFormat::migrant_position(row);
+        if (!stage.transition->region_after.contains(position))
+          throw Corrupt("a migrant came to the wrong node");
+        router.add_migrant(section.kind, load<Id>(row), position, row + RowFormat::record_at);
+      });
+    } else if (section.type == SectionType::loose_ghosts) {
+      Bools::of_visible(schema, format.visible_at).check(section.bytes, format.ghost_bytes);
+      for_each_row(section.bytes, format.ghost_bytes,
+                   [&](const std::byte* row) { router.add_ghost(section.kind, row); });
+    } else if (section.type == SectionType::letters) {
+      check_letters(world_, section.bytes);
+      for_each_row(section.bytes, world_.letter_bytes(),
+                   [&](const std::byte* row) { router.add_letter(row); });
+    } else if (section.type == SectionType::deposits) {
+      for_each_row(section.bytes, sizeof(VoxelDeposit), [&](const std::byte* row) {
+        const auto deposit = load<VoxelDeposit>(row);
+        const Vec3 centre = rules_.grids.centre_of(deposit);
+        holders.clear();
+        stage.transition->to->for_each_near({centre, centre}, rules_.grids.reach(),
+                                            [&](uint32_t index) { holders.push_back(index); });
+        router.add_deposit(deposit, holders);
+      });
+    }
+  }
+}
+
+void JobRunner::close_far(Job& job) {
+  Stage& stage = *job.stage;
+  Stage::Far& far = *stage.far;
+  if (!far.departures.empty()) {
+    const AddressBook addresses(std::move(far.departures));
+    std::map<NodeIndex, Shipment> forwarded;
+    for_each_row(far.letters, world_.letter_bytes(), [&](const std::byte* row) {
+      const Departure* departure = addresses.find(load<Letter>(row).to);
+      if (departure == nullptr) return;
+      Bytes& letters = forwarded[stage.transition->after->owner(departure->position)].letters;
+      letters.append({row, world_.letter_bytes()});
+      store(letters.end() - world_.letter_bytes() + offsetof(Letter, place), departure->position);
+    });
+    for (auto& [node, shipment] : forwarded) add_sections(shipment, far_frame(far, node));
+  }
+  far.letters = {};
+  for (const NodeIndex node : far.nodes) far_frame(far, node);
+  for (auto& [node, frame] : far.outgoing)
+    job.frames.push_back({node, Round::far_end, stage.state, std::move(far_frame(far, node))});
+}
+
+void JobRunner::solve(Job& job, Tally& tally) {
+  Stage& stage = *job.stage;
+  Solver::Round round;
+  if (std::exchange(stage.solver_begun, true)) {
+    round = solver_.resume(std::move(job.received));
+  } else if (stage.is_first) {
+    round = solver_.has_grids() ? solver_.introduce(stage.state) : Solver::Round{.last = true};
+  } else {
+    for (const auto& thread : threads_) solver_deposits_.take_all(thread->stepper.outbox().solver_deposits);
+    round =
+        solver_.begin(stage.moment, *stage.transition->before, *stage.transition->after, solver_deposits_);
+  }
+  for (auto& [node, frame] : round.send)
+    job.frames.push_back({node, Round::solve, stage.state, std::move(frame)});
+  if (!round.last) {
+    job.await = std::move(round.await);
+    return;
+  }
+  job.values = solver_.values();
+  job.solver_bytes = solver_.memory_bytes();
+  solver_.record_uptakes(tally.observations);
+}
+
+}  // namespace halo

@@ -1,0 +1,56 @@
+// Does the jobs of a node's stages. It knows nothing of when they may run, and takes none of the Schedule's
+// locks.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "exchange/ghost_sender.hpp"
+#include "exchange/stage.hpp"
+#include "step/block_stepper.hpp"
+
+namespace halo {
+
+class JobRunner {
+ public:
+  struct Settings {
+    Simd simd = Simd::avx512;
+    std::function<double()> clock_seconds;  ///< called from any thread
+    double modelled_seconds_per_agent = 0;  ///< if not 0, a block's cost is worked out and not measured
+  };
+
+  /// `rules` and `solver` must outlive this.
+  JobRunner(const StepRules& rules, Solver& solver, Settings settings);
+
+  /// No two calls at once may have the same `thread`. Whatever is thrown ends up in job.failure.
+  void run(Job& job, size_t thread);
+
+ private:
+  struct Thread {
+    BlockStepper stepper;
+    GhostSender ghosts;
+    Bytes sections;
+  };
+
+  void dispatch(Job& job, Thread& thread, Tally& tally);
+  void prepare(Job& job);
+  void step(Job& job, Thread& thread, Tally& tally);
+  void ship_near(Job& job, Thread& thread, Tally& tally);
+  void ship_far(Job& job, Outbox& outbox);
+  void settle(Job& job, Thread& thread, Tally& tally);
+  void send(Job& job);
+  void receive(Job& job, Router& router);
+  void close_far(Job& job);
+  void deliver(const Stage& stage, const std::vector<Section>& sections, Router& router) const;
+  void solve(Job& job, Tally& tally);
+
+  const StepRules& rules_;
+  const World& world_;
+  Solver& solver_;
+  Settings settings_;
+  std::vector<std::unique_ptr<Thread>> threads_;
+  DepositTable solver_deposits_;
+};
+
+}  // namespace halo

@@ -1,0 +1,131 @@
+// The making of one state on one node, and the jobs that it is made of.
+//
+// Several stages are under way at once. The Schedule decides when a job may run, and a JobRunner does it.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <vector>
+
+#include "exchange/codec_choice.hpp"
+#include "exchange/ghost_receiver.hpp"
+#include "exchange/step_failure.hpp"
+#include "exchange/step_report.hpp"
+#include "solver/solver.hpp"
+#include "step/outbox.hpp"
+
+namespace halo {
+
+/// What lasts from step to step between this node and a peer.
+struct PeerLink {
+  CodecChoice choice;
+  GhostReceiver ghosts;
+  std::deque<uint64_t> due;  ///< states whose frames are still to be taken in, which must be in this order
+  uint64_t last_state = 0;
+  size_t frame_bytes = 0;  ///< of the last that went out
+};
+
+/// Members above `mutex`, in each of these, are the Schedule's. Jobs hold that mutex to touch those below it.
+struct Stage {
+  struct Peer {
+    std::shared_ptr<PeerLink> link;
+    bool use_delta = false;
+    uint32_t unstepped = 0;  ///< blocks that can still add to our frame
+    bool sent = false, arrived = false;
+    Bytes incoming;  ///< until it is being taken in
+
+    std::mutex mutex;
+    Bytes outgoing;
+    DeltaTrial trial;
+  };
+
+  struct Far {
+    double move = 0;               ///< the longest; may be infinite
+    std::vector<NodeIndex> nodes;  ///< if it is not: those within its reach, which all get a frame
+    std::vector<bool> is_source;   ///< for each block that steps: whether it may add to far frames
+    uint32_t pending = 0;          ///< blocks and frames that can still do so
+    bool closed = false;
+    std::optional<uint32_t> expected;
+    std::set<NodeIndex> ended;  ///< senders whose last frame has come
+    std::deque<Bytes> incoming;
+    size_t queued = 0, taken = 0, finished = 0;  ///< jobs that take in a frame
+    bool done = false;
+
+    std::mutex mutex;
+    std::map<NodeIndex, Bytes> outgoing;  ///< has every node that has been sent anything
+    Array<Departure> departures;
+    Bytes letters;  ///< to agents that were in our region
+  };
+
+  // These do not change once the stage has been prepared.
+  uint64_t state = 0;
+  bool is_first = false;  ///< of the epoch: it was loaded, and a block's "step" only shows it to the others
+  bool captures = false, surveys = false, solves = false;
+  Moment moment;  ///< of the step that makes the state
+  std::shared_ptr<const Layout> layout;
+  std::shared_ptr<const Transition> transition;
+  std::shared_ptr<const Values> values_before;
+
+  bool prepared = false;
+  std::shared_ptr<const Values> values;  ///< null until the solver has ended
+  std::deque<Peer> peers;                ///< as in the transition
+  std::optional<Far> far;
+  std::vector<Tally> tallies;  ///< each thread's own
+  std::vector<BlockLoad> loads;
+
+  std::vector<uint32_t> waits, ancestors_left;  ///< for each block of Transition::to
+  std::vector<bool> settled;                    ///< likewise
+  std::vector<uint32_t> heirs_left;             ///< for each block of Transition::from
+  uint32_t unstepped = 0, unsettled = 0;
+  uint32_t gates = 0;       ///< what all blocks wait for: the far frames, and the solver
+  uint32_t loose_ends = 0;  ///< other jobs that must end before the state is reported
+  bool solver_begun = false;
+  double compute_seconds = 0;
+};
+
+struct OutgoingFrame {
+  NodeIndex to = 0;
+  Round round = Round::step;
+  uint64_t state = 0;
+  Bytes frame;
+};
+
+struct Job {
+  enum class Type : uint8_t {
+    prepare,         ///< works out the stage's transition
+    step,            ///< of block `index` of Transition::from
+    inherit,         ///< fills the new block `index` of Transition::to
+    settle,          ///< block `index` of Transition::to, and captures or surveys it
+    send,            ///< ends the frame for peer `index`
+    receive,         ///< takes in the frame of peer `index`
+    close_far,       ///< ends the far frames
+    receive_far,     ///< takes in one
+    solve,           ///< one round. It uses all threads, so no other job runs meanwhile
+    capture_solved,  ///< the solver's grids
+  };
+
+  Type type = Type::prepare;
+  Stage* stage = nullptr;
+  uint32_t index = 0;
+
+  // What some types are given.
+  std::shared_ptr<const Transition> last;    ///< prepare: of the stage before
+  std::optional<std::vector<Clump>> census;  ///< prepare: of its blocks, unless all stays as it is
+  bool replans = false;                      ///< prepare: even if the blocks still cover the region
+  std::map<NodeIndex, Bytes> received;       ///< receive, receive_far, solve
+
+  // What they leave.
+  std::vector<OutgoingFrame> frames;
+  std::vector<Bytes> parcels;
+  Clump occupied;                               ///< settle
+  std::optional<std::vector<NodeIndex>> await;  ///< solve: unless that was the last round
+  std::shared_ptr<const Values> values;         ///< solve: if it was
+  uint64_t solver_bytes = 0;
+  StepTimes times;  ///< of one thread
+  std::optional<StepFailure> failure;
+};
+
+}  // namespace halo

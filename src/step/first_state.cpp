@@ -1,0 +1,212 @@
+#include "step/first_state.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "agents/model_call.hpp"
+
+namespace halo {
+namespace {
+
+constexpr size_t sampled_plots = 16;
+/// Blocks are looked at, and so is the memory, whenever each thread has made about so many agents.
+constexpr uint64_t batch_agents = 65536;
+
+/// Keeps the agents that fall in the region, until they are put in their blocks.
+class Founders final : public detail::Nursery {
+ public:
+  Founders(const StepRules& rules, const Box& region)
+      : rules_(rules), region_(region), rows_(rules.formats.size()) {}
+
+  void add(uint32_t kind, Id id, Vec3 position, const void* record) override {
+    const std::optional<Vec3> placed = rules_.model->domain.place(position);
+    if (!placed || !region_.contains(*placed)) return;
+    const RowFormat& format = rules_.formats[kind];
+    format.write_migrant(rows_[kind].extend(format.migrant_bytes), id, *placed, record);
+    ++count;
+  }
+
+  void move_to(const BlockSet& blocks) {
+    for (uint32_t kind = 0; kind < rows_.size(); ++kind) {
+      const size_t row_bytes = rules_.formats[kind].migrant_bytes;
+      homes_.clear();
+      for (size_t at = 0; at < rows_[kind].size(); at += row_bytes)
+        homes_.emplace_back(blocks.at(RowFormat::migrant_position(&rows_[kind][at])), at);
+      std::ranges::sort(homes_);
+      for (auto home = homes_.begin(); home != homes_.end();) {
+        const uint32_t index = home->first;
+        Block& block = *blocks[index].block;
+        const std::scoped_lock lock(block.arrivals_mutex);
+        for (; home != homes_.end() && home->first == index; ++home) {
+          const std::byte* row = &rows_[kind][home->second];
+          block.kinds[kind].agents.append(*rules_.model, kind, load<Id>(row),
+                                          RowFormat::migrant_position(row), row + RowFormat::record_at);
+        }
+      }
+      rows_[kind].clear();
+    }
+  }
+
+  uint64_t count = 0;
+
+ private:
+  const StepRules& rules_;
+  Box region_;
+  std::vector<Bytes> rows_;
+  std::vector<std::pair<uint32_t, size_t>> homes_;
+};
+
+}  // namespace
+
+FirstState::FirstState(const StepRules& rules, Workers& workers, const Box& region,
+                       const std::atomic<bool>& abandoned)
+    : rules_(rules), workers_(workers), region_(region), abandoned_(abandoned) {}
+
+const BlockSet& FirstState::blocks() {
+  if (!blocks_) plan_for({});
+  return *blocks_;
+}
+
+void FirstState::plan_for(const std::vector<Clump>& clumps) {
+  blocks_ = std::make_shared<BlockSet>(rules_, plan_blocks(rules_, region_, clumps, nullptr), region_,
+                                       blocks_.get());
+}
+
+void FirstState::expect(uint64_t agents) { plan_for({{region_, static_cast<double>(agents)}}); }
+
+void FirstState::generate_grids() {
+  const BlockSet& all = blocks();
+  workers_.for_each(rules_.grids.all().empty() ? 0 : all.size(), [&](size_t index, size_t) {
+    const Box box = intersection(all[index].block->box, region_);
+    Array<double> values;
+    for (uint32_t slot = 0; slot < rules_.grids.all().size() && !abandoned_; ++slot) {
+      const LocalGrids::Grid& grid = rules_.grids.all()[slot];
+      const VoxelRange range = voxels_in(rules_.model->world, grid.index, box);
+      values.clear();
+      for_each_voxel(range, [&](Voxel voxel) {
+        values.push_back(initial_value(rules_.model->world.grids[grid.index], grid.rule, voxel));
+      });
+      all.voxels().write(slot, 0, range, values.data(), VoxelLayout(range));
+    }
+  });
+}
+
+void FirstState::make_plot(uint64_t plot, detail::Nursery& nursery) const {
+  const Model& model = *rules_.model;
+  try {
+    const ModelCall call(model, 0, plot);
+    model.rules->populate(model.world, rules_.seed, plot, nursery);
+  } catch (const std::bad_alloc&) {
+    throw;
+  } catch (const std::exception& error) {
+    throw ModelFailure(fmt::format("step 0: populate threw in plot {}: {}", plot, error.what()));
+  }
+}
+
+void FirstState::populate(uint64_t most_bytes) {
+  if (region_.empty()) return;
+  const Model& model = *rules_.model;
+  const std::vector<uint64_t> plots = plots_touching(model.domain, model.world.plots(), {region_});
+  std::vector<Founders> founders(workers_.threads(), Founders(rules_, region_));
+  std::vector<bool> made(plots.size());
+
+  // A few plots from all over tell how many agents to plan for.
+  const size_t samples = std::min(sampled_plots, plots.size() / 8);
+  const auto sample = [&](size_t index) {
+    const size_t stride = plots.size() / samples;
+    return index * stride + index * index * 7919 % stride;
+  };
+  for (size_t index = 0; index < samples; ++index) made[sample(index)] = true;
+  workers_.for_each(samples,
+                    [&](size_t index, size_t thread) { make_plot(plots[sample(index)], founders[thread]); });
+  double sampled = 0;
+  for (const Founders& some : founders) sampled += static_cast<double>(some.count);
+  if (samples != 0) {
+    const double agents = sampled * static_cast<double>(plots.size()) / static_cast<double>(samples);
+    plan_for({{intersection(model.world.populated, region_), agents}});
+  }
+
+  for (std::atomic<size_t> next = 0; next < plots.size() && !abandoned_;) {
+    const BlockSet& all = blocks();
+    workers_.for_each(founders.size(), [&](size_t thread, size_t) {
+      Founders& own = founders[thread];
+      own.count = 0;
+      for (size_t index = 0; own.move_to(all), own.count < batch_agents && (index = next++) < plots.size();) {
+        if (!made[index]) make_plot(plots[index], own);
+      }
+    });
+    cut_overfull_blocks();
+    if (memory_bytes() <= most_bytes) continue;
+    const double share_made = std::min(1.0, static_cast<double>(next) / static_cast<double>(plots.size()));
+    throw OutOfMemory(fmt::format(
+        "the first state does not fit: about {:.1f} times the memory is needed; add machines or memory",
+        static_cast<double>(memory_bytes()) / static_cast<double>(most_bytes) / share_made));
+  }
+}
+
+uint64_t FirstState::memory_bytes() {
+  uint64_t bytes = blocks().voxels().memory_bytes();
+  for (const BlockSet::Entry& entry : blocks()) bytes += entry.block->memory_bytes();
+  return bytes;
+}
+
+void FirstState::load(const ParcelView& parcel) {
+  if (region_.empty()) return;
+  const BlockSet& all = blocks();
+  for (uint32_t kind = 0; kind < parcel.kinds.size(); ++kind) {
+    const AgentColumns& agents = parcel.kinds[kind];
+    Block* block = nullptr;
+    for (size_t i = 0; i < agents.count; ++i) {
+      const Vec3 position = agents.position(i);
+      if (!region_.contains(position)) continue;
+      if (block == nullptr || !block->box.contains(position)) block = all[all.at(position)].block.get();
+      block->kinds[kind].agents.append(*rules_.model, kind, agents.ids[i], position,
+                                       agents.records + i * rules_.formats[kind].record_bytes);
+    }
+  }
+  const size_t letter_bytes = rules_.model->world.letter_bytes();
+  for_each_row(parcel.letters, letter_bytes, [&](const std::byte* row) {
+    if (region_.contains(halo::load<Letter>(row).place)) letters_.append({row, letter_bytes});
+  });
+  for (const GridPart& part : parcel.grids) {
+    if (const uint32_t slot = rules_.grids.slot_of(part.grid); slot != LocalGrids::no_slot)
+      all.voxels().write(slot, 0, part.range, part.values, VoxelLayout(part.range));
+  }
+  cut_overfull_blocks();
+}
+
+void FirstState::cut_overfull_blocks() {
+  const auto is_overfull = [&](const BlockSet::Entry& entry) {
+    return blocks_->plan().is_overfull(rules_, entry.block->box, entry.block->agents());
+  };
+  while (std::ranges::any_of(*blocks_, is_overfull)) {
+    std::vector<Clump> clumps;
+    for (const BlockSet::Entry& entry : *blocks_)
+      clumps.push_back(census_of(rules_, blocks_->plan(), *entry.block, region_));
+    BlockPlan plan = plan_blocks(rules_, region_, clumps, &blocks_->plan(), false);
+    if (blocks_->follows(plan)) return;
+    const auto last =
+        std::exchange(blocks_, std::make_shared<BlockSet>(rules_, std::move(plan), region_, blocks_.get()));
+    workers_.for_each(blocks_->size(), [&](size_t index, size_t) {
+      Block& heir = *(*blocks_)[index].block;
+      const Block* ancestor = (*last)[last->at(heir.box.low)].block.get();
+      if (ancestor != &heir) inherit(heir, {&ancestor, 1});
+    });
+  }
+}
+
+std::shared_ptr<const BlockSet> FirstState::finish(uint64_t state) && {
+  const BlockSet& all = blocks();
+  all.voxels().renumber(state);
+  for (const BlockSet::Entry& entry : all)
+    entry.block->census = census_of(rules_, all.plan(), *entry.block, region_);
+  const size_t letter_bytes = rules_.model->world.letter_bytes();
+  for_each_row(letters_, letter_bytes, [&](const std::byte* row) {
+    all[all.at(halo::load<Letter>(row).place)].block->arrivals[state % 2].letters.append({row, letter_bytes});
+  });
+  letters_ = {};
+  return std::move(blocks_);
+}
+
+}  // namespace halo

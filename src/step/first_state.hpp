@@ -1,0 +1,45 @@
+// Fills a node's blocks with the first state of an epoch, from the model or from parcels.
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "base/workers.hpp"
+#include "step/block_set.hpp"
+
+namespace halo {
+
+class FirstState {
+ public:
+  /// All must outlive this. Work ends soon once `abandoned` is set.
+  FirstState(const StepRules& rules, Workers& workers, const Box& region, const std::atomic<bool>& abandoned);
+
+  /// Before anything is added: a guess at how many agents will be, so that few blocks are cut twice.
+  void expect(uint64_t agents);
+  /// Sets the local grids' voxels. Throws ModelFailure.
+  void generate_grids();
+  /// Adds the region's part of the model's population. Throws ModelFailure, or as soon as that takes more
+  /// than `most_bytes`.
+  void populate(uint64_t most_bytes);
+  /// Adds whatever of the parcel's agents, letters and local grids lies in the region.
+  void load(const ParcelView& parcel);
+
+  /// Says which state it is. The letters are in the blocks' arrivals, and the rims are yet to be made.
+  std::shared_ptr<const BlockSet> finish(uint64_t state) &&;
+
+ private:
+  const BlockSet& blocks();
+  void plan_for(const std::vector<Clump>& clumps);
+  void cut_overfull_blocks();
+  void make_plot(uint64_t plot, detail::Nursery& nursery) const;
+  uint64_t memory_bytes();
+
+  const StepRules& rules_;
+  Workers& workers_;
+  Box region_;
+  const std::atomic<bool>& abandoned_;
+  std::shared_ptr<const BlockSet> blocks_;
+  Bytes letters_;
+};
+
+}  // namespace halo

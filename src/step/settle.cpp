@@ -1,0 +1,106 @@
+#include "step/settle.hpp"
+
+#include <algorithm>
+
+namespace halo {
+namespace {
+
+constexpr uint64_t steps_between_sorts = 32;
+constexpr size_t parcel_payload_bytes = max_parcel_bytes / 2;
+
+/// Packs the agents and letters, which lie in `box`, into parcels of bounded size.
+void pack_agents(const World& world, const Block& block, const Box& box, std::vector<Bytes>& parcels) {
+  ParcelView parcel{box, std::vector<AgentColumns>(block.kinds.size())};
+  size_t room = parcel_payload_bytes;
+  const auto flush = [&] {
+    if (room != parcel_payload_bytes) parcels.push_back(pack(world, parcel));
+    parcel = {box, std::vector<AgentColumns>(block.kinds.size())};
+    room = parcel_payload_bytes;
+  };
+  const auto fill = [&](size_t count, size_t row_bytes, const auto& add) {
+    for (size_t first = 0; first < count;) {
+      const size_t taken = std::min(count - first, std::max<size_t>(room / row_bytes, 1));
+      add(first, taken);
+      room -= std::min(room, taken * row_bytes);
+      first += taken;
+      if (first < count) flush();
+    }
+  };
+  for (size_t kind = 0; kind < block.kinds.size(); ++kind) {
+    const AgentTable& table = block.kinds[kind].agents;
+    fill(table.size(), table.format.migrant_bytes,
+         [&](size_t first, size_t count) { parcel.kinds[kind] = table.columns(first, count); });
+  }
+  const size_t letter_bytes = world.letter_bytes();
+  fill(block.letters.size() / letter_bytes, letter_bytes, [&](size_t first, size_t count) {
+    parcel.letters = ByteView(block.letters).subspan(first * letter_bytes, count * letter_bytes);
+  });
+  flush();
+}
+
+/// From a sample of the agents, of which there must be some.
+std::array<float, BlockLoad::slices> spread_along(const Block& block, const Box& box, size_t axis) {
+  constexpr size_t fewest_sampled = 512;
+  const size_t stride = std::max<size_t>(block.agents() / fewest_sampled, 1);
+  const double low = box.low[axis];
+  const double scale = BlockLoad::slices * (1 - 1e-9) / box.size()[axis];
+  std::array<float, BlockLoad::slices> shares{};
+  float sampled = 0;
+  for (const Block::Kind& kind : block.kinds) {
+    const Array<double>& places = axis == 0 ? kind.agents.x : axis == 1 ? kind.agents.y : kind.agents.z;
+    for (size_t i = 0; i < places.size(); i += stride, ++sampled)
+      ++shares[static_cast<int32_t>((places[i] - low) * scale)];
+  }
+  for (float& share : shares) share /= sampled;
+  return shares;
+}
+
+}  // namespace
+
+void settle(const StepRules& rules, Block& block, uint64_t state, BlockGrids& grids, Tally& tally) {
+  const Model& model = *rules.model;
+  Arrivals& arrived = block.arrivals[state % 2];
+  for (uint32_t index = 0; index < block.kinds.size(); ++index) {
+    Block::Kind& kind = block.kinds[index];
+    Bytes& migrants = arrived.kinds[index].migrants;
+    for_each_row(migrants, kind.agents.format.migrant_bytes, [&](const std::byte* row) {
+      kind.agents.append(model, index, load<Id>(row), RowFormat::migrant_position(row),
+                         row + RowFormat::record_at);
+      ++kind.unsorted;
+    });
+    empty_out(migrants);
+    // Blocks take turns, so that no step is much slower than the rest.
+    if (block.serial % steps_between_sorts == state % steps_between_sorts &&
+        4 * kind.unsorted > kind.agents.size()) {
+      kind.agents.sort_by_place(block.box);
+      kind.unsorted = 0;
+    }
+  }
+  tally.letters_delivered += fill_mailboxes(block, arrived.letters, model.world.letter_bytes());
+  empty_out(arrived.letters);
+  grids.take_deposits(arrived.deposits, block.voxels, tally.observations);
+  arrived.deposits.clear();
+  tally.agents += block.agents();
+  tally.memory_bytes += block.memory_bytes();
+}
+
+void capture(const StepRules& rules, Block& block, const Box& region, const VoxelStore& voxels,
+             uint64_t state, BlockGrids& grids, std::vector<Bytes>& parcels) {
+  const Box box = intersection(block.box, region);
+  if (box.empty()) return;
+  pack_agents(rules.model->world, block, box, parcels);
+  if (rules.grids.all().empty()) return;
+  grids.enter(box, block.voxels, voxels, state);
+  grids.capture(parcels);
+}
+
+BlockLoad survey(Block& block, const Box& region) {
+  BlockLoad load{intersection(block.box, region), block.agents(), block.memory_bytes()};
+  if (block.work_done > 0) load.seconds = block.seconds / block.work_done * work_of(block);
+  block.seconds = block.work_done = 0;
+  for (size_t axis = 0; axis < 3 && load.agents != 0; ++axis)
+    load.spread[axis] = spread_along(block, load.box, axis);
+  return load;
+}
+
+}  // namespace halo

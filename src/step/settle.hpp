@@ -1,0 +1,25 @@
+// What is done to a block between two steps, when it holds a whole state.
+#pragma once
+
+#include <vector>
+
+#include "step/outbox.hpp"
+
+namespace halo {
+
+/// Takes in the migrants, letters and deposits that have come for `state`, and counts the block in `tally`.
+void settle(const StepRules& rules, Block& block, uint64_t state, BlockGrids& grids, Tally& tally);
+
+/// Appends a settled block's part of `region`, as parcels.
+void capture(const StepRules& rules, Block& block, const Box& region, const VoxelStore& voxels,
+             uint64_t state, BlockGrids& grids, std::vector<Bytes>& parcels);
+
+/// What a step of a settled block would cost now, judged by its steps since the last call.
+BlockLoad survey(Block& block, const Box& region);
+
+/// In the units of work_of(), and never 0.
+inline double work_of(const Block& block) {
+  return 1 + work_of(static_cast<double>(block.agents()), static_cast<double>(block.voxels.owned_count()));
+}
+
+}  // namespace halo

@@ -1,0 +1,62 @@
+#include "step/step_rules.hpp"
+
+#include <algorithm>
+
+#include "grid/solved.hpp"
+
+namespace halo {
+namespace {
+
+// In radii. Every near move thickens the shells, so an exception is let in only if it is short.
+constexpr double longest_near_move = 16;
+constexpr double longest_near_exception = 4;
+
+double near_move_of(const Model& model) {
+  const World& world = model.world;
+  double move = world.longest_move <= longest_near_move * world.radius ? world.longest_move : world.radius;
+  for (const detail::LongMove& exception : world.long_moves) {
+    if (exception.distance <= longest_near_exception * world.radius)
+      move = std::max(move, exception.distance);
+  }
+  return model.domain.with_allowance(move);
+}
+
+}  // namespace
+
+StepRules::StepRules(ModelPtr its_model, uint64_t its_seed, NodeIndex its_self, size_t its_threads,
+                     size_t its_block_agents)
+    : model(std::move(its_model)),
+      seed(its_seed),
+      self(its_self),
+      threads(its_threads),
+      block_agents(its_block_agents),
+      formats(row_formats(*model)),
+      grids(model->world),
+      near_move(near_move_of(*model)),
+      reach(std::max(model->domain.radius() + near_move, grids.reach()) + 4 * model->domain.slack()) {}
+
+double StepRules::far_move(const Moment& moment, uint32_t kind) const {
+  const double move = model->domain.with_allowance(moment.longest_move(model->world, kind));
+  return move > near_move ? move : 0;
+}
+
+double StepRules::far_move(const Moment& moment) const {
+  double longest = 0;
+  for (uint32_t kind = 0; kind < formats.size(); ++kind) longest = std::max(longest, far_move(moment, kind));
+  return longest;
+}
+
+bool StepRules::is_lock_step() const {
+  const World& world = model->world;
+  for (uint32_t grid = 0; grid < world.grids.size(); ++grid) {
+    if (is_solved(world, grid) && !belongs_to_substance(world, grid)) return true;
+  }
+  const auto always_solved = [](const detail::SubstanceSpec& spec) { return spec.settings.every == 1; };
+  const auto always_far = [&](const detail::LongMove& move) {
+    return move.distance > near_move && move.trigger.period == 1 && move.trigger.times == Trigger::never;
+  };
+  return world.longest_move > near_move || std::ranges::any_of(world.substances, always_solved) ||
+         std::ranges::any_of(world.long_moves, always_far);
+}
+
+}  // namespace halo

@@ -1,0 +1,37 @@
+// What stays the same on one node for a whole epoch, and how far a step can have an effect.
+#pragma once
+
+#include <vector>
+
+#include "agents/feedback.hpp"
+#include "grid/voxel_store.hpp"
+#include "space/layout.hpp"
+#include "step/rows.hpp"
+
+namespace halo {
+
+struct StepRules {
+  /// `block_agents` is about how many a block should hold; 0 for the default.
+  StepRules(ModelPtr model, uint64_t seed, NodeIndex self, size_t threads, size_t block_agents);
+
+  const ModelPtr model;
+  const uint64_t seed;
+  const NodeIndex self;
+  const size_t threads, block_agents;
+  const std::vector<RowFormat> formats;
+  const LocalGrids grids;
+
+  /// A move up to this long is *near*, and concerns only the blocks round it. A longer one is *far*: in a
+  /// step that allows those, no block can settle until every node within their range has sent its own.
+  const double near_move;
+  /// Far moves apart, boxes that are farther apart than this cannot affect each other in one step.
+  const double reach;
+
+  /// The longest far move of one kind, or of any, in a step. 0 if there can be none.
+  double far_move(const Moment& moment, uint32_t kind) const;
+  double far_move(const Moment& moment) const;
+  /// Whether all blocks wait for each other in every step anyway.
+  bool is_lock_step() const;
+};
+
+}  // namespace halo

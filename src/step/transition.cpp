@@ -1,0 +1,125 @@
+#include "step/transition.hpp"
+
+#include <algorithm>
+
+namespace halo {
+namespace {
+
+/// For each node, the least box that holds its regions in both layouts. Nodes may join in the later one.
+std::vector<Box> spans_of(const Layout& before, const Layout& after) {
+  std::vector<Box> spans = after.regions();
+  const std::vector<Box> earlier = before.regions();
+  for (size_t node = 0; node < earlier.size(); ++node) spans[node] = hull(earlier[node], spans[node]);
+  return spans;
+}
+
+std::vector<Extent> extents_of(const StepRules& rules, const Box& region) {
+  return region.empty() ? std::vector<Extent>() : rules.grids.extents_of(region);
+}
+
+}  // namespace
+
+Transition::Transition(const StepRules& rules, std::shared_ptr<const BlockSet> its_from,
+                       std::shared_ptr<const BlockSet> its_to, std::shared_ptr<const Layout> its_before,
+                       std::shared_ptr<const Layout> its_after)
+    : from(std::move(its_from)),
+      to(std::move(its_to)),
+      before(std::move(its_before)),
+      after(std::move(its_after)),
+      region_before(before->region(rules.self)),
+      region_after(after->region(rules.self)),
+      extents_before(extents_of(rules, region_before)),
+      extents_after(extents_of(rules, region_after)),
+      sources(from->size()),
+      targets(to->size()) {
+  link_blocks(rules);
+  link_peers(rules);
+  find_depths();
+}
+
+void Transition::link_blocks(const StepRules& rules) {
+  for (uint32_t index = 0; index < from->size(); ++index) {
+    const Box& box = (*from)[index].block->box;
+    Source& source = sources[index];
+    successors.push_back(to->with_box(box));
+    if (from == to) {
+      source.feeds = (*from)[index].near;
+    } else {
+      to->for_each_near(box, rules.reach, [&](uint32_t target) { source.feeds.push_back(target); });
+    }
+    for (const uint32_t target : source.feeds) {
+      ++targets[target].waits;
+      if (successors.back() != BlockSet::none || !overlap(box, (*to)[target].block->box)) continue;
+      source.heirs.push_back(target);
+      targets[target].ancestors.push_back(index);
+    }
+  }
+  for (uint32_t index = 0; index < to->size(); ++index) {
+    targets[index].is_new = from->with_box((*to)[index].block->box) == BlockSet::none;
+    if (!targets[index].is_new) continue;
+    for (const uint32_t near : (*to)[index].near) ++targets[near].waits;
+  }
+}
+
+std::vector<NodeIndex> Transition::nodes_within(const Domain& domain, NodeIndex self, double reach) const {
+  const std::vector<Box> spans = spans_of(*before, *after);
+  std::vector<NodeIndex> nodes;
+  for (NodeIndex node = 0; node < spans.size() && !spans[self].empty(); ++node) {
+    if (node != self && !spans[node].empty() && domain.near(spans[node], spans[self], reach))
+      nodes.push_back(node);
+  }
+  return nodes;
+}
+
+std::vector<NodeIndex> Transition::members() const {
+  const std::vector<Box> spans = spans_of(*before, *after);
+  std::vector<NodeIndex> nodes;
+  for (NodeIndex node = 0; node < spans.size(); ++node) {
+    if (!spans[node].empty()) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+void Transition::link_peers(const StepRules& rules) {
+  const std::vector<Box> earlier = before->regions(), later = after->regions();
+  for (const NodeIndex node : nodes_within(rules.model->domain, rules.self, rules.reach)) {
+    const Box was = node < earlier.size() ? earlier[node] : Box(), span = hull(was, later[node]);
+    Peer peer{node, later[node], extents_of(rules, was), extents_of(rules, later[node])};
+    from->for_each_near(span, rules.reach, [&](uint32_t index) {
+      sources[index].peers.push_back(static_cast<uint32_t>(peers.size()));
+      ++peer.senders;
+    });
+    peer.is_receiver.resize(to->size());
+    to->for_each_near(span, rules.reach, [&](uint32_t index) {
+      peer.receivers.push_back(index);
+      peer.is_receiver[index] = true;
+      ++targets[index].waits;
+    });
+    peers.push_back(std::move(peer));
+  }
+}
+
+void Transition::find_depths() {
+  std::vector<bool> reached(to->size());
+  std::vector<uint32_t> queue;
+  const auto reach = [&](uint32_t index, uint32_t depth) {
+    if (reached[index]) return;
+    reached[index] = true;
+    targets[index].depth = depth;
+    queue.push_back(index);
+  };
+  for (const Peer& peer : peers) {
+    for (const uint32_t index : peer.receivers) reach(index, 0);
+  }
+  for (size_t next = 0; next < queue.size(); ++next) {
+    const uint32_t index = queue[next];
+    for (const uint32_t near : (*to)[index].near) reach(near, targets[index].depth + 1);
+  }
+}
+
+const Transition::Peer* Transition::find_peer(NodeIndex node) const {
+  const auto found = std::ranges::lower_bound(peers, node, {}, &Peer::node);
+  return found != peers.end() && found->node == node ? &*found : nullptr;
+}
+
+}  // namespace halo

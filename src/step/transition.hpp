@@ -1,0 +1,66 @@
+// How one state of a node is made from the one before: which blocks step, which hold the result, and which of
+// them wait for which, and for which other nodes. Steps in which nothing of that changes share one.
+//
+// Whatever a step makes is addressed by the layout and the blocks of the state that it makes. Every node
+// knows that layout before it takes the step. So space changes hands as agents do, inside an ordinary step.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "step/block_set.hpp"
+
+namespace halo {
+
+struct Transition {
+  /// A node whose space, before or after, is within reach of ours. Each sends the other one frame.
+  struct Peer {
+    NodeIndex node = 0;
+    Box region_after;
+    std::vector<Extent> extents_before, extents_after;  ///< of its region; none if that is empty
+    uint32_t senders = 0;                               ///< how many blocks of `from` can add to its frame
+    std::vector<uint32_t> receivers;                    ///< the blocks of `to` that its frame can concern
+    std::vector<bool> is_receiver;
+  };
+  /// A block of `from`.
+  struct Source {
+    std::vector<uint32_t> feeds;  ///< blocks of `to` that wait for its step
+    std::vector<uint32_t> heirs;  ///< new blocks of `to` that take its agents
+    std::vector<uint32_t> peers;  ///< places in `peers`
+  };
+  /// A block of `to`.
+  struct Target {
+    uint32_t waits = 0;  ///< for so many steps, new blocks and frames
+    uint32_t depth = 0;  ///< how many blocks lie between it and the nearest that waits for a frame
+    bool is_new = false;
+    std::vector<uint32_t> ancestors;  ///< of a new one: the blocks of `from` that overlap it
+  };
+
+  Transition(const StepRules& rules, std::shared_ptr<const BlockSet> from, std::shared_ptr<const BlockSet> to,
+             std::shared_ptr<const Layout> before, std::shared_ptr<const Layout> after);
+
+  std::shared_ptr<const BlockSet> from, to;
+  std::shared_ptr<const Layout> before, after;
+  Box region_before, region_after;
+  std::vector<Extent> extents_before, extents_after;
+
+  std::vector<Peer> peers;  ///< by rising node
+  std::vector<Source> sources;
+  std::vector<uint32_t> successors;  ///< for each block of `from`, its place in `to`, or BlockSet::none
+  std::vector<Target> targets;
+
+  bool changes_nothing() const { return from == to && before == after; }
+  /// Null if it is not a peer.
+  const Peer* find_peer(NodeIndex node) const;
+  /// The other nodes whose space, before or after, is within `reach` of ours. It is the same from both ends.
+  std::vector<NodeIndex> nodes_within(const Domain& domain, NodeIndex self, double reach) const;
+  /// The nodes that have space before or after, in order.
+  std::vector<NodeIndex> members() const;
+
+ private:
+  void link_blocks(const StepRules& rules);
+  void link_peers(const StepRules& rules);
+  void find_depths();
+};
+
+}  // namespace halo
