@@ -43,6 +43,8 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [scaling.md](scaling.md) | What limited each size of real cluster, and the wrong guess about jitter |
 | [nudges.md](nudges.md) | Why small, frequent moves were not built, and the bound on any balancer |
 | [waiting.md](waiting.md) | What nodes lose against running alone, and stepping ahead while frames are late |
+| [slack.md](slack.md) | Blocks that step on their own, in shells, so that slow moments are absorbed |
+| [moves.md](moves.md) | Cuts that move a little in each step, and the feedback that moves them |
 
 ## Saves and faults
 

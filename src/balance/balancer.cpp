@@ -9,7 +9,7 @@
 namespace halo {
 namespace {
 
-// journal/balancing.md has the figures behind these.
+// journal/moves.md has the figures behind these.
 
 /// The memory of the running mean. Slack absorbs shorter spells, and a move would not be repaid in them.
 constexpr double smoothing_steps = 32;
@@ -25,6 +25,8 @@ constexpr double seconds_per_byte = 5e-9;
 constexpr double share_for_moves = 0.1;
 /// No node is planned a smaller relative time, so that its region stays a box worth the name.
 constexpr double least_time = 0.01;
+/// Of its memory, by the forecast: a node that is fuller sheds whatever that costs.
+constexpr double crowded_fill = comfortable_fill + 0.02;
 /// Of any place's bytes, in a forecast.
 constexpr double largest_growth = 4;
 /// A move must be repaid within so many steps.
@@ -34,10 +36,33 @@ constexpr uint64_t longest_payback = 2000;
 
 Balancer::Balancer(std::vector<Capacity> nodes) : nodes_(std::move(nodes)), smoothed_(nodes_.size(), 1) {}
 
-std::vector<double> Balancer::relative_times(const std::vector<Load>& held) const {
+double Balancer::all_power() const {
   double power = 0;
   for (const Capacity& node : nodes_) power += node.power();
-  const double even = total(held, &Load::work) / power;
+  return power;
+}
+
+double Balancer::all_memory() const {
+  double bytes = 0;
+  for (const Capacity& node : nodes_) bytes += static_cast<double>(node.memory_bytes);
+  return bytes;
+}
+
+double Balancer::mean_of(const std::vector<double>& times) const {
+  double sum = 0;
+  for (size_t node = 0; node < nodes_.size(); ++node) sum += times[node] * nodes_[node].power();
+  return sum / all_power();
+}
+
+bool Balancer::is_crowded(const std::vector<Load>& held) const {
+  for (size_t node = 0; node < nodes_.size(); ++node) {
+    if (held[node].bytes > crowded_fill * static_cast<double>(nodes_[node].memory_bytes)) return true;
+  }
+  return false;
+}
+
+std::vector<double> Balancer::relative_times(const std::vector<Load>& held) const {
+  const double even = total(held, &Load::work) / all_power();
   std::vector<double> times;
   for (size_t node = 0; node < nodes_.size(); ++node)
     times.push_back(even > 0 ? held[node].work / nodes_[node].power() / even : 1);
@@ -46,14 +71,11 @@ std::vector<double> Balancer::relative_times(const std::vector<Load>& held) cons
 
 /// Counts of agents have no noise, so what they explain need not wait for the running mean.
 void Balancer::follow_growth(const std::vector<Load>& before, const std::vector<Load>& held) {
-  double sum = 0, power = 0;
   for (size_t node = 0; node < nodes_.size(); ++node) {
     if (before[node].agents > 0)
       smoothed_[node] *= std::clamp(held[node].agents / before[node].agents, 0.5, 2.0);
-    sum += smoothed_[node] * nodes_[node].power();
-    power += nodes_[node].power();
   }
-  for (double& time : smoothed_) time *= power / sum;
+  for (const double mean = mean_of(smoothed_); double& time : smoothed_) time /= mean;
 }
 
 Loads Balancer::with_bytes_to_come(const Layout& layout, const Survey& survey) const {
@@ -65,6 +87,11 @@ Loads Balancer::with_bytes_to_come(const Layout& layout, const Survey& survey) c
       loads[index].bytes *=
           std::clamp(std::pow(now[index].agents / before[index].agents, surveys), 1.0, largest_growth);
   }
+  // Room for more growth than the cluster has room for would be taken from bytes that are really there.
+  const double bytes = total(survey.loads, &Load::bytes), growth = total(loads, &Load::bytes) - bytes;
+  const double room = std::max(0.0, comfortable_fill * all_memory() - bytes);
+  for (size_t index = 0; index < loads.size() && growth > room; ++index)
+    loads[index].bytes = std::lerp(survey.loads[index].bytes, loads[index].bytes, room / growth);
   return loads;
 }
 
@@ -76,14 +103,11 @@ void Balancer::smooth(const std::vector<double>& times, uint64_t steps) {
   std::ranges::sort(surprises);
   noise_ = std::lerp(noise_, std::min(surprises[surprises.size() / 2], largest_noise / 2), weight);
 
-  double sum = 0, power = 0;
   for (size_t node = 0; node < nodes_.size(); ++node) {
     smoothed_[node] = std::clamp(std::lerp(smoothed_[node], times[node], weight), times[node] - largest_noise,
                                  times[node] + largest_noise);
-    sum += smoothed_[node] * nodes_[node].power();
-    power += nodes_[node].power();
   }
-  for (double& time : smoothed_) time += 1 - sum / power;
+  for (const double mean = mean_of(smoothed_); double& time : smoothed_) time += 1 - mean;
 }
 
 std::vector<double> Balancer::corrections() const {
@@ -131,15 +155,12 @@ Claims Balancer::claims_for(const Layout& planned, std::vector<double> wanted,
   };
   // What a node has no memory for is shared by all. Left to the cuts, it would fall to the nodes beside it.
   for (int round = 0; round < 8; ++round) {
-    double sum = 0, power = 0;
     for (size_t node = 0; node < nodes_.size(); ++node) {
       if (to_hold[node].bytes > 0)
         wanted[node] = std::min(wanted[node], times[node] * most_bytes(node) / to_hold[node].bytes);
       wanted[node] = std::max(wanted[node], least_time);
-      sum += wanted[node] * nodes_[node].power();
-      power += nodes_[node].power();
     }
-    for (double& time : wanted) time *= power / sum;
+    for (const double mean = mean_of(wanted); double& time : wanted) time /= mean;
   }
   Claims claims(planned.tree.branches().size());
   for (size_t index = 0; index < claims.size(); ++index) {
@@ -159,16 +180,9 @@ Advice Balancer::advise(const Layout& planned, const Survey& survey, bool may_mo
   const std::vector<Load> to_hold = loads_by_node(planned, coming);
   last_loads_ = survey.loads;
 
-  double all_memory = 0, power = 0;
-  bool crowded = false;
-  for (size_t node = 0; node < nodes_.size(); ++node) {
-    const auto memory = static_cast<double>(nodes_[node].memory_bytes);
-    all_memory += memory;
-    power += nodes_[node].power();
-    crowded |= to_hold[node].bytes > (comfortable_fill + 0.02) * memory;
-  }
+  const bool crowded = is_crowded(to_hold);
   const double all_bytes = total(held, &Load::bytes);
-  if (all_bytes > all_memory) return {.bytes_needed = static_cast<uint64_t>(all_bytes / comfortable_fill)};
+  if (all_bytes > all_memory()) return {.bytes_needed = static_cast<uint64_t>(all_bytes / comfortable_fill)};
   const std::vector<double> change = corrections();
   if (!may_move || (!crowded && std::ranges::all_of(change, [](double part) { return part == 0; })))
     return {};
@@ -188,7 +202,7 @@ Advice Balancer::advise(const Layout& planned, const Survey& survey, bool may_mo
     for (size_t node = 0; node < after.size(); ++node) after[node] += smoothed_[node] - times[node];
     return after;
   };
-  const double step_seconds = total(held, &Load::work) / power;
+  const double step_seconds = total(held, &Load::work) / all_power();
   const double slowest = std::ranges::max(smoothed_);
   const double gain = slowest - std::ranges::max(expected(target));
   const double move_seconds = seconds_per_byte * most_bytes_moved(planned, target, survey.loads);
@@ -200,6 +214,10 @@ Advice Balancer::advise(const Layout& planned, const Survey& survey, bool may_mo
   Advice advice{target, survey.steps};
   if (steps < most_steps) advice.steps = static_cast<uint64_t>(std::max(steps, 1.0));
   if (steps > most_steps && !crowded) advice.layout = between(planned, target, most_steps / steps);
+  // Half way between two layouts that fit may be one that does not.
+  for (const double share : {0.5, 1.0}) {
+    if (!crowded && is_crowded(loads_by_node(between(planned, *advice.layout, share), coming))) return {};
+  }
   smoothed_ = expected(*advice.layout);
   return advice;
 }

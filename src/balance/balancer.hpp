@@ -41,6 +41,12 @@ class Balancer {
   Advice advise(const Layout& planned, const Survey& survey, bool may_move);
 
  private:
+  double all_power() const;
+  double all_memory() const;
+  /// Weighted by power.
+  double mean_of(const std::vector<double>& times) const;
+  bool is_crowded(const std::vector<Load>& held) const;
+
   /// Each node's time for a step, over that of a cluster in balance.
   std::vector<double> relative_times(const std::vector<Load>& held) const;
   void follow_growth(const std::vector<Load>& before, const std::vector<Load>& held);

@@ -1,0 +1,56 @@
+# Slack: blocks that step on their own
+
+**The problem.** On 64 rented machines `spheres` kept 48% of the lone rates. A machine's speed wanders in spells of a few steps, which
+no balancer can follow, and in spells of hundreds, which no slack can absorb. [scaling.md](scaling.md) saw only the second kind, since it
+sampled speeds every 2 s, and its conclusion that no design keeps 70% was wrong: a stand-in with real sockets, nine nested shells and
+gifts of blocks keeps 80 to 85% on such machines. This entry is about the short spells, and [moves.md](moves.md) about the long ones.
+
+## Shells, or blocks
+
+| Option | |
+| --- | --- |
+| Shells as units, each with one step number | Little to keep track of. But threads meet at the end of every shell, and a late peer on one side holds up the frames to the other |
+| Cubic blocks that step freely | In the stand-in they kept 54%, against 56% in lock-step: 58% of the work is in the outermost layer |
+| **Free blocks, cut as shells, and taken in the order in which the border needs them** | One mechanism for slack, for threads and for grids |
+
+What counts is the mean depth of the work, in blocks from the border. A cube of 8 x 8 x 8 blocks has 0.6. Eight shells, each a 24th of the
+side, have over 2, and an inside can be that much ahead or behind. The price is ghosts: a slab has about 55 for 100 agents, and a cube 35.
+
+## One wait, not two
+
+A block's rim used to take in its immigrants. A neighbour would then wait for the neighbours' neighbours, which halves the depth. So
+the block that an agent leaves shows it, as a loose ghost, to every block near where it lands, as nodes already did for each other.
+
+Letters had the same flaw: they went to where the recipient was, and were forwarded. Now a letter goes to every block within one move
+of that place, and the block that holds the recipient keeps it. That also ends the second round of frames, which `cortex` paid in every step.
+
+Moves of over 16 radii are *far*. Only steps that allow them make all blocks wait, and letters are then forwarded in the last far frame.
+A model can allow them for one kind and some steps. Blocks that hold no such agent then do not hold up the far frames.
+
+## Grids
+
+A node keeps two arrays, for even and odd states. A block copies what it holds into scratch, diffuses what it owns, and writes that to the
+other array. Sending pieces from block to block would have cost `cortex` ten thousand tiny copies a step. Deposits in a voxel that lies wholly
+inside the block are applied there. The rest go to every block that holds the voxel.
+
+## Cutting blocks anew
+
+Bringing all blocks to one state first would be simple, and would throw the slack away every 16 steps in a growing tissue. So a new set of
+blocks takes over from the next state that no block has reached, and a new block's first job is to copy from those that it replaces.
+
+## First figures
+
+64 one-core machines, `spheres` with 2 million agents each, one run each, all within ten minutes. Alone, a step took 86 ms. All runs
+of one length gave one digest. Times are in ms a step, and *off core* is part of *compute*: mostly the network.
+
+| | Steps | Median step | Compute | Off core | Waiting | Moved |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| 02fc94b | 150 | 181 | 108 | 13 | 65 | |
+| Shells, no balancing | 150 | 174 | 124 | 22 | 52 | |
+| The same in 8 x 8 columns, with 8 peers | 150 | 160 | 122 | 17 | 45 | |
+| Shells, and the first balancer | 300 | 181 | 127 | 24 | 60 | 10 GB |
+| The same in columns | 250 | 194 | 134 | 25 | 57 | 13 GB |
+
+The stand-in kept 68% with nine shells, and 80% with gifts and 6 peers. So **this has gained next to nothing yet**. Nodes are busy for about
+the same share of the time as in the stand-in, 74% against 77%, but a step costs 45% more than alone where the stand-in's costs 11% more.
+And the balancer chased noise. These runs also had a bug, since fixed, that joined all blocks in the first step and cut them again.
