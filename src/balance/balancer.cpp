@@ -54,11 +54,11 @@ double Balancer::mean_of(const std::vector<double>& times) const {
   return sum / all_power();
 }
 
-bool Balancer::is_crowded(const std::vector<Load>& held) const {
-  for (size_t node = 0; node < nodes_.size(); ++node) {
-    if (held[node].bytes > crowded_fill * static_cast<double>(nodes_[node].memory_bytes)) return true;
-  }
-  return false;
+double Balancer::fullest(const std::vector<Load>& held) const {
+  double most = 0;
+  for (size_t node = 0; node < nodes_.size(); ++node)
+    most = std::max(most, held[node].bytes / static_cast<double>(nodes_[node].memory_bytes));
+  return most;
 }
 
 std::vector<double> Balancer::relative_times(const std::vector<Load>& held) const {
@@ -180,7 +180,7 @@ Advice Balancer::advise(const Layout& planned, const Survey& survey, bool may_mo
   const std::vector<Load> to_hold = loads_by_node(planned, coming);
   last_loads_ = survey.loads;
 
-  const bool crowded = is_crowded(to_hold);
+  const bool crowded = fullest(to_hold) > crowded_fill;
   const double all_bytes = total(held, &Load::bytes);
   if (all_bytes > all_memory()) return {.bytes_needed = static_cast<uint64_t>(all_bytes / comfortable_fill)};
   const std::vector<double> change = corrections();
@@ -215,9 +215,12 @@ Advice Balancer::advise(const Layout& planned, const Survey& survey, bool may_mo
   if (steps < most_steps) advice.steps = static_cast<uint64_t>(std::max(steps, 1.0));
   if (steps > most_steps && !crowded) advice.layout = between(planned, target, most_steps / steps);
   // Half way between two layouts that fit may be one that does not.
-  for (const double share : {0.5, 1.0}) {
-    if (!crowded && is_crowded(loads_by_node(between(planned, *advice.layout, share), coming))) return {};
-  }
+  const auto fill_at = [&](double share) {
+    return fullest(loads_by_node(between(planned, *advice.layout, share), coming));
+  };
+  const double peak = std::max(fill_at(0.5), fill_at(1));
+  if (!crowded && peak > crowded_fill) return {};
+  if (crowded && peak > std::max({1.0, fullest(to_hold), fill_at(1)})) advice.steps = 1;
   smoothed_ = expected(*advice.layout);
   return advice;
 }

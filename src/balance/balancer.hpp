@@ -45,7 +45,8 @@ class Balancer {
   double all_memory() const;
   /// Weighted by power.
   double mean_of(const std::vector<double>& times) const;
-  bool is_crowded(const std::vector<Load>& held) const;
+  /// The largest share of its memory that any node would use.
+  double fullest(const std::vector<Load>& held) const;
 
   /// Each node's time for a step, over that of a cluster in balance.
   std::vector<double> relative_times(const std::vector<Load>& held) const;
