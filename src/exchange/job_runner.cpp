@@ -34,7 +34,7 @@ bool is_empty(const Shipment& shipment) {
          shipment.deposits.empty();
 }
 
-Bytes& far_frame(Stage::Far& far, NodeIndex node) {
+Bytes& far_frame(FarFrames& far, NodeIndex node) {
   Bytes& frame = far.outgoing[node];
   if (frame.empty()) frame = new_frame();
   return frame;
@@ -181,7 +181,7 @@ void JobRunner::ship_near(Job& job, Thread& thread, Tally& tally) {
   Block& block = *(*stage.transition->from)[job.index].block;
   for (const uint32_t place : stage.transition->sources[job.index].peers) {
     const Transition::Peer& peer = stage.transition->peers[place];
-    Stage::Peer& exchange = stage.peers[place];
+    PeerFrames& exchange = stage.peers[place];
     Bytes& sections = thread.sections;
     sections.clear();
     DeltaTrial trial;
@@ -196,7 +196,7 @@ void JobRunner::ship_near(Job& job, Thread& thread, Tally& tally) {
 }
 
 void JobRunner::ship_far(Job& job, Outbox& outbox) {
-  Stage::Far& far = *job.stage->far;
+  FarFrames& far = *job.stage->far;
   const std::scoped_lock lock(far.mutex);
   for (auto& [node, shipment] : outbox.far) {
     if (is_empty(shipment)) continue;
@@ -300,7 +300,7 @@ void JobRunner::deliver(const Stage& stage, const std::vector<Section>& sections
 
 void JobRunner::close_far(Job& job) {
   Stage& stage = *job.stage;
-  Stage::Far& far = *stage.far;
+  FarFrames& far = *stage.far;
   if (!far.departures.empty()) {
     const AddressBook addresses(std::move(far.departures));
     std::map<NodeIndex, Shipment> forwarded;

@@ -80,7 +80,7 @@ void Schedule::install(Stage& stage) {
     std::shared_ptr<PeerLink>& link = links_[transition.peers[place].node];
     if (!link) link = std::make_shared<PeerLink>(PeerLink{CodecChoice(settings_.codec)});
     link->due.push_back(link->last_state = stage.state);
-    Stage::Peer& peer = stage.peers.emplace_back();
+    PeerFrames& peer = stage.peers.emplace_back();
     peer.link = link;
     peer.use_delta = link->choice.use_delta();
     peer.unstepped = transition.peers[place].senders;
@@ -161,7 +161,7 @@ void Schedule::file(Stage& stage, Bytes frame) {
 }
 
 void Schedule::try_receive(Stage& stage, uint32_t place) {
-  const Stage::Peer& peer = stage.peers[place];
+  const PeerFrames& peer = stage.peers[place];
   if (peer.sent && peer.arrived && peer.link->due.front() == stage.state) add(stage, Type::receive, place);
 }
 
@@ -170,7 +170,7 @@ void Schedule::count_far(Stage& stage) {
 }
 
 void Schedule::advance_far(Stage& stage) {
-  Stage::Far& far = *stage.far;
+  FarFrames& far = *stage.far;
   // Far rows may be for any block, so all must be done with the arrivals of two states before.
   if (far.done || find(stage.state - 1)->unsettled != 0) return;
   for (; far.queued < far.taken + far.incoming.size(); ++far.queued)

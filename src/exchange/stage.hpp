@@ -28,38 +28,40 @@ struct PeerLink {
   size_t frame_bytes = 0;  ///< of the last that went out
 };
 
-/// Members above `mutex`, in each of these, are the Schedule's. Jobs hold that mutex to touch those below it.
+/// One stage's frames to and from a peer. Members above `mutex` are the Schedule's; jobs hold it to touch the
+/// rest.
+struct PeerFrames {
+  std::shared_ptr<PeerLink> link;
+  bool use_delta = false;
+  uint32_t unstepped = 0;  ///< blocks that can still add to our frame
+  bool sent = false, arrived = false;
+  Bytes incoming;  ///< until it is being taken in
+
+  std::mutex mutex;
+  Bytes outgoing;
+  DeltaTrial trial;
+};
+
+/// One stage's far frames. Its members are guarded likewise.
+struct FarFrames {
+  double move = 0;               ///< the longest; may be infinite
+  std::vector<NodeIndex> nodes;  ///< if it is not: those within its reach, which all get a frame
+  std::vector<bool> is_source;   ///< for each block that steps: whether it may add to far frames
+  uint32_t pending = 0;          ///< blocks and frames that can still do so
+  bool closed = false;
+  std::optional<uint32_t> expected;
+  std::set<NodeIndex> ended;  ///< senders whose last frame has come
+  std::deque<Bytes> incoming;
+  size_t queued = 0, taken = 0, finished = 0;  ///< jobs that take in a frame
+  bool done = false;
+
+  std::mutex mutex;
+  std::map<NodeIndex, Bytes> outgoing;  ///< has every node that has been sent anything
+  Array<Departure> departures;
+  Bytes letters;  ///< to agents that were in our region
+};
+
 struct Stage {
-  struct Peer {
-    std::shared_ptr<PeerLink> link;
-    bool use_delta = false;
-    uint32_t unstepped = 0;  ///< blocks that can still add to our frame
-    bool sent = false, arrived = false;
-    Bytes incoming;  ///< until it is being taken in
-
-    std::mutex mutex;
-    Bytes outgoing;
-    DeltaTrial trial;
-  };
-
-  struct Far {
-    double move = 0;               ///< the longest; may be infinite
-    std::vector<NodeIndex> nodes;  ///< if it is not: those within its reach, which all get a frame
-    std::vector<bool> is_source;   ///< for each block that steps: whether it may add to far frames
-    uint32_t pending = 0;          ///< blocks and frames that can still do so
-    bool closed = false;
-    std::optional<uint32_t> expected;
-    std::set<NodeIndex> ended;  ///< senders whose last frame has come
-    std::deque<Bytes> incoming;
-    size_t queued = 0, taken = 0, finished = 0;  ///< jobs that take in a frame
-    bool done = false;
-
-    std::mutex mutex;
-    std::map<NodeIndex, Bytes> outgoing;  ///< has every node that has been sent anything
-    Array<Departure> departures;
-    Bytes letters;  ///< to agents that were in our region
-  };
-
   // These do not change once the stage has been prepared.
   uint64_t state = 0;
   bool is_first = false;  ///< of the epoch: it was loaded, and a block's "step" only shows it to the others
@@ -71,8 +73,8 @@ struct Stage {
 
   bool prepared = false;
   std::shared_ptr<const Values> values;  ///< null until the solver has ended
-  std::deque<Peer> peers;                ///< as in the transition
-  std::optional<Far> far;
+  std::deque<PeerFrames> peers;          ///< as in the transition
+  std::optional<FarFrames> far;
   std::vector<Tally> tallies;  ///< each thread's own
   std::vector<BlockLoad> loads;
 

@@ -27,7 +27,8 @@ uint64_t fill_mailboxes(Block& block, ByteView arrived, size_t letter_bytes) {
   }
   const auto name = [](const Letter* letter) { return std::tie(letter->to, letter->from, letter->sequence); };
   std::ranges::sort(letters, {}, name);
-  letters.erase(std::ranges::unique(letters, {}, name).begin(), letters.end());
+  const auto same = [&](const Letter* a, const Letter* b) { return name(a) == name(b); };
+  letters.erase(std::unique(letters.begin(), letters.end(), same), letters.end());
   const auto recipient = [&](uint32_t place) { return letters[place]->to; };
   firsts.build(letters.size(), recipient);
 
