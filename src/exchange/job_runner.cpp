@@ -40,15 +40,15 @@ Bytes& far_frame(FarFrames& far, NodeIndex node) {
   return frame;
 }
 
-double StepTimes::*account_of(Job::Type type) {
+double StepTimes::*account_of(StepJob::Type type) {
   switch (type) {
-    case Job::Type::prepare:
-    case Job::Type::inherit:
+    case StepJob::Type::prepare:
+    case StepJob::Type::inherit:
       return &StepTimes::hand_over;
-    case Job::Type::send:
-    case Job::Type::receive:
+    case StepJob::Type::send:
+    case StepJob::Type::receive:
       return &StepTimes::codec;
-    case Job::Type::capture_solved:
+    case StepJob::Type::capture_solved:
       return &StepTimes::capture;
     default:
       return &StepTimes::compute;
@@ -67,7 +67,7 @@ JobRunner::JobRunner(const StepRules& rules, Solver& solver, Settings settings)
   }
 }
 
-void JobRunner::run(Job& job, size_t thread) {
+void JobRunner::run(StepJob& job, size_t thread) {
   const double began = settings_.clock_seconds();
   try {
     dispatch(job, *threads_[thread], job.stage->tallies[thread]);
@@ -77,21 +77,21 @@ void JobRunner::run(Job& job, size_t thread) {
   }
   const double seconds = settings_.clock_seconds() - began;
   job.times.*account_of(job.type) += seconds - job.times.codec - job.times.capture;
-  if (job.type == Job::Type::step && !job.stage->is_first)
+  if (job.type == StepJob::Type::step && !job.stage->is_first)
     (*job.stage->transition->from)[job.index].block->seconds += job.times.compute + job.times.codec;
-  if (job.type == Job::Type::settle && !job.stage->is_first)
+  if (job.type == StepJob::Type::settle && !job.stage->is_first)
     (*job.stage->transition->to)[job.index].block->seconds += job.times.compute;
 }
 
-void JobRunner::dispatch(Job& job, Thread& thread, Tally& tally) {
+void JobRunner::dispatch(StepJob& job, Thread& thread, Tally& tally) {
   Stage& stage = *job.stage;
   Router& router = thread.stepper.outbox().router();
   switch (job.type) {
-    case Job::Type::prepare:
+    case StepJob::Type::prepare:
       return prepare(job);
-    case Job::Type::step:
+    case StepJob::Type::step:
       return step(job, thread, tally);
-    case Job::Type::inherit: {
+    case StepJob::Type::inherit: {
       std::vector<const Block*> ancestors;
       for (const uint32_t index : stage.transition->targets[job.index].ancestors)
         ancestors.push_back((*stage.transition->from)[index].block.get());
@@ -99,25 +99,25 @@ void JobRunner::dispatch(Job& job, Thread& thread, Tally& tally) {
       inherit(*heir.block, ancestors);
       return heir.block->publish_all(stage.state, heir.read_zones);
     }
-    case Job::Type::settle:
+    case StepJob::Type::settle:
       return settle(job, thread, tally);
-    case Job::Type::send:
+    case StepJob::Type::send:
       return send(job);
-    case Job::Type::receive:
+    case StepJob::Type::receive:
       return receive(job, router);
-    case Job::Type::close_far:
+    case StepJob::Type::close_far:
       return close_far(job);
-    case Job::Type::receive_far:
+    case StepJob::Type::receive_far:
       router.aim(*stage.transition->to, stage.state);
       return deliver(stage, sections_of(job.received.begin()->second, rules_.formats.size()), router);
-    case Job::Type::solve:
+    case StepJob::Type::solve:
       return solve(job, tally);
-    case Job::Type::capture_solved:
+    case StepJob::Type::capture_solved:
       job.parcels = stage.values->parcels(stage.transition->region_after);
   }
 }
 
-void JobRunner::prepare(Job& job) {
+void JobRunner::prepare(StepJob& job) {
   Stage& stage = *job.stage;
   const Transition& last = *job.last;
   std::shared_ptr<const BlockSet> blocks = last.to;
@@ -154,7 +154,7 @@ void JobRunner::prepare(Job& job) {
   }
 }
 
-void JobRunner::step(Job& job, Thread& thread, Tally& tally) {
+void JobRunner::step(StepJob& job, Thread& thread, Tally& tally) {
   Stage& stage = *job.stage;
   const BlockSet::Entry& entry = (*stage.transition->from)[job.index];
   Block& block = *entry.block;
@@ -176,7 +176,7 @@ void JobRunner::step(Job& job, Thread& thread, Tally& tally) {
   if (stage.far) ship_far(job, outbox);
 }
 
-void JobRunner::ship_near(Job& job, Thread& thread, Tally& tally) {
+void JobRunner::ship_near(StepJob& job, Thread& thread, Tally& tally) {
   Stage& stage = *job.stage;
   Block& block = *(*stage.transition->from)[job.index].block;
   for (const uint32_t place : stage.transition->sources[job.index].peers) {
@@ -195,7 +195,7 @@ void JobRunner::ship_near(Job& job, Thread& thread, Tally& tally) {
   }
 }
 
-void JobRunner::ship_far(Job& job, Outbox& outbox) {
+void JobRunner::ship_far(StepJob& job, Outbox& outbox) {
   FarFrames& far = *job.stage->far;
   const std::scoped_lock lock(far.mutex);
   for (auto& [node, shipment] : outbox.far) {
@@ -211,7 +211,7 @@ void JobRunner::ship_far(Job& job, Outbox& outbox) {
   outbox.letters_to_own.clear();
 }
 
-void JobRunner::settle(Job& job, Thread& thread, Tally& tally) {
+void JobRunner::settle(StepJob& job, Thread& thread, Tally& tally) {
   Stage& stage = *job.stage;
   const BlockSet& blocks = *stage.transition->to;
   const Box& region = stage.transition->region_after;
@@ -225,7 +225,7 @@ void JobRunner::settle(Job& job, Thread& thread, Tally& tally) {
   job.times.capture = settings_.clock_seconds() - began;
 }
 
-void JobRunner::send(Job& job) {
+void JobRunner::send(StepJob& job) {
   Stage& stage = *job.stage;
   const Transition& transition = *stage.transition;
   const Transition::Peer& peer = transition.peers[job.index];
@@ -241,7 +241,7 @@ void JobRunner::send(Job& job) {
   job.frames.push_back({peer.node, round, stage.state, std::move(frame)});
 }
 
-void JobRunner::receive(Job& job, Router& router) {
+void JobRunner::receive(StepJob& job, Router& router) {
   Stage& stage = *job.stage;
   const Transition& transition = *stage.transition;
   const Transition::Peer& peer = transition.peers[job.index];
@@ -298,7 +298,7 @@ void JobRunner::deliver(const Stage& stage, const std::vector<Section>& sections
   }
 }
 
-void JobRunner::close_far(Job& job) {
+void JobRunner::close_far(StepJob& job) {
   Stage& stage = *job.stage;
   FarFrames& far = *stage.far;
   if (!far.departures.empty()) {
@@ -319,7 +319,7 @@ void JobRunner::close_far(Job& job) {
     job.frames.push_back({node, Round::far_end, stage.state, std::move(far_frame(far, node))});
 }
 
-void JobRunner::solve(Job& job, Tally& tally) {
+void JobRunner::solve(StepJob& job, Tally& tally) {
   Stage& stage = *job.stage;
   Solver::Round round;
   if (std::exchange(stage.solver_begun, true)) {

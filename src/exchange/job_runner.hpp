@@ -24,7 +24,7 @@ class JobRunner {
   JobRunner(const StepRules& rules, Solver& solver, Settings settings);
 
   /// No two calls at once may have the same `thread`. Whatever is thrown ends up in job.failure.
-  void run(Job& job, size_t thread);
+  void run(StepJob& job, size_t thread);
 
  private:
   struct Thread {
@@ -33,17 +33,17 @@ class JobRunner {
     Bytes sections;
   };
 
-  void dispatch(Job& job, Thread& thread, Tally& tally);
-  void prepare(Job& job);
-  void step(Job& job, Thread& thread, Tally& tally);
-  void ship_near(Job& job, Thread& thread, Tally& tally);
-  void ship_far(Job& job, Outbox& outbox);
-  void settle(Job& job, Thread& thread, Tally& tally);
-  void send(Job& job);
-  void receive(Job& job, Router& router);
-  void close_far(Job& job);
+  void dispatch(StepJob& job, Thread& thread, Tally& tally);
+  void prepare(StepJob& job);
+  void step(StepJob& job, Thread& thread, Tally& tally);
+  void ship_near(StepJob& job, Thread& thread, Tally& tally);
+  void ship_far(StepJob& job, Outbox& outbox);
+  void settle(StepJob& job, Thread& thread, Tally& tally);
+  void send(StepJob& job);
+  void receive(StepJob& job, Router& router);
+  void close_far(StepJob& job);
   void deliver(const Stage& stage, const std::vector<Section>& sections, Router& router) const;
-  void solve(Job& job, Tally& tally);
+  void solve(StepJob& job, Tally& tally);
 
   const StepRules& rules_;
   const World& world_;

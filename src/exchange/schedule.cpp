@@ -79,15 +79,15 @@ bool Schedule::begin_burst(uint64_t most_jobs) {
   return bursting_ = true;
 }
 
-std::optional<Job> Schedule::take() {
+std::optional<StepJob> Schedule::take() {
   std::unique_lock lock(mutex_);
   while (!stopped_ && !pausing_) {
     if (!ready_.empty() && jobs_left_ != 0) {
       const Ticket ticket = ready_.top();
       ready_.pop();
       if (ticket.state >= failed_state_) continue;
-      Job job{ticket.type, find(ticket.state), ticket.index};
-      if (job.type == Job::Type::settle && job.stage->captures &&
+      StepJob job{ticket.type, find(ticket.state), ticket.index};
+      if (job.type == StepJob::Type::settle && job.stage->captures &&
           captured_bytes_ >= settings_.capture_bytes) {
         parked_.push_back(ticket);
         continue;
@@ -115,15 +115,15 @@ std::optional<Job> Schedule::take() {
   return std::nullopt;
 }
 
-void Schedule::equip(Job& job) {
+void Schedule::equip(StepJob& job) {
   Stage& stage = *job.stage;
-  if (job.type == Job::Type::receive) {
+  if (job.type == StepJob::Type::receive) {
     job.received[0] = std::move(stage.peers[job.index].incoming);
-  } else if (job.type == Job::Type::receive_far) {
+  } else if (job.type == StepJob::Type::receive_far) {
     job.received[0] = std::move(stage.far->incoming.front());
     stage.far->incoming.pop_front();
     ++stage.far->taken;
-  } else if (job.type == Job::Type::prepare) {
+  } else if (job.type == StepJob::Type::prepare) {
     job.last = find(stage.state - 1)->transition;
     const bool due = stage.state >= next_replan_;
     job.replans = due || (std::exchange(overfull_, false) && may_hasten_replan_);
@@ -139,10 +139,10 @@ bool Schedule::solver_can_go() const {
          std::ranges::all_of(solver_awaits_, [&](NodeIndex node) { return solver_frames_.contains(node); });
 }
 
-std::optional<Job> Schedule::take_exclusive() {
+std::optional<StepJob> Schedule::take_exclusive() {
   const std::scoped_lock lock(mutex_);
   if (stopped_ || !solver_can_go()) return std::nullopt;
-  Job job{Job::Type::solve, std::exchange(solving_, nullptr)};
+  StepJob job{StepJob::Type::solve, std::exchange(solving_, nullptr)};
   for (const NodeIndex node : std::exchange(solver_awaits_, {}))
     job.received.insert(solver_frames_.extract(solver_frames_.lower_bound(node)));
   ++running_;
@@ -155,7 +155,7 @@ bool Schedule::goes_on() {
   return bursting_ = !stopped_ && jobs_left_ != 0 && (!ready_.empty() || solver_can_go());
 }
 
-bool Schedule::finish(Job job) {
+bool Schedule::finish(StepJob job) {
   const std::scoped_lock lock(mutex_);
   --running_;
   const bool had_events = !events_.empty();

@@ -65,11 +65,11 @@ class Schedule {
   /// which ends after at most so many jobs.
   bool begin_burst(uint64_t most_jobs = UINT64_MAX);
   /// Waits while only other threads have work. Nothing once none has, or all are needed for take_exclusive().
-  std::optional<Job> take();
+  std::optional<StepJob> take();
   /// True if there are now events, and were none before.
-  bool finish(Job job);
+  bool finish(StepJob job);
   /// When all threads have been given nothing.
-  std::optional<Job> take_exclusive();
+  std::optional<StepJob> take_exclusive();
   /// Likewise. If it returns false, the burst has ended.
   bool goes_on();
 
@@ -85,7 +85,7 @@ class Schedule {
   struct Ticket {
     uint64_t deadline = 0;  ///< the first state of the border that needs it; 0 if it is urgent or trifling
     uint32_t depth = 0, rank = 0;
-    Job::Type type = Job::Type::prepare;
+    StepJob::Type type = StepJob::Type::prepare;
     uint32_t index = 0;
     uint64_t state = 0;
 
@@ -94,9 +94,9 @@ class Schedule {
 
   Stage* find(uint64_t state) const;
   Stage* find_prepared(uint64_t state) const;
-  void add(Stage& stage, Job::Type type, uint32_t index = 0, uint64_t deadline = 0, uint32_t depth = 0,
+  void add(Stage& stage, StepJob::Type type, uint32_t index = 0, uint64_t deadline = 0, uint32_t depth = 0,
            uint32_t rank = 0);
-  void equip(Job& job);
+  void equip(StepJob& job);
   void wake();
 
   Stage& add_stage(uint64_t state);
@@ -110,13 +110,13 @@ class Schedule {
   void count_far(Stage& stage);
   void advance_far(Stage& stage);
 
-  void complete(Job& job);
+  void complete(StepJob& job);
   void stepped(Stage& stage, uint32_t index);
   void inherited(Stage& stage, uint32_t index);
   void settled(Stage& stage, uint32_t index, const Clump& census);
   void received(Stage& stage, uint32_t peer);
   void closed_far(Stage& stage, const std::vector<NodeIndex>& sent_to);
-  void solved(Job& job);
+  void solved(StepJob& job);
   bool solver_can_go() const;
   void fail(uint64_t state, StepFailure failure);
   void report_finished_stages();

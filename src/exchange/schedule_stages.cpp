@@ -7,7 +7,7 @@
 
 namespace halo {
 
-using Type = Job::Type;
+using Type = StepJob::Type;
 
 Stage* Schedule::find(uint64_t state) const {
   const uint64_t place = stages_.empty() ? 0 : state - stages_.front()->state;
@@ -181,7 +181,7 @@ void Schedule::advance_far(Stage& stage) {
   if (far.done) open_gate(stage);
 }
 
-void Schedule::complete(Job& job) {
+void Schedule::complete(StepJob& job) {
   Stage& stage = *job.stage;
   const double share = job.type == Type::solve ? 1 : 1.0 / static_cast<double>(rules_.threads);
   for (const auto part : {&StepTimes::compute, &StepTimes::codec, &StepTimes::hand_over, &StepTimes::capture})
@@ -302,7 +302,7 @@ void Schedule::closed_far(Stage& stage, const std::vector<NodeIndex>& sent_to) {
   advance_far(stage);
 }
 
-void Schedule::solved(Job& job) {
+void Schedule::solved(StepJob& job) {
   Stage& stage = *job.stage;
   if (job.await) {
     solving_ = &stage;

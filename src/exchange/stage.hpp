@@ -95,7 +95,7 @@ struct OutgoingFrame {
   Bytes frame;
 };
 
-struct Job {
+struct StepJob {
   enum class Type : uint8_t {
     prepare,         ///< works out the stage's transition
     step,            ///< of block `index` of Transition::from

@@ -159,7 +159,7 @@ class Stepper::Parts : public std::enable_shared_from_this<Parts> {
       const auto [wall, used] = std::exchange(clocks, {loop_.now(), loop_.thread_time()});
       interrupted_seconds_ += std::max(0.0, seconds_of((clocks.first - wall) - (clocks.second - used)));
     };
-    const auto run = [&](Job& job, size_t thread) {
+    const auto run = [&](StepJob& job, size_t thread) {
       runner_.run(job, thread);
       if (!schedule_.finish(std::move(job))) return;
       count_interruptions();
@@ -169,9 +169,9 @@ class Stepper::Parts : public std::enable_shared_from_this<Parts> {
     };
     do {
       workers_->for_each(workers_->threads(), [&](size_t, size_t thread) {
-        while (std::optional<Job> job = schedule_.take()) run(*job, thread);
+        while (std::optional<StepJob> job = schedule_.take()) run(*job, thread);
       });
-      while (std::optional<Job> job = schedule_.take_exclusive()) run(*job, 0);
+      while (std::optional<StepJob> job = schedule_.take_exclusive()) run(*job, 0);
     } while (schedule_.goes_on());
     count_interruptions();
   }

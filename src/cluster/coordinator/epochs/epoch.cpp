@@ -209,12 +209,19 @@ bool Epoch::set_last_step(uint64_t step) {
   return true;
 }
 
+/// A save that is planned now begins only then.
+Duration Epoch::time_of_planned_step() const {
+  const auto steps = static_cast<double>(planned_step_ - reached_step_.value_or(planned_step_));
+  return services_.loop.now() + std::chrono::duration_cast<Duration>(steps * lead_.step_seconds() * 1s);
+}
+
 wire::Plan Epoch::next_plan() {
   wire::Plan plan;
   const uint64_t from_step = planned_step_;
   if (halting_) final_step_ = std::min(final_step_, from_step + (save_ && save_->step == from_step ? 0 : 1));
   const double seconds_left = static_cast<double>(final_step_ - from_step) * lead_.step_seconds();
-  const bool save_now = halting_ || ledger_.is_full() || schedule_.is_due(services_.loop.now(), seconds_left);
+  const bool save_now =
+      halting_ || ledger_.is_full() || schedule_.is_due(time_of_planned_step(), seconds_left);
   const uint64_t wanted_step =
       look_ahead(halting_ ? final_step_ : lead_.through_step(reached_step_.value_or(first_step_), from_step));
   while (planned_step_ < wanted_step) {
@@ -241,7 +248,7 @@ wire::Plan Epoch::next_plan() {
 void Epoch::plan_save(wire::Plan& plan, uint64_t step) {
   plan.add_captures(step);
   wire::encode(last_pairs_, *plan.mutable_used_pairs());
-  plan.set_save_seconds(schedule_.begin(services_.loop.now(), step, lead_.step_seconds()));
+  plan.set_save_seconds(schedule_.begin(time_of_planned_step(), step, lead_.step_seconds()));
   save_ = Save{.step = step, .missing_parts = nodes_, .step_seconds = lead_.step_seconds()};
   save_->state.manifest.id = {run_, step, number_};
   for (NodeIndex node = 0; node < nodes_; ++node) {

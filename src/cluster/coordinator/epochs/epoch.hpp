@@ -68,6 +68,7 @@ class Epoch {
   uint64_t look_ahead(uint64_t step);
   void add_feedback(wire::Plan& plan);
   void check_memory(const wire::StepSum& sum);
+  Duration time_of_planned_step() const;
   wire::Plan next_plan();
   void plan_save(wire::Plan& plan, uint64_t step);
   void extend();
