@@ -89,7 +89,7 @@ void Epoch::enter(const StepTotal& step) {
   schedule_.reached(last_progress_, static_cast<double>(sum.memory_bytes()) / nodes_);
   reached_step_ = sum.step();
   memory_bytes_ = sum.memory_bytes();
-  lead_.note(sum);
+  lead_.note(sum, last_progress_);
   ledger_.costs().set_rebalances(ledger_.costs().rebalances() + steering_.note(sum.step()));
   check_memory(sum);
   feed_back(step);
@@ -212,7 +212,7 @@ bool Epoch::set_last_step(uint64_t step) {
 /// A save that is planned now begins only then.
 Duration Epoch::time_of_planned_step() const {
   const auto steps = static_cast<double>(planned_step_ - reached_step_.value_or(planned_step_));
-  return services_.loop.now() + std::chrono::duration_cast<Duration>(steps * lead_.step_seconds() * 1s);
+  return services_.loop.now() + std::chrono::duration_cast<Duration>(steps * lead_.time_between_steps());
 }
 
 wire::Plan Epoch::next_plan() {

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstdint>
+#include <deque>
 
 #include "cluster/memory.hpp"
 #include "cluster/timing.hpp"
@@ -19,7 +20,9 @@ class Lead {
   explicit Lead(uint32_t nodes) : nodes_(nodes) {}
 
   /// Takes each step's sum. That of an epoch's first state has no times.
-  void note(const wire::StepSum& sum) {
+  void note(const wire::StepSum& sum, Duration now) {
+    heard_.push_back(now);
+    if (heard_.size() > steps_timed) heard_.pop_front();
     const double seconds = sum.seconds().total() / nodes_;
     // Waiting counts for little, or a lead that is too short would look like slow steps and stay short.
     const double busy = std::max(seconds / 4, seconds - sum.seconds().waiting() / nodes_);
@@ -32,6 +35,12 @@ class Lead {
 
   /// Lately, on the mean node. 0 until known.
   double step_seconds() const { return step_seconds_; }
+
+  /// Lately, as the coordinator hears of them.
+  Duration time_between_steps() const {
+    return heard_.size() < 2 ? Duration()
+                             : (heard_.back() - heard_.front()) / static_cast<int64_t>(heard_.size() - 1);
+  }
 
   /// How far the plans should go. They are extended by a good stride or not at all, which spares messages.
   uint64_t through_step(uint64_t reached_step, uint64_t planned_step) const {
@@ -59,9 +68,11 @@ class Lead {
   static constexpr double slack_steps = 16;
   static constexpr double slack_seconds = 2.5;
   static constexpr double most_steps = 256;
+  static constexpr size_t steps_timed = 64;
   static constexpr double weight = 0.2;
 
   uint32_t nodes_;
+  std::deque<Duration> heard_;
   double step_seconds_ = 0;
   double busy_seconds_ = 0;
   double fullness_ = 0;
