@@ -11,7 +11,8 @@ if(NOT CMAKE_BUILD_TYPE)
 endif()
 
 # Results must not depend on the compiler or the processor. Models are built with the same flags.
-set(HALO_FLOAT_FLAGS -ffp-contract=off -fno-math-errno -fno-trapping-math)
+# With its SLP vectoriser, g++ 12 skips the rounding of doubles that go to floats and back.
+set(HALO_FLOAT_FLAGS -ffp-contract=off -fno-math-errno -fno-trapping-math -fno-tree-slp-vectorize)
 add_compile_options(${HALO_FLOAT_FLAGS} -Wall -Wextra -Wno-missing-field-initializers)
 
 option(HALO_TESTS "Build the tests" ON)

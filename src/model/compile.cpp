@@ -25,10 +25,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// With its SLP vectoriser, g++ 12 skips the rounding of two doubles that go to floats and back.
 constexpr std::string_view common_flags =
     "-std=c++20 -DNDEBUG -fPIC -fvisibility=hidden -fvisibility-inlines-hidden "
-    "-fopenmp-simd -fno-tree-slp-vectorize " HALO_FLOAT_FLAGS;
+    "-fopenmp-simd " HALO_FLOAT_FLAGS;
 /// Line tables, so that a crash can name its line. They do not change the code.
 constexpr std::string_view plugin_flags = "-O3 -Wall -g1 -gz -shared";
 /// Hints are found in English messages. The working folder goes into the line tables, under the name in PWD,

@@ -49,6 +49,14 @@ def test_digests_are_pinned(scenario):
     assert reference(scenario).done["digest"] == PINNED[scenario]
 
 
+@pytest.mark.parametrize("simd", ["scalar", "avx512"])
+def test_cortex_is_pinned_past_the_step_where_a_compiler_once_skipped_a_rounding(simd, run_dir):
+    """That was step 224. Smaller runs never showed it: see journal/skipped-rounding.md."""
+    scenario = Scenario("cortex", 280, "scale=0.3", seed=3)
+    outcome = run(scenario, run_dir, "--threads", 2, "--save-every", 0, "--simd", simd)
+    assert outcome.done["digest"] == "2b5b50238f9758feb159afcdec105fe9"
+
+
 @pytest.mark.parametrize(
     "scenario",
     [

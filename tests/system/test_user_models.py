@@ -152,6 +152,20 @@ def test_a_vector_that_is_narrowed_and_widened_is_rounded(tmp_path):
     assert "-fno-tree-slp-vectorize" in described.errors or digest_of(plugin) == expected
 
 
+@pytest.mark.parametrize("flags", ["-O2 -fno-inline", "-Os -ftree-vectorize"])
+def test_a_plugin_is_refused_for_skipping_a_rounding_however_little_was_inlined(flags, tmp_path):
+    head = """
+    [[gnu::noipa]] void round_both(const double* __restrict given, double* __restrict sums) {
+      sums[0] += static_cast<float>(given[0]);
+      sums[1] += static_cast<float>(given[1]);
+    }"""
+    rule = "double given[]{0.1, 0.2}, sums[2]{}; round_both(given, sums); self->value = sums[0];"
+    source = write_model(tmp_path, rule, head)
+    plugin = build_by_hand(source, *flags.split(), "-ffp-contract=off")[1]
+    described = halo("describe", plugin, code=None)
+    assert "-fno-tree-slp-vectorize" in described.errors or digest_of(plugin) == digest_of(source)
+
+
 def test_a_plugin_of_another_version_is_refused(tmp_path):
     source = tmp_path / "old.cpp"
     source.write_text('extern "C" { int halo_abi_version() { return 0; } void halo_make_plugin() {} }')

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "halo/detail/abi.hpp"
+#include "halo/detail/rounding.hpp"
 #include "halo/parameters.hpp"
 #include "halo/plot.hpp"
 #include "halo/self.hpp"
@@ -40,13 +41,6 @@ inline constexpr uint32_t abi_stamp = [] {
   }
   return stamp;
 }();
-
-/// The shortest code that g++ 12's SLP vectoriser gets wrong.
-inline void double_as_floats(const std::array<double, 2>& given, std::array<float, 2>& kept,
-                             std::array<double, 2>& doubled) {
-  kept = {static_cast<float>(given[0]), static_cast<float>(given[1])};
-  doubled = {2.0 * kept[0], 2.0 * kept[1]};
-}
 
 template <class Kind>
 void show_each(const std::byte* records, size_t count, std::byte* visible) {
@@ -96,16 +90,7 @@ class PluginOf final : public Plugin {
     return difference != 0;
   }
 
-  bool skips_rounding() const override {
-    volatile double third = 1.0 / 3;
-    const std::array<double, 2> given{third, third};
-    std::array<float, 2> kept{};
-    std::array<double, 2> doubled{};
-    // Through a pointer that the compiler cannot follow, so that it compiles the function for any values.
-    auto* volatile round_trip = &double_as_floats;
-    round_trip(given, kept, doubled);
-    return doubled[0] != 2.0 * kept[0];
-  }
+  bool skips_rounding() const override { return detail::skips_rounding(); }
 
   void parameters(Parameters& parameters) override {
     if constexpr (requires { &Model::parameters; }) model_.parameters(parameters);
