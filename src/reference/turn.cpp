@@ -210,17 +210,17 @@ void Reference::Turn::give_birth(size_t /*agent*/, uint32_t kind, Id child, Vec3
   }
 }
 
-double Reference::Turn::concentration(uint32_t grid, Vec3 position) {
+double Reference::Turn::concentration(uint32_t grid, const Vec3& position) {
   if (!model_.domain.box().contains(position))
     throw std::out_of_range("a meter names a place where its agent has not just been");
   return reference_.grids_[grid].concentration(position);
 }
 
-Vec3 Reference::Turn::gradient(uint32_t grid, Vec3 position) {
+Vec3 Reference::Turn::gradient(uint32_t grid, const Vec3& position) {
   return reference_.grids_[grid].gradient(position);
 }
 
-void Reference::Turn::deposit(uint32_t grid, Vec3 position, double amount, double uptake) {
+void Reference::Turn::deposit(uint32_t grid, const Vec3& position, double amount, double uptake) {
   reference_.grids_[grid].deposit(position, amount, uptake);
 }
 

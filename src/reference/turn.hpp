@@ -28,9 +28,9 @@ class Reference::Turn final : public detail::Host {
   std::span<const std::byte> inbox(size_t agent) override;
   void send(const Letter& letter, std::span<const std::byte> fields) override;
   void give_birth(size_t agent, uint32_t kind, Id child, Vec3 target, const void* record) override;
-  double concentration(uint32_t grid, Vec3 position) override;
-  Vec3 gradient(uint32_t grid, Vec3 position) override;
-  void deposit(uint32_t grid, Vec3 position, double amount, double uptake) override;
+  double concentration(uint32_t grid, const Vec3& position) override;
+  Vec3 gradient(uint32_t grid, const Vec3& position) override;
+  void deposit(uint32_t grid, const Vec3& position, double amount, double uptake) override;
   void observe(uint32_t observable, double value) override;
 
  private:

@@ -328,15 +328,15 @@ void BlockStepper::give_birth(size_t agent, uint32_t kind, Id child, Vec3 target
   }
 }
 
-double BlockStepper::concentration(uint32_t grid, Vec3 position) {
+double BlockStepper::concentration(uint32_t grid, const Vec3& position) {
   return solved_->has(grid) ? solved_->concentration(grid, position) : grids_.concentration(grid, position);
 }
 
-Vec3 BlockStepper::gradient(uint32_t grid, Vec3 position) {
+Vec3 BlockStepper::gradient(uint32_t grid, const Vec3& position) {
   return solved_->has(grid) ? solved_->gradient(grid, position) : grids_.gradient(grid, position);
 }
 
-void BlockStepper::deposit(uint32_t grid, Vec3 position, double amount, double uptake) {
+void BlockStepper::deposit(uint32_t grid, const Vec3& position, double amount, double uptake) {
   if (solved_->has(grid)) return solved_->note(grid, position, amount, uptake, outbox_.solver_deposits);
   grids_.deposit(grid, position, amount, uptake);
 }

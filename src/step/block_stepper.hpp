@@ -54,9 +54,9 @@ class BlockStepper final : detail::Host {
   ByteView inbox(size_t agent) override;
   void send(const Letter& letter, ByteView fields) override;
   void give_birth(size_t agent, uint32_t kind, Id child, Vec3 target, const void* record) override;
-  double concentration(uint32_t grid, Vec3 position) override;
-  Vec3 gradient(uint32_t grid, Vec3 position) override;
-  void deposit(uint32_t grid, Vec3 position, double amount, double uptake) override;
+  double concentration(uint32_t grid, const Vec3& position) override;
+  Vec3 gradient(uint32_t grid, const Vec3& position) override;
+  void deposit(uint32_t grid, const Vec3& position, double amount, double uptake) override;
   void observe(uint32_t observable, double value) override;
 
   const StepRules& shared_;

@@ -27,7 +27,7 @@ struct World;
 namespace detail {
 
 /// Changes with any change to the headers that a plug-in and the engine share.
-inline constexpr uint32_t abi_version = 10;
+inline constexpr uint32_t abi_version = 11;
 
 /// The instructions that a kernel may use. Every level gives the same bits.
 enum class Simd : uint8_t { scalar, avx2, avx512 };
@@ -116,9 +116,10 @@ class Host {
   /// `target` is where the child is to be, before the walls have acted.
   virtual void give_birth(size_t agent, uint32_t kind, Id child, Vec3 target, const void* record) = 0;
 
-  virtual double concentration(uint32_t grid, Vec3 position) = 0;
-  virtual Vec3 gradient(uint32_t grid, Vec3 position) = 0;
-  virtual void deposit(uint32_t grid, Vec3 position, double amount, double uptake) = 0;
+  // By reference: a copy would load at once what was just stored number by number, and that stalls.
+  virtual double concentration(uint32_t grid, const Vec3& position) = 0;
+  virtual Vec3 gradient(uint32_t grid, const Vec3& position) = 0;
+  virtual void deposit(uint32_t grid, const Vec3& position, double amount, double uptake) = 0;
   virtual void observe(uint32_t observable, double value) = 0;
 
  protected:

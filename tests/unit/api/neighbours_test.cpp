@@ -46,9 +46,9 @@ class Shuffler final : public detail::Host {
   std::span<const std::byte> inbox(size_t) override { return {}; }
   void send(const detail::Letter&, std::span<const std::byte>) override {}
   void give_birth(size_t, uint32_t, Id, Vec3, const void*) override {}
-  double concentration(uint32_t, Vec3) override { return 0; }
-  Vec3 gradient(uint32_t, Vec3) override { return {}; }
-  void deposit(uint32_t, Vec3, double, double) override {}
+  double concentration(uint32_t, const Vec3&) override { return 0; }
+  Vec3 gradient(uint32_t, const Vec3&) override { return {}; }
+  void deposit(uint32_t, const Vec3&, double, double) override {}
   void observe(uint32_t, double) override {}
 
  private:
