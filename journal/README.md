@@ -13,6 +13,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [ids.md](ids.md) | Ids of 128 bits, from the generator that makes the random numbers |
 | [positions.md](positions.md) | Doubles in memory, and fixed point as a rule about their values |
 | [portable-maths.md](portable-maths.md) | The C library's `exp` and `sin` differ between processors; vectorising SLEEF's |
+| [skipped-rounding.md](skipped-rounding.md) | g++ 12 skips the rounding in `double(float(x))`, and made `cortex`'s larger digests wrong |
 | [digest.md](digest.md) | A state's digest is a sum of hashes |
 | [feedback.md](feedback.md) | Reading earlier observables, doses and endings, with no barrier |
 | [model-plugins.md](model-plugins.md) | Compiling a user's model, and refusing one that is impure |

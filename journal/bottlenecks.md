@@ -98,7 +98,7 @@ are thus born sorted: 250 to 209. Moving the exact test out of each agent's loop
 | Sorting every block afresh | 189.8 | 191.0 |
 | Records prefetched 8 KiB ahead in place of 3; or past the cache | 120.0, 126.1 | 121.8, 128.8; 121.7, 127.3 |
 | `-fschedule-insns -fsched-pressure` for the plug-in | 111.0, 111.3 | 110.7, 111.2 |
-| `-fno-tree-slp-vectorize` again: `cortex` gains, and `clustering` loses more | 92.7; 225.3 | 91.0; 280.0 |
+| `-fno-tree-slp-vectorize` again: `cortex` gains, and `clustering` loses more (since [needed, and mended](skipped-rounding.md)) | 92.7; 225.3 | 91.0; 280.0 |
 | Blocks of 8,192 again, after the new search | 135.0, 109.4 | 141.0, 113.0 |
 | `MADV_POPULATE_WRITE` for a save's copy (seconds for a million agents; too noisy to tell) | 0.14, 0.24, 0.20 | 0.21, 0.21, 0.25 |
 

@@ -2,7 +2,8 @@
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |
-| `spheroid` differed from the reference once immune cells crawled, but only with AVX (its first same-bits and lost-node tests) | g++ 12 skips the rounding of two doubles that go to floats and back, in some builds of a rule and not in others | Models are built without the SLP vectoriser, and a plug-in that has the fault is refused ([more](portable-maths.md#a-compiler-that-skips-a-rounding)) |
+| `cortex` gave other digests with g++ than with clang++, at scale 0.3 and not at 0.05 (comparing two versions) | The skipped rounding of the next row, in `start_neurite`. The reference runs the same plug-in, and the pinned run was too small | Nothing is built with the SLP vectoriser, a larger run is pinned, and the recorded digests are corrected ([more](skipped-rounding.md)) |
+| `spheroid` differed from the reference once immune cells crawled, but only with AVX (its first same-bits and lost-node tests) | g++ 12 skips the rounding of two doubles that go to floats and back, in some builds of a rule and not in others | Models are built without the SLP vectoriser, and a plug-in that has the fault is refused ([more](skipped-rounding.md)) |
 | `neighbours(1)[0]` of an empty list crashed a node and passed in the reference (an independent test) | No bounds check; nor for `*begin()`, `find`, messages or `pick(0)` | Each throws, and the step fails with the agent's name ([more](silent-mistakes.md)) |
 | A pair term that threw failed a run that the reference passed (found by reading) | The engine evaluates pairs that no rule reads | A throw is a bad term, which is an error only when read |
 | One POST made `halo serve` hold 1.1 GB, with no token (an independent test) | The library's limit covers only a body of declared length: not chunks, a body with no length, a line or the headers | We read at most 16 KiB of head ourselves, and the library never sees the socket |

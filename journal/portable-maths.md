@@ -57,28 +57,3 @@ and 708, 710, 710. Two `exp` in a plain loop: 2358, 2369, 2295 and 1796, 1793, 1
 calls by itself, moving `exp` into the branch of `distance > 0 ? force / distance : 0`, which is how the shipped models guard a division.
 Forbidding that for pair terms took such a term from 1,563 ns to 542, and `spheres` did not change. Every plug-in from g++ now links
 SLEEF, used or not, as `halo` itself does.
-
-## A compiler that skips a rounding
-
-`spheroid` gave the reference's bits with `--simd scalar`, and others with AVX2 or AVX-512. The first guess was the vectorised
-comparison of ids in the spring's term. But the reference built by clang++ agreed with the AVX runs, so the plain code was the wrong one.
-The rule stores a heading as floats and then moves by it. For
-
-    kept = {float(in.x), float(in.y)};
-    out = {2 * double(kept.x), 2 * double(kept.y)};
-
-g++ 12.2 at `-O3` converts both numbers in one instruction, stores them, and then doubles the *unrounded* inputs. Whether it
-pairs them up depends on the instruction set and on what was inlined, so any model with `widen(narrow(v))` could have broken the
-first promise. No model that was shipped before did: their digests are the same with the fix.
-
-| Tried | Result |
-| --- | --- |
-| `-frounding-math`, `-ftrapping-math`, `-fsignaling-nans`, `-fno-tree-forwprop` | The same wrong code |
-| A barrier in `narrow` | Not built: it would leave users' own casts exposed |
-| `-fno-tree-slp-vectorize` | Right. Loops of 2, 3 and 6 such conversions were wrong without it, and none of eight lengths with it |
-
-Loops are still vectorised, and the engine's own flags are unchanged. The least computing time of five runs, on a busy machine,
-without and with the flag: `cortex` 4.93 and 4.99 s, `spheres` 1.58 and 1.61, `jumpers` 2.04 and 2.05, `epidemic` 0.55 and 0.57,
-`spheroid` 1.72 and 1.71, `clustering` 0.99 and 1.18. Runs of one build differed by up to 90%, so only the last may be a real cost.
-
-A plug-in that was built by hand runs those two lines when it is loaded, and is refused if they go wrong.

@@ -39,4 +39,4 @@ mechanics: about 7 us for a cell and step, where our whole step takes 0.13 us.
 The machine had a load of 46 to 120 on the 24 cores that we used, so PhysiCell's threads were set to sleep and not spin, and the
 figures for six cores are only a bound. They should be taken again on an idle machine.
 
-`spheroid`'s first test against the reference also found [a bug in g++](portable-maths.md#a-compiler-that-skips-a-rounding).
+`spheroid`'s first test against the reference also found [a bug in g++](skipped-rounding.md).
