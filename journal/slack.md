@@ -54,3 +54,29 @@ of one length gave one digest. Times are in ms a step, and *off core* is part of
 The stand-in kept 68% with nine shells, and 80% with gifts and 6 peers. So **this has gained next to nothing yet**. Nodes are busy for about
 the same share of the time as in the stand-in, 74% against 77%, but a step costs 45% more than alone where the stand-in's costs 11% more.
 And the balancer chased noise. These runs also had a bug, since fixed, that joined all blocks in the first step and cut them again.
+
+## Where the time goes, on 27 machines
+
+`spheres` with 2 million agents each, one run each, in ms a step. These machines were slower and less even: alone, a step took 103 to 231,
+and 184 in the mean. Four minutes later single machines had changed by up to a half. The three runs of 150 steps gave one digest.
+
+| | Steps | Median step | Compute | Off core | Codec | Waiting | Moved |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 02fc94b, no balancing | 150 | 239 | 183 | 28 | 6 | 51 | |
+| One shell, no balancing | 150 | 252 | 194 | 41 | 7 | 48 | |
+| Shells, no balancing | 200 | 254 | 206 | 45 | 7 | 40 | |
+| Shells and the balancer | 150 | 262 | 211 | 45 | 9 | 46 | 1.3 GB |
+| The same | 400 | 267 | 211 | 45 | 10 | 51 | 5.1 GB |
+
+So the new stepper is still 6 to 12% **slower** than the old one here. Threads other than the compute thread, the kernel's and the rented
+network's among them, take about 12% of a core. The waiting has another cause. Take each node's busy time, averaged over a window of steps,
+and then the slowest node in each window:
+
+| Window, in steps | 1 | 4 | 8 | 16 | 32 | 64 | Mean node |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| No balancing | 295 | 285 | 282 | 277 | 268 | 253 | 216 |
+| With the balancer | 316 | 304 | 296 | 288 | 281 | 271 | 222 |
+
+Slack of 8 steps can win only what lies between the first column and the third: 4 to 6%. The rest is spells of 30 to 100 steps. The balancer
+smooths over 32 steps and acts 16 later, so it arrives as a spell ends, and the slowest node is slower with it than without. We had guessed
+that only spells of hundreds of steps were left for it. To be tried next: a slow node sheds work within a few steps, by how far it lags.
