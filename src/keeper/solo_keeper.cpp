@@ -23,7 +23,7 @@ class SoloKeeper final : public Keeper {
     if (stored.generation() != record.generation()) {
       return loop_.after({}, lifetime_.guard([done = std::move(done)] { done(false); }));
     }
-    if (stored > record.anchor()) *record.mutable_anchor() = std::move(stored);
+    if (stored.revision() != 0 && stored > record.anchor()) *record.mutable_anchor() = std::move(stored);
     write([done = std::move(done)](std::error_code error) { done(!error); });
   }
 

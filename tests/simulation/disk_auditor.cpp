@@ -25,6 +25,8 @@ void DiskAuditor::audit_founding(uint64_t generation, const Anchor& carried) {
       std::tie(carried.generation, carried.revision) >= std::tie(newest_generation_, newest_revision_);
   findings_.expect(is_newest || generation <= newest_generation_, "generation {} has lost a secured record",
                    generation);
+  findings_.expect(!carried.value.empty() || newest_version_ == 0 || generation <= newest_generation_,
+                   "generation {} carries an empty record", generation);
   audit(carried);
 }
 

@@ -101,7 +101,8 @@ bool Steward::take_requests() {
       answer(request, false);
       continue;
     }
-    if (anchor > record_.anchor()) {
+    // A proof of office has no revision, and must not take the place of an earlier generation's anchor.
+    if (anchor.revision() != 0 && anchor > record_.anchor()) {
       *record_.mutable_anchor() = anchor;
       changed = true;
     }

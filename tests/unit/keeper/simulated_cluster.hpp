@@ -110,6 +110,8 @@ class SimulatedCluster {
     if (carried.generation() != 0 && carried.value() != std::to_string(carried.revision())) {
       violations.emplace_back("an anchor's value changed");
     }
+    if (carried.generation() != 0 && carried.revision() == 0)
+      violations.emplace_back("a proof of office took the place of an anchor");
     if (is_new) check_carried();
   }
 
