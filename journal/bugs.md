@@ -76,3 +76,5 @@
 | With that fix, a steward whose witnesses were mostly wiped stayed in office, and nobody was told why all stood (seed 900005113) | It counted empty disks as in touch | They count as in any quorum |
 | A drain could leave two witnesses, of which one had been paused for 2 s, and the cluster then stood (met while writing a transcript) | A node counted as fit for 3 s | Those who remain must have answered within 0.5 s |
 | A run that had lost its model waited for ever, and refused the client of another run, which had that very model (simulation, seeds 1151 and 1806) | Only a repetition of the same command could supply a model | Any submission supplies every run that lacks its model |
+| Power cuts alone could lose the whole record (an independent review) | A proof of office is an anchor with no revision, "older than any other". In a new generation it was newer than the carried one, and a coordinator had begun to send it before its first commit | Such an anchor is never stored. The simulations now object to an empty record being carried |
+| A record was lost with one old disk and a wiped *former* witness, since the present witness started 0.3 s after them (the same review, and seed 900000010) | The old record named just those two, and one empty disk counts towards a quorum | Such a quorum first asks all of the record's other nodes, and gives them a minute. **This narrows the loss and does not end it.** Never counting an empty disk would, but then three machines wait for an operator after a power cut that empties one disk |

@@ -4,20 +4,25 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <iterator>
 
 namespace halo::keeping {
 namespace {
 
 constexpr Duration ballot_patience = 10s;
+/// How long nodes that may know a newer record are waited for. Some are gone for good.
+constexpr Duration straggler_patience = 60s;
 
 /// The declared witnesses may have known later rounds and generations than any survivor does.
 constexpr uint64_t overruling_leap = 1000;
 
+bool is_among(const Address& address, const std::set<std::string>& gone) {
+  return gone.contains(address) || gone.contains(address.substr(0, address.rfind(':')));
+}
+
 bool strike(Seats& seats, const std::set<std::string>& gone) {
-  const auto kept_end = std::remove_if(seats.begin(), seats.end(), [&](const Seat& seat) {
-    return gone.contains(seat.address()) ||
-           gone.contains(seat.address().substr(0, seat.address().rfind(':')));
-  });
+  const auto kept_end = std::remove_if(seats.begin(), seats.end(),
+                                       [&](const Seat& seat) { return is_among(seat.address(), gone); });
   const bool struck = kept_end != seats.end();
   seats.erase(kept_end, seats.end());
   return struck;
@@ -40,6 +45,7 @@ void Campaign::begin_round(std::optional<Ballot> ballot) {
 
 void Campaign::adopt(Record record) {
   newest_ = std::move(record);
+  doubts_since_.reset();
   overruled_ = strike(*newest_.mutable_witnesses(), gone_);
   overruled_ |= strike(*newest_.mutable_outgoing(), gone_);
   if (newest_.witnesses().empty()) newest_.mutable_witnesses()->Swap(newest_.mutable_outgoing());
@@ -51,6 +57,7 @@ void Campaign::canvass() {
     std::erase_if(voters_, [&](const auto& voter) { return context_.since(voter.second.heard_at) > 2s; });
   }
   for (const Address& address : witnesses_of(newest_)) ask(address);
+  for (const Address& address : stragglers()) ask(address);
 }
 
 void Campaign::ask(const Address& address) {
@@ -73,6 +80,33 @@ Answers Campaign::answers() const {
     if (newest_.generation() == 0) answers[address].blank = false;
   }
   return answers;
+}
+
+/// If the record is from an old disk, the empty one may be that of a former witness, wiped since it left.
+/// Neither then knows of the present witnesses, who are to be looked for among the record's other nodes.
+std::vector<Address> Campaign::stragglers() const {
+  Answers with_record = answers();
+  if (!is_quorum(newest_, with_record)) return {};
+  std::erase_if(with_record, [](const auto& entry) { return entry.second.blank; });
+  const auto has_restarted = [&](const Seat& seat) {
+    const auto found = with_record.find(seat.address());
+    return found != with_record.end() && found->second.incarnation != seat.incarnation();
+  };
+  const bool may_be_old = std::ranges::any_of(newest_.witnesses(), has_restarted) ||
+                          std::ranges::any_of(newest_.outgoing(), has_restarted);
+  if (!may_be_old || is_quorum(newest_, with_record)) return {};
+  const std::set<Address> witnesses = witnesses_of(newest_);
+  std::vector<Address> silent;
+  std::ranges::copy_if(newest_.nodes(), std::back_inserter(silent), [&](const Address& address) {
+    return !witnesses.contains(address) && !voters_.contains(address) && !is_among(address, gone_);
+  });
+  return silent;
+}
+
+bool Campaign::waits_for_stragglers() {
+  if (stragglers().empty()) return false;
+  if (!doubts_since_) doubts_since_ = context_.loop.now();
+  return context_.since(*doubts_since_) < straggler_patience;
 }
 
 std::optional<Record> Campaign::count(const Address& from, const Vote& vote) {
@@ -100,7 +134,7 @@ std::optional<Record> Campaign::count(const Address& from, const Vote& vote) {
   }
   voters_[from] = {{vote.incarnation(), vote.blank()}, context_.loop.now()};
   if (!is_quorum(newest_, answers())) return std::nullopt;
-  if (lacks_the_record()) return std::nullopt;
+  if (lacks_the_record() || waits_for_stragglers()) return std::nullopt;
 
   if (!ballot_) {
     Ballot ballot;
@@ -144,6 +178,10 @@ std::string Campaign::obstacle() const {
   }
   if (newest_.witnesses().empty())
     return "every node that held the newest saved step's record is declared gone";
+  if (const std::vector<Address> others = stragglers(); !others.empty()) {
+    return fmt::format("a keeper's disk is empty, so up to a minute is given to {}, which may know more",
+                       fmt::join(others, ", "));
+  }
   if (silent.empty() && blank.size() < 2) return "the keepers are choosing a steward";
   if (newest_.generation() == 0) return fmt::format("waiting for {} to start", fmt::join(silent, ", "));
 

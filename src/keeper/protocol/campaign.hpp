@@ -8,6 +8,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "keeper/protocol/witness.hpp"
 
@@ -41,6 +42,8 @@ class Campaign {
   void adopt(Record record);
   bool lacks_the_record() const;
   Answers answers() const;
+  std::vector<Address> stragglers() const;
+  bool waits_for_stragglers();
 
   Context& context_;
   Witness& witness_;
@@ -49,6 +52,7 @@ class Campaign {
   bool overruled_ = false;  ///< the operator has struck witnesses from `newest_`
   uint64_t highest_round_;
   std::set<uint64_t> blank_incarnations_;
+  std::optional<Duration> doubts_since_;
 
   uint64_t id_ = 0;
   std::optional<Ballot> ballot_;  ///< none while only asking
