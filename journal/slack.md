@@ -80,3 +80,8 @@ and then the slowest node in each window:
 Slack of 8 steps can win only what lies between the first column and the third: 4 to 6%. The rest is spells of 30 to 100 steps. The balancer
 smooths over 32 steps and acts 16 later, so it arrives as a spell ends, and the slowest node is slower with it than without. We had guessed
 that only spells of hundreds of steps were left for it. To be tried next: a slow node sheds work within a few steps, by how far it lags.
+
+## Letters to small blocks
+
+With blocks of 8 agents and long moves, a letter comes to dozens of blocks, and each sorted all that it got. Two simulated schedules then ran for
+over eight minutes under the sanitizers. A block now drops the letters of others before it sorts, and one of those schedules saves 51 steps in 12 s, up from 18.

@@ -22,9 +22,17 @@ uint64_t fill_mailboxes(Block& block, ByteView arrived, size_t letter_bytes) {
   thread_local std::vector<const Letter*> letters;
   thread_local IdTable firsts;
   letters.clear();
-  for (size_t at = 0; at < arrived.size(); at += letter_bytes) {
-    letters.push_back(reinterpret_cast<const Letter*>(arrived.data() + at));
+  // A letter comes to every block that its recipient may have reached, so a small block gets mostly others'.
+  std::bitset<4096> may_be_here;
+  for (const auto& kind : block.kinds) {
+    for (uint32_t agent = 0; agent < kind.agents.size(); ++agent)
+      may_be_here[kind.agents.ids[agent].low % may_be_here.size()] = true;
   }
+  for (size_t at = 0; at < arrived.size(); at += letter_bytes) {
+    const auto* letter = reinterpret_cast<const Letter*>(arrived.data() + at);
+    if (may_be_here[letter->to.low % may_be_here.size()]) letters.push_back(letter);
+  }
+  if (letters.empty()) return 0;
   const auto name = [](const Letter* letter) { return std::tie(letter->to, letter->from, letter->sequence); };
   std::ranges::sort(letters, {}, name);
   const auto same = [&](const Letter* a, const Letter* b) { return name(a) == name(b); };
