@@ -150,7 +150,7 @@ std::optional<Record> Campaign::count(const Address& from, const Vote& vote) {
   won.mutable_version()->set_serial(1);
   won.mutable_version()->clear_reissue();
   if (!newest_.has_version()) won.set_lineage(context_.draw());
-  if (overruled_) {
+  if (overruled_ && won.generation() != 0) {
     won.set_generation(won.generation() + overruling_leap);
     won.clear_store_id();
     won.clear_members();
