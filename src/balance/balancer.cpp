@@ -182,7 +182,8 @@ Advice Balancer::advise(const Layout& planned, const Survey& survey, bool may_mo
 
   const bool crowded = fullest(to_hold) > crowded_fill;
   const double all_bytes = total(held, &Load::bytes);
-  if (all_bytes > all_memory()) return {.bytes_needed = static_cast<uint64_t>(all_bytes / comfortable_fill)};
+  if (all_bytes > all_memory())
+    return {.bytes_needed = static_cast<uint64_t>(std::min(all_bytes / comfortable_fill, 0x1p63))};
   const std::vector<double> change = corrections();
   if (!may_move || (!crowded && std::ranges::all_of(change, [](double part) { return part == 0; })))
     return {};
