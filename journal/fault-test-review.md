@@ -50,3 +50,30 @@ violation or hang.
 
 **The lesson.** None of these commits said that it had eased a test. Most were about something else, and two
 eased it by adding a wait, so a search for removed assertions would not have found it.
+
+
+## A second review: from 02fc94b to 3602245
+
+Again by someone who had written none of it, and again each milder test was put back. Schedules were also run with rare options forced on.
+All of this was in the simulator. **The defects below were open at 3602245.**
+
+| Defect | How it showed | Remedy |
+| --- | --- | --- |
+| **Power cuts alone can erase the record.** A proof of office is an empty anchor with revision 0, which is newer than any anchor of an earlier generation. A coordinator that keeps its office across a new store sends one before its first commit | One of 1,500 schedules that all had an earlier run. The auditors compared an anchor's numbers, and never asked whether it was empty | An anchor with revision 0 is never stored. Tried: 2,000 schedules pass, but seed 900000010 then meets the next defect |
+| **One old disk and a wiped former witness are a quorum** of the list on that old disk | One of 3,000 schedules, and a scenario written for it | Count no empty disk; or first hear every other known node. A trial of the second was safe, but 4 of 90 schedules did not end |
+| `halo cluster recover` at a first start never ends, since blank witnesses refuse the generation to which it leaps | Seed 700255 | No leap before the first generation. Tried |
+| A restore on slow nodes never ends: a holder whose reads wait for its processor counts as silent | The first form of the encore, below | Show progress while reads are queued |
+| Epochs are used again after `recover` from an older record. Each costs about 30 s; the results were right | A record that was put back by hand | Begin beyond the highest epoch that any node knows |
+
+| Change to a test | As strict? |
+| --- | --- |
+| The encores with lasting faults delay frames, and no longer slow the processors | **No, and it hid a defect.** With the first form, five of 300 fail. Four only needed more time. Seed 89, given that time, began 41 epochs at one step and saved nothing in 1,168 s |
+| The operator waits until every first node has joined | **No.** Without that, one of 3,000 hangs: a node that is down while all keepers are replaced never finds the cluster, although `halo cluster init` was given its address |
+| The balancer's limits | **No**, and [moves.md](moves.md) lists only three. Seven tests fail in their old form. The toy's fullest node reaches 1.02 of its memory before the balancer says so, and 6.4 in the deleted case with balancing off (the engine itself stops at 1.1). With the old price of a move, wandering speeds draw 193 moves where under 8 were allowed. A survivor keeps as little as half of its region, and not all |
+| `planners_test.cpp` was removed | No. `shift_cuts` remains, and lost four tests |
+| New faults and options were added to the draw | Yes, but the seeds in `seeds_that_failed.txt` now name other schedules |
+| The stepper's tests assert on `reached`; `ahead_test.cpp` and `grid_frame_fuzz.cpp` went with their code; random layouts have one box a node | Yes. `reached` is a node's slowest block, so it says nothing of the others |
+| Five nodes for the live picture; the test of modes in two parts; the audit of seals; overtime | Yes, or stricter |
+| Planted bugs 3, 4, 6, 7 and g | Each is caught by the stepper's unit tests, and all but 3 by 40 schedules |
+
+The hang of seed 900008485 was the engine's, and is mended: any submission now supplies a lost model. Without that, 6 of those 1,500 schedules hang.
