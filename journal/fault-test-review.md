@@ -77,3 +77,5 @@ All of this was in the simulator. **The defects below were open at 3602245.**
 | Planted bugs 3, 4, 6, 7 and g | Each is caught by the stepper's unit tests, and all but 3 by 40 schedules |
 
 The hang of seed 900008485 was the engine's, and is mended: any submission now supplies a lost model. Without that, 6 of those 1,500 schedules hang.
+
+**Since then** the first and third defects are mended, and the second is narrowed ([bugs.md](bugs.md)). The last two are open, and the eased tests have not been put back.

@@ -39,3 +39,6 @@ tests' limits were raised to match:
 | Time with pure noise, over that with no balancing | 1.01 | 1.01 to 1.03 |
 
 It has not been tuned on real machines yet: [slack.md](slack.md) has its first figures there.
+
+That table understates it. The limits themselves are 1.12, 1.22 and 1.04, and more was eased, including the test that the balancer speaks up before
+memory overflows. [The second review](fault-test-review.md#a-second-review-from-02fc94b-to-3602245) lists it all. Those tests are to be put back.
