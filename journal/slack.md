@@ -85,3 +85,5 @@ that only spells of hundreds of steps were left for it. To be tried next: a slow
 
 With blocks of 8 agents and long moves, a letter comes to dozens of blocks, and each sorted all that it got. Two simulated schedules then ran for
 over eight minutes under the sanitizers. A block now drops the letters of others before it sorts, and one of those schedules saves 51 steps in 12 s, up from 18.
+That was not enough. Where a model has letters, a block is now not halved once it is within four moves, or twelve radii, across. In a release build the two
+schedules went from about 60 s to 9, and from 21 s to 16. The price: schedules with letters have fewer, larger blocks.

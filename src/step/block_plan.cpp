@@ -45,8 +45,13 @@ size_t longest_axis(const Box& box) {
   return longest;
 }
 
-bool may_cut(const Domain& domain, const Box& box) {
-  return box.size()[longest_axis(box)] > 2 * domain.radius();
+/// A letter is copied to every block within a move of its recipient, so thinner blocks would multiply the
+/// post.
+bool may_cut(const StepRules& rules, const Box& box) {
+  const double radius = rules.model->domain.radius();
+  const double for_letters =
+      rules.model->world.messages.empty() ? 0 : std::min(2 * rules.near_move, 6 * radius);
+  return box.size()[longest_axis(box)] > 2 * std::max(radius, for_letters);
 }
 
 class Planner {
@@ -201,7 +206,7 @@ class Planner {
     const Box box = plan_.tree[leaf].box;
     const Clumps inside = those_in(box, clumps);
     const std::optional<size_t> wraps = axis_that_wraps(box);
-    if (!wraps && (work_in(box, inside) <= tolerance * plan_.block_work || !may_cut(domain_, box))) return;
+    if (!wraps && (work_in(box, inside) <= tolerance * plan_.block_work || !may_cut(rules_, box))) return;
     const size_t axis = wraps.value_or(longest_axis(box));
     const BoxTree::Index lower = plan_.tree.split(leaf, axis, middle_of(box, axis));
     halve(lower, inside, 1);
@@ -247,7 +252,7 @@ double Clump::agents_in(const Box& box) const {
 }
 
 bool BlockPlan::is_overfull(const StepRules& rules, const Box& box, size_t agents) const {
-  return static_cast<double>(agents) > overfull_work * block_work && may_cut(rules.model->domain, box);
+  return static_cast<double>(agents) > overfull_work * block_work && may_cut(rules, box);
 }
 
 bool BlockPlan::covers(const Box& region) const {
