@@ -51,6 +51,14 @@ def simulate(command: str, model: str, settings: dict, *arguments) -> Result:
     return result
 
 
+def seconds_without_save(done: dict) -> float:
+    """Of stepping, with the longest step counted as an average one.
+
+    In a large run that saves only at its end that is the last step, whose blocks wait for the disk.
+    """
+    return (done["stepping_s"] - done["step_ms"]["max"] / 1e3) * done["step"] / (done["step"] - 1)
+
+
 def check_ledger(result: Result, steps: int) -> None:
     ledger = result.ledger
     require(

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import save_cost
 import spheres
-from benchmark import HALO, ROOT, Result, check_ledger, require, simulate
+from benchmark import HALO, ROOT, Result, check_ledger, require, seconds_without_save, simulate
 
 MEASURES = {}
 SECONDS_FOR_FIVE_SAVES = 700
@@ -43,33 +43,47 @@ def run(model: str, settings: dict, seed: int, steps: int, *arguments, nodes=1, 
 
 
 def rate(result: Result) -> float:
-    """Updates per second, without the start and the last save."""
+    """Updates per second, without the start. The last step includes most of the last save."""
     return result.done["updates"] / result.done["stepping_s"]
 
 
-def against_separate_runs(together: Result, count: int, seed: int) -> str:
-    def alone(index):
-        return rate(run("spheres", {"side": 120}, seed + index, together.done["step"]))
+def rate_without_save(result: Result) -> float:
+    return result.done["updates"] / seconds_without_save(result.done)
 
+
+def against_separate_runs(together: Result, count: int, seed: int, model: str, settings: dict) -> str:
     with ThreadPoolExecutor(count) as pool:
-        separate = sum(pool.map(alone, range(count)))
-    share = rate(together) / separate
-    return f"{rate(together) / 1e6:.1f} M updates/s, {count} separate runs {separate / 1e6:.1f}: {share:.1%}"
+        runs = list(pool.map(lambda i: run(model, settings, seed + i, together.done["step"]), range(count)))
+
+    def compare(rate_of) -> str:
+        own, separate = rate_of(together) / 1e6, sum(map(rate_of, runs)) / 1e6
+        return f"{own:.1f} M updates/s against {separate:.1f}, {own / separate:.1%}"
+
+    return f"{compare(rate_without_save)} of {count} separate runs; with the save {compare(rate)}"
 
 
 @measure
 def threads(seed: int) -> str:
     """One node of 16 threads against 16 one-thread runs at once, 2 million spheres a thread."""
-    return against_separate_runs(run("spheres", {"side": 300}, seed, 101, threads=16), 16, seed)
+    together = run("spheres", {"side": 300}, seed, 101, threads=16)
+    return against_separate_runs(together, 16, seed, "spheres", {"side": 120})
+
+
+@measure
+def cortex_threads(seed: int) -> str:
+    """One node of 8 threads against 8 one-thread runs at once, with `cortex` at scale 0.5 a thread."""
+    together = run("cortex", {"scale": 4}, seed, 1000, threads=8)
+    return against_separate_runs(together, 8, seed, "cortex", {"scale": 0.5})
 
 
 @measure
 def nodes(seed: int) -> str:
     """Eight nodes against eight one-node runs at once, 2 million spheres each; and the halo's cost."""
     result = run("spheres", {"side": 240}, seed, 101, nodes=8)
+    share = against_separate_runs(result, 8, seed, "spheres", {"side": 120})
     step_s = result.done["mean_step_s"]
     return (
-        f"{against_separate_runs(result, 8, seed)}; codec {step_s['codec'] / step_s['total']:.1%}, "
+        f"{share}; codec {step_s['codec'] / step_s['total']:.1%}, "
         f"waiting {step_s['waiting'] / step_s['total']:.1%}, "
         f"{result.done['halo_bytes_per_ghost']:.2f} B a ghost"
     )

@@ -14,6 +14,9 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [positions.md](positions.md) | Doubles in memory, and fixed point as a rule about their values |
 | [portable-maths.md](portable-maths.md) | The C library's `exp` and `sin` differ between processors; vectorising SLEEF's |
 | [skipped-rounding.md](skipped-rounding.md) | g++ 12 skips the rounding in `double(float(x))`, and made `cortex`'s larger digests wrong |
+| [no-promises.md](no-promises.md) | Pair terms stay vectorised with no promise to the compiler about a model's code |
+| [signed-zeros.md](signed-zeros.md) | Where g++ and clang++ give a zero or a NaN the wrong sign, and a flag that did more harm |
+| [plain-build.md](plain-build.md) | The reference runs a second build of the rules, which travels inside the plug-in |
 | [digest.md](digest.md) | A state's digest is a sum of hashes |
 | [feedback.md](feedback.md) | Reading earlier observables, doses and endings, with no barrier |
 | [model-plugins.md](model-plugins.md) | Compiling a user's model, and refusing one that is impure |
@@ -29,6 +32,11 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [wide-rows.md](wide-rows.md) | The second search, and what pair lists kept across steps would save |
 | [order-free-questions.md](order-free-questions.md) | `any`, `nearest` and their like without a sort, and cheaper lists for plain loops |
 | [bottlenecks.md](bottlenecks.md) | What held the main job back, in turn, and what did not help |
+| [awkward-models.md](awkward-models.md) | Strays, tiny runs, far moves and large grids: what slowed other people's models |
+| [many-threads.md](many-threads.md) | What threads lose against separate runs: one heap, locks on arrivals, and a grid's barriers |
+| [large-blocks.md](large-blocks.md) | Larger blocks, sorted by rows; why shells went; and cheaper ghosts |
+| [lean-step.md](lean-step.md) | A tenth off the step by hiding waits for memory; rims and wide visible fields held once; kinds that need no ghosts |
+| [in-place.md](in-place.md) | Prototypes of neighbours read in place, of swept blocks, and of pairs that are kept for some steps |
 | [grids.md](grids.md) | Diffusion with margins, in place of an exchange for each sub-step |
 | [substances.md](substances.md) | Fast diffusion by multigrid in four rounds, against stabilised explicit steps |
 
@@ -44,8 +52,12 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [scaling.md](scaling.md) | What limited each size of real cluster, and the wrong guess about jitter |
 | [nudges.md](nudges.md) | Why small, frequent moves were not built, and the bound on any balancer |
 | [waiting.md](waiting.md) | What nodes lose against running alone, and stepping ahead while frames are late |
-| [slack.md](slack.md) | Blocks that step on their own, in shells, so that slow moments are absorbed |
-| [moves.md](moves.md) | Cuts that move a little in each step, and the feedback that moves them |
+| [slack.md](slack.md) | Blocks that step on their own, at first in shells, so that slow moments are absorbed |
+| [moves.md](moves.md) | Cuts that move a little in each step, and the feedback that first moved them |
+| [calm-balancer.md](calm-balancer.md) | Counting what space costs, timing the machines, and bounding every move |
+| [long-moves.md](long-moves.md) | Going straight to where a growth leads, relocating nodes, and what a survey costs |
+| [sizing.md](sizing.md) | Sizing machines while moves are cheap, how much any sizing can win, and making room for fast growth |
+| [joining-and-draining.md](joining-and-draining.md) | Changing the nodes of a running epoch, and what still stops it |
 
 ## Saves and faults
 
@@ -56,16 +68,27 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [one-director.md](one-director.md) | One state machine, with two jobs, for the epochs of runs and of recomputing |
 | [irreplaceable-files.md](irreplaceable-files.md) | An import and a model that were confirmed, and then lost |
 | [record-size.md](record-size.md) | Thousands of kept steps, and a gigabyte of etcd |
+| [counted-copies.md](counted-copies.md) | Every way in which a copy that could not be read was counted |
+| [slow-restores.md](slow-restores.md) | A restore that never ended on slow processors |
+| [planted-links.md](planted-links.md) | What root does in another user's folders |
 | [previous-save.md](previous-save.md) | A save to fall back on, scrubbing, and the nearest copy |
 | [save-path.md](save-path.md) | From memory to two disks, without holding up the steps |
 | [save-interval.md](save-interval.md) | How often to save, and how fast |
 | [save-cost.md](save-cost.md) | What a save costs, stage by stage, and what made it cheaper |
+| [parcel-compression.md](parcel-compression.md) | A saved agent in 67 bytes, for any model |
+| [streamed-saves.md](streamed-saves.md) | Saving without a second copy, on all cores, and knowing the cost early |
+| [streamed-restores.md](streamed-restores.md) | Restores, imports and exports in fixed memory, and disks that hold only two saves |
+| [cheaper-faults.md](cheaper-faults.md) | Where a recovery's time goes, and why the replica is not on the heir |
 | [placement-of-copies.md](placement-of-copies.md) | The size of a piece, and where its copies go |
 | [failure-detection.md](failure-detection.md) | Telling a lost node from a busy one |
 | [unreliable-nodes.md](unreliable-nodes.md) | Nodes that keep failing, drop large packets, are too small or pause; and why the simulation missed them |
+| [broken-links.md](broken-links.md) | Finding nodes that all reach each other, the copies and a coordinator; and nodes that cannot load the model |
 | [runaway-rules.md](runaway-rules.md) | Ending a rule that loops, takes all the memory or gets its node killed |
 | [one-consensus.md](one-consensus.md) | Whether etcd with a guard could replace our Paxos, and what Spin found in both |
 | [founding.md](founding.md) | Why wiped keepers cannot found a second cluster, though a first start needs no extra step |
+| [stale-records.md](stale-records.md) | Quorums that an old disk, a wiped one or an operator makes of a stale record, and how long to wait for former members |
+| [entries.md](entries.md) | Each run's entry on every node, to repair a record that is lost or stale; and deleting only what a commit names |
+| [witnesses-and-machines.md](witnesses-and-machines.md) | Keeping the record on two machines when nodes share one |
 | [draining.md](draining.md) | Releasing witnesses and etcd's members, and finding a cluster whose first machines are gone |
 | [etcd-old-disks.md](etcd-old-disks.md) | What etcd does with an old disk, and the witnesses that make up for it |
 
@@ -90,9 +113,11 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | | |
 | --- | --- |
 | [simulation.md](simulation.md) | The real protocols in one thread, under seeded faults that can be replayed |
+| [random-models.md](random-models.md) | Random models over the whole API, against the reference and with both compilers |
 | [fuzzing.md](fuzzing.md) | A fuzzer for every reader of bytes, and what they found |
 | [sampled-verification.md](sampled-verification.md) | Checking a run that no one machine can hold |
 | [independent-check.md](independent-check.md) | What clients saw of 985 faults on real processes, checked from the documents alone |
+| [attack-on-entries.md](attack-on-entries.md) | The promises about confirmed data, and the defects that attacks with lost and stale records found |
 | [fault-test-review.md](fault-test-review.md) | Which fault tests had been made milder, and the three defects behind them |
 | [planted-bugs.md](planted-bugs.md) | Which check catches which bug, and which got away at first |
 | [bugs.md](bugs.md) | Every bug that a fault test or a simulation found: symptom, cause and fix |

@@ -2,6 +2,10 @@
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |
+| A pair term with a local array gave gross errors that varied with the layout (an independent test) | `HALO_INDEPENDENT` let all lanes share the array | The loop has no pragma ([more](no-promises.md)) |
+| `double(int(-0.5))` was -0 with AVX2, and 0 in the reference (an independent test) | With `-fno-trapping-math`, g++ makes it `trunc` | Models and the reference are built without that flag |
+| `std::fmax(-0.0, 0.0)` differed between compilers (an independent test) | C leaves it open | It is refused, with `fmin`, `copysign` and `signbit` ([more](signed-zeros.md)) |
+| `0.0 - n` was -0 with g++, and `max(0.0, max(x, 0.0))` could be -0 with clang++ (a search of 3,965 expressions) | A wrong simplification in each | The first is refused, and clang++ runs without that pass |
 | `cortex` gave other digests with g++ than with clang++, at scale 0.3 and not at 0.05 (comparing two versions) | The skipped rounding of the next row, in `start_neurite`. The reference runs the same plug-in, and the pinned run was too small | Nothing is built with the SLP vectoriser, a larger run is pinned, and the recorded digests are corrected ([more](skipped-rounding.md)) |
 | `spheroid` differed from the reference once immune cells crawled, but only with AVX (its first same-bits and lost-node tests) | g++ 12 skips the rounding of two doubles that go to floats and back, in some builds of a rule and not in others | Models are built without the SLP vectoriser, and a plug-in that has the fault is refused ([more](skipped-rounding.md)) |
 | `neighbours(1)[0]` of an empty list crashed a node and passed in the reference (an independent test) | No bounds check; nor for `*begin()`, `find`, messages or `pick(0)` | Each throws, and the step fails with the agent's name ([more](silent-mistakes.md)) |
@@ -9,6 +13,10 @@
 | One POST made `halo serve` hold 1.1 GB, with no token (an independent test) | The library's limit covers only a body of declared length: not chunks, a body with no length, a line or the headers | We read at most 16 KiB of head ourselves, and the library never sees the socket |
 | An HDF5 import read other local files into agents (an independent test) | The library follows external storage, virtual datasets and external links | All three are refused, also behind a soft link |
 | Every user could read saved data and the keeper's state (an independent test) | Only the key was given a mode | Nodes, local runs and `halo archive` set their own umask, which etcd inherits |
+| A copy of an import that gave `EACCES` was counted, and never made again (an independent test) | Only `EIO` was taken for damage | Any failed read unlists a copy ([more](counted-copies.md)) |
+| A rotten copy counted again after its node restarted, and a drain returned with one sound copy left (the same test) | Damage was known only in memory, a start read only the indexes, and a drain believed the inventories | The node keeps a list of suspect copies on its disk. A drain has the remaining copies read |
+| Root's `halo status` gave a file of root's to the owner of `keys/` (the same test). Seven other commands wrote through planted links (found by reading) | Files were opened, or given their owner, by a name that another user controlled | [planted-links.md](planted-links.md) |
+| On slow processors a restore failed again and again (simulation, seed 89, once the test was put back) | A holder showed progress only when its disk did, and was given up after 64 s in any case | It also does while reads wait for its processor, and the last holder is waited for ([more](slow-restores.md)) |
 | With every disk 400 times slower, a save failed: "does not answer" | A holder that waited 8 s for its syncs looked like a dead one | A holder whose disk is finishing operations says so to those who wait ([more](save-path.md)) |
 | After three disks were lost one after another, with saved steps in between, the model was on none and the run waited for ever (`test_rounds_of_random_faults`, seed 2) | Steps were announced at once, but the model's lost copy was made again only after the members had settled | No step is announced while the model or the history lacks a copy, and those repairs do not wait |
 | After a power cut everywhere, nodes were first given the dead generation of the store and its outdated anchor | A new steward begins by repeating the record that it found, and witnesses passed that on | Followers hear only of a steward's second record |
@@ -70,11 +78,74 @@
 | With one node restarting every 10 s, no step was saved | It got a region again at once, each time | Probation ([more](unreliable-nodes.md)) |
 | With large packets to one node dropped, no step was saved, and clients advised declaring the other nodes gone | The coordinator, the steward and etcd's leader all proved their health with small messages | Those are padded now and then ([more](unreliable-nodes.md)) |
 | A small node that joined failed a run with `--balance off` | It was given an equal box | It is left out |
+| With two pairs of nodes cut apart, restores failed for ever (an independent test) | A failed restore blamed nobody, and copies were read only from where they lay | Links are tested, the crew is a clique, and pieces are copied within its reach ([more](broken-links.md)) |
+| With many links cut, the coordinator changed every 10 s (seeds 600000314 and 600000399) | Only the badly linked nodes stood | The role is passed to a member that reaches more |
+| With many links cut, etcd was founded again and again (seeds 600000075 and 600001090) | The same unlinked members were chosen; and four of five were stopped at once | The steward becomes a member, and running members go one at a time |
+| A coordinator that could not reach the steward answered no client (seed 600001885) | It came to the witness that it could reach too late for its proof of office | The way that worked last is tried first |
+| With slow commits, `halo resume` never returned (seed 600001104) | Each repetition of the request made the finished run active again | It is carried out once |
+| One joiner that could not load the model failed the run (an independent test) | Any such failure counted as the model's | The node is left out ([more](broken-links.md#a-node-that-cannot-load-the-model)) |
+| Four to seven kills from outside were blamed on a sound model (an independent test) | All calls of a grid's functions had one place | Each has its voxel and step, and a call that has returned before is not blamed ([more](runaway-rules.md#being-killed)) |
+| A batch job that was queued twice ran on past the model's ending (an independent test) | `--from` did not ask whether its state was the last | It does ([more](feedback.md#a-run-that-continues-from-its-end)) |
+| `--reuse` refused a run that had ended on its condition (found by reading) | The ending had overwritten the number of steps by which runs are compared | That is kept beside it |
 | One pause cost two rollbacks and 10 s of silence, and `recovery_s` showed 0.14 s | A new store ended the epoch; the client went back to the paused node; a late commit counted as progress | [unreliable-nodes.md](unreliable-nodes.md) |
 | A secured anchor was overwritten, after two witnesses had been wiped in turn while a candidate was paused (Spin, then `early_votes.txt`) | The candidate added up votes from lives whose promises were gone | It asks again on seeing a newer record or an empty disk ([more](one-consensus.md#what-spin-found-in-the-register)) |
 | A deposed steward secured an anchor, with wiped nodes for its quorum (Spin, then `wiped_after_a_drain.txt`) | An empty disk took any record, and then no longer looked empty | It takes one only after a quorum has accepted a later version |
 | With that fix, a steward whose witnesses were mostly wiped stayed in office, and nobody was told why all stood (seed 900005113) | It counted empty disks as in touch | They count as in any quorum |
 | A drain could leave two witnesses, of which one had been paused for 2 s, and the cluster then stood (met while writing a transcript) | A node counted as fit for 3 s | Those who remain must have answered within 0.5 s |
 | A run that had lost its model waited for ever, and refused the client of another run, which had that very model (simulation, seeds 1151 and 1806) | Only a repetition of the same command could supply a model | Any submission supplies every run that lacks its model |
-| Power cuts alone could lose the whole record (an independent review) | A proof of office is an anchor with no revision, "older than any other". In a new generation it was newer than the carried one, and a coordinator had begun to send it before its first commit | Such an anchor is never stored. The simulations now object to an empty record being carried |
-| A record was lost with one old disk and a wiped *former* witness, since the present witness started 0.3 s after them (the same review, and seed 900000010) | The old record named just those two, and one empty disk counts towards a quorum | Such a quorum first asks all of the record's other nodes, and gives them a minute. **This narrows the loss and does not end it.** Never counting an empty disk would, but then three machines wait for an operator after a power cut that empties one disk |
+| Power cuts alone could lose the whole record (an independent review) | A proof of office is an anchor with no revision, "older than any other". In a new generation it was newer than the carried one, and a coordinator had begun to send it before its first commit | The proof is a request of its own, which stores nothing. The simulations now object to an empty record being carried |
+| A record was lost with one old disk and a wiped *former* witness, since the present witness started 0.3 s after them (the same review, and seed 900000010) | The old record named just those two, and one empty disk counts towards a quorum | Such a quorum first asks all of the record's other nodes, and gives them a minute. **That only narrowed the loss** ([stale-records.md](stale-records.md)). Never counting an empty disk would, but then three machines wait for an operator after a power cut that empties one disk |
+| `halo cluster recover`, given at a witness that had been away, wrote its stale record over that of its successor (an independent test) | With the gone struck from its list, that witness was a quorum by itself | [It searches for a newer record first](stale-records.md) |
+| An old disk and a wiped former witness lost a finished run, with the present witnesses running (the same) | The old record did not list those, so nobody waited for them | The pair listens for 20 s, and the present witnesses call on all past ones |
+| A steward that had slept made a quorum of that same pair (Spin, then `old_disk_beside_a_sleeper.txt`) | Only candidates searched | Such a steward resigns, and stands again |
+| A disk from before the first generation, beside an empty one, began a second cluster in the founded lineage (found by reading, then shown by a test) | Only a missing record drew a new lineage | So does a record without a generation |
+| Five nodes of one machine became all five witnesses (an independent test) | Witnesses were kept apart by address, and copies by `--machine` | [Both go by the machine](witnesses-and-machines.md) |
+| `halo cluster recover`, given within seconds of a loss, said that the cluster was working and did nothing (`SharedMachine` in the unit tests) | A witness believes in a silent steward for 3 s | The command believes no such answer in its first 7 s |
+| A flipped bit in `keeper/witnesses` made the search wait for ever for a node that did not exist (found by reading, then shown by a test) | That file had no checksum | It has one |
+| A node that was down from the start until every keeper had been replaced never found the cluster (seed 900105084) | `halo cluster init` dropped all addresses but the keepers' | The file lists them, and the steward calls on them |
+| The main job did not finish on busy machines, and a node was killed for its memory (an independent test) | The balancer chased slow spells and a noisy forecast, with no bound on its moves | [A calm balancer](calm-balancer.md), and limits that have the last word |
+| The solver found no answer for perfect sinks, and advised decay and consumers to a model that had both (an independent test) | Weighted sweeps left an error in each sink, which stalled conjugate gradients; the advice depended only on `steady` | Sweeps balance a strong sink exactly, and the advice follows the settings ([more](substances.md#perfect-sinks)) |
+| Each return of a node that kept failing cost every step since the last saved one (simulation, seed 5000308) | A fault dropped the state that had been stored for the node to join at | A recovery starts from that state ([more](simulation.md#a-substance-feedback-and-deep-regions)) |
+| Epochs were used again after `halo cluster recover` | They were counted on from a record that might be stale | They leap on each [branch](entries.md#telling-which-entry-is-newer) |
+| With the file's keepers replaced, two old disks made a second cluster for good (an independent attack, and `StaleRecord`) | Two stewards met only at those keepers | The side with the lower ballot gives way, and [entries](entries.md#wrong-guesses) repair the record |
+| A finished step was deleted when a third history of its run returned (the same attack) | A merge took only the last save of the shorter history | It takes all |
+| A lost resume undid a later stop (the same) | Commands were ordered by a count that each history kept for itself | Each notes the run's version vector |
+| `halo status` told of steps whose entry was on no disk, and saves piled up (the same) | Only `watch` waited for the entry | All clients are shown the last durable step, and the next save waits |
+| An entry that could not be read was overwritten by an older one (the same) | A failed read counted as absence | The new one is written beside it |
+| After a split, the record listed a save that had been recomputed and deleted (seed 850000062) | The new save's holders had not joined yet | The later epoch is taken |
+| An edit that was carried into a new store could have the version vector of a successor's edit (found by reading) | It was counted on the old branch | It is counted on the new one |
+| Kept steps of sound runs were never recomputed, beside a run that had lost its import (the attack on entries) | The first gap that was due went first, and four hopeless ones filled all the time | The one that has been due longest goes first |
+| The save before the last was kept on disks that had no room for the next (`PreviousSave` in the unit tests) | The free bytes in the heartbeats did not yet count the save that had just been written | Copies that no inventory lists yet are taken off |
+| Kept steps of sound runs were never recomputed, beside a run that had lost its import (the attack on entries) | The first gap that was due went first, and four hopeless ones filled all the time | The one that has been due longest goes first. That was not enough: each hopeless gap still cost 10 s (seeds 311 and 315 of `test_record_campaign.py`), so a run that meets an obstacle goes to the back of the queue |
+| With slow processors and rare saves, a node that kept failing held a run up for minutes (seed 2200614) | Each time it was taken back and failed, the recovery gave up the unannounced state that had been stored to let it join | After a lost node the run goes on from that state |
+| With a bound of one byte on a save's memory, two nodes of five took over four minutes for what five do in 36 s (seed 600001090) | The simulator's: it charged each short burst of work in full. We first blamed the bound, and raised it to one chunk | [Such a burst is charged for its jobs](simulation.md#the-price-of-small-work), as for seed 606000100. The bound is what it was |
+| No save or archive of the previous version could be read (trying one) | A hint had been added in the middle of `Batch`, so the plug-in that each save holds was refused | The hint lies in what was padding, and a test pins the stamp |
+| A kept step that could be recomputed never was, behind four of its run that could not (an independent review) | Sending a run's gaps to the back of the queue gave them all one time, and the earliest step won every tie | They keep their order |
+| A step was announced while the only nodes without its entry held a whole copy of it (reading; `Entries` in the unit tests) | Any two machines were enough for an entry | [It waits for those holders](entries.md#the-entry-and-the-holders-of-the-files), and disks that take no entries are a last resort for copies |
+| A new coordinator showed a step whose entry was on one machine (reading) | It could not know whether clients had heard of it | [It answers once the entry is durable](entries.md#a-new-coordinator) |
+| A node was busy for 532 s after its processor had recovered (seed 905000394) | The simulator fixed the time of work when it was queued | Queued work speeds up |
+| A machine was rated at under half its speed for a whole run (replaying recorded speeds) | After one odd early survey its space was taken to be cheap, so it was never timed against counts again | A node that takes an ordinary time is timed again ([more](sizing.md)) |
+| A run with a small, fast-growing clump stopped for memory at 70% of the cluster's (random growths in the toy cluster) | Every move that would have helped overfilled some node half way | Room is made earlier, and a glide is checked in more places ([more](sizing.md#boxed-in)) |
+| The reference confirmed the digest of a function with `optimize("fast-math")` (an independent review) | Only pragmas were left out of the plain build, and none under CMake | [Attributes and a file's flags are too](plain-build.md), and loose ones are refused |
+| The reference confirmed digests computed with `fpmath=387`, or with an `optimize` attribute behind digraphs, a line marker or `0x1.a'bp0` (the next review) | `target` and one file's `-mfpmath` stayed in the plain build, and the scanner misread those tokens | The flag is overridden and the scanner mended. [The compiled code is inspected](plain-build.md#checking-what-was-built), and refused for x87 doubles or a remaining `optimize` |
+| `_MM_SET_ROUNDING_MODE` changed the reference's digest, and passed `halo check` (the same review) | It calls no function, and only symbols were checked | The instruction is refused, and a model that leaves the mode changed fails. Inline assembly or a library that sets and restores it is still unseen |
+| A run failed as too small while one node replaced another, though the state fitted (a new unit test) | The glide filled a third node, and arrays that had not yet shrunk looked like growth | [The newcomer starts in the leaver's region](joining-and-draining.md#what-went-wrong), and such a shortage gets a new epoch |
+| With `--balance off`, a joiner that was too small was no longer left out (`test_unreliable_nodes`) | Only the launch of an epoch had checked that | A join checks it too |
+| A drained machine that came back cost a rollback (seeds 951001325 and 951001337) | Its peers still had connections to its last life, which broke at the first frame | Halo connections are closed once their peers are out of the epoch |
+| A drained machine that came back was drained again at once (seed 951001188) | It obeyed an order to leave that was meant for its last life | The order names the process |
+| Watchers were advised to declare sound nodes gone (`test_link_that_drops_only_large_packets`, on a busy machine) | A coordinator that was cut off gave its keeper's complaint as the reason to wait, in watches that it was holding. Clients doubt such a complaint only when they are sent elsewhere | It sends them elsewhere |
+| A client that waited for a history with no import made the active run 16 times slower (an independent review) | Each attempt held the nodes for 10 s, and only that gap was put off | [No attempt is made that is known to fail](lost-history.md#gaps-that-cannot-be-recomputed), and others are followed by a pause that grows |
+| A client that waited for a history was kept waiting, and the active run too, while lost kept steps were recomputed (`HopelessGaps` in the unit tests) | Asking made all gaps of the run urgent | Only chapters interrupt a run |
+| With chunks of 512 bytes, a run with no faults took over two hours (seed 906000013) | The simulator's: each write took two whole accesses of the disk | [Such writes are charged by the byte](simulation.md#the-price-of-small-work) |
+| A coordinator that could send no large packets kept its role, and the run stood still (seed 1826) | Two nodes whose last pulse had been padded went on confirming it, though they heard nothing more. They stayed members, so the coordinator was not outnumbered | Only a recent pulse is confirmed |
+| A machine that came back after a power cut ended the epoch that took it in, and was set aside (timing three faults) | Its neighbours still had their old connections to it | Those to nodes that have left are closed when an epoch begins ([more](cheaper-faults.md#old-connections)) |
+| On disks that hold two saves, one that followed another at once failed, again and again (`PreviousSave` in the unit tests) | It began before the one before the last was deleted | It waits for that ([more](streamed-restores.md#disks-that-hold-only-two-saves)) |
+| Watchers were advised to declare sound nodes gone (`test_link_that_drops_only_large_packets`, on a busy machine) | A coordinator that was cut off gave its keeper's complaint as the reason to wait, in watches that it was holding. Clients doubt such a complaint only when they are sent elsewhere | It sends them elsewhere |
+| A node that restarted every second kept a new coordinator from starting for a minute (simulation, seed 3300315) | Each return counted as an arrival, and so as a sign of more to come | Only three in a row count |
+| A run waited for ever for nodes that one node could reach (seed 600200008) | They reached no etcd member, so they could neither complain nor learn who leads | [The coordinator calls on them](broken-links.md#nodes-that-reach-no-etcd-member) |
+| etcd stayed one member short (the same seed) | The steward always chose the same volunteer, which could not reach the members | Volunteers that have failed go last |
+| Each save took 32 s, for as long as links were broken (seed 600300596) | No step needed those links, so none was tested | [Unanswered calls start a test](broken-links.md#broken-links-that-no-step-needs) |
+| A confirmed import was deleted by its holders, which had died before the entry came and returned with an older record (an independent attack) | The submission did not wait for holders that were away, nor for any once a step was saved | [It waits, and so does the run](attack-on-entries.md#how-the-loss-was-mended) |
+| A drained machine that came back just as another was lost cost a second rollback (a test of `Resizing`) | Connections to it were closed only at the next change of nodes, and a new epoch took it back first | A plan has the others hang up as soon as nothing depends on it |
+| The 217th node got 2.1% less than its share (`Resize.EndsInEvenShares…`) | Cuts stay where they are within 0.01%, so each other node kept that much, and the newcomer lacked the sum | A resize places its cuts exactly |
+| A confirmed import with one holder that had the entry was lost with that one disk; and a run never began if both holders refused entries (an independent attack) | The first remedy protected one copy, and the repair counted copies that had no entry | [Uploads of an earlier branch are never abandoned, and such copies are made again](attack-on-entries.md#both-remedies-are-needed) |

@@ -47,7 +47,7 @@ since they are the dearest to lose ([lost-history.md](lost-history.md)).
 
 **Joining and draining lose no work.** The epoch saves the state that it has reached, and the next starts
 from it. If the user has named an interval, that save is not announced, so that the saved steps are the same
-multiples in every run. Its price is a save and a restore; handing regions over between epochs would be
+multiples in every run. A fault soon after does not lose it. Its price is a save and a restore; handing regions over between epochs would be
 quicker, and would be a second path with its own faults.
 
 **A lost saved step** is waited for up to 30 s, unless all the nodes that wrote it are there. Then it is

@@ -27,17 +27,29 @@ coordinator calls it drained only after that.
 
 ## Finding the cluster
 
-Without multicast or a name service, someone must be told. Three things do so, each for a case that the others miss.
+Without multicast or a name service, someone must be told. Four things do so, each for a case that the others miss.
 
 | Who | How |
 | --- | --- |
 | A client or node that is in touch | Learns the witnesses from every answer, and writes them into `keys/known.toml`. The client that drains is always such a one, so the operator's files stay good |
 | A new node with old files | `--via`. Any running node refers it to the witnesses |
 | A node that was away, or lost its data folder and cannot write its files | The record lists up to 4,096 nodes. While no keeper of the file is up, the steward calls on four a second that nobody has heard from |
+| A node that has never run, with the first files | The cluster file lists all that `halo cluster init` was given, and the steward calls on those too |
 
 We first took the third case for too rare to build. The simulation met it in 6 of about 1,300 schedules that replace every machine: a node need only
 be off for a minute. Calling only former witnesses would have been less code, but misses every other node of a large cluster. The list costs
 about 20 bytes a node in each write of the record.
+
+A client spent up to 5 s on each address that had been shut down, one after another. Now, when a node of its list has not answered in 1.25 s, it probes
+all of them and prefers those that answer. Trying the last known witnesses first would have been less code, but `--via` must come first, and the
+witnesses may be the dead ones. Each time is of one run, on a machine with a load of 25 to 45:
+
+| | One by one | With the probe |
+| --- | --- | --- |
+| Six silent addresses before a live one, in the simulator | 31 s | under 5 s |
+| `test_draining.py`: two of four | 52 s | 21 s |
+| five of eight | 117 s | 37 s |
+| every machine in turn | 193 s | 76 s |
 
 ## What else was wrong
 

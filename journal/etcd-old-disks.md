@@ -40,7 +40,7 @@ holds every anchor secured before it, and after it an anchor of generation g is 
 cannot both win, and an old etcd that wakes up with a quorum of its own can commit but cannot announce.
 Members of different generations refuse each other by etcd's cluster id, and so do clients.
 
-No step depends on a clock. Timeouts only decide who acts and when. They can therefore be short, and
+No step depends on a clock, except [the search for a newer record](stale-records.md) where a list of witnesses may itself be stale. Other timeouts only decide who acts and when. They can therefore be short, and
 founding anew is the answer to everything that goes wrong inside etcd, a full quota included.
 
 Models of this, and of a design with etcd as the authority, are in [one-consensus.md](one-consensus.md). They added two rules for empty disks.

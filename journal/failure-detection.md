@@ -37,7 +37,7 @@ its heartbeat was due.
 There is no limit on how long a step may take: a node that computes says so in its heartbeats.
 (One agent's rule [has since been given one](runaway-rules.md).)
 
-(Setting aside [has since changed](unreliable-nodes.md).) Every ending is followed by a roll call. When each node has answered or been dropped, the coordinator knows
+(Setting aside [has since changed](unreliable-nodes.md), and so has [what follows a broken link](broken-links.md).) Every ending is followed by a roll call. When each node has answered or been dropped, the coordinator knows
 who is there, what each holds, and that none is still in the old epoch. Only then is blame given, so the
 twenty neighbours of a dead node are not punished for their broken links.
 

@@ -78,4 +78,226 @@ All of this was in the simulator. **The defects below were open at 3602245.**
 
 The hang of seed 900008485 was the engine's, and is mended: any submission now supplies a lost model. Without that, 6 of those 1,500 schedules hang.
 
-**Since then** the first and third defects are mended, and the second is narrowed ([bugs.md](bugs.md)). The last two are open, and the eased tests have not been put back.
+**Since then** the first and third defects are mended, and the second is narrowed ([bugs.md](bugs.md)). The last is open, and the eased tests that are not named below have not been put back.
+
+The second defect has [a search for a newer record](stale-records.md). The operator no longer waits for the first nodes: that hung seed 900105084, and
+[the cluster now calls on them](draining.md#finding-the-cluster). It still waits for each newcomer, whose address nobody was given. The clients of
+`test_draining.py` are given the wiped machines again, which b00429d had left out.
+
+The restore on slow nodes has since been [mended](slow-restores.md), and its encores slow the processors again.
+
+## A third review: the changes that came with entries
+
+By someone who had written none of them, from 1c83617 on. One is milder than it should be: the balancer's limit on bytes moved.
+
+| Commit | Change | As strict? |
+| --- | --- | --- |
+| 679afb5 | The operator no longer waits for the first nodes, and the clients of `test_draining.py` get the wiped machines again | **Stricter.** The wait that remains is for a newcomer whose address the cluster was never given, which no protocol could find |
+| 3e2945e | `test_stale_records.py` waits for two copies before `verify`, and brings a wiped machine back to hold them | **The test was wrong**, since `verify` demands every copy at once. It gained the check that no store is founded from the stale record. But the wait of 300 s also lets a deleted step be recomputed unnoticed. It now asserts that nothing was recomputed, and passes |
+| ee32814 | The same for three copies, with a third machine | **Yes**, with that assertion. Two machines cannot hold three copies, and the machine returns empty, after `recover` |
+| c601d08 | A transcript's serial went from 3.3 to 3.5 | **Yes.** The comparison is still exact, and witnesses and anchor are the same. Two released nodes are two more writes |
+| 20b3f75 | Planted patch a calls `check_generation`, where it sent an empty anchor | **Yes.** It is the same bug in the new words. It is caught in 40 of 40 schedules, also with entries |
+| 9180c0c | The encores slow the processors again, and no longer delay frames | **Stricter.** Four seeds failed at once, among them 89, which the second review had named |
+| ca4f697 | `side=8` became `side=6` in `test_planted_links.py` | **Yes.** The model refused 8, and the size has no part in following a link |
+| 0c9359c | New faults and tests | **Yes.** It only adds. The new faults have a range of seeds of their own, so the old seeds name the same schedules |
+| 494cc9c | Where no witness reaches most witnesses, links are mended after a minute | **Not alone.** The test was wrong to ask for progress without a quorum, but this also mended graphs on which the cluster could go on |
+| 6cda25e | Links are mended only if every node says that it waits | **Yes**, for the two together and with 96b84a3, which asks every running node. The graphs and seeds are the same. Such schedules get a minute more, and a cluster that waits with a wrong reason fails in the encore. docs/faults.md states the condition |
+| 0b9bc21 | `RunIds.OnlyAnIdThatThisRecordGaveOut…` was removed | **Yes.** Its function is gone, and deleting by silence is now forbidden. Ids of another record are spared in `test_files_without_an_entry…` |
+| a78d646 | `test_lost_record.py` waits for four copies before `verify` | **The test was wrong**, as in 3e2945e, and the wait has the same gap. It now asserts that nothing was recomputed, and passes |
+| 977c85d | Small disks are sized as what is used plus 1.5 saves, and not as 2.5 times what is used | **Yes.** The disks are no larger than before, and the assertions are the same. The old sum counted the entry 2.5 times |
+| 89a16e2 | Late holders return within 20 s in half of the losses, where all had up to 4 minutes | **Yes.** No check changed, and the earlier form passes the same 60 seeds. Long absences are half as many, and the added draw gives the seeds other schedules |
+| 5d7e0d7 | The three minutes for recovery start when work that was slowed has ended | **The test was wrong, and this is as strict as its claim**: a real processor that recovers does not finish old work slowly. But those schedules get up to 15 minutes in which any other stall is excused too. Speeding the queued work up at the fault's end would need no wait |
+| 4882063 | `MovesLittleForOneHotRegionAmongHundreds` no longer asks that under half of the state is moved | **No.** The balancer moves 96.6 GB, the restored limit was 64.8 GB, and the new one is 114.4 GB. That is computed from the layout which the balancer itself chose, so a worse layout raises it. It is stricter than at 1c83617, which had no limit on bytes. Keep the old limit as an open goal, or fix a number and say that it was eased |
+| d4a1b00, 1de2354, 97d3056 | After a split, a step that the run has passed and was not asked to keep may be missing from the disks, although one side stopped there | **Milder in that one case, and rightly**: no message could have prevented the deletion. Kept steps and last steps are not excused, and the step must still be recomputed and read. The last form also adds a check: each machine keeps what its own entry listed. Judged by reading |
+
+## A fourth review: the third reviewer's own changes, and one more
+
+At c4da365, by someone who had written none of them. None is milder.
+
+| Commit | Change | As strict? |
+| --- | --- | --- |
+| 4217448 | `Entries.OneDiskThatTakesNone…` expects an active run that waits, where it had expected a finished one | **Stricter.** The old line demanded the defect: a run that is shown as done while its entry is on one disk. Faults, times and the other checks are the same, and three checks are new. It fails on each of three planted bugs: one copy of the entry is enough, every node must have one, and the run goes on saving |
+| f3d3563 | Processes are listed with `os.listdir` | **Yes.** The same files are read, and one that vanishes was passed over before too |
+| 2d1c4a3 | Files are listed with `glob.glob` | **Yes.** It skips names that begin with a dot, but the vault has none. Only a folder that vanishes is newly passed over |
+| 516ece4 | Nodes that never join are no longer excused after `recover --gone`, and any node that ends by itself is a violation | **Stricter.** It sees a SIGKILL from outside too, and a death before a restart. But it now asks for more than is promised where the campaign's own operator wipes most witnesses: [seed 18](attack-on-entries.md#the-attack) fails so |
+
+The third review's verdict on 5d7e0d7 (now e294236) no longer applies, since 4a8f35c put that deadline back. The limit that 4882063 eased is still eased.
+
+## A fifth review: the calm balancer, streamed saves, and what the others had passed over
+
+At 52db1f0, by someone who had written none of it. It covers every change to an existing test since 1c83617 that is not listed above.
+Planted bugs were switched on one at a time.
+
+### Milder
+
+| Change | Evidence | Now |
+| --- | --- | --- |
+| c9f8ed1 raised a save's bound on memory to one chunk, after seed 600001090 had failed | Only tests set that bound, and a real node's is 8 MiB or more. So the change is in the engine, but all that it alters is the tests' workload. Blocks wait for the disks in 23 of seeds 1 to 150, and did in 62. Without it, that seed is the only failure in 1,501, and only by its pace | Add 6,000,000 to a seed for chunks and a bound of 512 bytes. Blocks then wait in 43 schedules of 60. Of 790, [two fail](#open) |
+| `ALostRegionIsSpreadOverManySurvivors` lets the balancer move first | **The form of 02fc94b fails, and must while a node has one box.** The heir has 2,000 units of space, where the limit was 1,070, and a move is advised only after 64 steps. The move then leaves a survivor as little as 0.51 of its space. Of 60 nodes that were lost in turn, 24 wait 112 steps for the move, where the test allows 100, and a survivor may keep a tenth | Twice a share, and under six regions moved, are now limits too. It is still milder |
+| cef3a2d removed the tests of shells | Rightly: a region's slack is 0.31 steps, and was over 2. But nothing else checked the depths of blocks, by which the stepper still orders its work. With all depths 0, the stepper's tests and 40 schedules of `foragers` passed | Both checks of slack are back, with a limit of 0.3. They catch that bug |
+| `AHurriedSaveOnManyThreads…` was removed | Its option is gone. But a save still depends on the number of threads, and no other test of the vault set that | Back, for streamed saves. It alone catches pieces that depend on the threads. Its first form was flaky, since the sample's letters have unset padding; both sides now save the same parcels |
+| `halo plan` asks for 1.6 to 2 times the state, where it was 2 to 4 | The old range was for saves that copy the state. But the new one passed a plan that fills machines to the brim, which gives 1.606 | 1.7 to 1.85, which catches that |
+| `MovesNoMoreWhenNoisyMachinesStandStill…` | It could fail, but took two bugs at once. Nine single ones passed. It allowed 10% of the state, and 0.1% is moved. With no limit on a machine's slowness it is 4.9% | 2%, which catches that. Believing a passing cost at once is caught only by `GainsOnTheRecordedSpeeds…` |
+| The test of summaries lost its sum of agents; fb789df let resumed runs give any warning but one | | Restored, but for the warning about the grid. Both pass |
+
+### As strict
+
+| Change | Why |
+| --- | --- |
+| `MovesLittleForOneHotRegionAmongHundreds` | It has the limits of 02fc94b again, and one more. It moves 49.6 GB of the 64.8 allowed. Five other seeds pass, one with 63.4 GB. The imbalance is 1.196, against 1.2 |
+| The other tests of the balancer, of succession and of `shift_cuts` | The limits and loads are those of 02fc94b, and so is the tolerance of 0.015. The tests of `hand_out_boxes` went with it |
+| The toy cluster | It charges ghosts, bytes in transit, and one rebuilding for each move, as it did. **The later steps of a glide rebuild for nothing.** If each rebuilt a tenth, `DoesNotChaseNoise` would just fail (1.0104 against 1.01); if each rebuilt all, two more would. What they really cost was not measured. No test sets `work_is_in_pairs` |
+| `save_schedule_test.cpp` | The same costs, in seconds where they were bytes, and the same limits. It now asks for the interval of 40 costs, and not 25. No test there notices if a measured cost loses its floor, nor did one before |
+| 5498ee7 raised the allowance of `halo plan` from 1.04 to 1.1 | The engine changed, and the test did not. In eight runs the plan was 1.11 to 1.13 times the nodes' memory. The failure with 1.04 did not recur in one run |
+| ee9457d no longer expects `0.0 - n` to compile | A new test demands the right sign or a refusal |
+| 09a4b69 and d9b860e changed the random models and their seeds | There are four seeds for one, and seed 3 still passes |
+| ab98a47, d48d083, 81751a6, f3bda03, f35a664, 8dad5e2, the models for Spin, the network's contract, `pieces.py` | They add checks or follow a format. 8dad5e2 relaxes two audits only for its own new seeds. Judged by reading |
+
+### The order in which gaps are retried
+
+25ad047 is right. `hopeless_gaps_test.cpp` puts 1 to 20 hopeless gaps before a sound one, lets four runs take turns, and drains a node meanwhile.
+The first two tests fail without that commit. (The second had a deadline that was miscounted at first: a run with two hopeless gaps keeps taking its turn.)
+A sound gap still waits about 10 s for each hopeless one before it in its run, and a new coordinator begins again with the first.
+
+### Open at the time
+
+Each of these had a test that failed at 6fe9183. [What became of them](#what-became-of-those) is below.
+
+| What | Cause |
+| --- | --- |
+| **A client that waits for a history which cannot be recomputed makes the active run 16 times slower**: 1,463 s and 133 rollbacks, where it takes 92 s. With one hopeless gap it takes 123 s | An attempt holds the nodes for 10 s, and the pause of 30 s after it is only that gap's. So four or more gaps leave the active run no time. It is the same without the two changes to the order |
+| Seeds 606000100 and 906000013 are too slow | Each wait for the disks ends a burst of work, and the simulator charges each burst in full, up to a second, however little it does. Seed 600001090 failed in the same encore. Charging by the work done should mend all three, and let c9f8ed1 go |
+| `ALostRegionIsSpreadAtOnce` is the test of 02fc94b | A node has one box, so the few neighbours of a lost region must take all of it. They have since come to [shed as much at once](cheaper-faults.md#an-heir-of-two-regions), so the load is even, but survivors do not keep all their space |
+
+### What became of those
+
+- **The waiting client** now [costs the active run nothing](lost-history.md#gaps-that-cannot-be-recomputed), and its test is unchanged.
+- **The two seeds** were the simulator's, [for two different reasons](simulation.md#the-price-of-small-work). No seed or deadline changed, and c9f8ed1 is reverted.
+  That gave seed 1826 another schedule, in which it found [a hang](bugs.md).
+- **The limit on a lost region remains milder than at 02fc94b**, and `ALostRegionIsSpreadAtOnce` is removed again. It wants no survivor to grow by more than 7% in the recovery itself,
+  so at least 15 must each take a part. A node now owns one box, which stays a box only if it grows across a whole face, so few neighbours can take any. A later move does the
+  spreading, and `ALostRegionIsSpreadOverManySurvivors` tests that.
+
+### The reviewer's own two corrections
+
+Checked by someone who wrote neither. Their first forms were not committed, so only the corrected ones could be run.
+
+| Correction | Verdict |
+| --- | --- |
+| The deadline in `RunsTakeTurns` | **Rightly counted, and it could fail**: the sound gap is the seventh of its run, and three runs took turns. It fails without 25ad047, and also if gaps never go to the back of the queue. But it also demanded that a sound gap behind 30 hopeless ones was *still missing* after 312 s, which is the defect. So it was replaced, below |
+| Both sides of `AHurriedOneOnManyThreadsMakesTheSamePieces` save the same parcels | **Right, and it can fail.** The sample's message has three bytes of padding that are never set, so equal pieces can only be asked of equal input. The comparison is still exact, with each piece's checksum. It fails if threads add a piece, and if a hurried save deals its parcels differently. It passed 200 times of 200 |
+
+### Changes that were left for the sixth review
+
+| Change | Why |
+| --- | --- |
+| The two charges of the simulator | Above. Both make some simulated work quicker |
+| The old `RunsTakeTurns` is `ThoseWithoutAnImportTakeNoTurn` | The same runs and losses. All sound gaps must be recomputed in 60 s, where three of four had 312 s. Gaps with no import now take no turns, so the order is tested with a model that cannot be loaded, by a new `RunsTakeTurns` and by `EachIsTriedBeforeAnyIsTriedAgain`. Each catches one of the two bugs above |
+| The old run in `hopeless_gaps_test.cpp` has a plug-in with other bytes | In the first form of `GapsOfAbsentFiles`, submitting the active run supplied the model that was meant to be away. No check changed |
+
+## A sixth review: the simulator's charges, bounded saves, and the tests of gaps
+
+At d547c75, by someone who had written none of it. Planted bugs were switched on one at a time.
+
+### Milder
+
+| Change | Evidence | Now |
+| --- | --- | --- |
+| c166bc8 ended a test's run at step 30, whose entry is held up | The first form was wrong: it forbade a rollback, but two sound disks cannot take three copies of step 40. Yet both tests of the wait for holders then held up only a *last* step. A coordinator that waits for no other passed all 12 tests of entries | The run of 100 steps is back beside it, with every check. The processors are slow while the disks hang, so no save falls due. It catches that bug |
+| f61d759 left 120 schedules with bounded saves, of about 490 | Giving them seeds of their own was right. But the seeds that once failed lost the bounds, and two of those had failed again only with them (600001090 and 1826). No bounded schedule was checked to replay, and none lost the record without a split. This was judged by the counts, and no planted bug shows it | 394 from six ranges, every seed that has failed, and 13 replays |
+| 0fd43df changed the operator of the record's campaign | By reading: the checks, the limits and the order of the draws are the same. Two faults are gone. Nodes are no longer wiped just after they have rejoined, and partitions no longer leak through newcomers. In both the cluster rightly waited for a `recover` that the operator did not give, and faults.md already said to delete *before* a machine returns. Half of the cut-off groups still return with their records | Left, since nothing that is promised goes unchecked. The leak has an aimed test, `test_recover_asks_for_the_empty_disks…`. The late wipe has none on real processes |
+
+### As strict
+
+| Change | Evidence |
+| --- | --- |
+| e080048 refitted planted bug p | It is the same bug, and is caught by 7 of the 12 tests of entries and 52 of seeds 1 to 60 |
+| 95cf327 speeds queued work up | Nothing changes while the fault lasts, and no deadline moves. Seeds 1 to 150 reach every kind of fault and path that they reach without it, and drop a silent node in 56 schedules either way. Its seed, 905000394, now passes without it too, so only its unit test guards it |
+| 98c089e and 204753c charge small bursts and writes less | Without each, just its own seed of the three fails. Seventy schedules with no bound on saves have the same counts of every path. A planted bug that forgets a block which waits for the disk fails 9 of the 60 streamed schedules, and 11 with the old charges, which draw other schedules. They do give up one thing: the pace of a simulation no longer punishes an engine for many small bursts or writes. That is for the benchmarks |
+| 5288b40 and 9d4bea7, the tests of gaps | Eight planted bugs are all caught: gaps that lose their order or never go to the back, always the first gap, attempts that are known to fail, a missing model that is not seen, a lack that is never looked at again, a pause that does not grow, and one that a new node does not end. The old `RunsTakeTurns` demanded the defect. 9d4bea7 changes no check, and makes the model really absent. `EachHasOneTurnBeforeALaterGapOfItsRun` catches none of the eight, since its gaps now take no turn; `EachIsTriedBeforeAnyIsTriedAgain` has taken over its work |
+
+### The list of seeds that failed
+
+10606000100 and 10906000013 named the very schedules of 606000100 and 906000013, since streamed saves set their own bound. They are removed.
+10000001826 has the bound with which seed 1826 failed, but no longer finds that bug when it is put back. `ANodeThatHearsNoneAfterAPaddedOneIsDropped` is its test.
+
+The two changes under "Now" have had no reviewer. Both only add cases, except that the run of 30 steps now has slow processors too.
+
+## A review of the tests of succession and of pragmas
+
+At f2b8866, by someone who had written none of them.
+
+| Change | Verdict |
+| --- | --- |
+| 798b66c replaced `SurvivorsKeepAllTheirSpace…` and `ALostRegionIsSpreadOverManySurvivors` | **Stricter on the load, milder on the space that is kept, as the new design intends.** The load must be within 6% at once, where it was 7% after a move. But nothing bounds what one survivor keeps, and it may be 12% of its space, on 1,000 nodes. The test fails with a tolerance of 0, 0.02, 0.1 or 1, and if survivors get each other's regions. `TheBalancerRelievesAnHeirOfTwoRegions` has since put the old test of the balancer back. Neither is a fault test |
+| Its limit on what one node gains went from 900 to 1,000 after it had failed | **Eased, and the first form was not committed.** Over every node that may be lost, the most is 600, 720, 790 and 932 on 8, 27, 64 and 1,000 nodes. So 900 was a guess, and 1,000 says only "less than the heir of a whole region". It hides no defect. But it lets the gain on 8 nodes grow by two thirds, so each size should have a limit of its own. They now have: 650, 750, 800 and 950 |
+| cda1729 rewrote `test_the_plain_build_ignores_a_models_pragmas` | **Stricter.** The same model is now refused. The old assertion stands, for three spellings that get past the refusal, and for the plain pragma under CMake. With nothing cut from the plain build, just those three of the six cases without CMake fail; with nothing refused, just the other three |
+| ee4f8ea changed the test of refusal from `halo run` to `halo check` | **The test was wrong, and this is as strict.** It gave no `--seed`, so it could never pass. With one, `halo run` refuses the model too |
+
+### Routes into the plain build
+
+By each of these, `halo reference` gave another digest than strict arithmetic does. All are in `test_loose_arithmetic.py`, and have [since been closed](plain-build.md#checking-what-was-built).
+
+| Route | Why it gets through |
+| --- | --- |
+| `target("fpmath=387")`, as an attribute or a pragma | `target` is left in both builds, and this one computes with 64 bits of mantissa |
+| `-mfpmath=387` for one file, under CMake | The plain build's last flags lack `-mfpmath=sse` |
+| `<:<:gnu::optimize("fast-math"):>:>` | The scanner knows no digraphs |
+| Many blank lines after the word `optimize` | The preprocessor puts a line marker there, which the scanner takes for the next token |
+| `0x1.a'bp0` before an attribute | The scanner takes the digit separator for a quote, and skips what follows |
+| `_MM_SET_ROUNDING_MODE` | It calls no function, so the check of symbols cannot see it |
+
+Given the source, `halo check` finds the attributes and pragmas, but only by its second compiler. It passes the rounding mode. It also passes `_mm_rcp_ss`, whose result is
+the processor's choice; we had only one kind of processor to try. These did not get through: loose flags in `HALO_CXX`, `-Ofast` or `-fassociative-math` for one file, and clang's pragmas with other spacing.
+
+## A seventh review: joins and drains, and the sixth reviewer's two changes
+
+After the two lines of work were merged, by someone who had written none of it.
+
+### Milder, or unable to fail
+
+| Change | Evidence | Now |
+| --- | --- | --- |
+| 6d136e5 let even shares be 3% off, where it was 2% | At 2% the 217th node fails, with 2.1%. That was [a defect](bugs.md), which grows with the cluster | 2% again, and it passes |
+| `AJoinerIsSetAsideUntilItCanLoadIt` wants no rollback, where it wanted one | That is stricter. But a node now loads the model before it joins, so "has loaded it" no longer showed that it gets work | It must also come to have agents |
+| efe3650 left the newcomer out of `NoOtherNodeWaits…` | It has one long wait, of 2.4 s: with no space it runs ahead, and sends its first frames early. That was no reason to leave out its other steps | Only that one is left out. Plans that are held back for 300 ms fail the test |
+| 072fce9 and 6d136e5 gave `InnerNode` slower steps | Needed, since the run ended before the nodes had changed, and no check was lost. But the test did not do what it said: a pause reorders nothing. It passed when early plans or early reports were thrown away, since there were none | The plan is also delayed by 2 s, and messages must overtake it. Throwing early plans away fails both cases. **Throwing early reports away still passes**: here they hold only surveys that are no longer wanted |
+
+### As strict
+
+| Change | Evidence |
+| --- | --- |
+| `test_waypoints.py` reads the waypoint's step from a line of its own | By reading: no epoch begins there any longer. The recovery must still begin at that very step. The joiner may now die before it has space; `FaultWhileResizing` kills one that has some |
+| 659ed16 refitted planted bugs 1 and 3 | They are the same bugs. The first fails 98 of seeds 1 to 100, all 30 schedules of joins and drains, and the unit tests. The third fails `Stepper.IgnoresAFrameOfAnotherEpoch`, and none of those 130 schedules, [as before](planted-bugs.md) |
+| 565a9e5 ends the faults of drained machines too (seed 952000223) | By reading: it acts only once all faults are to be over, and only in schedules of joins and drains. No draw or deadline changes. Nothing promises that a machine whose disk hangs for good can join |
+| 8bb5afd holds up step 30 in runs of 30 and of 100 steps, with slow processors | The slow processors hide nothing. A coordinator that never waits for holders fails both, and one that waits only for a last step fails the longer |
+| 3774a90 simulates more bounded saves | Each new range contains the old one. The two seeds that it removes are run again by `--bounded-saves` |
+
+### The reviewer's own changes, which have had no reviewer
+
+| Change | Why |
+| --- | --- |
+| `AMachineThatIsDrainedAndComesBack…` waits until the first machine is back before it drains the second | In its first form that drain was rightly refused, and the test cut the power all the same. One of its two rollbacks was a defect, which `ADrainedMachineThatComesBackAsAnotherIsLost…` keeps |
+| `InnerNode` delays the plan by 2 s, on one side in each case | The first form delayed it by up to 20 s. Answers to probes queued behind it, and the link was rightly found broken. With 2 s on both sides at once, no report overtook it |
+| `InnerNode` has a cube of side 36, where it was 12 | It takes 12 s of a processor, where it took 30. Nodes, agents, steps and checks are the same, but each node exchanges frames with fewer others |
+
+## An eighth review: the operator who forgets uploads, and the seventh reviewer's changes
+
+By someone who had written none of them.
+
+**The old test was wrong** for an upload that outlives its branch. Such a record looks the same whether or not the upload was confirmed elsewhere, so to demand the deletion is to demand [the loss](attack-on-entries.md#both-remedies-are-needed).
+**The new one, of 515ecaa, was milder than it had to be.** Its operator forgot whatever the engine called inherited.
+
+| Planted in `abandon_upload`, on seeds 1 to 60 | Failures at 515ecaa | Now |
+| --- | --- | --- |
+| No upload is ever named as abandoned | 23 | Not run again |
+| Every upload is named as inherited instead, so none is deleted unasked | **0** | 26 |
+
+The auditor now notes which uploads are in the first record of a branch, and the operator may forget no other. That adds a check and changes no draw; 745 schedules pass. It has had no reviewer.
+The operator still takes the ids from the record, where a person has only the log. `test_inherited_uploads.py` checks the log.
+
+| Change, by reading | Verdict |
+| --- | --- |
+| e75520b drains the second machine once the first is back | Sound. With three copies on three machines the drain was rightly refused, and the new test keeps the defect that the first form met. The wait has no deadline of its own |
+| 79d8c4b delays the plan by 2 s, where it was 20 | Sound. A link that is silent for 8 s is broken by design, and the test now counts what overtakes the plan. It demands an early report in only one of its two cases, and still passes if early reports are thrown away |
+| 3c25d58 widens the cube | Acceptable: it was made for speed, and the checks that messages overtake the plan remain. It is a little milder, since each node has fewer neighbours |

@@ -37,3 +37,19 @@ checks the saved values against them.
 
 An ending sets the run's number of steps. If the user then asks for more, and a recovery goes back to before the ending, it must not
 fire again. So endings up to the last announced step are passed over, and all are while history is recomputed.
+
+## A run that continues from its end
+
+`job.sbatch` submits with `--from latest`. Queued twice, it took a run that had ended at step 157 on to 400: the ending fires in one step only, and
+the second run began after it.
+
+| Option | |
+| --- | --- |
+| The script leaves a file that says "done" | Every other user of `--from` keeps the fault |
+| The archive says that its run has ended | Archives that exist already do not, nor does a kept step |
+| **Ask the state** | It holds the step in which each condition was met, which tells whether an ending fired in the step that made it. That takes reading the parcels at the origin |
+
+`run`, `submit` and `reference` share that question. A branch, with another seed, model or settings, still goes on, since growing a tissue until
+a condition holds and then treating it is what branches are for. So does `halo resume --steps`, as was documented. Both now warn. A request to resume names the ending
+that its client knows of, so one that is repeated after a change of coordinator cannot pass an ending that came meanwhile.
+Runs that ended under earlier versions lack the mark in their record, so resuming those further gives no warning.

@@ -35,3 +35,28 @@ tens of thousands of recoveries could fill it, and would then stop with its last
 
 **What the tests found.** A failed repair renewed the coordinator's belief in the copies that it had just failed to read,
 so the loss was never seen ([bugs.md](bugs.md)). That applied to pieces of saves too.
+
+## Gaps that cannot be recomputed
+
+A *gap* is a lost chapter or kept step. Its replay needs an earlier state or the run's import, the model, and enough machines.
+
+**The problem.** The coordinator found that out by taking the nodes, waiting 10 s, and putting that one gap off for 30 s. We had twice changed the order
+of the gaps, and never asked what an attempt costs. [A review](fault-test-review.md) then had a client wait for an old run with no import and four or more gaps. The active
+run took 1,463 s and 133 rollbacks, where it takes 91.7 s alone.
+
+| Option | Why not, or why |
+| --- | --- |
+| Pause all of a run's gaps for 30 s | The active run would still take a third longer, as it did with one gap (123 s), and for ever |
+| Only a pause that grows | The first attempts still cost rollbacks, and a gap would wait minutes after its import had returned |
+| Plan the whole launch while the active run steps | That loads the model, and a node holds only one |
+| **Ask the inventories first, and let a pause grow for what they cannot show** | Chosen: 91.9 s, and no rollback |
+
+Only the last was built. The inventories are asked every second, so a gap is begun as soon as the missing files are back. A gap that lacks them takes no
+turn, and delays no sound gap.
+
+Other obstacles show only in an attempt, such as a model that no node can load, or too little memory. If such an attempt has interrupted the active run, all gaps of its run
+pause for 30 s, then 2, 8 and at most 10 minutes. A node that joins cuts the pause to 30 s, and an idle cluster ignores it. **The price:** if that kind of obstacle goes with no node
+joining, the client waits up to 10 minutes. And on an idle cluster such gaps still take their turns, of up to 10 s each.
+
+**The new tests found two more mistakes.** A waiting client made the coordinator recompute that run's lost kept steps too, and first, since they had been due
+longer. Nobody waits for those, so now only chapters interrupt a run. And the first version also counted failures on an idle cluster, so the pause was at its longest before any client came.

@@ -39,6 +39,6 @@ into place, so runs that race need no lock.
 ## Loading
 
 A node gets the plug-in as bytes, and loads it from a `memfd`, so it needs no folder that allows execution.
-The loader knows a library by its path, here `/proc/self/fd/N`. If the descriptor were closed, the next
+The loader knows a library by its path, here `/proc/PID/fd/N`. If the descriptor were closed, the next
 model could get the same number, and with it the old code. So descriptors stay open and libraries stay
 loaded: one for each model and choice of settings that the process has seen.

@@ -24,8 +24,10 @@ The price: relieving one node moves every cut above it. In the toy cluster, a te
 
 ## The rule
 
-The old balancer, with three planners and a forecast, is in 02fc94b ([balancing.md](balancing.md)). The new one is a feedback loop: see
-`balancer.hpp`. We meant to have no forecast at all, but memory needs one: without it, growth of 3% a step overfilled a node 1.6 times in the toy.
+**This rule was wrong.** On busy machines it ran away, and [calm-balancer.md](calm-balancer.md) has what replaced it. The gliding cuts above stay.
+
+The old balancer, with three planners and a forecast, is in 02fc94b ([balancing.md](balancing.md)). That of 1c83617 was a feedback
+loop. We meant to have no forecast at all, but memory needs one: without it, growth of 3% a step overfilled a node 1.6 times in the toy.
 Two more lessons from the toy. A forecast that exceeds the whole cluster must be cut down, or room for growth that may never come is taken from
 bytes that are there. And half way between two layouts that fit may be one that does not.
 
@@ -38,7 +40,7 @@ tests' limits were raised to match:
 | Median imbalance, moving hot spot | 1.15 | 1.20 |
 | Time with pure noise, over that with no balancing | 1.01 | 1.01 to 1.03 |
 
-It has not been tuned on real machines yet: [slack.md](slack.md) has its first figures there.
+It was not tuned on real machines. There the main job then took 1.10 to 1.36 times as long as with 02fc94b, and once did not finish.
 
 That table understates it. The limits themselves are 1.12, 1.22 and 1.04, and more was eased, including the test that the balancer speaks up before
-memory overflows. [The second review](fault-test-review.md#a-second-review-from-02fc94b-to-3602245) lists it all. Those tests are to be put back.
+memory overflows. [The second review](fault-test-review.md#a-second-review-from-02fc94b-to-3602245) lists it all. Those tests are back, at their old limits.

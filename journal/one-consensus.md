@@ -20,7 +20,7 @@ Both are in `tests/spin`, and share their disks, faults and quorums. A writer's 
 losses, pauses and partitions are orders of steps. A commit appends a digit to a log, and whatever is confirmed must extend all that was confirmed
 before. That one assertion covers epochs, announcements, submissions and deletions. The register's model also asserts that a deposed steward cannot prove its office.
 
-They are models of safety, written by hand. They leave out timers, founding, `halo cluster recover` and etcd's own Raft.
+They are models of safety, written by hand. They leave out timers, founding and etcd's own Raft. `halo cluster recover` was [added later](stale-records.md#evidence).
 
 ## The guard, at its best
 

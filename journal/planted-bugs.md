@@ -50,6 +50,19 @@ All 13 were caught again in 7b4f214, this time with every check on every bug. Th
 On the engine of 06bede6 all 13 were caught once more, and the build with no patch passed. Bug b now failed 2 schedules too. The
 campaign for bug d was stopped before it ended; a unit test and 74 schedules had caught it.
 
+## With entries
+
+There are now 19. All were caught in f35a664, and the build with no patch passed. Bugs p, q and r are in [the entries](entries.md): a step announced before its entry
+is synced, deletion for the record's silence, and a run id used again. The 300 schedules and the 24 faults lose no record, so it is the unit tests that catch q and r.
+
+| Bug | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | a | b | c | d | e | f | g | p | q | r |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| A unit test failed | yes | yes | yes | yes | yes | yes | yes | yes | yes | no | yes | yes | yes | yes | yes | yes | yes | yes | yes |
+| Schedules that failed | 299 | 300 | 0 | 83 | 124 | 45 | 45 | 0 | 0 | 300 | 0 | 76 | 74 | 10 | 15 | 47 | 281 | 1 | 0 |
+| Real processes broke a promise | yes | yes | no | no | yes | yes | yes | yes | yes | no | no | yes | yes | no | no | yes | no | no | no |
+
+The real processes no longer caught bugs 4 and a. For a, the entries may now repair what the bug loses; we did not look into either.
+
 ## What the misses taught
 
 - **4.** The bug needs a halo that is late and then comes, from a node that is not dropped. Nearly all faults

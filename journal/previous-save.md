@@ -50,7 +50,7 @@ in 40 s, and used 0.29 and 0.24 s of processor time, against 0.12 and 0.07 s at 
 Reading everything makes a passing error of the disk dangerous: it would strike off every copy, on all nodes of a machine at once. So copies that were struck
 off are read again too, and count again if they are sound.
 
-A file that is still in the page cache is checked there, and not on the medium. Large writes go past that cache, but a file that has been read may stay in it.
+At first a file that was still in the page cache was checked there, only `EIO` counted as an error, and a restart forgot all damage: see [counted-copies.md](counted-copies.md).
 
 ## The nearest copy
 

@@ -55,6 +55,11 @@ The hard part is not to blame a sound model. A node that is killed from outside 
 steps it is often the same step. So a run fails only on three deaths, with no saved step between, that were either **in the same agent in the
 same step**, or each accompanied by a rise of the kernel's `oom_kill` count. The first death is not traced, so a rule is tried four times.
 
+That rests on places being many, and at first they were not: every call of a grid's function, such as a reaction's law, was "step 0: a function of grid".
+Four kills from outside failed a sound model that spends its time there. Such a call now has its voxel, and a law its step. Two places remain that can last
+long: a plot in `populate`, and the first agent of a block, in whose call the pair sums are made. So a kill also does not count against a call if
+some epoch has got past its step. Calls are pure, and that one has returned. The coordinator keeps that step only in its memory.
+
 **Not tested with the real kernel:** the `oom_kill` count. The tests' rule kills its own process, and the judgement has a unit test.
 **Not solved:** if the kernel kills a node before the watchdog acts, and nothing restarts it, nobody reads its trace. The run then loses
 one node after another, and waits for machines.

@@ -9,6 +9,10 @@ simulated time (`src/platform/sim/`), and `tests/simulation/` attacks them.
 
     build/bin/halo_simulate --seeds 1..20000 --paths      # the campaign, and what it reached
     build/bin/halo_simulate --replay 366                  # one schedule, with every fault and log line
+    build/bin/halo_simulate --seeds 600000001..600002000   # with many broken links, and nodes that cannot load the model
+    build/bin/halo_simulate --seeds 800000001..800002000   # with the record lost; from 850000000, also with splits
+    build/bin/halo_simulate --seeds 801000001..801002000   # from here on, the nodes that know best often return within 20 s
+    build/bin/halo_simulate --seeds 10000000001..10000002000   # any seed plus 10,000,000,000: blocks wait for the disks in a save
     build/bin/halo_simulate --seeds 1000000001..1000000020   # 1,000 nodes each
 
 ## One schedule
@@ -174,6 +178,10 @@ that it is released. No copy that goes that way is excused. A third kind wipes a
 and then calls `halo cluster recover`. Nodes and clients know only what their files say, which are shared, their own, or read-only.
 Earlier seeds draw the same scenarios and faults as before.
 
+Those runs are mostly over before a node has [glided in or out](joining-and-draining.md). So seeds from 950,000,000 have runs of 150 to 400 steps, with rounds in which
+several machines come and go at once, some with more than one level in the tree. Three faults in four are aimed at a change of the nodes or a hand-over.
+A schedule with no faults may not lose an epoch.
+
 The first 4,000 such schedules, on an engine that already passed the new tests with real processes, had 9 failures
 of three kinds ([draining.md](draining.md), [founding.md](founding.md)). One of the nine also showed a wrong premise in the new test: its operator replaced
 every keeper before one of the first nodes had ever been in touch, which no cluster could find. The operator now waits until each has been listed once.
@@ -184,6 +192,67 @@ ignoring the founding fails 31. On the final code, seeds 900,011,001 to 900,013,
 
 One failure is open, and is the test's. In seed 900008485 of the engine of that day, a fault took every copy of the model of the *earlier* run that some
 schedules have, before any node had loaded it. The cluster rightly asked for it again, but the simulated user supplies only the main run's model.
+
+## A substance, feedback and deep regions
+
+The model `gossips` has no solver and no readings, and its regions are a few radii wide. We had assumed that its blocks ran ahead of each other
+as real ones do. A tap on the rules (`rule_tap.hpp`) showed that in seeds 1 to 60, a node's blocks were 2 steps apart in 4 schedules, and never 4.
+
+Seeds whose digit of millions is 5 run `foragers` instead. It lives in a tube 32 long for each node, and has a metered substance, a reading, and a condition
+that sets off doses, new agents and long moves. Two other ways were passed over. New fields in `gossips` would change the size of every piece, and so every
+old schedule. A range of its own would not combine with the ranges that add operators or faults. With the tap, seeds 1 to 60 reach each old path exactly
+as often as before.
+
+| Of seeds 5,000,041 to 5,003,000 | Schedules |
+| --- | --- |
+| A condition is met | 2,823 |
+| A node's blocks are 2 or more steps apart | 1,508 |
+| 4 or more | 847 |
+| A fault is aimed at a frame of the solver, or of a tally | 1,054 |
+
+The first version had blocks 4 steps apart in only 2 of 40 schedules. Smaller blocks, longer lags, and rarer saves and random layouts made that 11. The test
+fails if no schedule gets there (`--must-reach`).
+
+Those seeds and 500 with operators showed no wrong bit, and two failures.
+
+- **5000308 was the engine's.** A node that failed at every step was taken back after each term of probation. The others stored their state for it, and its next
+  failure threw that state away. With only the last step saved, each return cost all steps so far. A recovery now starts from that state. Clients are told the
+  last saved step as before, since they know no other. Nothing repairs that state's copies, so it is given up after two failed restores. Announcing it
+  instead would have made the saved steps differ from run to run.
+- **905000394 was the simulator's.** Work took its time as drawn when it was queued. A node queued a restore while its processor was 100 times slower, and was busy
+  with it for 532 s after the faults were said to be over. The engine is right to wait, since a slow processor is no death. We tried counting the time to recover from
+  the end of such work. But that gives the whole cluster longer, also where the slow node holds nothing up, so the deadline is again what it was. Now the queue speeds up
+  within a second of the processor's recovery, as real work would. The same times are drawn, so a schedule changes only from the end of such a fault. On the code in which the seed failed, this change alone makes it pass.
+
+With the first mended, and that later deadline, seeds 1 to 2,000, 900,000,001 to 900,000,500, 5,003,001 to 5,006,000 and 905,000,501 to 905,001,000 had no failure.
+Changes to the keepers have since given both seeds other schedules, in which neither fault occurs. A unit test in `membership_test.cpp` keeps the first.
+
+Under the sanitizers, the 40 new schedules of the tests take 162 s of processor time, and an old one takes 3.9 s. To pay for them, the address sanitizer no
+longer notes a stack for each allocation. Seeds 1 to 30 then took 102 s in place of 115 s, side by side, and the tests have over 500 such schedules.
+
+## Old seeds keep their scenarios
+
+Two changes had given old seeds other schedules. One more draw, for how late the holders return, changed every seed that loses the record. It is now made only from 801,000,000 on.
+That keeps both kinds: the first seeds are as they were written, and all that have failed since were found with the draw.
+
+Bounds on a save's memory had been given to two seeds in three. They now come with adding 10,000,000,000 to any seed, and the rest of the scenario stays. So 600001090 and 10600001090 name
+the two scenarios in which that seed failed. The tests then had 120 schedules with bounds, where they had had about 490, and [now have as many again](fault-test-review.md#a-sixth-review-the-simulators-charges-bounded-saves-and-the-tests-of-gaps).
+
+## The price of small work
+
+Each task of a simulated processor or disk takes a drawn time, however small it is. That is harsh on purpose, and [has found bugs](slow-restores.md). But the tests shrink a save's bound on memory from
+8 MiB, and its chunks from 240 KiB, to as little as 1 and 512 bytes. That multiplies the tasks and not the work, and three seeds failed by their pace. We guessed one cause, and traces showed two.
+
+| Seed | One step, as traced | Now |
+| --- | --- | --- |
+| 606000100; also 600001090 | 17 of its 20 s went on 35 bursts, most of one or two jobs, of a step's 151. Each ended because a block waited for the disk, and each was charged like a burst of the mean length, a quarter of a step | After a burst that a save cut short, the next is charged only for the jobs that it ran. The encore takes 67 s of the 184 allowed |
+| 906000013 | The processors took 5 of its 59 s. A disk took 54 s, nearly all for 1,000 writes of 512 bytes, each charged two whole accesses: 10 kB a second | In the seeds with such chunks, a write takes its share of the time for 4,096 bytes, which is the least real chunk. A step takes about 20 s |
+
+With either change switched off, just its own seeds fail again. Charging *all* work by its size was passed over: every schedule would be quicker and milder, and
+small hand-overs would be free, which on a busy machine they are not. The charge for a burst comes one burst late, since its time is drawn before it runs.
+
+Blocks wait for the disks as often as before the bound was raised: in 62 of seeds 1 to 150, and in 43 of the 60 streamed schedules of the tests. Two campaigns of about 1,000 new seeds from all ranges
+but the largest had no failure. Of the seeds that once failed, 1826 failed again, and [showed a bug of the engine](bugs.md).
 
 **Not simulated:** etcd's own Raft (a store works while most of its members do), TLS and TCP, threads, memory
 limits, a model that crashes, and nodes that share a machine. Other tests cover those.

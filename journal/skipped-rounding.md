@@ -73,6 +73,8 @@ instructions that the node has, and is refused if one goes wrong (`detail/roundi
 a plug-in built with `-O2 -fno-inline` that did skip roundings. A unit test runs the same probe with the engine's flags.
 The probe sees the flags of the file with `HALO_MODEL`, and not those of other files or of a function that turns the vectoriser on for itself.
 
+Since then, the reference runs [a plain build](plain-build.md) of the rules, which shows this bug with the probe off.
+
 ## Digests
 
 With the flag, g++ (scalar, AVX2 and AVX-512) and clang++ gave one digest for each of these, with seed 5:

@@ -3,7 +3,11 @@
 **The problem.** On 64 rented machines `spheres` kept 48% of the lone rates. A machine's speed wanders in spells of a few steps, which
 no balancer can follow, and in spells of hundreds, which no slack can absorb. [scaling.md](scaling.md) saw only the second kind, since it
 sampled speeds every 2 s, and its conclusion that no design keeps 70% was wrong: a stand-in with real sockets, nine nested shells and
-gifts of blocks keeps 80 to 85% on such machines. This entry is about the short spells, and [moves.md](moves.md) about the long ones.
+gifts of blocks kept 80 to 85% on such machines, once. This entry is about the short spells, and [moves.md](moves.md) about the long ones.
+
+**Corrected.** The stand-in's 80 to 85% came from single runs, and did not repeat: on other machines it kept 52% with two shells, 51% with nine,
+and 66% with gifts, which it did not charge for. Shedding work quickly, which this entry proposes at its end, loses when recorded speeds are replayed.
+The stand-in is in [experiments/stand_in](experiments/stand_in), and [calm-balancer.md](calm-balancer.md#the-replay) has the replay. The shells [have been removed](large-blocks.md#shells).
 
 ## Shells, or blocks
 
@@ -79,7 +83,7 @@ and then the slowest node in each window:
 
 Slack of 8 steps can win only what lies between the first column and the third: 4 to 6%. The rest is spells of 30 to 100 steps. The balancer
 smooths over 32 steps and acts 16 later, so it arrives as a spell ends, and the slowest node is slower with it than without. We had guessed
-that only spells of hundreds of steps were left for it. To be tried next: a slow node sheds work within a few steps, by how far it lags.
+that only spells of hundreds of steps were left for it. To be tried next: a slow node sheds work within a few steps, by how far it lags. (That lost in the replay, and was not built.)
 
 ## Letters to small blocks
 

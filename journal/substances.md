@@ -81,6 +81,41 @@ the wall does not absorb cures that. Vessels and barriers stay slow, so cycles r
 them from diverging. Both need sums over the grid. Those are exact over fixed bricks, so all nodes stop after the same cycle, and they ride in a round
 that was needed anyway. Adding resistances in series on coarse levels, which we thought would help barriers, made them worse.
 
+## Perfect sinks
+
+An independent test gave 100 cells a clearance of 10^6, on voxels whose diffusion has a rate of 6, and the solver found no answer in 500 cycles.
+Our "strong sinks" above had only 100.
+
+The first guess was that coarse levels overrate a sink, since they spread its loss over a whole cell. They do, but that costs only a cycle. The
+cause was the sweeps. Interpolation puts its neighbours' correction into a sink, and four weighted sweeps leave 0.09 of it there. Conjugate gradients
+weigh that by the sink's loss, so it outweighs all other errors, and the best step along the correction is next to 0.
+
+Cycles to the default tolerance (`experiments/strong_sinks.py`); a dash means no answer in 500:
+
+| | Clearance | Before | Sinks balanced in each sweep | And their loss capped on coarse levels |
+| --- | --- | --- | --- | --- |
+| 100 sinks in 16³ | 10^3, 10^4, 10^6, 10^40 | 5, 8, -, - | 5, 5, 5, 5 | 4, 4, 4, 4 |
+| 3 sinks in 32³ | the same | 5, 7, -, - | 4, 4, 4, 4 | 3, 3, 3, 3 |
+| A ball of sinks | the same | 3, 5, 13, - | 3, 3, 3, 3 | 3, 3, 3, 3 |
+| 10 sinks in a sheet | the same | 6, 7, -, - | 5, 5, 5, 5 | 4, 4, 4, 4 |
+
+The second column was chosen. The third needs two more passes over the finest level, for one cycle. A voxel counts as a sink from 1,024 times its other
+losses. Below that the old sweeps do as well, so other models keep their bits: `spheroid` and `oxygen_ball` do. Falling back on another method after 500
+cycles would have kept every old bit, but would have spent those cycles in every step.
+
+The sweeps gained a comparison. In two runs of `solver_cost.cpp` on a busy machine, a cycle on 200³ took 12.9 and 12.1 ns a voxel, against 12.4 and 12.9
+before. On 20³ it took 15.5 and 15.0, against 13.6 and 10.5.
+
+We then gave the reference random equations, with clearances up to 10^60 and tolerances down to 10^-9:
+
+| Found no answer | Before | After | What is left |
+| --- | --- | --- | --- |
+| Of 1,500 with even diffusion | 302 | 8 | Six have a clearance of 10^60. Two ask for 10^-9, with diffusion 10^14 times the decay |
+| Of 800 with a ball or a shell whose `relative_diffusion` is 0, or 10^±3 to 10^±9 | 272 | 131 | 88 have a factor of 10^6 or 10^9. Eight of the 131 had an answer before, all with factors of 10^6 or more, up or down |
+
+So the solver can still fail, and its advice mattered. It had told every steady substance to get decay or consumers. Now it says so only if nothing
+was removed in any cycle, and otherwise names only settings that the substance has. The tests follow the advice, which must then help.
+
 ## Mass
 
 A solve that stops early does not conserve mass. Recomputing each voxel from the fluxes of the approximate answer would, but multiplies its
@@ -133,6 +168,7 @@ that is nearly every step on a large cluster. Now only the nodes whose own tiles
 
 ## Not done
 
+- A region that diffuses a million times as fast as its surroundings often defeats the solver.
 - Reactions are explicit, so a fast one costs a solve for each of many sub-steps.
 - A node's tile follows its box, which is balanced for agents and voxels together, but the two are computed one after the other.
 - One node solves the coarse levels for each group, while the others wait.

@@ -10,6 +10,7 @@ took the steps since the last save with it.
 
 Broken links already had a remedy: set a node aside for 30 s, 60 s and so on. It had the same hole, for a link that broke less often than
 once a minute, since it forgave by the clock. Both now share one `Probation`, which forgives only when a step has been saved.
+(Links that stay broken later got [a remedy of their own](broken-links.md).)
 
 | Option | |
 | --- | --- |
@@ -71,8 +72,8 @@ Those three paused the only etcd member together with its node, so a new store h
 - **Every fault ended.** Liveness was checked only after all faults were over, but for a hung disk. A node that restarts for ever was not among
   the faults, and fourteen restarts would have been survived. Now two more encores must finish *while* a node restarts (every 0.5 to 12 s, or whenever it has a region), and while
   one drops large packets. Both also occur, for a while, among the other faults.
-- **Its runs were too quick.** Ten steps fit between any two restarts. These encores delay each frame by up to a second. (At first they slowed the
-  processors instead. That was a wrong test: five schedules of 300 then spent their time on saves and restores, not on the fault.)
+- **Its runs were too quick.** Ten steps fit between any two restarts. These encores slow the processors. (For a time they delayed frames
+  instead, because five schedules of 300 failed and I took the test for wrong. [The engine was](slow-restores.md).)
 - **A link was up or down.** Now it can have a longest message. etcd's Raft is still not simulated, so only real processes found its part.
 - **It counted no rollbacks**, knew no memory limits, and runs no rule that misbehaves. Those have scenarios in `tests/unit/cluster`, or real processes.
 

@@ -3,11 +3,14 @@ halo_add_layer(base halo_api fmt::fmt spdlog::spdlog PkgConfig::xxhash TBB::tbb)
 
 halo_add_layer(space halo_base)
 
-halo_add_layer(agents halo_space)
+halo_add_layer(agents halo_space PkgConfig::lz4)
 
 halo_add_layer(model halo_agents PkgConfig::elf PkgConfig::dw ${CMAKE_DL_LIBS})
-list(JOIN HALO_FLOAT_FLAGS " " float_flags)
-target_compile_definitions(halo_model PRIVATE HALO_FLOAT_FLAGS="${float_flags}")
+halo_set_model_flags()
+foreach(name HALO_FLOAT_FLAGS HALO_PLAIN_FLAGS HALO_CLANG_FLAGS HALO_CLANG_14_FLAGS)
+  list(JOIN ${name} " " flags)
+  target_compile_definitions(halo_model PRIVATE ${name}="${flags}")
+endforeach()
 
 halo_add_layer(grid halo_agents)
 
@@ -26,9 +29,15 @@ halo_add_layer(keeper halo_platform tomlplusplus::tomlplusplus)
 
 halo_add_layer(exchange halo_step halo_platform)
 
+# This flag lets g++ vectorise arithmetic under a condition, but also turn double(int(x)) into trunc(x), which
+# may be -0. So only these hot layers have it, and never a model or the reference that they are compared with.
+foreach(layer grid solver step exchange)
+  target_compile_options(halo_${layer} PRIVATE -fno-trapping-math)
+endforeach()
+
 halo_add_layer(balance halo_space)
 
-halo_add_layer(checkpoint halo_agents halo_platform PkgConfig::lz4 PkgConfig::zstd)
+halo_add_layer(checkpoint halo_agents halo_platform PkgConfig::zstd)
 
 halo_add_layer(cluster halo_model halo_exchange halo_balance halo_checkpoint halo_keeper PkgConfig::zstd)
 

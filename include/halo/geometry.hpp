@@ -53,7 +53,8 @@ Real length(Vector<Real> a) {
 template <class Real>
 Vector<Real> unit(Vector<Real> a) {
   const Real size = length(a);
-  return size > 0 ? a / size : Vector<Real>{};
+  const Vector<Real> scaled = a / size;  // not under the condition, so that a pair term can be vectorised
+  return size > 0 ? scaled : Vector<Real>{};
 }
 
 /// `a`, shortened if need be to the length `longest`.

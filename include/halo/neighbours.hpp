@@ -23,6 +23,16 @@ struct Always {
   bool operator()(const auto& /*neighbour*/) const { return true; }
 };
 
+/// With `a < b || a > b`, g++ would reuse the comparison as a branch where Neighbours::best needs none.
+template <class Key>
+bool is_less_or_greater(Key a, Key b) {
+  if constexpr (std::is_floating_point_v<Key>) {
+    return std::islessgreater(a, b);
+  } else {
+    return a != b;
+  }
+}
+
 }  // namespace detail
 
 template <class Kind>
@@ -203,7 +213,7 @@ class Neighbours {
       const Neighbour<Kind> other = *next;
       if (!test(other)) continue;
       const Key its_key = key(other);
-      if (chosen == none || !(its_key < chosen_key || its_key > chosen_key)) [[unlikely]] {
+      if (chosen == none || !detail::is_less_or_greater(its_key, chosen_key)) [[unlikely]] {
         if constexpr (std::is_floating_point_v<Key>) {
           if (std::isnan(its_key))
             detail::throw_out_of_range("the key of min or max was NaN for a neighbour");

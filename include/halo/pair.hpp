@@ -3,6 +3,7 @@
 // Each term is rounded to a whole number of quanta, and the quanta are added as integers.
 #pragma once
 
+#include <bit>
 #include <cmath>
 #include <concepts>
 #include <cstdint>
@@ -91,25 +92,38 @@ Vector<Real> as_vector(Real term) {
 Vec3 as_vector(std::integral auto term) { return {static_cast<double>(term), 0, 0}; }
 
 /// Rounds to the nearest whole number, and halves away from zero, up to the rounding of one addition.
+/// It masks bits where a branch would be plainer, since g++ vectorises no conversion that is under a
+/// condition.
 template <class Real>
 int32_t to_quanta(Real scaled, bool in_range) {
-  return static_cast<int32_t>(in_range ? scaled + std::copysign(Real{0.5}, scaled) : Real{0});
+  using Bits = std::conditional_t<sizeof(Real) == 4, uint32_t, uint64_t>;
+  const Bits sign = std::bit_cast<Bits>(scaled) & std::bit_cast<Bits>(Real{-0.0});
+  const Real away = scaled + std::bit_cast<Real>(std::bit_cast<Bits>(Real{0.5}) | sign);
+  return static_cast<int32_t>(std::bit_cast<Real>(std::bit_cast<Bits>(away) & -Bits{in_range}));
 }
 
-// Like with_simd. g++ would move a call of halo::exp into the branch that uses its result, and then could not
-// vectorise the loop. Before version 12, the attribute that forbids this would undo -ffp-contract=off.
-#if defined(__x86_64__) && !defined(__clang__) && __GNUC__ >= 12
+// Like with_simd, but without three passes of g++. They move arithmetic, or a call of halo::exp, into a
+// branch of a term, and g++ then cannot vectorise the loop. Before version 12, the attribute would undo
+// -ffp-contract=off.
+#if defined(HALO_DETAIL_X86_VECTORS) && !defined(__clang__) && __GNUC__ >= 12
+#define HALO_DETAIL_KEEP_OUT_OF_BRANCHES gnu::optimize("no-tree-sink", "no-tree-pre", "no-thread-jumps")
 template <class Work>
-[[HALO_DETAIL_AVX512, gnu::optimize("no-tree-sink")]] void terms_with_avx512(const Work& work) {
+[[HALO_DETAIL_AVX512, HALO_DETAIL_KEEP_OUT_OF_BRANCHES]] void terms_with_avx512(const Work& work) {
   work();
 }
 template <class Work>
-[[HALO_DETAIL_AVX2, gnu::optimize("no-tree-sink")]] void terms_with_avx2(const Work& work) {
+[[HALO_DETAIL_AVX2, HALO_DETAIL_KEEP_OUT_OF_BRANCHES]] void terms_with_avx2(const Work& work) {
+  work();
+}
+template <class Work>
+[[gnu::flatten, HALO_DETAIL_KEEP_OUT_OF_BRANCHES]] void terms_with_sse2(const Work& work) {
   work();
 }
 template <class Work>
 void terms_with_simd(Simd simd, const Work& work) {
-  simd == Simd::avx512 ? terms_with_avx512(work) : simd == Simd::avx2 ? terms_with_avx2(work) : work();
+  if (simd == Simd::avx512) return terms_with_avx512(work);
+  if (simd == Simd::avx2) return terms_with_avx2(work);
+  terms_with_sse2(work);
 }
 #else
 template <class Work>
@@ -123,6 +137,9 @@ template <class Real>
 struct alignas(64) PairValues : std::array<Real, PairBatch::capacity> {};
 
 // Three loops, since in one the chain of roots and divisions is too long for a core to overlap its turns.
+// The loop that calls `function` writes only local arrays, so the compiler can prove by itself that most
+// terms may be vectorised. It must be promised nothing: a term may have a local array, which lanes would then
+// share.
 template <class SelfKind, class OtherKind, class Real, class Function>
 void evaluate_pairs(const Function function, const PairBatch batch) {
   using Given = Pair<SelfKind, OtherKind, Real>;
@@ -135,7 +152,6 @@ void evaluate_pairs(const Function function, const PairBatch batch) {
     distance[i] = length(Vector<Real>{dx[i], dy[i], dz[i]});
   }
   PairValues<Result> x, y, z;
-  HALO_INDEPENDENT
   for (size_t i = 0; i < batch.count; ++i) {
     const auto self = static_cast<int32_t>(batch.self[i]);
     const auto other = static_cast<int32_t>(batch.other[i]);
@@ -149,7 +165,6 @@ void evaluate_pairs(const Function function, const PairBatch batch) {
     y[i] = term.y;
     z[i] = term.z;
   }
-  HALO_INDEPENDENT
   for (size_t i = 0; i < batch.count; ++i) {
     const auto scaled = Vector<Result>{x[i], y[i], z[i]} * static_cast<Result>(batch.quanta_per_unit);
     constexpr auto most = Result{0x1p30};

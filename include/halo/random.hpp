@@ -41,9 +41,11 @@ inline constexpr uint64_t first_child_key = uint64_t{1} << 31;
 /// The draws of one agent in one step, or of one plot.
 class Random {
  public:
-  /// `first` is philox(owner, key), if that has been worked out already.
-  Random(Id owner, uint64_t key, const detail::RandomWords* first = nullptr)
-      : owner_(owner), key_(key), first_(first) {}
+  Random(Id owner, uint64_t key) : sole_owner_(owner), owners_(&sole_owner_), key_(key) {}
+  /// For one of many owners, of which nothing is read unless it draws. `firsts` may be null, or has
+  /// philox(owner, key) of each.
+  Random(const Id* owners, size_t index, uint64_t key, const detail::RandomWords* firsts)
+      : owners_(owners), index_(index), key_(key), firsts_(firsts) {}
   Random(const Random&) = delete;  // a copy would repeat the draws
 
   /// 64 random bits.
@@ -90,7 +92,7 @@ class Random {
 
  protected:
   Id next_child_id() {
-    return detail::id_from(detail::philox(owner_, key_ + detail::first_child_key + children_++));
+    return detail::id_from(detail::philox(owners_[index_], key_ + detail::first_child_key + children_++));
   }
 
  private:
@@ -109,7 +111,8 @@ class Random {
   // The words move down a place with each draw, which lets the compiler keep them in registers.
   uint32_t word() {
     if (drawn_ % 4 == 0)
-      words_ = drawn_ == 0 && first_ != nullptr ? *first_ : more_words(owner_, key_ + drawn_ / 4);
+      words_ = drawn_ == 0 && firsts_ != nullptr ? firsts_[index_]
+                                                 : more_words(owners_[index_], key_ + drawn_ / 4);
     ++drawn_;
     const uint32_t next = words_[0];
     words_ = {words_[1], words_[2], words_[3], 0};
@@ -120,9 +123,11 @@ class Random {
     return detail::philox(owner, key);
   }
 
-  Id owner_;
+  Id sole_owner_;
+  const Id* owners_;
+  size_t index_ = 0;
   uint64_t key_;
-  const detail::RandomWords* first_;
+  const detail::RandomWords* firsts_ = nullptr;
   detail::RandomWords words_{};
   uint32_t drawn_ = 0;
   uint32_t children_ = 0;

@@ -14,13 +14,28 @@
 #include "halo/world.hpp"
 
 namespace halo {
+namespace detail {
+
+/// Set as the plug-in is loaded, if any of its code can look at agents of the kind.
+template <class Kind>
+inline bool is_looked_at = false;
+template <class Kind>
+inline const bool looks_at = is_looked_at<Kind> = true;
+
+template <class Kind>
+uint32_t index_to_look_at() {
+  static_cast<void>(&looks_at<Kind>);
+  return listed_index<Kind>();
+}
+
+}  // namespace detail
 
 /// Rules take it as Self<Kind>. It also has every member of Random: chance, uniform, normal and so on.
 template <class Kind>
 class Agent : public Random {
  public:
   Agent(const World& world, detail::Batch& batch, size_t index)
-      : Random(batch.ids[index], batch.key, batch.random != nullptr ? batch.random + index : nullptr),
+      : Random(batch.ids, index, batch.key, batch.random),
         world_(world),
         batch_(batch),
         index_(index),
@@ -55,7 +70,7 @@ class Agent : public Random {
   template <class Other = Kind>
   Neighbours<Other> neighbours(double range) const {
     if (!(range >= 0 && range <= world_.radius)) detail::throw_bad_range(range, world_.radius);
-    return {*batch_.host, index_, detail::listed_index<Other>(), range, position()};
+    return {*batch_.host, index_, detail::index_to_look_at<Other>(), range, position()};
   }
 
   /// The neighbour with this id, if it is alive, of that kind and within the radius.
@@ -72,10 +87,10 @@ class Agent : public Random {
         return {crowd, {offset, place}};
       }
     }
-    const uint32_t kind = detail::listed_index<Other>();
+    const uint32_t kind = detail::index_to_look_at<Other>();
     detail::Sighting found{.index = place};
     if (!search(batch_, index_, kind, id, found)) return {};
-    guess = static_cast<uint16_t>(found.index);
+    if (finds_ <= std::tuple_size_v<detail::Guesses>) guess = static_cast<uint16_t>(found.index);
     return {std::is_same_v<Other, Kind> ? crowd : batch_.host->crowd(kind), found};
   }
 

@@ -53,6 +53,7 @@ class Folder:
         shim_names = {each.name for each in elf.symbols_of(shim) if each.role != "import"}
 
         def adapt(file):
+            elf.edit_plain_build(file, lambda plain: glibc.lower(plain, shim_names))
             # The old kind of search path comes before LD_LIBRARY_PATH, which a cluster's modules often set.
             libraries = os.path.relpath(self.path / "lib", file.parent)
             elf.output_of("patchelf", "--force-rpath", "--set-rpath", f"$ORIGIN/{libraries}", file)

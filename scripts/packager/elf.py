@@ -10,6 +10,7 @@ from pathlib import Path
 
 from elftools.elf.elffile import ELFFile
 
+PLAIN_BUILD = ".halo_plain"  # the section that cmake/HaloModel.cmake adds
 NO_VERSION = 1  # as an entry of .gnu.version
 VERNEED = struct.Struct("<HHIII")  # format, count, file's name, offset of the first version, of the next file
 VERNAUX = struct.Struct("<IHHII")  # hash, flags, index, version's name, offset of the next version
@@ -54,6 +55,18 @@ def symbols_of(path):
 
 def needed_by(path):
     return output_of("patchelf", "--print-needed", path).split()
+
+
+def edit_plain_build(path, edit):
+    """If the file is a plug-in that holds a plain build, has `edit` change that as a file of its own."""
+    with open(path, "rb") as file:
+        if ELFFile(file).get_section_by_name(PLAIN_BUILD) is None:
+            return
+    with tempfile.TemporaryDirectory() as scratch:
+        plain = Path(scratch, f"plain build of {path.name}")
+        output_of("objcopy", f"--dump-section={PLAIN_BUILD}={plain}", path)
+        edit(plain)
+        output_of("objcopy", f"--update-section={PLAIN_BUILD}={plain}", path)
 
 
 def drop_versions(path, is_dropped):

@@ -100,6 +100,15 @@ Moment Feedback::next_moment() {
   return moment;
 }
 
+bool is_last_state(const World& world, uint64_t state, std::span<const GlobalValue> values) {
+  if (state == 0) return false;
+  Moment moment{.step = state - 1, .met_in = std::vector(world.conditions.size(), Trigger::never)};
+  for (const GlobalValue& value : values) {
+    if (value.type == GlobalValue::Type::met) moment.met_in[value.index] = value.step;
+  }
+  return moment.ends_run(world);
+}
+
 std::string name_of(const World& world, const GlobalValue& global) {
   if (global.type == GlobalValue::Type::met)
     return fmt::format("that condition {} was met in step {}", global.index, global.step);
@@ -141,6 +150,7 @@ void add_agents(const Model& model, uint64_t seed, const Moment& moment, const s
       try {
         const ModelCall call(model, moment.step + 1, plot);
         model.rules->add_agents(world, index, seed, moment.step, plot, nursery);
+        check_float_mode();
       } catch (const std::bad_alloc&) {
         throw;
       } catch (const std::exception& error) {
@@ -164,8 +174,9 @@ double changed_value(const World& world, const detail::GridChange& change, uint6
                                     world.grids[change.grid].name, centre.x, centre.y, centre.z, what));
   };
   try {
-    const ModelCall call(world.grids[change.grid], step + 1);
+    const ModelCall call(world.grids[change.grid], step + 1, centre);
     value = change.new_value(value, centre);
+    check_float_mode();
   } catch (const std::exception& error) {
     throw failure(fmt::format("threw: {}", error.what()));
   }

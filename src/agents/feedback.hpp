@@ -50,6 +50,9 @@ class Feedback {
   std::vector<uint64_t> met_in_;
 };
 
+/// Whether the step that made `state`, which has these global values, ended the run.
+bool is_last_state(const World& world, uint64_t state, std::span<const GlobalValue> values);
+
 /// For a person.
 std::string name_of(const World& world, const GlobalValue& global);
 

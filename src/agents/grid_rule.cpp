@@ -69,8 +69,9 @@ double evaluate(const GridSettings& grid, const std::function<double(Vec3)>& fun
   if (!function) return 0;
   std::string problem = "is NaN or infinite";
   try {
-    const ModelCall call(grid, 0);
+    const ModelCall call(grid, 0, at);
     const double value = function(at);
+    check_float_mode();
     if (std::isfinite(value)) return value;
   } catch (const std::exception& error) {
     problem = fmt::format("threw: {}", error.what());

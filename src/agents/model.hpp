@@ -6,6 +6,7 @@
 #include <halo/world.hpp>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,7 @@ struct Model {
   std::vector<detail::Parameter> parameters;  ///< with the values in force
   World world;
   Domain domain;
+  std::set<uint32_t> unseen_kinds;  ///< no rule or pair term can look at these, so they need no ghosts
 };
 
 using ModelPtr = std::shared_ptr<const Model>;

@@ -26,7 +26,11 @@ std::string CallSite::describe() const {
   const std::string_view named(name.data(), strnlen(name.data(), name.size()));
   if (code == Code::populate)
     return fmt::format("step {}: {}, in plot {},", step, step == 0 ? "populate" : "adding agents", plot);
-  if (code == Code::grid) return fmt::format("step {}: a function of grid '{}'", step, named);
+  if (code == Code::grid) {
+    return fmt::format("{}a function of grid '{}' at ({:g}, {:g}, {:g})",
+                       has_step() ? fmt::format("step {}: ", step) : "", named, voxel_centre.x,
+                       voxel_centre.y, voxel_centre.z);
+  }
   const size_t agent = std::min<size_t>(uint32_t{cursor.agent}, ids.size() - 1);
   return fmt::format("step {}: agent {} ({}) at ({:g}, {:g}, {:g})", step, to_string(ids[agent]), named,
                      points[agent].x, points[agent].y, points[agent].z);
@@ -108,8 +112,8 @@ ModelCall::ModelCall(const Model& model, uint64_t step, uint64_t plot) : thread_
   enter(&model, CallSite::Code::populate);
 }
 
-ModelCall::ModelCall(const GridSettings& grid, uint64_t step) : thread_(own_thread()) {
-  prepare(step, &grid.name, nullptr);
+ModelCall::ModelCall(const GridSettings& grid, uint64_t step, Vec3 voxel_centre) : thread_(own_thread()) {
+  prepare(step, &grid.name, nullptr).voxel_centre = voxel_centre;
   enter(&grid, CallSite::Code::grid);
 }
 

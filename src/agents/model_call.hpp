@@ -13,6 +13,7 @@
 #include <span>
 #include <string>
 
+#include "agents/float_mode.hpp"
 #include "agents/model.hpp"
 #include "base/call_stack.hpp"
 
@@ -22,8 +23,9 @@ namespace halo {
 struct CallSite {
   enum class Code : uint8_t { none, rule, populate, grid };
   Code code = Code::none;
-  uint64_t step = 0;  ///< the state that is being made
+  uint64_t step = 0;  ///< the state that is being made; 0 too for a grid's function that is the same in all
   uint64_t plot = 0;
+  Vec3 voxel_centre;
   detail::Cursor cursor;
 
   // Filled in only while calls are traced, or by ThreadCalls::complete_site.
@@ -31,8 +33,11 @@ struct CallSite {
   std::array<Id, detail::batch_agents> ids;
   std::array<detail::Point, detail::batch_agents> points;
 
-  /// Such as "step 7: agent 00...2a (Cell) at (1, 2, 3)". Any bytes are safe.
+  /// Such as "step 7: agent 00...2a (Cell) at (1, 2, 3)". Any bytes are safe. Calls for different agents,
+  /// plots, voxels or steps get different words, since a run fails if its nodes keep dying in the same call.
   std::string describe() const;
+  /// False for a function such as a grid's source, which the engine may call at any step.
+  bool has_step() const { return code != Code::grid || step != 0; }
 };
 
 /// One thread's calls. It is never destroyed.
@@ -95,6 +100,7 @@ class ThreadCalls {
 };
 
 /// Says, while it lives, that this thread is in the model's code. They do not nest.
+/// Call check_float_mode before it ends, since it then undoes any change of that mode.
 class ModelCall {
  public:
   /// For the rules of a batch, whose `cursor` it sets.
@@ -102,7 +108,7 @@ class ModelCall {
   /// For making the agents of a plot.
   ModelCall(const Model& model, uint64_t step, uint64_t plot);
   /// For a function that gives the value of one of the grid's voxels.
-  ModelCall(const GridSettings& grid, uint64_t step);
+  ModelCall(const GridSettings& grid, uint64_t step, Vec3 voxel_centre);
   ModelCall(const ModelCall&) = delete;
   ~ModelCall();
 
@@ -115,6 +121,7 @@ class ModelCall {
   void enter(const void* subject, CallSite::Code code);
 
   ThreadCalls& thread_;
+  FloatModeGuard float_mode_;
 };
 
 }  // namespace halo

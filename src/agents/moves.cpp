@@ -4,6 +4,8 @@
 
 #include <cmath>
 
+#include "agents/float_mode.hpp"
+
 namespace halo {
 
 std::string to_string(Id id) { return fmt::format("{:016x}{:016x}", id.high, id.low); }
@@ -16,6 +18,9 @@ ModelFailure model_failure(const Model& model, const Culprit& culprit, std::stri
 ModelFailure rule_threw(const Model& model, const Culprit& culprit) {
   try {
     throw;
+  } catch (const FloatModeChanged& change) {  // any agent of the batch may have done it
+    return ModelFailure(fmt::format("step {}: in a rule or a pair term of {}, {}", culprit.step,
+                                    model.world.kinds[culprit.kind].name, change.what()));
   } catch (const ModelFailure& failure) {
     return failure;
   } catch (const std::bad_alloc&) {

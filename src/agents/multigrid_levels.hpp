@@ -4,6 +4,7 @@
 
 #include <array>
 #include <bit>
+#include <cmath>
 #include <vector>
 
 #include "agents/grid_rule.hpp"
@@ -18,6 +19,11 @@ inline constexpr int sweeps_per_level = 4;
 inline double shortened(double value) {
   return std::bit_cast<double>(std::bit_cast<uint64_t>(value) & 0xffffffff00000000);
 }
+
+/// A voxel is a *strong sink* if its rate of loss is more than this many times what diffusion, decay and the
+/// sub-step would give it alone. Sweeps set a strong sink to its balanced value, without their weight. A
+/// weight would leave a part of the voxel's error, which its loss magnifies until it hides all other errors.
+inline constexpr double strong_sink_ratio = 1024;
 
 /// The constants of one index along one axis. Arrays of two are for the lower face and the upper.
 struct AxisCell {
@@ -36,6 +42,9 @@ struct Level {
   Voxel ratio{1, 1, 1};  ///< 2 on the axes along which the next level joins cells
   std::array<std::vector<AxisCell>, 3> axes;
   std::array<double, sweeps_per_level> weights{};  ///< of the sweeps
+  /// The rate of loss of a voxel that has no agents. It is infinite on coarse levels, so that they have no
+  /// strong sinks.
+  double background_loss = INFINITY;
 };
 
 /// A wall of a substance. Periodic ones come in pairs.

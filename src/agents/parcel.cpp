@@ -4,29 +4,12 @@
 #include <cmath>
 
 #include "agents/bools.hpp"
+#include "agents/parcel_layout.hpp"
 
 namespace halo {
 namespace {
 
-// A parcel is: Header, a KindHeader for each kind, a GridHeader for each part of a grid, then for each
-// kind its ids, x, y, z and records, then the letters, the voxels and any global values. Each is
-// padded to eight bytes.
-struct Header {
-  uint32_t kinds = 0, grid_parts = 0;
-  uint32_t letters = 0, letter_bytes = 0;
-  Box box;
-};
-
-struct KindHeader {
-  uint32_t count = 0, record_bytes = 0;
-};
-
-struct GridHeader {
-  uint64_t grid = 0;
-  VoxelRange range;
-};
-
-constexpr size_t id_and_position_bytes = sizeof(Id) + sizeof(Vec3);
+using namespace parcel_layout;
 
 template <class T>
 void put_column(Bytes& out, const T* items, size_t count) {
@@ -39,16 +22,6 @@ const T* take_column(Reader& in, size_t count, size_t item_bytes = sizeof(T)) {
   const auto* items = reinterpret_cast<const T*>(in.take(count, item_bytes).data());
   in.skip_padding();
   return items;
-}
-
-size_t packed_bytes(const World& world, const ParcelView& parcel) {
-  size_t bytes = sizeof(Header) + parcel.letters.size() + parcel.globals.size_bytes();
-  for (size_t kind = 0; kind < parcel.kinds.size(); ++kind) {
-    bytes += sizeof(KindHeader) +
-             round_up(parcel.kinds[kind].count * (id_and_position_bytes + world.kinds[kind].bytes), 8);
-  }
-  for (const GridPart& part : parcel.grids) bytes += sizeof(GridHeader) + part.range.count() * sizeof(double);
-  return bytes;
 }
 
 AgentColumns take_agents(Reader& in, const Schema& schema, KindHeader header, const Box& box) {
@@ -151,7 +124,9 @@ VoxelRange intersection(const VoxelRange& a, const VoxelRange& b) {
 }
 
 void split_for_parcels(const VoxelRange& range, std::vector<VoxelRange>& parts) {
-  if (range.count() * sizeof(double) <= max_parcel_bytes * 3 / 4) {
+  constexpr size_t most_bytes = size_t{2} << 20;
+  const bool is_row = range.high[2] - range.low[2] == 1 && range.high[1] - range.low[1] == 1;
+  if (range.count() * sizeof(double) <= most_bytes || is_row) {
     if (range.count() != 0) parts.push_back(range);
     return;
   }
@@ -160,6 +135,17 @@ void split_for_parcels(const VoxelRange& range, std::vector<VoxelRange>& parts) 
   lower.high[axis] = upper.low[axis] = (range.low[axis] + range.high[axis]) / 2;
   split_for_parcels(lower, parts);
   split_for_parcels(upper, parts);
+}
+
+Box box_of(const World& world, uint32_t grid, const VoxelRange& range) {
+  Box box = everywhere;
+  for (size_t axis = 0; axis < 3; ++axis) {
+    const double side = world.size[axis] / world.grids[grid].voxels[axis];
+    if (side == 0) continue;
+    box.low[axis] = range.low[axis] * side;
+    box.high[axis] = range.high[axis] * side;
+  }
+  return box;
 }
 
 uint64_t ParcelView::agents() const {
@@ -178,6 +164,16 @@ void AgentRows::add(Id id, Vec3 position, ByteView record) {
 
 AgentColumns AgentRows::columns() const {
   return {ids_.size(), ids_.data(), x_.data(), y_.data(), z_.data(), records_.data()};
+}
+
+size_t packed_bytes(const World& world, const ParcelView& parcel) {
+  size_t bytes = sizeof(Header) + parcel.letters.size() + parcel.globals.size_bytes();
+  for (size_t kind = 0; kind < parcel.kinds.size(); ++kind)
+    bytes += sizeof(KindHeader) + agent_bytes(parcel.kinds[kind].count, world.kinds[kind].bytes);
+  for (const GridPart& part : parcel.grids) {
+    if (part.range.count() != 0) bytes += sizeof(GridHeader) + part.range.count() * sizeof(double);
+  }
+  return bytes;
 }
 
 Bytes pack(const World& world, const ParcelView& parcel, Bytes room) {

@@ -86,8 +86,13 @@ struct ParcelView {
 /// Whoever makes parcels keeps them below this.
 constexpr size_t max_parcel_bytes = size_t{16} << 20;
 
-/// Cuts a range along z, and then y, until each part fits a parcel.
+/// Cuts a range along z, and then y, until each part is one row or has at most 2 MiB of values.
 void split_for_parcels(const VoxelRange& range, std::vector<VoxelRange>& parts);
+/// The space that the range's voxels fill. It has no bounds along an axis on which the world is flat.
+Box box_of(const World& world, uint32_t grid, const VoxelRange& range);
+
+/// The length of what `pack` returns.
+size_t packed_bytes(const World& world, const ParcelView& parcel);
 
 /// Takes over the memory of `room`, whatever its size and content.
 Bytes pack(const World& world, const ParcelView& parcel, Bytes room = {});

@@ -158,8 +158,9 @@ std::optional<double> evaluate(const SubstanceRule& rule, std::string_view name,
   const Vec3 at = rule.grid.centre(voxel);
   std::string problem;
   try {
-    const ModelCall call(*rule.values, 0);
+    const ModelCall call(*rule.values, 0, at);
     const std::optional<double> value = function(at);
+    check_float_mode();
     if (!value || usable(*value)) return value;
     problem = fmt::format("must be from 0 to 1e100, not {:g}", *value);
   } catch (const std::exception& error) {
@@ -200,6 +201,7 @@ std::vector<SubstanceRule> substance_rules(const World& world) {
     // Where diffusion varies, nothing bounds it in advance.
     const double least_loss = rule.settings->relative_diffusion ? 0 : rule.storage + rule.settings->decay;
     rule.levels = multigrid_levels(rule.grid.voxels, rule.coupling, rule.faces, least_loss);
+    rule.levels[0].background_loss = rule.storage + rule.settings->decay;
   }
   return rules;
 }
@@ -259,20 +261,32 @@ void SubstanceRule::fail_as_unstable(const World& world, uint64_t state, Voxel v
                   state + 1, fmt::join(names, "' or '"), settings->name, at.x, at.y, at.z, advice));
 }
 
-void SubstanceRule::fail_as_unsolved(uint64_t state) const {
-  throw ModelFailure(fmt::format(
-      "step {}: the solver found no answer for substance '{}'; {}", state + 1, settings->name,
-      settings->steady ? "a steady substance needs a way out wherever it is produced: give it decay, a fixed "
-                         "wall or agents that consume it, or set .steady = false"
-                       : "look for values that grow beyond 1e100, or raise tolerance, or the lowest "
-                         "relative_diffusion"));
+void SubstanceRule::fail_as_unsolved(uint64_t state, bool had_demand) const {
+  const bool may_pile_up = settings->steady && settings->decay == 0;
+  std::vector<std::string_view> advice;
+  if (may_pile_up && !had_demand) {
+    advice.emplace_back(
+        "nothing removes it, and a steady substance needs a way out: give it decay, a fixed wall or agents "
+        "that consume it, or set .steady = false");
+  } else {
+    if (may_pile_up && (settings->diffusion == 0 || settings->relative_diffusion))
+      advice.emplace_back("give it decay, if it is produced in a place that it cannot diffuse out of");
+    if (settings->relative_diffusion)
+      advice.emplace_back("bring the values of relative_diffusion nearer to each other");
+    if (settings->tolerance < SubstanceSettings{}.tolerance) advice.emplace_back("raise its tolerance");
+    advice.emplace_back("look for a rate that is so large that the others are lost in its rounding error");
+  }
+  throw ModelFailure(fmt::format("step {}: the solver found no answer for substance '{}'; {}", state + 1,
+                                 settings->name, fmt::join(advice, "; or ")));
 }
 
-double SubstanceRule::law(const Reaction& reaction, std::span<const double> reactants) const {
+double SubstanceRule::law(const Reaction& reaction, std::span<const double> reactants, uint64_t state,
+                          Voxel voxel) const {
   std::string problem;
   try {
-    const ModelCall call(*values, 0);
+    const ModelCall call(*values, state + 1, grid.centre(voxel));
     const double speed = reaction.law(reactants);
+    check_float_mode();
     if (usable(speed)) return speed;
     problem = fmt::format("must be from 0 to 1e100, not {:g}", speed);
   } catch (const std::exception& error) {

@@ -43,7 +43,7 @@ struct SubstanceRule {
   double relative_diffusion(Voxel voxel) const;
   std::optional<double> fixed(Voxel voxel) const;
   /// Likewise, for a reaction that changes the substance.
-  double law(const Reaction& reaction, std::span<const double> reactants) const;
+  double law(const Reaction& reaction, std::span<const double> reactants, uint64_t state, Voxel voxel) const;
 
   /// Throws std::out_of_range unless an agent may set these rates.
   void check_rates(double mass_per_time, double clearance) const;
@@ -52,7 +52,8 @@ struct SubstanceRule {
   /// Reactions take `loss` for each unit of time from a voxel that holds only `value`.
   [[noreturn]] void fail_as_unstable(const World& world, uint64_t state, Voxel voxel, double value,
                                      double loss) const;
-  [[noreturn]] void fail_as_unsolved(uint64_t state) const;
+  /// `had_demand` says whether, in any cycle, some of the substance was being removed.
+  [[noreturn]] void fail_as_unsolved(uint64_t state, bool had_demand) const;
 };
 
 /// One for each of the world's substances. They point into it. Throws BadInput, naming the substance or the

@@ -14,7 +14,7 @@ struct Capacity {
   /// Of one thread, relative to the others. Only a first guess: what counts later is measured time.
   double speed = 1;
   /// The most that its blocks may hold, as BlockLoad::bytes counts it.
-  /// Room for the program and for a save's copy has been taken off already.
+  /// Room for the program and its buffers has been taken off already.
   uint64_t memory_bytes = std::numeric_limits<uint64_t>::max();
 
   double power() const { return threads * speed; }

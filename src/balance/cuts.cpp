@@ -10,9 +10,8 @@ namespace {
 
 constexpr double trace = 1e-6;     // of a profile's total
 constexpr double thinnest = 1e-6;  // of the box that is cut
-/// A cut between two nodes stays where it is if that is wrong by less of their work. Between more, by less
-/// still.
-constexpr double tolerance = 0.004;
+/// However small the tolerance, a cut stays where it is if that is wrong by less of the work on one side.
+constexpr double usual_rounding = 1e-4;
 
 /// How much of one amount lies below each place on one axis of a box.
 class Profile {
@@ -20,46 +19,65 @@ class Profile {
   /// The loads must lie in the box. A trace is spread over all of it, so that empty space is shared too.
   Profile(const Box& box, size_t axis, const Loads& loads, double Load::*amount);
 
-  double total() const { return below_.back(); }
-  double below(double place) const { return interpolate(places_, below_, place); }
+  double total() const { return total_; }
+  double below(double place) const;
   /// The inverse of below(), kept within the box.
-  double place_of(double amount) const { return interpolate(below_, places_, amount); }
+  double place_of(double amount) const;
 
  private:
-  static double interpolate(const std::vector<double>& from, const std::vector<double>& to, double at);
+  /// Where the amount in each unit of length changes, and by how much.
+  struct Edge {
+    double place = 0, change = 0;
+  };
 
-  std::vector<double> places_, below_;
+  double low_, high_, background_, total_;
+  std::vector<Edge> edges_;  ///< in no order: sorting them would be most of the coordinator's work
 };
 
-Profile::Profile(const Box& box, size_t axis, const Loads& loads, double Load::*amount) {
-  const double side = box.size()[axis];
-  const double background = std::max(trace * halo::total(loads, amount), 1e-30) / side;
-  std::vector<std::pair<double, double>> slope_changes{{box.high[axis], 0}};
+Profile::Profile(const Box& box, size_t axis, const Loads& loads, double Load::*amount)
+    : low_(box.low[axis]), high_(box.high[axis]) {
+  const double side = high_ - low_, sum = halo::total(loads, amount);
+  background_ = std::max(trace * sum, 1e-30) / side;
+  total_ = sum + background_ * side;
+  edges_.reserve(2 * loads.size());
   for (const Load& load : loads) {
     // A sliver would drown the others' slopes in rounding errors.
     const double width = std::max(load.box.size()[axis], thinnest * side);
-    const double low = std::min(load.box.low[axis], box.high[axis] - width);
-    slope_changes.emplace_back(low, load.*amount / width);
-    slope_changes.emplace_back(low + width, -(load.*amount) / width);
-  }
-  std::ranges::sort(slope_changes);
-  places_ = {box.low[axis]};
-  below_ = {0};
-  double slope = 0;
-  for (const auto& [place, change] : slope_changes) {
-    if (place > places_.back()) {
-      below_.push_back(below_.back() + (std::max(slope, 0.0) + background) * (place - places_.back()));
-      places_.push_back(place);
-    }
-    slope += change;
+    const double low = std::min(load.box.low[axis], high_ - width);
+    edges_.push_back({low, load.*amount / width});
+    edges_.push_back({low + width, -(load.*amount) / width});
   }
 }
 
-double Profile::interpolate(const std::vector<double>& from, const std::vector<double>& to, double at) {
-  if (!(at > from.front())) return to.front();
-  if (at >= from.back()) return to.back();
-  const size_t next = std::ranges::upper_bound(from, at) - from.begin();
-  return std::lerp(to[next - 1], to[next], (at - from[next - 1]) / (from[next] - from[next - 1]));
+double Profile::below(double place) const {
+  double sum = background_ * (place - low_);
+  for (const Edge& edge : edges_) sum += edge.change * std::max(place - edge.place, 0.0);
+  return sum;
+}
+
+// Narrows the range at one edge after another, and keeps only the edges within it.
+double Profile::place_of(double amount) const {
+  if (!(amount > 0)) return low_;
+  if (amount >= total_) return high_;
+  double low = low_, high = high_, below_low = 0, slope = background_;
+  for (std::vector<Edge> edges = edges_; !edges.empty();) {
+    const double pivot = edges[edges.size() / 2].place;
+    double below_pivot = below_low + slope * (pivot - low), change = 0;
+    for (const Edge& edge : edges) {
+      below_pivot += edge.change * std::max(pivot - edge.place, 0.0);
+      change += edge.place <= pivot ? edge.change : 0;
+    }
+    if (below_pivot < amount) {
+      low = pivot;
+      below_low = below_pivot;
+      slope += change;
+      std::erase_if(edges, [&](const Edge& edge) { return edge.place <= pivot; });
+    } else {
+      high = pivot;
+      std::erase_if(edges, [&](const Edge& edge) { return edge.place >= pivot; });
+    }
+  }
+  return std::min(low + (amount - below_low) / std::max(slope, background_), high);
 }
 
 size_t longest_extent(const Box& box, const Loads& loads) {
@@ -98,30 +116,46 @@ struct Group {
 
 class Shifter {
  public:
-  Shifter(const BoxTree& old, const Claims& claims)
-      : old_(old), claims_(claims), groups_(claims.begin(), claims.end()), tree_(old[BoxTree::root].box) {
+  Shifter(const BoxTree& old, const Claims& claims, double tolerance, double rounding)
+      : old_(old),
+        claims_(claims),
+        tolerance_(tolerance),
+        rounding_(rounding),
+        groups_(claims.begin(), claims.end()),
+        tree_(old[BoxTree::root].box) {
     for (size_t index = groups_.size(); index-- > 0;) {
       if (!old[index].leaf()) (groups_[index] = groups_[old[index].lower]) += groups_[old[index].lower + 1];
     }
   }
 
   BoxTree shifted(Loads loads) && {
+    work_per_weight_ = total(loads, &Load::work) / groups_[BoxTree::root].weight;
     shift(BoxTree::root, BoxTree::root, std::move(loads));
     return std::move(tree_);
   }
 
  private:
+  /// A large group gets little of the tolerance, and leaves the rest to the cuts within it.
+  double most_work(const Group& group) const {
+    const double depth = 1 - std::log(group.count) / std::log(groups_[BoxTree::root].count);
+    return group.weight * work_per_weight_ * (1 + rounding_ + depth * tolerance_);
+  }
+
   /// Splits a leaf, and the loads with it. Returns the lower leaf, or 0 if the leaf is too thin to cut.
   BoxTree::Index split(BoxTree::Index leaf, size_t axis, double old_cut, const Group& lower,
                        const Group& upper, Loads& loads, Loads& upper_loads) {
     const Box box = tree_[leaf].box;
     const Profile work(box, axis, loads, &Load::work), bytes(box, axis, loads, &Load::bytes);
     const double wanted = work.total() * lower.weight / (lower.weight + upper.weight);
-    const double leeway =
-        tolerance * work.total() / std::sqrt(static_cast<double>(lower.count + upper.count));
-    const bool stays = box.low[axis] < old_cut && old_cut < box.high[axis] &&
-                       std::abs(work.below(old_cut) - wanted) < leeway;
-    double cut = stays ? old_cut : work.place_of(wanted);
+    double cut = 0;
+    if (box.low[axis] < old_cut && old_cut < box.high[axis]) {
+      const double now = work.below(old_cut);
+      const double kept = std::clamp(now, std::min(wanted, work.total() - most_work(upper)),
+                                     std::max(wanted, most_work(lower)));
+      cut = kept == now ? old_cut : work.place_of(kept);
+    } else {
+      cut = work.place_of(wanted);
+    }
 
     if (const double room = lower.most_bytes + upper.most_bytes; bytes.total() > room) {
       cut = bytes.place_of(bytes.total() * lower.most_bytes / room);
@@ -173,14 +207,31 @@ class Shifter {
 
   const BoxTree& old_;
   const Claims& claims_;
+  double tolerance_, rounding_, work_per_weight_ = 0;
   std::vector<Group> groups_;  // of the nodes in each old branch
   BoxTree tree_;
 };
 
 }  // namespace
 
-Layout shift_cuts(const BoxTree& old, uint32_t nodes, const Claims& claims, const Loads& loads) {
-  return {Shifter(old, claims).shifted(loads), nodes};
+Layout shift_cuts(const BoxTree& old, uint32_t nodes, const Claims& claims, const Loads& loads,
+                  double tolerance) {
+  return {Shifter(old, claims, tolerance, usual_rounding).shifted(loads), nodes};
+}
+
+Layout shift_cuts_exactly(const BoxTree& old, uint32_t nodes, const Claims& claims, const Loads& loads) {
+  return {Shifter(old, claims, 0, 0).shifted(loads), nodes};
+}
+
+Layout cut_afresh(const BoxTree& old, uint32_t nodes, const Claims& claims, const Loads& loads) {
+  Claims all(1);
+  for (std::vector<BoxTree::Index> open{BoxTree::root}; !open.empty();) {
+    const BoxTree::Index index = open.back();
+    open.pop_back();
+    if (!old[index].leaf()) open.insert(open.end(), {old[index].lower + 1, old[index].lower});
+    all[0].insert(all[0].end(), claims[index].begin(), claims[index].end());
+  }
+  return shift_cuts(BoxTree(old[BoxTree::root].box), nodes, all, loads);
 }
 
 void seat_newcomers(const BoxTree& old, const Loads& loads, std::span<const Claim> newcomers,

@@ -20,6 +20,11 @@ struct Load {
 using Loads = std::vector<Load>;
 
 double total(const Loads& loads, double Load::*amount);
+/// The sum of what lies in `box`.
+Load total(const Loads& loads, const Box& box);
+
+/// For each node, the parts of the loads that lie in its region.
+std::vector<Loads> parts_by_node(const Layout& layout, const Loads& loads);
 
 /// For each node, its region and the load in it.
 std::vector<Load> loads_by_node(const Layout& layout, const Loads& loads);
@@ -27,7 +32,10 @@ std::vector<Load> loads_by_node(const Layout& layout, const Loads& loads);
 /// For each of the `places`, the load in its box. The layout only speeds up the search.
 Loads loads_in(const Layout& layout, const Loads& places, const Loads& loads);
 
-/// The most that any node would send and receive, if `from` became `to`.
-double most_bytes_moved(const Layout& from, const Layout& to, const Loads& loads);
+/// What each node would send and receive, if `from` became `to`.
+std::vector<double> bytes_carried(const Layout& from, const Layout& to, const Loads& loads);
+
+/// The work that lies within `radius` of a region and outside it, summed over all regions.
+double ghost_work(const Layout& layout, const Loads& loads, double radius);
 
 }  // namespace halo

@@ -5,9 +5,18 @@
 #include "balance/cuts.hpp"
 
 namespace halo {
+namespace {
+
+/// The share of its memory beyond which a node inherits no more. A fuller one would have to shed at once.
+constexpr double inherited_fill = 0.8;
+/// A node may get this much more than its share, if others then keep their space. Evening the load out while
+/// the state is being read anyway costs far less than doing so afterwards: journal/cheaper-faults.md.
+constexpr double tolerated_excess = 0.05;
+
+}  // namespace
 
 Succession succeed(const Layout& old, std::span<const uint64_t> old_bytes,
-                   std::span<const Successor> successors) {
+                   std::span<const Successor> successors, const Box& populated) {
   HALO_CHECK(old_bytes.size() == old.nodes && !successors.empty());
   // A save of version 0.1 may give a node several boxes. It keeps the largest.
   const std::vector<BoxTree::Branch>& branches = old.tree.branches();
@@ -24,7 +33,9 @@ Succession succeed(const Layout& old, std::span<const uint64_t> old_bytes,
   for (const BoxTree::Branch& branch : branches) {
     if (!branch.leaf()) continue;
     const double share = volumes[branch.value] > 0 ? volume(branch.box) / volumes[branch.value] : 1;
-    loads.push_back({branch.box, share, share * static_cast<double>(old_bytes[branch.value])});
+    const Box occupied = intersection(branch.box, populated);
+    loads.push_back({occupied.empty() ? branch.box : occupied, share,
+                     share * static_cast<double>(old_bytes[branch.value])});
   }
 
   double survivors = 0, their_power = 0, all_memory = 0;
@@ -38,7 +49,7 @@ Succession succeed(const Layout& old, std::span<const uint64_t> old_bytes,
   std::vector<Claim> newcomers;
   for (NodeIndex node = 0; node < successors.size(); ++node) {
     const auto& [capacity, was] = successors[node];
-    const double most_bytes = comfortable_fill * static_cast<double>(capacity.memory_bytes);
+    const double most_bytes = inherited_fill * static_cast<double>(capacity.memory_bytes);
     if (was && homes[*was]) {
       claims[*homes[*was]].push_back({node, 1, most_bytes});
     } else {
@@ -48,10 +59,11 @@ Succession succeed(const Layout& old, std::span<const uint64_t> old_bytes,
   }
   seat_newcomers(old.tree, loads, newcomers, claims);
 
-  Succession succession{shift_cuts(old.tree, static_cast<uint32_t>(successors.size()), claims, loads)};
+  Succession succession{shift_cuts(old.tree, static_cast<uint32_t>(successors.size()), claims, loads,
+                                   survivors > 0 ? tolerated_excess : 0)};
   const double all_bytes = total(loads, &Load::bytes);
   if (all_bytes > all_memory)
-    succession.bytes_needed = static_cast<uint64_t>(std::min(all_bytes / comfortable_fill, 0x1p63));
+    succession.bytes_needed = static_cast<uint64_t>(std::min(all_bytes / inherited_fill, 0x1p63));
   return succession;
 }
 

@@ -21,10 +21,11 @@ struct Succession {
   uint64_t bytes_needed = 0;
 };
 
-/// A newcomer takes the region of a node that has gone or, if there is none, half of the fullest. Then all
-/// cuts shift, so that everyone gains or loses alike. Survivors keep most of their space, which is on their
-/// own disks. `old_bytes` is the memory that each old region needs.
+/// A newcomer takes the region of a node that has gone or, if there is none, half of the fullest. Any other
+/// lost region goes to its neighbours across one cut. Cuts then move as little as gives every node nearly its
+/// share and enough memory, so survivors keep most of their space, which is on their own disks.
+/// `old_bytes` is the memory that each old region needs, and all of the state lies within `populated`.
 Succession succeed(const Layout& old, std::span<const uint64_t> old_bytes,
-                   std::span<const Successor> successors);
+                   std::span<const Successor> successors, const Box& populated = everywhere);
 
 }  // namespace halo

@@ -8,6 +8,7 @@ namespace halo {
 namespace {
 
 constexpr size_t bins = 16;
+constexpr size_t patches_in_a_survey = 32768, fewest_patches = 16;
 constexpr double tolerated_error = 0.002;  // of the node's load
 constexpr double largest_share = 0.2;      // flat profiles can hide a chequered load, so big patches are cut
 
@@ -56,7 +57,7 @@ struct Source {
 
 /// A patch, and the cut that would most improve it.
 struct Draft {
-  Load patch;
+  LoadPatch patch;
   std::vector<const Source*> sources;
   double error = 0;
   size_t axis = 0;
@@ -101,17 +102,19 @@ void add_to(Marginals& below, const Box& box, const Spread& spread, double share
 Draft draft_of(const Box& box, std::span<const Source* const> sources, const Load& whole) {
   const double per_second = whole.work > 0 ? 0.75 / whole.work : 0;
   const double per_byte = whole.bytes > 0 ? 0.25 / whole.bytes : 0;
-  Draft draft{.patch = {box}};
+  Draft draft{.patch = {{box}}};
   Marginals below{};
   for (const Source* source : sources) {
     if (intersection(box, source->block->box).empty()) continue;
     const double inside = source->agents.share_in(box);
-    const double seconds = source->seconds.share_in(box) * source->block->seconds;
+    const double work_share = source->seconds.share_in(box), seconds = work_share * source->block->seconds;
     const double bytes = inside * static_cast<double>(source->block->bytes);
     draft.sources.push_back(source);
     draft.patch.work += seconds;
     draft.patch.bytes += bytes;
     draft.patch.agents += inside * static_cast<double>(source->block->agents);
+    for (size_t count = 0; count < WorkCounts::size; ++count)
+      draft.patch.counts.of[count] += static_cast<float>(work_share * source->block->counts.of[count]);
     add_to(below, box, source->seconds, per_second * seconds);
     add_to(below, box, source->agents, per_byte * bytes);
   }
@@ -125,16 +128,17 @@ bool plausible(double amount) { return amount >= 0 && amount < 1e30; }
 
 Bytes LoadSummary::serialise() const {
   Bytes out;
-  for (const Load& patch : patches) put(out, patch);
+  for (const LoadPatch& patch : patches) put(out, patch);
   return out;
 }
 
 LoadSummary LoadSummary::parse(ByteView bytes) {
   LoadSummary summary;
   for (Reader in(bytes); in.left() > 0;) {
-    const auto patch = in.get<Load>();
+    const auto patch = in.get<LoadPatch>();
     if (patch.box.empty() || !std::isfinite(length(patch.box.size())) || !plausible(patch.work) ||
-        !plausible(patch.bytes) || !plausible(patch.agents)) {
+        !plausible(patch.bytes) || !plausible(patch.agents) ||
+        !std::ranges::all_of(patch.counts.of, plausible)) {
       throw Corrupt("a summary of loads has an impossible patch");
     }
     summary.patches.push_back(patch);
@@ -142,7 +146,7 @@ LoadSummary LoadSummary::parse(ByteView bytes) {
   return summary;
 }
 
-LoadSummary summarise(std::span<const BlockLoad> blocks) {
+LoadSummary summarise(std::span<const BlockLoad> blocks, size_t nodes) {
   const std::vector<Source> sources(blocks.begin(), blocks.end());
   std::vector<const Source*> all;
   Load whole;
@@ -155,7 +159,9 @@ LoadSummary summarise(std::span<const BlockLoad> blocks) {
 
   std::vector<Draft> drafts;
   if (!whole.box.empty()) drafts.push_back(draft_of(whole.box, all, whole));
-  for (size_t cuts = 0; cuts < LoadSummary::most_cuts && !drafts.empty(); ++cuts) {
+  const size_t most_patches =
+      std::clamp(patches_in_a_survey / nodes, fewest_patches, LoadSummary::most_cuts + 1);
+  while (!drafts.empty() && drafts.size() < most_patches) {
     Draft& worst = *std::ranges::max_element(drafts, {}, &Draft::error);
     if (worst.error < tolerated_error) break;
     Box lower = worst.patch.box, upper = worst.patch.box;

@@ -8,11 +8,11 @@
 #include <cstdint>
 #include <cstdlib>
 #include <cstring>
-#include <mutex>
 #include <new>
+#include <thread>
 
+#include "base/arenas.hpp"
 #include "base/bytes.hpp"
-#include "base/heap.hpp"
 
 namespace halo {
 namespace {
@@ -26,58 +26,18 @@ constexpr bool sanitized = false;
 #endif
 
 constexpr size_t line_bytes = 64;
-constexpr size_t page_bytes = size_t{2} << 20;
+constexpr size_t page_bytes = Arenas::page_bytes;
 constexpr size_t least_bytes = 1024;
 /// Larger arrays would leave holes that nothing fits. Mapped alone, they also grow without a copy.
-constexpr size_t most_bytes = size_t{256} << 10;
-/// Frames come and go in each step, so their pages are not returned each time.
+constexpr size_t most_bytes = size_t{4} << 20;
+/// Frames come and go in each step, so malloc is not to return their pages each time.
 constexpr size_t most_idle_bytes = size_t{16} << 20;
+constexpr size_t most_arenas = 64, least_arena_bytes = size_t{256} << 20;
 
-class HugePages {
- public:
-  explicit HugePages(std::span<std::byte> range) : range_(range), heap_(range) {}
+Arenas* huge_pages = nullptr;  // never destroyed: arrays in static and thread storage may outlive it
+thread_local size_t own_arena = 0;
 
-  bool holds(const void* start) const {
-    return start >= range_.data() && start < range_.data() + range_.size();
-  }
-
-  void* take(size_t bytes) {
-    const std::scoped_lock lock(mutex_);
-    return heap_.take(round_up(bytes, line_bytes));
-  }
-
-  bool resize(void* start, size_t bytes, size_t new_bytes) {
-    auto* const first = static_cast<std::byte*>(start);
-    const size_t has = round_up(bytes, line_bytes), needs = round_up(new_bytes, line_bytes);
-    if (needs < has) give_back(first + needs, has - needs);
-    const std::scoped_lock lock(mutex_);
-    return needs <= has || heap_.take_at(first + has, needs - has);
-  }
-
-  void give_back(void* start, size_t bytes) {
-    const std::scoped_lock lock(mutex_);
-    most_taken_ = std::max(most_taken_, heap_.taken_bytes());
-    heap_.give_back(static_cast<std::byte*>(start), round_up(bytes, line_bytes));
-    if (most_taken_ - heap_.taken_bytes() > most_idle_bytes) return_empty_pages();
-  }
-
- private:
-  void return_empty_pages() {
-    most_taken_ = 0;
-    for (const auto& [start, bytes] : heap_.holes()) {
-      const size_t skipped = -reinterpret_cast<uintptr_t>(start) % page_bytes;
-      if (bytes >= skipped + page_bytes)
-        madvise(start + skipped, (bytes - skipped) / page_bytes * page_bytes, MADV_DONTNEED);
-    }
-  }
-
-  std::span<std::byte> range_;
-  std::mutex mutex_;
-  Heap heap_;
-  size_t most_taken_ = 0;  ///< since pages were last returned
-};
-
-HugePages* huge_pages = nullptr;  // never destroyed: arrays in static and thread storage may outlive it
+size_t in_lines(size_t bytes) { return round_up(bytes, line_bytes); }
 
 bool is_huge(const void* start) { return huge_pages != nullptr && huge_pages->holds(start); }
 
@@ -93,13 +53,18 @@ void use_huge_pages() {
       mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (start == MAP_FAILED) return;
   madvise(start, bytes, MADV_HUGEPAGE);
-  huge_pages = new HugePages({static_cast<std::byte*>(start), bytes});
+  const size_t cores = std::min<size_t>(std::thread::hardware_concurrency(), most_arenas);
+  huge_pages = new Arenas({static_cast<std::byte*>(start), bytes},
+                          std::max<size_t>(std::min(cores, bytes / least_arena_bytes), 1));
 }
+
+void use_arena(size_t index) { own_arena = index; }
 
 void* reallocate_array(void* start, size_t bytes, size_t kept_bytes, size_t new_bytes, size_t alignment) {
   const bool middling = huge_pages != nullptr && new_bytes >= least_bytes && new_bytes <= most_bytes;
-  if (middling && is_huge(start) && huge_pages->resize(start, bytes, new_bytes)) return start;
-  void* moved = middling ? huge_pages->take(new_bytes) : nullptr;
+  if (middling && is_huge(start) && huge_pages->resize(start, in_lines(bytes), in_lines(new_bytes)))
+    return start;
+  void* moved = middling ? huge_pages->take(own_arena, in_lines(new_bytes)) : nullptr;
   if (moved == nullptr && !is_huge(start) && alignment <= alignof(std::max_align_t)) {
     moved = std::realloc(start, new_bytes);
     if (moved == nullptr) throw std::bad_alloc();
@@ -112,15 +77,18 @@ void* reallocate_array(void* start, size_t bytes, size_t kept_bytes, size_t new_
   return moved;
 }
 
-void prefer_huge_pages(void* start, size_t bytes) {
-  const size_t skipped = -reinterpret_cast<uintptr_t>(start) % page_bytes;
-  if (bytes >= skipped + page_bytes)
-    madvise(static_cast<std::byte*>(start) + skipped, (bytes - skipped) / page_bytes * page_bytes,
-            MADV_HUGEPAGE);
+void clear_for_sweeps(void* start, size_t bytes) {
+  auto* const first = static_cast<std::byte*>(start);
+  const size_t head = std::min(-reinterpret_cast<uintptr_t>(start) % page_bytes, bytes);
+  size_t pages_bytes = (bytes - head) / page_bytes * page_bytes;
+  if (pages_bytes != 0) madvise(first + head, pages_bytes, MADV_HUGEPAGE);
+  if (bytes <= most_bytes || madvise(first + head, pages_bytes, MADV_DONTNEED) != 0) pages_bytes = 0;
+  std::memset(first, 0, head);
+  std::memset(first + head + pages_bytes, 0, bytes - head - pages_bytes);
 }
 
 void free_array(void* start, size_t bytes) noexcept {
-  is_huge(start) ? huge_pages->give_back(start, bytes) : std::free(start);
+  is_huge(start) ? huge_pages->give_back(start, in_lines(bytes)) : std::free(start);
 }
 
 }  // namespace halo

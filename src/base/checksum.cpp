@@ -9,6 +9,27 @@
 
 namespace halo {
 
-uint64_t checksum(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+uint64_t checksum(ByteView bytes) {
+  const uint64_t sum = XXH3_64bits(bytes.data(), bytes.size());
+#if defined(__x86_64__)
+  // The library leaves the upper halves of the vector registers in use, which slows all later scalar
+  // arithmetic.
+  if (__builtin_cpu_supports("avx")) asm volatile("vzeroupper");
+#endif
+  return sum;
+}
+
+Bytes with_checksum(ByteView body) {
+  Bytes bytes;
+  put(bytes, checksum(body));
+  bytes.append(body);
+  return bytes;
+}
+
+std::optional<ByteView> checked_body(ByteView bytes) {
+  if (bytes.size() < sizeof(uint64_t)) return std::nullopt;
+  const ByteView body = bytes.subspan(sizeof(uint64_t));
+  return Reader(bytes).get<uint64_t>() == checksum(body) ? std::optional(body) : std::nullopt;
+}
 
 }  // namespace halo

@@ -2,7 +2,7 @@
 
 namespace halo {
 
-Heap::Heap(std::span<std::byte> range) { add_hole(range.data(), range.size()); }
+Heap::Heap(std::span<std::byte> range) : range_(range) { add_hole(range.data(), range.size()); }
 
 std::byte* Heap::take(size_t bytes) {
   const auto best = by_size_.lower_bound({bytes, nullptr});
@@ -10,6 +10,21 @@ std::byte* Heap::take(size_t bytes) {
   std::byte* const start = best->second;
   take_at(start, bytes);
   return start;
+}
+
+std::byte* Heap::take_from_gap(size_t bytes) {
+  auto best = by_size_.lower_bound({bytes, nullptr});
+  if (best != by_size_.end() && best->second + best->first == range_.data() + range_.size()) ++best;
+  if (best == by_size_.end()) return nullptr;
+  std::byte* const start = best->second;
+  take_at(start, bytes);
+  return start;
+}
+
+size_t Heap::free_end_bytes() const {
+  if (holes_.empty()) return 0;
+  const auto [start, bytes] = *holes_.rbegin();
+  return start + bytes == range_.data() + range_.size() ? bytes : 0;
 }
 
 bool Heap::take_at(std::byte* start, size_t bytes) {

@@ -19,11 +19,15 @@ class Workers {
   /// `thread` is below threads(), and no two tasks run with the same one at once.
   /// If tasks throw, one of the exceptions is rethrown.
   void for_each(size_t count, const std::function<void(size_t index, size_t thread)>& task);
+  /// The same for tasks of about equal size, in no fixed order. Each thread begins with its own share of
+  /// the indices, the same in every call, and so finds in its cache what it wrote in the last. Then it helps
+  /// with the other shares, from their ends.
+  void for_each_in_shares(size_t count, const std::function<void(size_t index, size_t thread)>& task);
 
  private:
-  struct Arena;
+  struct Pool;
   size_t threads_;
-  std::unique_ptr<Arena> arena_;
+  std::unique_ptr<Pool> pool_;
 };
 
 }  // namespace halo

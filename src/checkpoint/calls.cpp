@@ -23,14 +23,15 @@ Calls::Calls(Loop& loop, Network& network, VaultSettings settings, Server server
                                })});
 }
 
-void Calls::call(const Holder& holder, vault_wire::Request request, Bytes payload, Answer answer) {
+void Calls::call(const Holder& holder, vault_wire::Request request, Bytes payload, Answer answer,
+                 bool last_resort) {
   request.set_serial(++serials_);
   request.set_holder(holder.name);
   vault_wire::Envelope envelope;
   *envelope.mutable_request() = std::move(request);
   Bytes bytes = encode(envelope, std::move(payload));
   const Address& address = holder.name == settings_.name ? network_.address() : holder.address;
-  pending_.emplace(vault_wire::checksum_in(bytes), Pending{address, std::move(answer)});
+  pending_.emplace(vault_wire::checksum_in(bytes), Pending{address, std::move(answer), last_resort});
   network_.send(address, Lane::bulk, std::move(bytes));
   schedule_tick();
 }
@@ -52,7 +53,10 @@ void Calls::receive(const Address& from, Bytes bytes) {
   for (auto& [key, call] : pending_) {
     if (call.address == answered->second.address && reply.status() != Reply::BUSY) call.silent_ticks = 0;
   }
-  if (reply.status() == Reply::WORKING) return;
+  if (reply.status() == Reply::WORKING) {
+    if (answered->second.last_resort) answered->second.ticks = 0;
+    return;
+  }
   pending_.extract(answered).mapped().answer(std::move(reply), std::move(message.payload));
 }
 
@@ -95,6 +99,7 @@ void Calls::give_up_if(const std::function<bool(Pending&)>& hopeless, const std:
       answer(reply_of(Reply::SILENT, reason), {});
     }));
     call = pending_.erase(call);
+    ++unanswered_;
   }
 }
 

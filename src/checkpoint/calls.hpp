@@ -7,6 +7,7 @@
 
 #include "checkpoint/vault.hpp"
 #include "checkpoint/wire.hpp"
+#include "platform/task_joiner.hpp"
 
 namespace halo {
 
@@ -19,13 +20,19 @@ class Calls {
   Calls(Loop& loop, Network& network, VaultSettings settings, Server server);
 
   /// Always answers: with SILENT if the connection breaks, or the holder answers nothing for too long.
-  /// A holder that is slow but shows progress is waited for several times as long.
-  void call(const Holder& holder, vault_wire::Request request, Bytes payload, Answer answer);
+  /// A holder that is slow but shows progress is waited for several times as long, or, if it is the caller's
+  /// `last_resort`, for as long as it says that it is working on this request.
+  void call(const Holder& holder, vault_wire::Request request, Bytes payload, Answer answer,
+            bool last_resort = false);
 
   /// Tells those who have long been waiting for an answer that this node is slow, not stuck.
   void show_progress();
 
+  /// How many calls have been given up.
+  uint64_t unanswered() const { return unanswered_; }
+
   Loop& loop() const { return loop_; }
+  TaskJoiner& background() { return background_; }
   const VaultSettings& settings() const { return settings_; }
   Holder self() const { return {.name = settings_.name, .address = network_.address()}; }
 
@@ -34,6 +41,7 @@ class Calls {
   struct Pending {
     Address address;
     Answer answer;
+    bool last_resort = false;
     int ticks = 0, silent_ticks = 0;
   };
   struct Serving {
@@ -51,18 +59,21 @@ class Calls {
   Network& network_;
   VaultSettings settings_;
   Server server_;
+  TaskJoiner background_{std::bind_front(&Loop::background, &loop_)};
   // Both by the request's checksum.
   std::map<uint64_t, Pending> pending_;
   std::map<uint64_t, Serving> serving_;
   uint64_t serials_ = 0;
+  uint64_t unanswered_ = 0;
   bool ticking_ = false;
   Lifetime lifetime_;
 };
 
 /// A job tells its owner things only through `tell`, so the owner may drop it in any callback.
-class VaultJob : public Vault::Job {
+template <class Interface>
+class VaultJobOf : public Interface {
  protected:
-  explicit VaultJob(Calls& calls) : calls_(calls) {}
+  explicit VaultJobOf(Calls& calls) : calls_(calls) {}
 
   template <class Callback, class... Arguments>
   void tell(Callback callback, Arguments... arguments) {
@@ -75,13 +86,15 @@ class VaultJob : public Vault::Job {
   Calls& calls_;
   Lifetime lifetime_;
 };
+using VaultJob = VaultJobOf<Vault::Job>;
 
 /// Runs `work` on the background thread, then `done` on the loop with its result, or with nothing if it
-/// threw Corrupt. `work` must own all that it uses.
+/// threw Corrupt. `work` must own all that it uses, which is about `bytes`.
 template <class Work, class Done>
-void in_background(Loop& loop, Work work, Done done) {
+void in_background(Calls& calls, size_t bytes, Work work, Done done) {
   auto result = std::make_shared<std::optional<decltype(work())>>();
-  loop.background(
+  calls.background().add(
+      bytes,
       [result, work = std::move(work)]() mutable {
         try {
           result->emplace(work());

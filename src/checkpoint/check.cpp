@@ -5,7 +5,7 @@
 namespace halo {
 
 Check::Check(Calls& calls, Fetch::Order order, Vault::Done<CheckResult> done)
-    : VaultJob(calls), order_(std::move(order)), done_(std::move(done)) {
+    : VaultJobOf(calls), order_(std::move(order)), done_(std::move(done)) {
   pump();
 }
 

@@ -27,6 +27,12 @@ int distance(const Holder* self, const Holder& other) {
   return !self->rack.empty() && other.rack == self->rack ? 2 : 3;
 }
 
+/// A clipped parcel travels uncompressed, so a large part of one has more bytes than all of it as it is
+/// stored.
+bool is_shorter_whole(const IndexEntry& entry, const Box& part) {
+  return entry.stored_bytes < volume(part) / volume(entry.box) * entry.plain_bytes;
+}
+
 struct Opened {
   std::vector<Bytes> items;
   uint64_t agents = 0;
@@ -58,7 +64,7 @@ Opened open_reply(const Reply& reply, Bytes payload, Fetch::Want want, const Mod
 }  // namespace
 
 Fetch::Fetch(Calls& calls, Order order, Vault::Done<Result> done)
-    : VaultJob(calls),
+    : VaultJobOf(calls),
       order_(std::move(order)),
       done_(std::move(done)),
       self_(find_holder(*order_.holders, calls.settings().name)) {
@@ -74,8 +80,10 @@ uint64_t Fetch::breadth() const {
 }
 
 void Fetch::pump() {
+  // A holder may be copying several pieces, each from one other.
+  const uint64_t open_windows = order_.want == Want::stored ? 1 : breadth() * windows;
   const uint64_t window_bytes =
-      breadth() * windows * calls_.settings().window_chunks * calls_.settings().chunk_bytes;
+      open_windows * calls_.settings().window_chunks * calls_.settings().chunk_bytes;
   for (open_pieces(); done_ && held_bytes_ < window_bytes; open_pieces()) {
     const auto ready = std::ranges::find_if(open_, [](const auto& open) { return open->indexed; });
     if (ready == open_.end()) break;
@@ -143,7 +151,8 @@ void Fetch::ask(Batch batch) {
         return ask(std::move(batch));
     }
   };
-  calls_.call(*holder, request_for(batch, *holder), {}, lifetime_.guard(std::move(answer)));
+  calls_.call(*holder, request_for(batch, *holder), {}, lifetime_.guard(std::move(answer)),
+              /*last_resort=*/standing.strikes == most_strikes - 1);
 }
 
 const Holder* Fetch::choose_holder(const Batch& batch) {
@@ -173,14 +182,15 @@ vault_wire::Request Fetch::request_for(const Batch& batch, const Holder& holder)
   if (order_.want == Want::digest)
     read.set_want(order_.model ? vault_wire::Read::DIGEST : vault_wire::Read::NOTHING);
   if (order_.thinning) *read.mutable_thinning() = vault_wire::to_wire(order_.thinning());
-  const bool clipping_pays = order_.region && holder.name != calls_.settings().name;
+  const bool may_clip = order_.region && holder.name != calls_.settings().name;
   for (const IndexEntry& entry : batch.entries()) {
     vault_wire::Read::Entry& asked = *read.add_entries();
     asked.set_stored_bytes(entry.stored_bytes);
     asked.set_plain_bytes(entry.plain_bytes);
     asked.set_checksum(entry.checksum);
-    const Box part = clipping_pays ? wanted_part(entry.box) : entry.box;
-    if (part != entry.box) *asked.mutable_clip() = vault_wire::to_wire(part);
+    const Box part = may_clip ? wanted_part(entry.box) : entry.box;
+    if (part != entry.box && !is_shorter_whole(entry, part))
+      *asked.mutable_clip() = vault_wire::to_wire(part);
   }
   return request;
 }
@@ -199,6 +209,9 @@ void Fetch::take_index(Batch batch, const std::string& holder, ByteView tail) {
 }
 
 void Fetch::take_entries(Batch batch, const std::string& holder, Reply reply, Bytes payload) {
+  (holder == calls_.settings().name ? result_.own_bytes : result_.fetched_bytes) += payload.size();
+  uint64_t bytes = 0;
+  for (const IndexEntry& entry : batch.entries()) bytes += weight_of(entry);
   auto work = [reply = std::move(reply), payload = std::move(payload), want = order_.want,
                model = order_.model]() mutable { return open_reply(reply, std::move(payload), want, model); };
   auto done = [this, batch = std::move(batch), holder](std::optional<Opened> opened) {
@@ -211,7 +224,7 @@ void Fetch::take_entries(Batch batch, const std::string& holder, Reply reply, By
       hand_over({batch.first + index, batch.entries()[index], std::move(opened->items[index])});
     }
   };
-  in_background(calls_.loop(), std::move(work), lifetime_.guard(std::move(done)));
+  in_background(calls_, bytes, std::move(work), lifetime_.guard(std::move(done)));
 }
 
 void Fetch::hand_over(Item item) {

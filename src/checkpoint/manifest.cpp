@@ -95,7 +95,7 @@ Manifest Manifest::parse(ByteView bytes) {
       !wire.ParseFromArray(plain.data(), static_cast<int>(size))) {
     throw Corrupt("a manifest cannot be read");
   }
-  check_version(wire.version());
+  check_version(wire.version(), checkpoint_version);
 
   Manifest manifest{{wire.run(), wire.step(), wire.epoch()}, wire.agents(), from_wire(wire.digest())};
   for (const vault_wire::Piece& piece : wire.pieces()) manifest.pieces.push_back(piece_in(piece));

@@ -1,11 +1,11 @@
 #include "checkpoint/piece_format.hpp"
 
 #include <fmt/format.h>
-#include <lz4.h>
 
 #include <algorithm>
 #include <array>
 
+#include "agents/compression/lz4.hpp"
 #include "base/checksum.hpp"
 
 namespace halo {
@@ -13,7 +13,7 @@ namespace {
 
 struct Trailer {
   std::array<char, 8> magic{'h', 'a', 'l', 'o', 'p', 'i', 'e', 'c'};
-  uint32_t version = checkpoint_version;
+  uint32_t version = piece_version;
   uint32_t entries = 0;
   uint64_t file_bytes = 0;
   uint64_t checksum = 0;  ///< of the index and the fields above
@@ -22,63 +22,40 @@ static_assert(sizeof(Trailer) == PieceIndex::trailer_bytes && sizeof(IndexEntry)
 
 constexpr size_t max_entries = max_blob_bytes / sizeof(IndexEntry);
 
-/// Returns no bytes unless it takes less than `share` of the room. Valid until this thread's next call.
-ByteView compress(ByteView content, double share) {
-  thread_local Bytes out;  // fresh pages would cost a third as much again
-  out.resize(static_cast<size_t>(share * static_cast<double>(content.size())));
-  out.resize(LZ4_compress_default(text_of(content).data(), reinterpret_cast<char*>(out.data()),
-                                  static_cast<int>(content.size()), static_cast<int>(out.size())));
-  return out;
-}
-
-/// Compressing costs more than it spares the network and two disks unless a sample gets below this:
-/// journal/save-cost.md.
-constexpr double paying_share = 0.75;
-
-/// Tries a little from the middle, where a parcel has its records.
-bool looks_compressible(ByteView content) {
-  constexpr size_t sample_bytes = 8192;
-  return content.size() >= 2 * sample_bytes &&
-         !compress(content.subspan(content.size() / 2, sample_bytes), paying_share).empty();
+StoredEntry entry_of(Bytes stored, size_t plain_bytes, const Box& box) {
+  HALO_CHECK(plain_bytes <= max_blob_bytes);
+  return {{static_cast<uint32_t>(stored.size()), static_cast<uint32_t>(plain_bytes), checksum(stored), box},
+          std::move(stored)};
 }
 
 }  // namespace
 
-void check_version(uint32_t version) {
-  if (version != checkpoint_version) {
-    throw Corrupt(fmt::format("the checkpoint has format {}, and this halo reads only format {}", version,
-                              checkpoint_version));
+void check_version(uint32_t version, uint32_t newest) {
+  if (version == 0 || version > newest) {
+    throw Corrupt(fmt::format("the checkpoint has format {}, and this halo reads only formats 1 to {}",
+                              version, newest));
   }
 }
 
-StoredEntry to_stored(Bytes content, const Box& box) {
-  HALO_CHECK(content.size() <= max_blob_bytes);
-  const auto plain_bytes = static_cast<uint32_t>(content.size());
-  if (const ByteView smaller = looks_compressible(content) ? compress(content, 0.9) : ByteView();
-      !smaller.empty()) {
-    content.clear();
-    content.append(smaller);
-  }
-  return {{static_cast<uint32_t>(content.size()), plain_bytes, checksum(content), box}, std::move(content)};
+StoredEntry to_stored(CompressedParcel parcel) {
+  return entry_of(std::move(parcel.bytes), parcel.plain_bytes, parcel.box);
+}
+
+StoredEntry to_stored(const Bytes& content, const Box& box) {
+  Bytes stored;
+  compression::append_lz4_or_plain(content, stored);
+  return entry_of(std::move(stored), content.size(), box);
 }
 
 StoredEntry to_stored_plain(Bytes content, const Box& box) {
-  HALO_CHECK(content.size() <= max_blob_bytes);
-  const auto bytes = static_cast<uint32_t>(content.size());
-  return {{bytes, bytes, checksum(content), box}, std::move(content)};
+  const size_t bytes = content.size();
+  return entry_of(std::move(content), bytes, box);
 }
 
 Bytes to_plain(Bytes stored, size_t plain_bytes) {
-  if (stored.size() == plain_bytes) return stored;
   if (stored.size() > plain_bytes || plain_bytes > max_blob_bytes)
     throw Corrupt("an entry has a wrong length");
-  Bytes plain(plain_bytes);
-  const int size = static_cast<int>(plain_bytes);
-  if (LZ4_decompress_safe(text_of(stored).data(), reinterpret_cast<char*>(plain.data()),
-                          static_cast<int>(stored.size()), size) != size) {
-    throw Corrupt("an entry cannot be decompressed");
-  }
-  return plain;
+  return decompress_parcel(std::move(stored), plain_bytes);
 }
 
 Bytes PieceIndex::serialise() const {
@@ -92,7 +69,7 @@ Bytes PieceIndex::serialise() const {
 size_t PieceIndex::tail_bytes(ByteView trailer_view, uint64_t file_bytes) {
   const auto trailer = Reader(trailer_view).get<Trailer>();
   if (trailer.magic != Trailer().magic) throw Corrupt("a piece does not end in a trailer");
-  check_version(trailer.version);
+  check_version(trailer.version, piece_version);
   const size_t bytes = trailer.entries * sizeof(IndexEntry) + sizeof(Trailer);
   if (trailer.file_bytes != file_bytes || trailer.entries > max_entries || bytes > file_bytes) {
     throw Corrupt("a piece's trailer does not fit its length");

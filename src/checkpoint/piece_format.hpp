@@ -6,23 +6,21 @@
 #include <limits>
 #include <vector>
 
+#include "agents/compression/compressed_parcel.hpp"
 #include "base/bytes.hpp"
 #include "space/domain.hpp"
 
 namespace halo {
 
-/// Changes with the layout of pieces, parcels or manifests, and with the digest.
-constexpr uint32_t checkpoint_version = 1;
+/// Is in each manifest. Changes with the layout of pieces, parcels or manifests, and with the digest.
+constexpr uint32_t checkpoint_version = 2;
+/// Is in each piece, and changes only with the index or the trailer, which a copy must repeat byte for byte.
+constexpr uint32_t piece_version = 1;
 
-/// Throws Corrupt unless this program can read that version.
-void check_version(uint32_t version);
+/// Throws Corrupt unless `version` is from 1 to `newest`.
+void check_version(uint32_t version, uint32_t newest);
 
 constexpr size_t max_blob_bytes = size_t{48} << 20;
-
-constexpr Box everywhere = [] {
-  constexpr double far = std::numeric_limits<double>::infinity();
-  return Box{{-far, -far, -far}, {far, far, far}};
-}();
 
 /// One parcel or blob in a piece.
 struct IndexEntry {
@@ -37,8 +35,10 @@ struct StoredEntry {
   Bytes bytes;
 };
 
-/// Compresses `content`, of at most max_blob_bytes, if that pays, and takes its checksum.
-StoredEntry to_stored(Bytes content, const Box& box);
+/// Takes the checksum.
+StoredEntry to_stored(CompressedParcel parcel);
+/// For a blob, of at most max_blob_bytes: compresses it first, if that pays.
+StoredEntry to_stored(const Bytes& content, const Box& box);
 /// The same without compression.
 StoredEntry to_stored_plain(Bytes content, const Box& box);
 /// Throws Corrupt.

@@ -1,6 +1,7 @@
 #include "checkpoint/placement.hpp"
 
 #include <algorithm>
+#include <functional>
 #include <set>
 #include <string_view>
 #include <unordered_map>
@@ -65,6 +66,22 @@ const Holder* find_holder(const Holders& holders, const std::string& name) {
   return found == holders.end() ? nullptr : &*found;
 }
 
+HoldersPtr with_last_resorts(HoldersPtr holders, const std::vector<uint32_t>& places) {
+  if (places == last_resorts_in(*holders)) return holders;
+  auto marked = std::make_shared<Holders>(*holders);
+  for (uint32_t place = 0; Holder & holder : *marked)
+    holder.last_resort = std::ranges::count(places, place++) > 0;
+  return marked;
+}
+
+std::vector<uint32_t> last_resorts_in(const Holders& holders) {
+  std::vector<uint32_t> places;
+  for (uint32_t place = 0; place < holders.size(); ++place) {
+    if (holders[place].last_resort) places.push_back(place);
+  }
+  return places;
+}
+
 CopyCount count_copies(const std::vector<Piece>& pieces, const Holders& holders) {
   std::unordered_map<std::string_view, std::string_view> machine_of;
   for (const Holder& holder : holders) {
@@ -100,12 +117,15 @@ const Holder* place_copy(const Piece& piece, const Holders& holders, const Redun
   for (size_t offset = 0; offset < holders.size(); ++offset) {
     const Holder& holder = holders[(home + offset) % holders.size()];
     if (holder.leaving || holder.free_bytes < piece.bytes || has(refused, holder.name)) continue;
-    const Gain gain = gain_of(holder, present);
+    // Another rack is not worth a last resort, but another machine is.
+    const Gain gain = std::min(gain_of(holder, present), holder.last_resort ? Gain::machine : Gain::rack);
     if (gain > best) places.clear();
     best = std::max(best, gain);
     if (gain == best) places.push_back(&holder);
   }
   if (places.empty()) return nullptr;
+  if (!std::ranges::all_of(places, &Holder::last_resort))
+    std::erase_if(places, std::mem_fn(&Holder::last_resort));
 
   // Neighbours in one rack or machine all find the same places first, so each starts one further on.
   size_t rank = 0;

@@ -19,7 +19,8 @@ struct Holder {
   std::string machine;
   std::string rack;  ///< may be empty
   uint64_t free_bytes = std::numeric_limits<uint64_t>::max();
-  bool leaving = false;  ///< is still read from, but gets no new copies and its own do not count
+  bool leaving = false;      ///< is still read from, but gets no new copies and its own do not count
+  bool last_resort = false;  ///< gets only the copies that no other node can take
 };
 
 /// The nodes that can be reached at present. Every node should get them in the same order.
@@ -27,6 +28,10 @@ using Holders = std::vector<Holder>;
 using HoldersPtr = std::shared_ptr<const Holders>;
 
 const Holder* find_holder(const Holders& holders, const std::string& name);
+
+/// The same holders, of which exactly those at these places in the list are last resorts.
+HoldersPtr with_last_resorts(HoldersPtr holders, const std::vector<uint32_t>& places);
+std::vector<uint32_t> last_resorts_in(const Holders& holders);
 
 /// Two holders each, by their places in a list of Holders.
 using HolderPairs = std::vector<std::pair<uint32_t, uint32_t>>;

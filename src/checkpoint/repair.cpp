@@ -20,18 +20,25 @@ void describe(const Holder& holder, vault_wire::Copy::Source& source) {
 }  // namespace
 
 Repair::Repair(Calls& calls, std::vector<Piece> pieces, HoldersPtr holders, Redundancy redundancy,
-               std::vector<std::string> shunned, Vault::Done<RepairResult> done)
-    : VaultJob(calls),
+               std::vector<std::string> shunned, double bytes_per_second, Vault::Done<RepairResult> done)
+    : VaultJobOf(calls),
       holders_(std::move(holders)),
       redundancy_(redundancy),
       shunned_(std::move(shunned)),
+      bytes_per_second_(bytes_per_second),
       done_(std::move(done)),
       result_{.pieces = std::move(pieces)} {
   pump();
 }
 
+void Repair::hurry() {
+  hurried_ = true;
+  if (under_way_ != 0) pump();
+}
+
 void Repair::pump() {
-  while (under_way_ < most_under_way(*holders_) && next_piece_ < result_.pieces.size()) {
+  const size_t most = hurried_ || bytes_per_second_ == 0 ? most_under_way(*holders_) : 1;
+  while (under_way_ < most && next_piece_ < result_.pieces.size()) {
     ++under_way_;
     advance({.piece = next_piece_++, .refused = shunned_});
   }
@@ -66,6 +73,7 @@ void Repair::ask(const Work& work, const Holder& target, bool again) {
   copy.set_seal(piece.seal);
   copy.set_again(again);
   copy.set_hurry(hurried_);
+  copy.set_bytes_per_second(bytes_per_second_);
   describe(target, *copy.mutable_target());
   for (const std::string& name : piece.holders) {
     if (const Holder* holder = find_holder(*holders_, name)) describe(*holder, *copy.add_sources());

@@ -8,10 +8,12 @@ namespace halo {
 
 class Repair : public VaultJob {
  public:
-  /// Holders that are `shunned` are asked only when no other is left.
+  /// Holders that are `shunned` are asked only when no other is left. Unless hurried, pieces go one after
+  /// another at `bytes_per_second`, so that no step meets the bursts of several. If that is 0, many go at the
+  /// gentle pace.
   Repair(Calls& calls, std::vector<Piece> pieces, HoldersPtr holders, Redundancy redundancy,
-         std::vector<std::string> shunned, Vault::Done<RepairResult> done);
-  void hurry() override { hurried_ = true; }
+         std::vector<std::string> shunned, double bytes_per_second, Vault::Done<RepairResult> done);
+  void hurry() override;
 
  private:
   struct Work {
@@ -29,6 +31,7 @@ class Repair : public VaultJob {
   HoldersPtr holders_;
   Redundancy redundancy_;
   std::vector<std::string> shunned_;
+  double bytes_per_second_;
   Vault::Done<RepairResult> done_;
   RepairResult result_;
   size_t next_piece_ = 0, under_way_ = 0;

@@ -1,51 +1,71 @@
-// Saves one node's parcels, or one blob: cuts them into pieces, and uploads these one after another.
+// Saves one node's parcels as they come, or one blob, within a bound on memory.
+//
+// Parcels are dealt to a few pieces, which travel side by side, each to holders of its own. There are two
+// routes:
+//   direct    To all holders at once. It is paced if the whole save fits the bound, since then nobody waits.
+//   by disk   Only to this node's disk, at full speed, so that steps wait for no network. The other holders
+//   then
+//             copy the pieces from there, at a pace. It is for a larger save that is not hurried.
+// If the disk fails on the second route, the parcels are gone and the save fails. Later ones go direct, until
+// the disk has taken a piece again.
 #pragma once
-
-#include <deque>
 
 #include "checkpoint/repair.hpp"
 #include "checkpoint/upload.hpp"
 
 namespace halo {
 
-class Save : public VaultJob {
+/// What all saves of one vault know of its disk.
+struct OwnDisk {
+  const Disk* disk = nullptr;  ///< null in a client
+  bool has_failed = false;     ///< to take the last piece that it was given
+};
+
+class Save : public VaultJobOf<Vault::Saving> {
  public:
-  /// With no model, the order's one "parcel" is a blob.
-  Save(Calls& calls, SaveOrder order, Vault::Done<SaveResult> done);
+  /// Takes the order's parcels as the whole save, if it `is_whole`. With no model, the only one is a blob.
+  Save(Calls& calls, OwnDisk& own_disk, SaveOrder order, bool is_whole, Vault::Done<SaveResult> done);
+
+  void add(CompressedParcel parcel, std::function<void()> freed) override;
+  void finish() override;
   void hurry() override;
+  bool is_busy() const override { return finished_ || (!uploads_.empty() && held_bytes_ != 0); }
 
  private:
-  struct Cut {
-    size_t end = 0;  ///< past its last parcel
+  struct Held {
+    StoredEntry entry;
+    std::function<void()> freed;
+  };
+  struct Stream {
+    std::unique_ptr<Upload> upload;
     uint64_t bytes = 0;
   };
-  struct Prepared {
-    StoredEntry entry;
-    uint64_t agents = 0;
-    Digest digest;
-  };
 
-  static std::vector<Cut> cut_up(const std::vector<Bytes>& parcels, uint64_t least_piece_bytes);
-  static Prepared prepare(Bytes parcel, const Model* model, uint64_t epoch);
-
-  void begin_piece();
+  void prepare(std::vector<Bytes> parcels);
+  void prepare_blob(Bytes content);
+  void hold(StoredEntry entry, std::function<void()> freed);
+  void begin();
+  uint64_t expected_bytes() const;
+  bool goes_by_disk(uint64_t bytes) const;
+  double bytes_per_second(uint64_t bytes) const;
   Holders choose_targets(Piece piece, uint32_t index) const;
-  void feed();
-  void take(std::vector<Prepared> batch);
+  void deal(Held held);
   void uploaded(size_t index, const Upload::Result& result);
   void top_up();
   void end(std::string failure);
 
+  OwnDisk& own_disk_;
   SaveOrder order_;
   Vault::Done<SaveResult> done_;
   Manifest part_;
-  std::vector<Cut> cuts_;
-  size_t next_parcel_ = 0;
-  std::vector<std::unique_ptr<Upload>> uploads_;  ///< the last is being fed
+  std::string blob_name_;
+  std::vector<Held> early_;  ///< until the uploads begin
+  uint64_t held_bytes_ = 0;  ///< that are not yet freed
+  std::vector<Stream> uploads_;
   size_t uploads_done_ = 0;
   std::vector<std::string> failed_holders_;
   std::unique_ptr<Repair> repair_;
-  bool hurried_ = false;
+  bool hurried_ = false, finished_ = false;
 };
 
 }  // namespace halo

@@ -4,15 +4,37 @@
 
 namespace halo {
 
-Upload::Upload(Calls& calls, std::string name, uint64_t expected_bytes, const Holders& targets,
+namespace {
+
+/// Holders give up a piece of which they have heard nothing for five minutes.
+constexpr Duration keep_alive_period = std::chrono::minutes(1);
+
+}  // namespace
+
+double paced(const VaultSettings& settings, double wanted_bytes_per_second) {
+  return std::min(std::max(wanted_bytes_per_second, settings.gentle_bytes_per_second),
+                  settings.bytes_per_second);
+}
+
+Upload::Upload(Calls& calls, std::string name, uint64_t expected_bytes, const Holders& targets, Flow flow,
                Vault::Done<Result> done)
-    : VaultJob(calls),
+    : VaultJobOf(calls),
       expected_bytes_(expected_bytes),
       done_(std::move(done)),
       result_{.piece = {.name = std::move(name)}},
-      bytes_per_second_(
-          std::min(calls.settings().gentle_bytes_per_second, calls.settings().bytes_per_second)) {
+      window_chunks_(flow.window_chunks),
+      bytes_per_second_(flow.bytes_per_second) {
   for (const Holder& holder : targets) targets_.push_back({holder});
+  keep_alive();
+}
+
+/// With slow steps, the next block may be long in coming.
+void Upload::keep_alive() {
+  calls_.loop().after(keep_alive_period, lifetime_.guard([this, offset = offset_] {
+    if (!done_ || index_sent_) return;
+    if (offset_ == offset && offset_ != 0) send({}, false);
+    keep_alive();
+  }));
 }
 
 void Upload::add(StoredEntry entry, std::function<void()> taken) {
@@ -24,10 +46,6 @@ void Upload::add(StoredEntry entry, std::function<void()> taken) {
 void Upload::finish() {
   finishing_ = true;
   pump();
-}
-
-void Upload::keep_up(double bytes_per_second) {
-  bytes_per_second_ = std::clamp(bytes_per_second, bytes_per_second_, calls_.settings().bytes_per_second);
 }
 
 void Upload::hurry() {
@@ -42,8 +60,7 @@ void Upload::pump() {
                                  [&](const Target& to) { return !to.failed && condition(to.unanswered); });
     };
     if (!any([&](size_t unanswered) { return !index_sent_ || unanswered != 0; })) return end();
-    if (index_sent_ || any([&](size_t unanswered) { return unanswered >= calls_.settings().window_chunks; }))
-      return;
+    if (index_sent_ || any([&](size_t unanswered) { return unanswered >= window_chunks_; })) return;
 
     fill_chunk();
     if (chunk_.size() < calls_.settings().chunk_bytes && !finishing_) return;
@@ -79,7 +96,7 @@ bool Upload::must_wait_for_pace() {
         std::chrono::duration<double>(static_cast<double>(bytes) / bytes_per_second_));
   };
   const Duration now = calls_.loop().now();
-  const Duration pause = time_for((calls_.settings().window_chunks - 1) / 2 * calls_.settings().chunk_bytes);
+  const Duration pause = time_for((window_chunks_ - 1) / 2 * calls_.settings().chunk_bytes);
   if (now >= next_send_) {
     // Makes up for the pause, and for a late wake-up by one chunk at most.
     next_send_ = std::max(next_send_ + time_for(chunk_.size()), now - pause);
@@ -114,7 +131,8 @@ void Upload::send(Bytes payload, bool last) {
     calls_.call(target.holder, request, std::move(own),
                 lifetime_.guard([this, &target](const vault_wire::Reply& reply, const Bytes&) {
                   answered(target, reply);
-                }));
+                }),
+                /*last_resort=*/targets_.size() == 1);
   }
 }
 

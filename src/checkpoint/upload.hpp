@@ -7,6 +7,9 @@
 
 namespace halo {
 
+/// The pace for whoever would like to go at `wanted`, within the settings. 0 if there is no pacing.
+double paced(const VaultSettings& settings, double wanted_bytes_per_second);
+
 class Upload : public VaultJob {
  public:
   struct Result {
@@ -15,15 +18,18 @@ class Upload : public VaultJob {
     std::string reason;  ///< for the last of those
   };
 
+  struct Flow {
+    size_t window_chunks = 0;
+    double bytes_per_second = 0;  ///< 0 for no limit
+  };
+
   /// `done` comes after `finish`, or as soon as every target has failed.
-  Upload(Calls& calls, std::string name, uint64_t expected_bytes, const Holders& targets,
+  Upload(Calls& calls, std::string name, uint64_t expected_bytes, const Holders& targets, Flow flow,
          Vault::Done<Result> done);
 
   /// Appends an entry. `taken` is told once its memory has been freed.
   void add(StoredEntry entry, std::function<void()> taken);
   void finish();
-  /// Goes faster than the gentle pace, if this is.
-  void keep_up(double bytes_per_second);
   void hurry() override;
 
  private:
@@ -38,6 +44,7 @@ class Upload : public VaultJob {
   };
 
   void pump();
+  void keep_alive();
   void fill_chunk();
   bool must_wait_for_pace();
   void send(Bytes payload, bool last);
@@ -56,6 +63,7 @@ class Upload : public VaultJob {
   uint64_t offset_ = 0;
   bool finishing_ = false, index_sent_ = false;
 
+  const size_t window_chunks_;
   double bytes_per_second_;
   Duration next_send_{};
   bool sleeping_ = false;

@@ -18,7 +18,7 @@ std::string CopyFault::text() const {
 
 struct Vault::Parts {
   Parts(Loop& loop, Network& network, Disk* disk, const VaultSettings& settings)
-      : calls(loop, network, settings, std::bind_front(&Parts::serve, this)) {
+      : calls(loop, network, settings, std::bind_front(&Parts::serve, this)), own_disk{disk} {
     if (disk != nullptr) server.emplace(calls, *disk);
   }
 
@@ -28,6 +28,7 @@ struct Vault::Parts {
   }
 
   Calls calls;
+  OwnDisk own_disk;
   std::optional<VaultServer> server;
 };
 
@@ -40,9 +41,14 @@ void Vault::set_model(uint64_t run, ModelPtr model) {
   if (parts_->server) parts_->server->set_model(run, std::move(model));
 }
 
+std::unique_ptr<Vault::Saving> Vault::begin_save(SaveOrder order, Done<SaveResult> done) {
+  HALO_CHECK(order.model != nullptr && order.parcels.empty());
+  return std::make_unique<Save>(parts_->calls, parts_->own_disk, std::move(order), false, std::move(done));
+}
+
 Vault::JobPtr Vault::save(SaveOrder order, Done<SaveResult> done) {
   HALO_CHECK(order.model != nullptr);
-  return std::make_unique<Save>(parts_->calls, std::move(order), std::move(done));
+  return std::make_unique<Save>(parts_->calls, parts_->own_disk, std::move(order), true, std::move(done));
 }
 
 Vault::JobPtr Vault::restore(RestoreOrder order, Done<RestoreResult> done) {
@@ -62,7 +68,7 @@ Vault::JobPtr Vault::store_blob(const SaveId& id, Bytes content, HoldersPtr hold
                                 Done<SaveResult> done) {
   SaveOrder order{.id = id, .holders = std::move(holders), .redundancy = redundancy};
   order.parcels.push_back(std::move(content));
-  auto job = std::make_unique<Save>(parts_->calls, std::move(order), std::move(done));
+  auto job = std::make_unique<Save>(parts_->calls, parts_->own_disk, std::move(order), true, std::move(done));
   job->hurry();
   return job;
 }
@@ -89,7 +95,7 @@ Vault::JobPtr Vault::fetch_blob(Piece blob, HoldersPtr holders,
 Vault::JobPtr Vault::repair(std::vector<Piece> pieces, HoldersPtr holders, Redundancy redundancy,
                             Done<RepairResult> done) {
   return std::make_unique<Repair>(parts_->calls, std::move(pieces), std::move(holders), redundancy,
-                                  std::vector<std::string>(), std::move(done));
+                                  std::vector<std::string>(), 0, std::move(done));
 }
 
 Vault::JobPtr Vault::verify(std::vector<Piece> pieces, ModelPtr model, HoldersPtr holders,
@@ -104,6 +110,10 @@ void Vault::inventory(Done<std::vector<Piece>> done) { parts_->server.value().in
 bool Vault::holds(const std::string& name) const { return parts_->server.value().shelf().holds(name); }
 
 std::vector<Piece> Vault::held() const { return parts_->server.value().shelf().held(); }
+
+std::vector<std::string> Vault::unreadable() const { return parts_->server.value().shelf().suspects(); }
+
+uint64_t Vault::unanswered_calls() const { return parts_->calls.unanswered(); }
 
 bool Vault::disk_hangs() const { return parts_->server.value().shelf().hangs(); }
 

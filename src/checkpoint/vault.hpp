@@ -3,8 +3,8 @@
 // Every node runs one vault, which carries out its own node's orders, and has a server/ that answers other
 // vaults. A client runs one with no disk. The vault agrees on nothing: it reports who has synced what, and
 // the cluster decides what counts as saved.
-//   save      Cuts a node's parcels into a few pieces, and streams each to this node and to other
-//             holders at once. A holder is listed only after it has synced the whole piece. If one
+//   save      Deals a node's parcels to a few pieces as they come, and streams each to this node and to other
+//             holders (save.hpp). A holder is listed only after it has synced the whole piece. If one
 //             fails, another copies the piece from one that did not.
 //   restore   Reads the index of each piece that touches the region, then the parcels that do, each
 //             from whichever copy is sound. No parcel is delivered twice.
@@ -22,7 +22,6 @@
 #include <vector>
 
 #include "agents/thinning.hpp"
-#include "base/workers.hpp"
 #include "checkpoint/manifest.hpp"
 #include "checkpoint/piece_format.hpp"
 #include "checkpoint/placement.hpp"
@@ -69,11 +68,15 @@ struct SaveOrder {
   SaveId id;
   uint32_t part = 0;  ///< differs between all who save under this id, such as a node's index
   ModelPtr model;
-  std::vector<Bytes> parcels;  ///< may be none; each is freed once it is on its way
+  std::vector<Bytes> parcels;  ///< only for Vault::save; may be none
   HoldersPtr holders;
   Redundancy redundancy;
-  double seconds = 0;                ///< that it may take; 0 for as little as the limit on the pace allows
-  std::shared_ptr<Workers> workers;  ///< if any, they help once the save is hurried
+  double seconds = 0;  ///< that it may take; 0 for as little as the limit on the pace allows
+  size_t threads = 1;  ///< of this node
+
+  // Only for Vault::begin_save.
+  uint64_t plain_bytes = 0;            ///< about what all parcels will come to, uncompressed
+  uint64_t memory_bytes = UINT64_MAX;  ///< once so many are held, parcels are freed without waiting for more
 };
 
 struct SaveResult {
@@ -100,6 +103,8 @@ struct RestoreResult {
   /// With a failure: every copy of that piece was found damaged or missing, so waiting cannot help.
   bool lost = false;
   std::vector<CopyFault> faults;  ///< met on the way, also if another copy served
+  uint64_t own_bytes = 0;         ///< that came from this node's disk
+  uint64_t fetched_bytes = 0;     ///< that came from other nodes
 };
 
 struct RepairResult {
@@ -121,6 +126,8 @@ struct KeepOrder {
   SaveId moment;
   std::set<SaveId> saves;
   std::set<std::string> blobs;  ///< by name
+  /// Of the rest, only files that this names as superseded or abandoned are deleted.
+  std::function<bool(const SaveId&)> is_obsolete = [](const SaveId&) { return true; };
 };
 
 class Vault {
@@ -133,6 +140,14 @@ class Vault {
     virtual void hurry() {}
   };
   using JobPtr = std::unique_ptr<Job>;
+  /// A save whose parcels are still coming.
+  struct Saving : Job {
+    /// `freed` is called once the parcel's memory is, and may be empty.
+    virtual void add(CompressedParcel parcel, std::function<void()> freed) = 0;
+    virtual void finish() = 0;
+    /// False while it only waits for more parcels.
+    virtual bool is_busy() const = 0;
+  };
   template <class Result>
   using Done = std::function<void(Result)>;
 
@@ -143,7 +158,8 @@ class Vault {
   /// Lets this vault clip, thin and digest the run's parcels for others. Without, it sends them whole.
   void set_model(uint64_t run, ModelPtr model);
 
-  /// A client imports a first state with this too, in as many parts as it likes.
+  [[nodiscard]] std::unique_ptr<Saving> begin_save(SaveOrder order, Done<SaveResult> done);
+  /// Saves the order's parcels. A client imports a first state with this, in as many parts as it likes.
   [[nodiscard]] JobPtr save(SaveOrder order, Done<SaveResult> done);
   [[nodiscard]] JobPtr restore(RestoreOrder order, Done<RestoreResult> done);
 
@@ -166,14 +182,18 @@ class Vault {
                               Done<CheckResult> done);
 
   /// The whole pieces on this node's disk, synced, with this node as their only holder.
-  /// A copy that has been found damaged is left out until it has been written again.
+  /// A copy that could not be read is left out until it has been written again, or read in full.
   void inventory(Done<std::vector<Piece>> done);
   /// The same without waiting for the disk: the last inventory, and all changes made here since.
   std::vector<Piece> held() const;
   bool holds(const std::string& name) const;
+  /// The names of the copies that are left out because they could not be read.
+  std::vector<std::string> unreadable() const;
   /// Whether an inventory has long been waiting for a disk that ends no operation. Meanwhile this vault
   /// holds nothing and refuses every request at once, so that copies are made elsewhere.
   bool disk_hangs() const;
+  /// How many of its requests to holders have been given up, for silence or a broken connection.
+  uint64_t unanswered_calls() const;
 
   /// Deletes from this node's disk what the run no longer needs.
   void keep_only(const KeepOrder& order, std::function<void()> done);

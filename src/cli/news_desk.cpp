@@ -16,6 +16,13 @@ uint64_t announcements_heard(const web::Bulletin& bulletin) {
   return bulletin.read([](const web::News& news) { return news.story.announcements(); });
 }
 
+uint64_t progress_heard(const web::Bulletin& bulletin) {
+  return bulletin.read([](const web::News& news) -> uint64_t {
+    const SavedStep& latest = news.story.latest();
+    return latest.digest().empty() ? 0 : latest.step() + 1;
+  });
+}
+
 /// Throws once the cluster does not answer.
 void follow_cluster(const ClusterOptions& source, web::Bulletin& bulletin, const std::stop_token& stop) {
   Reporter reporter(/*json=*/false);
@@ -30,6 +37,7 @@ void follow_cluster(const ClusterOptions& source, web::Bulletin& bulletin, const
       const auto post = [&bulletin, id](const auto& announcement) { bulletin.post(id, announcement); };
       connection.client().watch({.run = id,
                                  .from_announcement = heard,
+                                 .cursor_progress = progress_heard(bulletin),
                                  .saved = post,
                                  .recovery = post,
                                  .ended = [&watched, id](const auto&) { watched.erase(id); }});

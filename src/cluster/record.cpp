@@ -126,6 +126,11 @@ bool keeps(const RunDefinition& definition, uint64_t step) {
          std::ranges::find(definition.keep_steps(), step) != definition.keep_steps().end();
 }
 
+void end_at(RunDefinition& definition, uint64_t step) {
+  definition.set_asked_steps(definition.steps());
+  definition.set_steps(step);
+}
+
 std::optional<uint64_t> last_saved_step(const RunRecord& run) {
   return run.has_last_saved() ? std::optional(run.last_saved().step()) : std::nullopt;
 }

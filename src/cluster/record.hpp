@@ -55,6 +55,8 @@ Settings settings_of(const RunDefinition& definition);
 /// What the run asks for when `nodes` nodes can hold copies.
 Redundancy redundancy_of(const RunDefinition& definition, size_t nodes);
 bool keeps(const RunDefinition& definition, uint64_t step);
+/// Notes that the model ends the run at `step`.
+void end_at(RunDefinition& definition, uint64_t step);
 
 std::optional<uint64_t> last_saved_step(const RunRecord& run);
 /// How many there have been.

@@ -2,36 +2,59 @@
 
 #include <algorithm>
 
+#include "cluster/branch.hpp"
+#include "cluster/id_set.hpp"
+#include "cluster/record.hpp"
+
 namespace halo {
 namespace {
 
-constexpr uint64_t thousand = 1000;
+constexpr uint64_t least_id = 100'000'000'000;
 constexpr int most_uploads = 64;
+
+void remove_id(Record& record, uint64_t id) {
+  if (const auto run = std::ranges::find(record.runs(), id, &RunRecord::id); run != record.runs().end())
+    record.mutable_runs()->erase(run);
+  if (const auto upload = std::ranges::find(record.uploads(), id); upload != record.uploads().end())
+    record.mutable_uploads()->erase(upload);
+}
 
 }  // namespace
 
-uint64_t reserve_run_id(Record& record, uint64_t fingerprint, uint64_t random) {
-  if (record.submissions() == 0) record.set_id_tag(static_cast<uint32_t>(random % thousand));
-  record.set_submissions(record.submissions() + 1);
-  const uint64_t id = (record.submissions() * thousand + record.id_tag()) * thousand + fingerprint % thousand;
+bool is_known(const Record& record, uint64_t id) {
+  return find_run(record, id) != nullptr || std::ranges::count(record.uploads(), id) > 0 ||
+         contains(record.forgotten(), id) || contains(record.abandoned_uploads(), id);
+}
+
+uint64_t reserve_run_id(Record& record, uint64_t random) {
+  uint64_t id = record.next_run_id() != 0 ? record.next_run_id() : least_id + random % (8 * least_id);
+  while (is_known(record, id)) ++id;
+  record.set_next_run_id(id + 1);
   record.add_uploads(id);
-  if (record.uploads_size() > most_uploads) record.mutable_uploads()->erase(record.uploads().begin());
+  if (record.uploads_size() > most_uploads) abandon_upload(record, record.uploads(0));
   return id;
 }
 
-wire::RunIds run_ids_of(const Record& record) {
-  wire::RunIds ids;
-  ids.set_tag(record.id_tag());
-  ids.set_count(record.submissions());
-  *ids.mutable_in_use() = record.uploads();
-  for (const RunRecord& run : record.runs()) ids.add_in_use(run.id());
-  return ids;
+void abandon_upload(Record& record, uint64_t id) {
+  remove_id(record, id);
+  if (!contains(record.inherited_uploads(), id)) insert(*record.mutable_abandoned_uploads(), id);
 }
 
-bool is_retired(const wire::RunIds& ids, uint64_t run) {
-  const uint64_t serial = run / thousand / thousand;
-  return run / thousand % thousand == ids.tag() && serial != 0 && serial <= ids.count() &&
-         std::ranges::count(ids.in_use(), run) == 0;
+void activate_run(Record& record, RunRecord run) {
+  remove_id(record, run.id());
+  uint64_t latest = run.activation();
+  for (const RunRecord& other : record.runs()) latest = std::max(latest, other.activation());
+  run.set_activation(latest + 1);
+  run.set_activated_on(record.branch());
+  run.set_phase(RUN_ACTIVE);
+  run.clear_reason();
+  note_command(record, run);
+  *record.add_runs() = std::move(run);
+}
+
+void forget_run(Record& record, uint64_t id) {
+  remove_id(record, id);
+  insert(*record.mutable_forgotten(), id);
 }
 
 }  // namespace halo

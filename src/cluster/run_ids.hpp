@@ -1,19 +1,30 @@
 // A run's id names its files. Each attempt at a submission gets one of its own before it stores anything.
 //
-// In decimal an id is a serial number, three digits that are the same throughout one record, and three that
-// depend on the definition. An id that has been given out, and is neither a run nor an upload of the record,
-// is *retired*. It stays so in every later record, so its files may be deleted at any time. The record's
-// three digits keep a node from taking the files of another cluster for retired ones.
+// An id is first an *upload*, and then either a run or an *abandoned* upload. A run may later be *forgotten*.
+// The record lists abandoned and forgotten ids for ever, and nodes delete a whole run's files only for those.
+// Each branch of the record counts ids from a random number of twelve digits, so a stale record does not
+// give out an id again.
 #pragma once
 
-#include "cluster/wire.pb.h"
+#include "cluster/record.pb.h"
 
 namespace halo {
 
-/// Gives out the next id, and lists it among the record's uploads. `random` is used for the first only.
-uint64_t reserve_run_id(Record& record, uint64_t fingerprint, uint64_t random);
+/// Whether the record lists the id in any of these ways.
+bool is_known(const Record& record, uint64_t id);
 
-wire::RunIds run_ids_of(const Record& record);
-bool is_retired(const wire::RunIds& ids, uint64_t run);
+/// Gives out the next id, and lists it among the record's uploads. `random` is used for a branch's first.
+uint64_t reserve_run_id(Record& record, uint64_t random);
+
+/// `id` must be one of the record's uploads. One that an earlier branch began may have become a run on a
+/// branch that is not known here. It is only dropped from the list, so its files stay until an operator names
+/// them.
+void abandon_upload(Record& record, uint64_t id);
+
+/// Makes `run` the latest run, and active, in place of any upload or run with its id.
+void activate_run(Record& record, RunRecord run);
+
+/// The record need not have the run.
+void forget_run(Record& record, uint64_t id);
 
 }  // namespace halo

@@ -17,6 +17,9 @@ void merge(wire::StepSum& sum, const wire::StepSum& part) {
   sum.set_halo_bytes(sum.halo_bytes() + part.halo_bytes());
   sum.set_hand_over_bytes(sum.hand_over_bytes() + part.hand_over_bytes());
   sum.set_memory_bytes(sum.memory_bytes() + part.memory_bytes());
+  sum.set_sampled_memory_bytes(sum.sampled_memory_bytes() + part.sampled_memory_bytes());
+  sum.set_sampled_save_bytes(sum.sampled_save_bytes() + part.sampled_save_bytes());
+  sum.set_sampled_seconds(sum.sampled_seconds() + part.sampled_seconds());
   add_split(*sum.mutable_seconds(), part.seconds());
   sum.set_fullest(std::max(sum.fullest(), part.fullest()));
   if (!part.globals().empty()) sum.set_globals(part.globals());
@@ -40,20 +43,31 @@ std::vector<NodeIndex> children_of(std::optional<NodeIndex> node, uint32_t nodes
   return children;
 }
 
-StepMerger::StepMerger(const World& world, uint64_t first_step, std::vector<NodeIndex> sources)
-    : world_(world),
-      sources_(std::move(sources)),
-      next_steps_(sources_.size(), first_step),
-      first_step_(first_step) {}
+StepMerger::StepMerger(const World& world, uint64_t first_step, const std::vector<NodeIndex>& sources)
+    : world_(world), first_step_(first_step) {
+  change_sources(first_step, sources);
+}
+
+void StepMerger::change_sources(uint64_t step, const std::vector<NodeIndex>& sources) {
+  std::erase_if(sources_, [](const auto& entry) { return entry.second.next_step >= entry.second.end_step; });
+  for (auto& [node, source] : sources_) source.end_step = step;
+  for (const NodeIndex node : sources)
+    sources_.try_emplace(node, Source{step}).first->second.end_step = UINT64_MAX;
+}
 
 void StepMerger::add(NodeIndex source, StepTotal step) {
-  const size_t place = std::ranges::find(sources_, source) - sources_.begin();
-  if (place == sources_.size()) throw Corrupt("a report came from the wrong node");
-  if (step.sum.step() != next_steps_[place]) throw Corrupt("a report was lost on its way");
-  const size_t index = next_steps_[place]++ - first_step_;
-  if (index == steps_.size()) return steps_.push_back(std::move(step));
-  merge(steps_[index].sum, step.sum);
-  steps_[index].observations.merge(step.observations);
+  const uint64_t number = step.sum.step();
+  const auto found = sources_.find(source);
+  if (found == sources_.end() || number >= found->second.end_step)
+    throw Corrupt("a report came from the wrong node");
+  if (number != found->second.next_step) throw Corrupt("a report was lost on its way");
+  ++found->second.next_step;
+  if (const auto total = steps_.find(number); total != steps_.end()) {
+    merge(total->second.sum, step.sum);
+    total->second.observations.merge(step.observations);
+  } else {
+    steps_.emplace(number, std::move(step));
+  }
 }
 
 void StepMerger::add(const wire::Report& report) {
@@ -63,13 +77,18 @@ void StepMerger::add(const wire::Report& report) {
   }
 }
 
-size_t StepMerger::complete_steps() const { return std::ranges::min(next_steps_) - first_step_; }
+size_t StepMerger::complete_steps() const {
+  uint64_t end = first_step_ + steps_.size();
+  for (const auto& [node, source] : sources_) {
+    if (source.next_step < source.end_step) end = std::min(end, source.next_step);
+  }
+  return end - first_step_;
+}
 
 std::vector<StepTotal> StepMerger::take_complete() {
-  const auto end = steps_.begin() + static_cast<ptrdiff_t>(complete_steps());
-  std::vector<StepTotal> complete(std::make_move_iterator(steps_.begin()), std::make_move_iterator(end));
-  steps_.erase(steps_.begin(), end);
-  first_step_ += complete.size();
+  std::vector<StepTotal> complete;
+  for (size_t left = complete_steps(); left > 0; --left, ++first_step_)
+    complete.push_back(std::move(steps_.extract(steps_.begin()).mapped()));
   return complete;
 }
 

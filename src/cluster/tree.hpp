@@ -1,7 +1,7 @@
 // The tree of an epoch's nodes, whose root is the coordinator. Plans go down it, and reports come up.
 #pragma once
 
-#include <deque>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -13,7 +13,7 @@ namespace halo {
 
 constexpr NodeIndex fan_out = 32;
 
-/// Nothing stands for the coordinator, here and below.
+/// These two take places in the list of nodes (membership.hpp). Nothing stands for the coordinator.
 std::optional<NodeIndex> parent_of(NodeIndex node);
 std::vector<NodeIndex> children_of(std::optional<NodeIndex> node, uint32_t nodes);
 
@@ -30,7 +30,10 @@ struct StepTotal {
 class StepMerger {
  public:
   /// `world` must outlive this.
-  StepMerger(const World& world, uint64_t first_step, std::vector<NodeIndex> sources);
+  StepMerger(const World& world, uint64_t first_step, const std::vector<NodeIndex>& sources);
+
+  /// From `step` on the sources are these. No source may have come to it, nor lack an earlier change's.
+  void change_sources(uint64_t step, const std::vector<NodeIndex>& sources);
 
   /// Throws Corrupt unless this is the next step of one of the sources.
   void add(NodeIndex source, StepTotal step);
@@ -40,11 +43,14 @@ class StepMerger {
   std::vector<StepTotal> take_complete();
 
  private:
+  struct Source {
+    uint64_t next_step = 0, end_step = UINT64_MAX;
+  };
+
   const World& world_;
-  std::vector<NodeIndex> sources_;
-  std::vector<uint64_t> next_steps_;  ///< of each source
-  uint64_t first_step_;               ///< of `steps_`
-  std::deque<StepTotal> steps_;
+  std::map<NodeIndex, Source> sources_;
+  uint64_t first_step_;  ///< that has not been given out
+  std::map<uint64_t, StepTotal> steps_;
 };
 
 }  // namespace halo

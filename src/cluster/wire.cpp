@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "cluster/tree.hpp"
+
 namespace halo::wire {
 namespace {
 
@@ -25,8 +27,24 @@ Bytes seal(Begin message) { return seal_in(&Envelope::mutable_begin, message); }
 Bytes seal(Plan message) { return seal_in(&Envelope::mutable_plan, message); }
 Bytes seal(Report message) { return seal_in(&Envelope::mutable_report, message); }
 Bytes seal(Probe message) { return seal_in(&Envelope::mutable_probe, message); }
+Bytes seal(LoadTrial message) { return seal_in(&Envelope::mutable_load_trial, message); }
 Bytes seal(Request message) { return seal_in(&Envelope::mutable_request, message); }
 Bytes seal(Response message) { return seal_in(&Envelope::mutable_response, message); }
+Bytes seal(StoreEntry message) { return seal_in(&Envelope::mutable_store_entry, message); }
+Bytes seal(FetchEntry message) { return seal_in(&Envelope::mutable_fetch_entry, message); }
+Bytes seal(Entry message) { return seal_in(&Envelope::mutable_entry, message); }
+
+void broadcast(Network& network, const Entry& entry, std::span<const Address> nodes) {
+  const size_t share = (nodes.size() + fan_out - 1) / fan_out;
+  while (!nodes.empty()) {
+    const std::span<const Address> group = nodes.first(std::min(share, nodes.size()));
+    StoreEntry message;
+    *message.mutable_entry() = entry;
+    message.mutable_forward_to()->Assign(group.begin() + 1, group.end());
+    send(network, group.front(), std::move(message));
+    nodes = nodes.subspan(group.size());
+  }
+}
 
 Envelope open(ByteView bytes) {
   Envelope envelope;
@@ -60,6 +78,7 @@ HolderList encode(const Holders& holders) {
     encoded.set_rack(holder.rack);
     encoded.set_free_bytes(holder.free_bytes);
     encoded.set_leaving(holder.leaving);
+    encoded.set_last_resort(holder.last_resort);
   }
   return list;
 }
@@ -69,7 +88,7 @@ HoldersPtr decode(const HolderList& list) {
   holders->reserve(list.size());
   for (const Holder& holder : list) {
     holders->push_back({holder.name(), holder.address(), holder.machine(), holder.rack(), holder.free_bytes(),
-                        holder.leaving()});
+                        holder.leaving(), holder.last_resort()});
   }
   return holders;
 }

@@ -1,6 +1,7 @@
 // Sends and reads the messages of the control lane.
 #pragma once
 
+#include <span>
 #include <string>
 
 #include "checkpoint/placement.hpp"
@@ -15,13 +16,20 @@ Bytes seal(Begin message);
 Bytes seal(Plan message);
 Bytes seal(Report message);
 Bytes seal(Probe message);
+Bytes seal(LoadTrial message);
 Bytes seal(Request message);
 Bytes seal(Response message);
+Bytes seal(StoreEntry message);
+Bytes seal(FetchEntry message);
+Bytes seal(Entry message);
 
 template <class Message>
 void send(Network& network, const Address& to, Message message) {
   network.send(to, Lane::control, seal(std::move(message)));
 }
+
+/// Sends the entry to a few of `nodes`, each of which passes it on to its share of the others.
+void broadcast(Network& network, const Entry& entry, std::span<const Address> nodes);
 
 template <class Message>
 void pad(Message& message) {

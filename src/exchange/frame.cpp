@@ -61,7 +61,7 @@ std::vector<Section> sections_of(ByteView frame, size_t kinds) {
   in.take(sizeof(FrameHeader));
   while (in.left() != 0) {
     const auto header = in.get<SectionHeader>();
-    if (header.type > SectionType::voxels || header.kind >= kinds)
+    if (header.type > SectionType::packed_migrants || header.kind >= kinds)
       throw Corrupt("a frame has an unknown section");
     sections.push_back({header.type, header.kind, header.key, in.take(header.bytes)});
     in.skip_padding();

@@ -22,7 +22,7 @@ enum class Round : uint8_t {
 };
 
 struct FrameHeader {
-  static constexpr uint16_t current_version = 2;
+  static constexpr uint16_t current_version = 3;
 
   uint64_t checksum = 0;  ///< of all that follows it
   uint16_t version = current_version;
@@ -54,12 +54,13 @@ inline Bytes new_frame() { return Bytes(sizeof(FrameHeader)); }
 /// The body of a frame from a peer, or of a far one, is a list of sections, each aligned to eight bytes.
 enum class SectionType : uint16_t {
   raw_ghosts,    ///< the Box of their block, and their rows; starts or replaces the table `key`
-  delta_ghosts,  ///< patches the table `key`. A table that a frame does not name is gone
+  delta_ghosts,  ///< a ColumnSet, and a patch of the table `key`. One that a frame does not name is gone
   loose_ghosts,
   migrants,
   letters,
   deposits,
   voxels,
+  packed_migrants,
 };
 
 struct Section {

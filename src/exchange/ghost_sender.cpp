@@ -8,6 +8,8 @@
 namespace halo {
 namespace {
 
+constexpr size_t rows_read_ahead = 16;
+
 /// The parts of `block` within a radius of `other` or of its periodic images, faces included.
 std::vector<Box> parts_in_sight(const Domain& domain, const Box& block, const Box& other) {
   const double reach = domain.radius() + domain.slack();
@@ -28,33 +30,43 @@ std::vector<Box> parts_in_sight(const Domain& domain, const Box& block, const Bo
   return parts;
 }
 
-void mark_inside(const AgentColumns agents, const Box box, uint8_t* __restrict marks) {
+/// Marks the agents of a block that lie in `part` of its `box`. Most parts are cut on one axis only.
+void mark_inside(const AgentColumns agents, const Box& box, const Box part, uint8_t* __restrict marks) {
+  const auto is_cut = [&](size_t axis) {
+    return part.low[axis] > box.low[axis] || part.high[axis] < box.high[axis];
+  };
+  if (int{is_cut(0)} + int{is_cut(1)} + int{is_cut(2)} == 1) {
+    const size_t axis = is_cut(0) ? 0 : is_cut(1) ? 1 : 2;
+    const double* const at = std::array{agents.x, agents.y, agents.z}[axis];
+    const double low = part.low[axis], high = part.high[axis];
+    for (size_t i = 0; i < agents.count; ++i) marks[i] |= int{at[i] >= low} & int{at[i] <= high};
+    return;
+  }
   for (size_t i = 0; i < agents.count; ++i) {
-    marks[i] |= int{agents.x[i] >= box.low.x} & int{agents.x[i] <= box.high.x} &
-                int{agents.y[i] >= box.low.y} & int{agents.y[i] <= box.high.y} &
-                int{agents.z[i] >= box.low.z} & int{agents.z[i] <= box.high.z};
+    marks[i] |= int{agents.x[i] >= part.low.x} & int{agents.x[i] <= part.high.x} &
+                int{agents.y[i] >= part.low.y} & int{agents.y[i] <= part.high.y} &
+                int{agents.z[i] >= part.low.z} & int{agents.z[i] <= part.high.z};
   }
 }
 
 }  // namespace
 
-GhostSender::GhostSender(const Domain& domain, Simd simd, std::function<double()> clock_seconds)
-    : domain_(domain), simd_(simd), clock_seconds_(std::move(clock_seconds)) {}
-
-void GhostSender::update_rows(const AgentTable& agents, std::span<const Box> in_sight,
+void GhostSender::update_rows(const AgentTable& agents, const Box& box, std::span<const Box> in_sight,
                               Block::SentGhosts& table) {
   thread_local Array<uint8_t> scratch_marks;
   thread_local Array<uint32_t> holes;
   const AgentColumns columns = agents.columns(0, agents.size());
   scratch_marks.assign(columns.count + 1, 0);
   uint8_t* const marks = scratch_marks.data();
-  for (const Box& box : in_sight) detail::with_simd(simd_, [&] { mark_inside(columns, box, marks); });
+  for (const Box& part : in_sight) detail::with_simd(simd_, [&] { mark_inside(columns, box, part, marks); });
 
   const RowFormat format = agents.format;
   Array<uint32_t>& owners = table.agents;
   holes.clear();
   for (uint32_t row = 0; row < owners.size(); ++row) {
     const uint32_t agent = owners[row];
+    detail::prefetch(table.rows.data(), (row + 2 * rows_read_ahead) * format.ghost_bytes, 128);
+    detail::prefetch(columns.ids, owners[std::min(row + rows_read_ahead, owners.size() - 1)] * sizeof(Id));
     if (agent < columns.count && marks[agent] != 0 &&
         columns.ids[agent] == load<Id>(table.rows.data() + row * format.ghost_bytes)) {
       marks[agent] = 0;
@@ -78,12 +90,13 @@ void GhostSender::update_rows(const AgentTable& agents, std::span<const Box> in_
 
   rows_.resize(owners.size() * format.ghost_bytes);
   std::byte* row = rows_.data();
-  const std::byte* const visible = agents.visible.data();
-  for (const uint32_t agent : owners) {
-    format.write_ghost(row, columns.ids[agent], columns.position(agent),
-                       visible + agent * format.visible_bytes);
-    row += format.ghost_bytes;
-  }
+  visible_.resize(format.visible_bytes);
+  format.with_ghost_writer([&](auto write) {
+    for (size_t done = 0; done < owners.size(); ++done, row += format.ghost_bytes) {
+      agents.prefetch_ghost(owners[std::min(done + rows_read_ahead, owners.size() - 1)]);
+      write(row, columns, agents.visible(owners[done], 1, visible_.data()), owners[done]);
+    }
+  });
 }
 
 uint64_t GhostSender::encode(Block& block, const Transition::Peer& peer, uint64_t state, DeltaTrial* trial,
@@ -93,20 +106,24 @@ uint64_t GhostSender::encode(Block& block, const Transition::Peer& peer, uint64_
   uint64_t ghosts = 0;
   for (uint32_t kind = 0; kind < block.kinds.size(); ++kind) {
     const AgentTable& agents = block.kinds[kind].agents;
-    if (agents.size() == 0) continue;
+    if (agents.size() == 0 || !agents.format.has_ghosts) continue;
     Block::SentGhosts& table = block.kinds[kind].sent[peer.node];
     if (table.state + 1 != state) table = {};
-    update_rows(agents, in_sight, table);
+    update_rows(agents, block.box, in_sight, table);
     if (!rows_.empty()) {
       const size_t begin = begin_section(out);
       bool delta = !table.rows.empty() && trial != nullptr;
       if (delta) {
-        const double began = clock_seconds_();
+        const ColumnSet columns = table.choice.update(agents.format.ghost_bytes, table.rows, rows_);
+        table.forecast.extrapolate(agents.format.ghost_bytes, columns, table.rows);
+        put(out, columns);
         encode_delta(agents.format.ghost_bytes, table.rows, rows_, out);
-        *trial += {rows_.size(), out.size() - begin, clock_seconds_() - began};
+        *trial += {rows_.size(), out.size() - begin};
         delta = out.size() - begin < sizeof(Box) + rows_.size();
       }
       if (!delta) {
+        table.forecast = {};
+        table.choice = {};
         out.resize(begin);
         put(out, block.box);
         out.append(rows_);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "exchange/ghost_sender.hpp"
+#include "exchange/packed_migrants.hpp"
 #include "exchange/stage.hpp"
 #include "step/block_stepper.hpp"
 
@@ -50,7 +51,8 @@ class JobRunner {
   Solver& solver_;
   Settings settings_;
   std::vector<std::unique_ptr<Thread>> threads_;
-  DepositTable solver_deposits_;
+  MigrantPacker migrant_packer_{*rules_.model};
+  StripedDeposits solver_deposits_;
 };
 
 }  // namespace halo

@@ -2,6 +2,7 @@
 #include "exchange/schedule.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 namespace halo {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 /// sleeps.
 constexpr int looks_before_sleep = 4000;
 constexpr uint64_t steps_between_replans = 16;
+/// Of a step. A thread that has less to do costs the others more than it spares them.
+constexpr double least_seconds_for_a_thread = 150e-6;
 
 }  // namespace
 
@@ -75,8 +78,25 @@ void Schedule::wake() {
 bool Schedule::begin_burst(uint64_t most_jobs) {
   const std::scoped_lock lock(mutex_);
   if (bursting_ || stopped_ || (ready_.empty() && !solver_can_go())) return false;
-  jobs_left_ = most_jobs;
+  jobs_left_ = most_jobs_ = most_jobs;
   return bursting_ = true;
+}
+
+size_t Schedule::useful_threads() const {
+  const std::scoped_lock lock(mutex_);
+  return useful_threads_;
+}
+
+void Schedule::choose_threads(const Stage& stage) {
+  auto threads = static_cast<double>(std::min(rules_.threads, stage.settled.size() + stage.peers.size()));
+  if (!stage.is_first) {
+    job_seconds_ = job_seconds_ == 0 ? stage.job_seconds : std::lerp(job_seconds_, stage.job_seconds, 0.25);
+    if (rules_.block_agents == 0) threads = std::min(threads, job_seconds_ / least_seconds_for_a_thread);
+  }
+  const size_t wanted = std::max<size_t>(static_cast<size_t>(threads), 1);
+  if (wanted <= useful_threads_ && 2 * wanted > useful_threads_) return;
+  useful_threads_ = wanted;
+  pausing_ = true;
 }
 
 std::optional<StepJob> Schedule::take() {
@@ -87,8 +107,8 @@ std::optional<StepJob> Schedule::take() {
       ready_.pop();
       if (ticket.state >= failed_state_) continue;
       StepJob job{ticket.type, find(ticket.state), ticket.index};
-      if (job.type == StepJob::Type::settle && job.stage->captures &&
-          captured_bytes_ >= settings_.capture_bytes) {
+      const bool may_capture = job.type == StepJob::Type::settle || job.type == StepJob::Type::capture_solved;
+      if (may_capture && job.stage->captures && captured_bytes_ >= settings_.capture_bytes) {
         parked_.push_back(ticket);
         continue;
       }
@@ -117,7 +137,10 @@ std::optional<StepJob> Schedule::take() {
 
 void Schedule::equip(StepJob& job) {
   Stage& stage = *job.stage;
-  if (job.type == StepJob::Type::receive) {
+  if (job.type == StepJob::Type::step && stage.far) {
+    // Arrivals for this state take the place of those for two before, which a block reads as it steps.
+    job.all_blocks_are_open = find(stage.state - 1)->unstepped == 0;
+  } else if (job.type == StepJob::Type::receive) {
     job.received[0] = std::move(stage.peers[job.index].incoming);
   } else if (job.type == StepJob::Type::receive_far) {
     job.received[0] = std::move(stage.far->incoming.front());
@@ -152,7 +175,14 @@ std::optional<StepJob> Schedule::take_exclusive() {
 bool Schedule::goes_on() {
   const std::scoped_lock lock(mutex_);
   pausing_ = false;
+  const bool is_stalled = jobs_left_ != 0 && !parked_.empty();
+  jobs_of_stalled_burst_ = is_stalled ? std::optional(most_jobs_ - jobs_left_) : std::nullopt;
   return bursting_ = !stopped_ && jobs_left_ != 0 && (!ready_.empty() || solver_can_go());
+}
+
+std::optional<uint64_t> Schedule::jobs_of_stalled_burst() const {
+  const std::scoped_lock lock(mutex_);
+  return jobs_of_stalled_burst_;
 }
 
 bool Schedule::finish(StepJob job) {

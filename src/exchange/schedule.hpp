@@ -38,7 +38,7 @@ class Schedule {
   };
   struct Captured {
     uint64_t state = 0;
-    Bytes parcel;
+    CompressedParcel parcel;
   };
   struct Reached {
     StepReport report;
@@ -64,6 +64,8 @@ class Schedule {
   /// Jobs are run in *bursts*, on the compute thread and its helpers. True if the caller is to start one,
   /// which ends after at most so many jobs.
   bool begin_burst(uint64_t most_jobs = UINT64_MAX);
+  /// How many threads should take() until the next goes_on(). A short step is over before more could help.
+  size_t useful_threads() const;
   /// Waits while only other threads have work. Nothing once none has, or all are needed for take_exclusive().
   std::optional<StepJob> take();
   /// True if there are now events, and were none before.
@@ -72,6 +74,8 @@ class Schedule {
   std::optional<StepJob> take_exclusive();
   /// Likewise. If it returns false, the burst has ended.
   bool goes_on();
+  /// How many jobs the last burst ran, if it ended early and blocks were waiting for parcels to be freed.
+  std::optional<uint64_t> jobs_of_stalled_burst() const;
 
   std::vector<Event> take_events();
   bool is_busy() const;
@@ -117,10 +121,12 @@ class Schedule {
   void received(Stage& stage, uint32_t peer);
   void closed_far(Stage& stage, const std::vector<NodeIndex>& sent_to);
   void solved(StepJob& job);
+  void capture_solved(Stage& stage);
   bool solver_can_go() const;
   void fail(uint64_t state, StepFailure failure);
   void report_finished_stages();
   Reached report(Stage& stage);
+  void choose_threads(const Stage& stage);
   std::vector<BlockLoad> finish_survey(Stage& stage);
 
   const StepRules& rules_;
@@ -132,7 +138,10 @@ class Schedule {
   std::atomic<uint64_t> changes_ = 0;
   uint32_t sleepers_ = 0, running_ = 0;
   bool bursting_ = false, pausing_ = false, stopped_ = false;
-  uint64_t jobs_left_ = 0;
+  uint64_t most_jobs_ = 0, jobs_left_ = 0;  ///< of the burst
+  std::optional<uint64_t> jobs_of_stalled_burst_;
+  size_t useful_threads_ = 1;
+  double job_seconds_ = 0;  ///< of a step, lately
   std::priority_queue<Ticket, std::vector<Ticket>, std::greater<>> ready_;
   std::vector<Ticket> parked_;  ///< until captured parcels are freed
   uint64_t captured_bytes_ = 0;

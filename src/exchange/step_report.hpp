@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "agents/observations.hpp"
+#include "agents/save_sample.hpp"
 
 namespace halo {
 
@@ -14,7 +15,7 @@ struct StepTimes {
   double codec = 0;      ///< finding the border, encoding and decoding
   double waiting = 0;    ///< for frames, or to be allowed on
   double hand_over = 0;  ///< cutting the region into other blocks
-  double capture = 0;    ///< copying the state for a save
+  double capture = 0;    ///< compressing the state for a save
   double total = 0;      ///< since the last report
   /// The part of the first two in which the compute thread was off its core: with one core, the network's.
   double interrupted = 0;
@@ -37,9 +38,10 @@ struct StepReport {
   uint64_t ghosts_sent = 0;
   uint64_t halo_bytes_sent = 0;       ///< in all frames
   uint64_t hand_over_bytes_sent = 0;  ///< the part of that which a change of layout caused
-  uint64_t memory_bytes = 0;          ///< of the state, without any copy for a save
+  uint64_t memory_bytes = 0;          ///< of the state, without the buffers of a save
   StepTimes times;                    ///< since the last report, whichever states they were spent on
   double compute_seconds = 0;         ///< spent on this state
+  SaveSample save_sample;
   Observations observations;
   Bytes globals;  ///< in the first state, as a parcel, if this node has loaded them
 };

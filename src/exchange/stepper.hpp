@@ -20,6 +20,7 @@
 #include <memory>
 #include <vector>
 
+#include "agents/compression/compressed_parcel.hpp"
 #include "base/workers.hpp"
 #include "exchange/agenda.hpp"
 #include "exchange/codec_choice.hpp"
@@ -52,7 +53,7 @@ class Stepper {
     std::function<void(NodeIndex to, Bytes frame)> send;
     std::function<void(StepReport)> stepped;
     /// Each parcel of this node's part of a state that is to be saved, as its block comes to that state.
-    std::function<void(uint64_t step, Bytes parcel, std::function<void()> freed)> captured;
+    std::function<void(uint64_t step, CompressedParcel parcel, std::function<void()> freed)> captured;
     /// After the last of them, if there were any, and after the step's report.
     std::function<void(uint64_t step)> capture_ended;
     /// What each block costs, judged by its steps since the last survey. After the step's report.

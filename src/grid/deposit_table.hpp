@@ -38,6 +38,7 @@ class DepositTable {
 
   /// The number of voxels with deposits, and the rounded sums of each.
   size_t size() const { return entries_.size(); }
+  uint32_t grid_of(size_t index) const { return entries_[index].high.grid; }
   VoxelDeposit total(size_t index) const;
 
  private:

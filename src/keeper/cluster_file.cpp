@@ -1,15 +1,16 @@
 #include "keeper/cluster_file.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
 #include <charconv>
-#include <fstream>
 #include <random>
 #include <set>
 
 #include "base/error.hpp"
+#include "platform/real/files.hpp"
 #include "platform/real/keys.hpp"
 
 namespace halo {
@@ -33,6 +34,7 @@ void validate(const ClusterFile& file) {
     host_of(keeper.address);
     if (!seen.insert(keeper.address).second) throw BadInput(keeper.address + " is named twice");
   }
+  std::ranges::for_each(file.other_nodes, host_of);
 }
 
 uint16_t port_after(uint16_t first, int64_t offset) {
@@ -46,9 +48,12 @@ std::string to_toml(const ClusterFile& file) {
       "# Give this file and its keys to every node and client. Whoever has the keys can run code on the "
       "nodes.\n"
       "identity = {:?}\nkeys = {:?}\netcd_members = {}\nencrypt_bulk = {}\n\n"
+      "# The cluster calls on these nodes, in case they first start when all the keepers have been "
+      "replaced.\n"
+      "other_nodes = [{:?}]\n\n"
       "# The nodes that found the cluster. Others find it through them, and need not be listed.\n"
       "# A port of 0 means any free one.",
-      file.identity, keys_folder, file.etcd_members, file.encrypt_bulk);
+      file.identity, keys_folder, file.etcd_members, file.encrypt_bulk, fmt::join(file.other_nodes, ", "));
   for (const auto& keeper : file.keepers) {
     text += fmt::format("\n[[keeper]]\naddress = {:?}\netcd_client_port = {}\netcd_peer_port = {}\n",
                         keeper.address, keeper.etcd.client, keeper.etcd.peer);
@@ -70,12 +75,17 @@ T setting(const toml::table& table, std::string_view key, T otherwise) {
 }
 
 ClusterFile from_toml(const toml::table& table) {
-  allow_only(table, {"identity", "keys", "etcd_members", "encrypt_bulk", "keeper"});
+  allow_only(table, {"identity", "keys", "etcd_members", "encrypt_bulk", "other_nodes", "keeper"});
   ClusterFile file;
   file.identity = setting<std::string>(table, "identity", "");
   file.keys = setting(table, "keys", std::string(keys_folder));
   file.etcd_members = setting<uint8_t>(table, "etcd_members", 3);
   file.encrypt_bulk = setting(table, "encrypt_bulk", true);
+  if (table.contains("other_nodes")) {
+    const toml::array* others = table["other_nodes"].as_array();
+    if (others == nullptr) throw BadInput("`other_nodes` must be a list of addresses");
+    for (const toml::node& other : *others) file.other_nodes.emplace_back(other.value_or(""));
+  }
   const toml::array* keepers = table["keeper"].as_array();
   if (keepers == nullptr || !keepers->is_array_of_tables()) throw BadInput("there is no [[keeper]]");
   for (const toml::node& node : *keepers) {
@@ -92,7 +102,8 @@ ClusterFile from_toml(const toml::table& table) {
 }  // namespace
 
 std::vector<Address> ClusterFile::contacts() const {
-  std::vector<Address> addresses = known.witnesses;
+  std::vector<Address> addresses = via;
+  addresses.insert(addresses.end(), known.witnesses.begin(), known.witnesses.end());
   for (const Keeper& keeper : keepers) {
     if (std::ranges::count(addresses, keeper.address) == 0) addresses.push_back(keeper.address);
   }
@@ -120,7 +131,10 @@ ClusterFile init_cluster(const ClusterPlan& plan, const fs::path& path) {
     const auto beside = [host = host_of(address)](const auto& other) {
       return host_of(other.address) == host;
     };
-    if (file.keepers.size() == plan.keepers) continue;
+    if (file.keepers.size() == plan.keepers) {
+      file.other_nodes.push_back(address);
+      continue;
+    }
     const int64_t offset = 2 * std::ranges::count_if(file.keepers, beside);
     file.keepers.push_back(
         {address, {port_after(plan.etcd.client, offset), port_after(plan.etcd.peer, offset)}});
@@ -128,13 +142,17 @@ ClusterFile init_cluster(const ClusterPlan& plan, const fs::path& path) {
   file.etcd_members = plan.etcd_members != 0 ? plan.etcd_members : (file.keepers.size() - 1) / 2 * 2 + 1;
   validate(file);
   for (const fs::path& taken : {path, file.keys}) {
-    if (fs::exists(taken))
+    if (fs::exists(fs::symlink_status(taken)))
       throw BadInput(taken.string() + " exists already: choose another folder, or remove it");
   }
 
   fs::create_directories(file.keys);
   generate_keys(file.keys);
-  if (!(std::ofstream(path) << to_toml(file) << std::flush)) throw BadInput("cannot write " + path.string());
+  try {
+    replace_file(path, view_of(to_toml(file)));
+  } catch (const std::system_error& error) {
+    throw BadInput(fmt::format("cannot write {}: {}", path.string(), error.code().message()));
+  }
   return file;
 }
 

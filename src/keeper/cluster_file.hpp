@@ -27,12 +27,15 @@ struct ClusterFile {
   std::string identity;  ///< random; a data folder belongs to one cluster
   /// The nodes that found the cluster, and through which all others find it. Those need not be listed.
   std::vector<Keeper> keepers;
+  /// The other nodes that `halo cluster init` was given. The cluster calls on them if its keepers are gone.
+  std::vector<Address> other_nodes;
   size_t etcd_members = 3;     ///< how many nodes run etcd, when there are that many
   bool encrypt_bulk = true;    ///< halos and checkpoints; all else is always encrypted
   std::filesystem::path keys;  ///< the folder of the cluster's keys
   KnownCluster known;          ///< from the file beside the keys
+  std::vector<Address> via;    ///< from the command line
 
-  /// Where to look for the cluster: the known witnesses, then the keepers.
+  /// Where to look for the cluster: `via`, the known witnesses, then the keepers.
   std::vector<Address> contacts() const;
 };
 

@@ -23,7 +23,7 @@ class ClusterKeeper final : public Keeper {
       : file_(file),
         disk_(loop, options.data_folder),
         etcd_(loop, network.address(), file, options),
-        protocol_(make_agreed_keeper(loop, network, disk_, etcd_, file, fresh_seed())) {}
+        protocol_(make_agreed_keeper(loop, network, disk_, etcd_, file, fresh_seed(), options.machine)) {}
 
   void start(Listener listener) override {
     listener.learned = [this, also = std::move(listener.learned)](const KnownCluster& known) {
@@ -34,6 +34,9 @@ class ClusterKeeper final : public Keeper {
   }
   void secure(Anchor anchor, std::function<void(bool)> done) override {
     protocol_->secure(std::move(anchor), std::move(done));
+  }
+  void check_generation(uint64_t generation, std::function<void(bool)> done) override {
+    protocol_->check_generation(generation, std::move(done));
   }
   uint64_t lineage() const override { return protocol_->lineage(); }
   void heard_of_founding(uint64_t lineage) override { protocol_->heard_of_founding(lineage); }

@@ -12,16 +12,23 @@ class FixedKeeper final : public Keeper {
   FixedKeeper(Loop& loop, Store& store) : loop_(loop), store_(store) {}
 
   void start(Listener listener) override {
+    waiting_ = std::move(listener.waiting);
     loop_.after({}, lifetime_.guard([this, ready = std::move(listener.ready)] { ready(1, store_, {}); }));
   }
 
-  void secure(Anchor, std::function<void(bool)> done) override {
+  void secure(Anchor, std::function<void(bool)> done) override { check_generation(1, std::move(done)); }
+
+  void check_generation(uint64_t, std::function<void(bool)> done) override {
     loop_.after({}, lifetime_.guard([done = std::move(done)] { done(true); }));
   }
+
+  /// As a keeper does that is cut off from the others.
+  void report_waiting(const std::string& reason) { waiting_(reason); }
 
  private:
   Loop& loop_;
   Store& store_;
+  std::function<void(const std::string&)> waiting_;
   Lifetime lifetime_;
 };
 

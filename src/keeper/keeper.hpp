@@ -47,6 +47,10 @@ class Keeper {
   /// An anchor older than one already secured changes nothing, and succeeds or fails in the same way.
   virtual void secure(Anchor anchor, std::function<void(bool secured)> done) = 0;
 
+  /// Asks a quorum whether `generation` is still the latest, and stores nothing. Always answers. A
+  /// coordinator needs this to prove its office, since its whole store may have been replaced.
+  virtual void check_generation(uint64_t generation, std::function<void(bool is_latest)> done) = 0;
+
   /// The lineage of the last store that was ready. Generations are ordered only within one.
   virtual uint64_t lineage() const { return 0; }
   /// A client knows the cluster to have been founded in `lineage`.

@@ -18,6 +18,7 @@ struct KeeperOptions {
   std::filesystem::path data_folder;  ///< the node's; the keeper uses the folder `keeper` in it
   EtcdPorts etcd;                     ///< unless zero, these override the cluster file's
   std::string listen_host;            ///< the IP address that etcd binds, if not the advertised one
+  std::string machine;                ///< as in NodeOptions
 };
 
 /// For every node of a cluster. The node's address is `network`'s. etcd is found by $HALO_ETCD, then

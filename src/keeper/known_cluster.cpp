@@ -2,13 +2,9 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <sys/stat.h>
 #include <toml++/toml.h>
-#include <unistd.h>
 
 #include <charconv>
-#include <random>
-#include <tuple>
 
 #include "base/error.hpp"
 #include "keeper/cluster_file.hpp"
@@ -29,19 +25,6 @@ std::string to_toml(const std::string& identity, const KnownCluster& known) {
       identity, known.founded, fmt::join(known.witnesses, ", "));
 }
 
-/// The file gets the key's owner and mode, so that whoever can use the cluster can read it.
-void write(const fs::path& keys, const std::string& text) {
-  struct stat key {};
-  if (stat(keys_in(keys).private_key.c_str(), &key) != 0)
-    throw std::system_error(errno, std::generic_category());
-  const fs::path own = keys / fmt::format(".{}-{:08x}", file_name, std::random_device()());
-  replace_file(own, view_of(text), S_IRUSR | S_IWUSR);
-  std::ignore = chown(own.c_str(), key.st_uid, key.st_gid);
-  chmod(own.c_str(), key.st_mode & ACCESSPERMS);
-  fs::rename(own, keys / file_name);
-  sync_path(keys);
-}
-
 }  // namespace
 
 void KnownCluster::update(const KnownCluster& news) {
@@ -51,6 +34,8 @@ void KnownCluster::update(const KnownCluster& news) {
 }
 
 KnownCluster read_known_cluster(const fs::path& keys, const std::string& identity) {
+  std::error_code unreadable;
+  if (!fs::is_regular_file(keys / file_name, unreadable)) return {};  // A pipe would never end.
   try {
     const toml::table table = toml::parse_file((keys / file_name).string());
     if (table["identity"].value<std::string>() != identity) return {};
@@ -75,7 +60,9 @@ std::string update_known_cluster(const fs::path& keys, const std::string& identi
   KnownCluster after = before;
   after.update(news);
   try {
-    if (after != before) write(keys, to_toml(identity, after));
+    // Whoever can use the cluster's key can read this file too.
+    if (after != before)
+      replace_shared_file(keys / file_name, view_of(to_toml(identity, after)), keys_in(keys).private_key);
     return "";
   } catch (const std::system_error& error) {
     return fmt::format("cannot write {}: {}", (keys / file_name).string(), error.code().message());

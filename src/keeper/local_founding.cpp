@@ -59,7 +59,8 @@ void reseed(const ClusterFile& file, std::span<const fs::path> data_folders) {
   Record& record = *saved.mutable_record();
   *record.mutable_version()->mutable_ballot() = saved.promised();
   *record.mutable_anchor() = newest.record().anchor();
-  record.set_generation(newest.record().generation());
+  // The nodes' entries may show that the run was founded, and a founded record has had a generation.
+  record.set_generation(std::max<uint64_t>(newest.record().generation(), 1));
   for (const auto& keeper : file.keepers) *record.add_witnesses() = make_seat(keeper.address, 0);
   for (const fs::path& folder : data_folders.first(holders)) write_durably(folder, saved);
   for (size_t i = 0; i < data_folders.size(); ++i) {

@@ -1,43 +1,68 @@
 #include "keeper/recovery.hpp"
 
-#include "keeper/keeping.pb.h"
+#include "keeper/protocol/record_search.hpp"
 
 namespace halo {
+namespace {
+
+/// For so long after a loss, first the steward and then a witness may still believe that the cluster works.
+constexpr Duration time_to_notice = 2 * keeping::steward_silence + std::chrono::seconds(1);
+
+}  // namespace
 
 Recovery::Recovery(Loop& loop, Network& network, const std::vector<Address>& contacts,
                    std::vector<std::string> gone, std::function<void(const std::string&)> progress,
-                   uint64_t founded)
+                   KnownCluster known)
     : loop_(loop),
       network_(network),
       contacts_(contacts.begin(), contacts.end()),
       gone_(std::move(gone)),
       progress_(std::move(progress)),
-      founded_(founded) {
-  network_.listen(
-      Lane::keeper,
-      {lifetime_.guard([this](const Address&, const Bytes& bytes) { heard(bytes); }), [](const Address&) {}});
+      known_(std::move(known)),
+      began_at_(loop.now()) {
+  network_.listen(Lane::keeper,
+                  {lifetime_.guard([this](const Address& from, const Bytes& bytes) { heard(from, bytes); }),
+                   [](const Address&) {}});
   declare();
 }
 
 void Recovery::declare() {
   keeping::Envelope envelope;
-  envelope.set_founded(founded_);
+  envelope.set_founded(known_.founded);
   envelope.mutable_declare()->mutable_gone()->Assign(gone_.begin(), gone_.end());
+  envelope.mutable_declare()->mutable_referrals()->Assign(known_.witnesses.begin(), known_.witnesses.end());
+  for (const Address& node : stand_ins()) envelope.mutable_declare()->add_stand_ins(node);
   for (const Address& contact : contacts_) {
     network_.send(contact, Lane::keeper, bytes_of(envelope.SerializeAsString()));
   }
   loop_.after(std::chrono::milliseconds(500), lifetime_.guard([this] { declare(); }));
 }
 
-void Recovery::heard(ByteView message) {
+/// They are chosen here, in one place, so that all candidates need a quorum of the same nodes. A node that is
+/// declared gone may be running with an empty disk, and is taken if there are too few others.
+std::vector<Address> Recovery::stand_ins() const {
+  std::vector<Address> nodes;
+  for (const auto& [address, time] : answered_at_) {
+    if (loop_.now() - time <= keeping::node_silence) nodes.push_back(address);
+  }
+  const std::set<std::string> gone(gone_.begin(), gone_.end());
+  std::stable_partition(nodes.begin(), nodes.end(),
+                        [&](const Address& node) { return !keeping::is_among(node, gone); });
+  nodes.resize(std::min(nodes.size(), keeping::max_witnesses));
+  return nodes;
+}
+
+void Recovery::heard(const Address& from, ByteView message) {
   keeping::Envelope envelope;
   if (!envelope.ParseFromArray(message.data(), static_cast<int>(message.size()))) return;
   // Once one node has told of the founding, a store that was formed without it is no success.
-  if (founded_ == 0) founded_ = envelope.founded();
-  if (envelope.founded() != founded_) return;
+  if (known_.founded == 0) known_.founded = envelope.founded();
+  if (envelope.founded() != known_.founded) return;
+  answered_at_[from] = loop_.now();
   const keeping::View& view = envelope.view();
   contacts_.insert(view.witnesses().begin(), view.witnesses().end());
   if (view.generation() != 0) {
+    if (loop_.now() - began_at_ < time_to_notice) return;
     lifetime_.cancel();
     progress_("");
   } else if (!view.waiting().empty() && reported_.insert(view.waiting()).second) {

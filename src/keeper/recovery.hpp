@@ -1,14 +1,17 @@
 // `halo cluster recover`: an operator's word that some machines are gone for good.
 //
-// The keepers that are left then go on without waiting for them. If the word is false, or the newest
-// anchor was only on those machines, steps that were announced may be lost.
+// The keepers that are left then go on from the newest record on any other node, once all of those have
+// answered. If there is no record, or none of its witnesses is left, some of the nodes that answer here
+// *stand in* as the witnesses. The cluster layer repairs a record that is then stale or empty.
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "keeper/known_cluster.hpp"
 #include "platform/loop.hpp"
 #include "platform/network.hpp"
 
@@ -17,21 +20,24 @@ namespace halo {
 class Recovery {
  public:
   /// Tells `contacts`, and the witnesses that they know of, until the store works again. `gone` has
-  /// addresses or hosts. `progress` hears each new obstacle, and at last an empty one. `founded` is as in
-  /// KnownCluster.
+  /// addresses or hosts. `progress` hears each new obstacle, and at last an empty one. `known` is from the
+  /// operator's files.
   Recovery(Loop& loop, Network& network, const std::vector<Address>& contacts, std::vector<std::string> gone,
-           std::function<void(const std::string& obstacle)> progress, uint64_t founded = 0);
+           std::function<void(const std::string& obstacle)> progress, KnownCluster known = {});
 
  private:
   void declare();
-  void heard(ByteView message);
+  std::vector<Address> stand_ins() const;
+  void heard(const Address& from, ByteView message);
 
   Loop& loop_;
   Network& network_;
   std::set<Address> contacts_;
   std::vector<std::string> gone_;
   std::function<void(const std::string&)> progress_;
-  uint64_t founded_;
+  KnownCluster known_;
+  Duration began_at_;
+  std::map<Address, Duration> answered_at_;
   std::set<std::string> reported_;
   Lifetime lifetime_;
 };

@@ -94,10 +94,11 @@ class SimulatedEtcd::Host final : public Etcd {
   Duration ready_at_{};
 };
 
-Keeper& SimulatedEtcd::make_keeper(sim::Process& process, const ClusterFile& file) {
+Keeper& SimulatedEtcd::make_keeper(sim::Process& process, const ClusterFile& file,
+                                   const std::string& machine) {
   Host& host = process.emplace<Host>(*this, process);
   return *process.emplace<std::unique_ptr<Keeper>>(make_agreed_keeper(
-      process.loop(), process.network(), process.disk(), host, file, world_.random().bits()));
+      process.loop(), process.network(), process.disk(), host, file, world_.random().bits(), machine));
 }
 
 SimulatedEtcd::Cluster& SimulatedEtcd::cluster_for(const Member& member, uint64_t token) {

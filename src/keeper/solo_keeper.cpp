@@ -20,14 +20,20 @@ class SoloKeeper final : public Keeper {
   void secure(Anchor anchor, std::function<void(bool)> done) override {
     Record& record = *saved_.mutable_record();
     StoredAnchor stored = to_stored(std::move(anchor));
-    if (stored.generation() != record.generation()) {
-      return loop_.after({}, lifetime_.guard([done = std::move(done)] { done(false); }));
-    }
-    if (stored.revision() != 0 && stored > record.anchor()) *record.mutable_anchor() = std::move(stored);
+    if (stored.generation() != record.generation()) return answer(std::move(done), false);
+    if (stored > record.anchor()) *record.mutable_anchor() = std::move(stored);
     write([done = std::move(done)](std::error_code error) { done(!error); });
   }
 
+  void check_generation(uint64_t generation, std::function<void(bool)> done) override {
+    answer(std::move(done), generation == saved_.record().generation());
+  }
+
  private:
+  void answer(std::function<void(bool)> done, bool result) {
+    loop_.after({}, lifetime_.guard([done = std::move(done), result] { done(result); }));
+  }
+
   void found(std::error_code error, const Bytes& bytes) {
     if (error && error != std::errc::no_such_file_or_directory) return give_up(error.message());
     try {

@@ -1,10 +1,7 @@
 #include "model/compile.hpp"
 
 #include <fmt/format.h>
-#include <sys/wait.h>
 
-#include <array>
-#include <cstdio>
 #include <cstdlib>
 #include <future>
 #include <iomanip>
@@ -16,9 +13,13 @@
 #include "base/checksum.hpp"
 #include "base/scratch_folder.hpp"
 #include "model/files.hpp"
-#include "model/hints.hpp"
+#include "model/inspect_build.hpp"
 #include "model/installation.hpp"
+#include "model/optimiser_settings.hpp"
+#include "model/plain_build.hpp"
 #include "model/purity.hpp"
+#include "model/run_compiler.hpp"
+#include "model/zero_subtraction.hpp"
 
 namespace halo {
 namespace {
@@ -26,44 +27,34 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view common_flags =
-    "-std=c++20 -DNDEBUG -fPIC -fvisibility=hidden -fvisibility-inlines-hidden "
-    "-fopenmp-simd " HALO_FLOAT_FLAGS;
-/// Line tables, so that a crash can name its line. They do not change the code.
-constexpr std::string_view plugin_flags = "-O3 -Wall -g1 -gz -shared";
-/// Hints are found in English messages. The working folder goes into the line tables, under the name in PWD,
-/// and must not make two plug-ins of one source differ.
-constexpr std::string_view compiler_environment = "LC_ALL=C PWD=/proc/self/cwd";
-constexpr int command_not_found = 127;
+    "-std=c++20 -DNDEBUG -fPIC -fvisibility=hidden -fvisibility-inlines-hidden " HALO_FLOAT_FLAGS;
+/// So that a crash can name its line. They do not change the code.
+constexpr std::string_view line_tables = "-g1 -gz";
+
+/// A compiler's command, and the flags of its two builds of a model. cmake/HaloModel.cmake explains them.
+struct Compiler {
+  std::string command, version;
+
+  explicit Compiler(const std::string& name) : command(name), version(run_compiler(name, "--version")) {}
+
+  bool is_clang() const { return version.find("clang") != std::string::npos; }
+
+  std::string fast_flags() const {
+    const bool is_clang_14 = version.find("clang version 14.") != std::string::npos;
+    return fmt::format("{} -O3 {}", common_flags,
+                       is_clang_14  ? HALO_CLANG_14_FLAGS
+                       : is_clang() ? HALO_CLANG_FLAGS
+                                    : "");
+  }
+
+  std::string plain_flags() const {
+    return fmt::format("{} {} {}", common_flags, HALO_PLAIN_FLAGS, is_clang() ? HALO_CLANG_FLAGS : "");
+  }
+};
 
 std::string environment(const char* name) {
   const char* value = std::getenv(name);
   return value == nullptr ? "" : value;
-}
-
-std::string for_shell(const fs::path& path) {
-  std::string text = "'";
-  for (const char letter : path.string()) text += letter == '\'' ? "'\\''" : std::string(1, letter);
-  return text + "'";
-}
-
-/// Returns what the compiler printed. As in make, $CXX may be several words.
-/// With a `source`, halo's hints about it come before the compiler's errors.
-std::string run_compiler(const std::string& compiler, const std::string& arguments,
-                         const fs::path& source = {}) {
-  FILE* pipe = popen(fmt::format("{} {} {} 2>&1", compiler_environment, compiler, arguments).c_str(), "re");
-  if (pipe == nullptr) throw std::system_error(errno, std::generic_category(), "cannot start the compiler");
-  std::string output;
-  std::array<char, 4096> buffer;
-  while (const size_t count = std::fread(buffer.data(), 1, buffer.size(), pipe)) {
-    output.append(buffer.data(), count);
-  }
-  const int status = pclose(pipe);
-  if (status == 0) return output;
-  if (!WIFEXITED(status)) throw std::runtime_error("the compiler was interrupted");
-  if (WEXITSTATUS(status) == command_not_found) {
-    throw BadInput(fmt::format("there is no compiler '{}': install g++, or set CXX", compiler));
-  }
-  throw BadInput("it does not compile:\n" + (source.empty() ? output : with_hints(output, source)));
 }
 
 fs::path cache_folder() {
@@ -83,20 +74,60 @@ ScratchFolder scratch_in(const fs::path& cache) {
   }
 }
 
-/// An optimiser folds exp(1.0) and inlines distributions, so purity is judged on a build that does neither.
-void build_probe(const std::string& compiler, const fs::path& text, const fs::path& object) {
-  run_compiler(compiler, fmt::format("{} -O0 -w -fno-builtin-{} -c {} -o {}", common_flags,
-                                     fmt::join(inexact_functions(), " -fno-builtin-"), for_shell(text),
-                                     for_shell(object)));
+Bytes preprocess(const Compiler& compiler, const std::string& flags, const fs::path& source,
+                 const fs::path& text) {
+  run_compiler(compiler.command,
+               fmt::format("{} -isystem {} -E -x c++ {} -o {}", flags, for_shell(installation().headers),
+                           for_shell(fs::absolute(source)), for_shell(text)));
+  return read_file(text);
 }
 
+/// An optimiser folds exp(1.0) and inlines distributions, so purity is judged on a build that does neither.
+void check_purity(const Compiler& compiler, const fs::path& text, const fs::path& object) {
+  std::string flags = fmt::format("{} -O0 -w", common_flags);
+  for (const std::string_view name : refused_maths())
+    flags += fmt::format(" -fno-builtin-{0} -fno-builtin-{0}f -fno-builtin-{0}l", name);
+  run_compiler(compiler.command, fmt::format("{} -c {} -o {}", flags, for_shell(text), for_shell(object)));
+  refuse_impure(read_file(object));
+}
+
+std::string link_flags(const fs::path& library) {
+  return fmt::format("-shared -o {} -L{} -l:libsleef.so.3", for_shell(library),
+                     for_shell(installation().libraries));
+}
+
+void build_plain(const Compiler& compiler, const fs::path& text, const fs::path& library) {
+  const fs::path assembly = fs::path(text).replace_extension(".s");
+  compile_and_inspect(
+      fmt::format("{} {} {} -w {}", compiler.command, compiler.plain_flags(), line_tables, for_shell(text)),
+      assembly);
+  run_compiler(compiler.command,
+               fmt::format("-gz {} -Wl,-Bsymbolic {}", for_shell(assembly), link_flags(library)));
+}
+
+/// Makes model.so from model.ii and plain.ii, all in `scratch`. The compilations run at once.
 /// Returns the compiler's warnings.
-std::string build_plugin(const std::string& compiler, const fs::path& source, const fs::path& text,
-                         const fs::path& plugin) {
-  return run_compiler(compiler,
-                      fmt::format("{} {} {} -o {} -L{} -l:libsleef.so.3", common_flags, plugin_flags,
-                                  for_shell(text), for_shell(plugin), for_shell(installation().libraries)),
-                      source);
+std::string build_plugin(const Compiler& compiler, const fs::path& source, const ScratchFolder& scratch) {
+  const fs::path text = scratch / "model.ii", object = scratch / "model.o",
+                 embedding = scratch / "embedding.s";
+  auto plain =
+      std::async(std::launch::async, build_plain, compiler, scratch / "plain.ii", scratch / "plain.so");
+  auto purity = std::async(std::launch::async, check_purity, compiler, text, scratch / "probe.o");
+  auto zeros = std::async(std::launch::async, [&] {
+    if (!compiler.is_clang())
+      refuse_folded_zero_subtraction(fmt::format("{} {}", compiler.command, common_flags), text);
+  });
+  std::string warnings = run_compiler(compiler.command,
+                                      fmt::format("{} {} -Wall -c {} -o {}", compiler.fast_flags(),
+                                                  line_tables, for_shell(text), for_shell(object)),
+                                      source);
+  purity.get();
+  zeros.get();
+  plain.get();
+  write_file(embedding, view_of(assembly_that_embeds(scratch / "plain.so")));
+  return warnings +
+         run_compiler(compiler.command, fmt::format("-gz {} {} {}", for_shell(object), for_shell(embedding),
+                                                    link_flags(scratch / "model.so")));
 }
 
 /// Reads the line markers of preprocessed text, `# LINE "FILE" FLAGS`. Flag 3 marks a system header.
@@ -115,10 +146,6 @@ std::vector<fs::path> own_files_in(ByteView text) {
   return {files.begin(), files.end()};
 }
 
-bool is_clang(const std::string& compiler) {
-  return run_compiler(compiler, "--version").find("clang") != std::string::npos;
-}
-
 }  // namespace
 
 std::string usual_compiler() {
@@ -129,28 +156,34 @@ std::string usual_compiler() {
 }
 
 std::optional<std::string> other_compiler() {
-  const bool usual_is_clang = is_clang(usual_compiler());
+  const bool usual_is_clang = Compiler(usual_compiler()).is_clang();
   const std::string other = usual_is_clang ? "g++" : "clang++";
   try {
-    if (is_clang(other) != usual_is_clang) return other;
+    if (Compiler(other).is_clang() != usual_is_clang) return other;
   } catch (const BadInput&) {  // NOLINT(bugprone-empty-catch): it is not installed
   }
   return std::nullopt;
 }
 
-BuiltModel compile_model(const fs::path& source, const std::string& compiler) {
+BuiltModel compile_model(const fs::path& source, const std::string& command) {
+  const Compiler compiler(command);
   const fs::path cache = cache_folder();
   const ScratchFolder scratch = scratch_in(cache);
 
-  // The very text that names the cache's entry is compiled, so an edit meanwhile cannot poison it.
-  const fs::path text = scratch / "model.ii";
-  run_compiler(compiler, fmt::format("{} -O3 -isystem {} -E -x c++ {} -o {}", common_flags,
-                                     for_shell(installation().headers), for_shell(fs::absolute(source)),
-                                     for_shell(text)));
-  Bytes identity = read_file(text);
+  // The very texts that name the cache's entry are compiled, so an edit meanwhile cannot poison it.
+  auto plain_text = std::async(std::launch::async, [&] {
+    const fs::path file = scratch / "plain.ii";
+    std::string text =
+        without_optimiser_settings(text_of(preprocess(compiler, compiler.plain_flags(), source, file)));
+    write_file(file, view_of(text));
+    return text;
+  });
+  Bytes identity = preprocess(compiler, compiler.fast_flags(), source, scratch / "model.ii");
+  refuse_loose_arithmetic(text_of(identity));
   BuiltModel built{.sources = checksums_of(own_files_in(identity))};
-  identity.append(view_of(
-      fmt::format("{} {} {} {}", compiler, common_flags, plugin_flags, run_compiler(compiler, "--version"))));
+  identity.append(view_of(plain_text.get()));
+  identity.append(view_of(fmt::format("{} {} {} {} {}", command, compiler.fast_flags(),
+                                      compiler.plain_flags(), line_tables, compiler.version)));
   built.plugin = cache / fmt::format("{}-{:016x}.so", source.stem().string(), checksum(identity));
 
   // Warnings are kept beside the plug-in, so that they are shown every time and not only the first.
@@ -159,10 +192,7 @@ BuiltModel compile_model(const fs::path& source, const std::string& compiler) {
     if (fs::exists(warnings)) built.warnings = text_of(read_file(warnings));
     return built;
   }
-  auto probe = std::async(std::launch::async, build_probe, compiler, text, scratch / "probe.o");
-  built.warnings = build_plugin(compiler, source, text, scratch / "model.so");
-  probe.get();
-  refuse_impure(read_file(scratch / "probe.o"));
+  built.warnings = build_plugin(compiler, source, scratch);
   if (!built.warnings.empty()) {
     write_file(scratch / "warnings", view_of(built.warnings));
     fs::rename(scratch / "warnings", warnings);

@@ -23,10 +23,10 @@ std::string usual_compiler();
 /// Whichever of g++ and clang++ the usual compiler is not, if it is installed.
 std::optional<std::string> other_compiler();
 
-/// The plug-in is in the cache: $HALO_CACHE, or else halo/ in the user's cache folder.
-/// It is built again only if the source, anything that it includes, or the compiler has changed.
-/// Many processes may do this at once. Throws BadInput, with the compiler's words, if the model does not
-/// compile, and if it is impure (purity.hpp).
-BuiltModel compile_model(const std::filesystem::path& source, const std::string& compiler);
+/// The plug-in, with its plain build (plain_build.hpp), is in the cache: $HALO_CACHE, or else halo/ in the
+/// user's cache folder. It is built again only if the source, anything that it includes, or the compiler has
+/// changed. Many processes may do this at once. Throws BadInput, with the compiler's words, if the model does
+/// not compile, and if it is impure (purity.hpp).
+BuiltModel compile_model(const std::filesystem::path& source, const std::string& command);
 
 }  // namespace halo

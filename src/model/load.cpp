@@ -5,14 +5,13 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
-#include <cfenv>
 #include <halo/detail/plugin.hpp>
-#include <limits>
 #include <map>
 #include <mutex>
 #include <set>
 #include <system_error>
 
+#include "agents/float_mode.hpp"
 #include "agents/model_output.hpp"
 #include "base/checksum.hpp"
 #include "model/files.hpp"
@@ -22,27 +21,23 @@
 namespace halo {
 namespace {
 
-bool flushes_subnormals() {
-  const volatile double smallest = std::numeric_limits<double>::min();
-  return smallest / 2 == 0;
-}
-
 void* open_library(const std::filesystem::path& path) {
-  std::fenv_t before;
-  std::fegetenv(&before);
   void* library = dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
-  const bool fast_math = flushes_subnormals();
-  std::fesetenv(&before);
   if (library == nullptr) throw BadInput(fmt::format("the model's plug-in cannot be loaded: {}", dlerror()));
-  if (fast_math) throw BadInput("the model's plug-in was linked with -ffast-math; build it without");
+  if (!float_mode_is_default()) {
+    throw BadInput(
+        "the model's plug-in changes the processor's floating-point mode as it is loaded; "
+        "if it was linked with -ffast-math, build it without");
+  }
   return library;
 }
 
 /// The file is never closed: the loader knows a library by its path, so the number must not come again.
+/// The path has the process's number, so that a debugger can open it too.
 std::filesystem::path file_in_memory(ByteView bytes) {
   const int file = memfd_create("halo-model", MFD_CLOEXEC);
   if (file < 0) throw std::system_error(errno, std::generic_category(), "cannot hold the model in memory");
-  std::filesystem::path path = fmt::format("/proc/self/fd/{}", file);
+  std::filesystem::path path = std::filesystem::canonical("/proc/self/fd") / std::to_string(file);
   write_file(path, bytes);
   return path;
 }
@@ -86,6 +81,19 @@ std::unique_ptr<detail::Plugin> make_plugin(void* library) {
   return plugin;
 }
 
+std::set<uint32_t> unseen_kinds(void* library, const World& world) {
+  const auto looks_at = reinterpret_cast<bool (*)(uint32_t)>(dlsym(library, "halo_looks_at"));
+  std::set<uint32_t> unseen;
+  for (uint32_t kind = 0; looks_at != nullptr && kind < world.kinds.size(); ++kind) {
+    if (!looks_at(kind)) unseen.insert(kind);
+  }
+  for (const detail::PairSumSpec& sum : world.pair_sums) {
+    for (const detail::PairTerm& term : sum.terms)
+      unseen.erase(term.self_kind), unseen.erase(term.other_kind);
+  }
+  return unseen;
+}
+
 ModelPtr instantiate(void* library, const Settings& settings) {
   std::unique_ptr<detail::Plugin> rules = make_plugin(library);
   Parameters parameters;
@@ -95,15 +103,18 @@ ModelPtr instantiate(void* library, const Settings& settings) {
     validate_parameters(parameters.list);
     apply_settings(settings, parameters.list);
     rules->setup(world);
+    check_float_mode();
     validate_world(world);
   } catch (const std::exception& error) {
     throw BadInput(fmt::format("{}: {}", rules->name(), error.what()));
   }
   const Domain domain(world);
+  const std::set<uint32_t> unseen = unseen_kinds(library, world);
   return std::make_shared<const Model>(Model{.rules = std::move(rules),
                                              .parameters = std::move(parameters.list),
                                              .world = std::move(world),
-                                             .domain = domain});
+                                             .domain = domain,
+                                             .unseen_kinds = unseen});
 }
 
 ModelPtr load(ByteView plugin, const std::filesystem::path& origin, const Settings& settings) {
@@ -111,6 +122,7 @@ ModelPtr load(ByteView plugin, const std::filesystem::path& origin, const Settin
   static Libraries libraries;
   const std::lock_guard lock(mutex);
   const ModelSetup setup;
+  const FloatModeGuard float_mode;
   return instantiate(libraries.get(plugin, origin, settings), settings);
 }
 

@@ -22,6 +22,12 @@ const Names in_halo_math = {"exp",  "exp2", "expm1", "log",    "log2",   "log10"
 const Names without_twin = {"sincos", "exp10", "asinh", "acosh", "atanh", "erfc", "gamma", "j0",
                             "j1",     "jn",    "y0",    "y1",    "yn",    "cexp", "clog",  "cpow",
                             "csqrt",  "csin",  "ccos",  "ctan",  "cabs",  "carg"};
+/// These show which of two zeros comes first, or the sign of a NaN. halo/math.hpp has each.
+const Names sign_dependent = {"fmax", "fmin", "copysign", "signbit"};
+/// The compiler moves arithmetic across these, and what they read depends on which pairs a node has
+/// evaluated.
+const Names float_environment = {"fesetround",     "fesetenv",     "feupdateenv",
+                                 "feenableexcept", "fetestexcept", "fegetexceptflag"};
 const Names generators = {"rand",    "rand_r",  "srand",   "random",    "srandom",    "drand48",   "erand48",
                           "lrand48", "mrand48", "srand48", "getrandom", "getentropy", "arc4random"};
 const Names clocks = {"time", "clock", "clock_gettime", "gettimeofday", "timespec_get", "times"};
@@ -65,9 +71,9 @@ std::vector<Symbol> symbols_of(ByteView object) {
 /// `name` may be libm's for a float or a long double, or a vector variant such as _ZGVdN4v_exp.
 std::optional<Offence> judge_maths(std::string_view name) {
   if (name.starts_with("_ZGV")) name.remove_prefix(name.rfind('_') + 1);
-  for (const std::string_view function : inexact_functions()) {
+  for (const std::string_view function : refused_maths()) {
     if (!name.starts_with(function) || !listed(Names{"", "f", "l"}, name.substr(function.size()))) continue;
-    if (listed(in_halo_math, function)) return {{std::string(function), fmt::format("halo::{}", function)}};
+    if (!listed(without_twin, function)) return {{std::string(function), fmt::format("halo::{}", function)}};
     if (function == "sincos") return {{"sincos", "halo::sin and halo::cos"}};
     return {
         {std::string(function), "a formula made of halo::exp, halo::log and the rest of <halo/math.hpp>"}};
@@ -81,6 +87,10 @@ std::optional<Offence> judge_cpp(const std::string& mangled) {
   if (!plain) return std::nullopt;
   const std::string_view name = plain.get();
   const auto has = [&](std::string_view part) { return name.find(part) != std::string_view::npos; };
+  for (const std::string_view function :
+       sign_dependent) {  // inline overloads, which call no function of libm
+    if (name.starts_with(fmt::format("std::{}(", function))) return judge_maths(function);
+  }
   if (has("std::random_device")) return {{"std::random_device", std::string(use_own_numbers)}};
   if (has("std::chrono::") && has("_clock::now(")) return {{"a std::chrono clock", std::string(use_step)}};
   const size_t end = std::min(name.find("_distribution<"), name.find("_distribution::"));
@@ -95,6 +105,8 @@ std::optional<Offence> judge(const Symbol& symbol) {
   if (!symbol.defined) {
     if (listed(generators, symbol.name)) return {{symbol.name, std::string(use_own_numbers)}};
     if (listed(clocks, symbol.name)) return {{symbol.name, std::string(use_step)}};
+    if (listed(float_environment, symbol.name))
+      return {{symbol.name, "ordinary rounding, std::isnan and std::isinf"}};
     if (auto offence = judge_maths(symbol.name)) return offence;
   }
   return judge_cpp(symbol.name);
@@ -102,10 +114,11 @@ std::optional<Offence> judge(const Symbol& symbol) {
 
 }  // namespace
 
-std::span<const std::string_view> inexact_functions() {
+std::span<const std::string_view> refused_maths() {
   static const std::vector<std::string_view> all = [] {
     std::vector<std::string_view> names(in_halo_math);
     names.insert(names.end(), without_twin);
+    names.insert(names.end(), sign_dependent);
     return names;
   }();
   return all;

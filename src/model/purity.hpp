@@ -8,8 +8,8 @@
 
 namespace halo {
 
-/// The functions of libm whose last bit depends on the processor, by their names for double.
-std::span<const std::string_view> inexact_functions();
+/// The functions of libm whose result depends on the processor or the compiler, by their names for double.
+std::span<const std::string_view> refused_maths();
 
 /// Reads the symbols of an ELF object or plug-in. Throws BadInput that names each offence and its
 /// replacement. It cannot see a call that the compiler has folded or inlined, so an object built

@@ -71,7 +71,7 @@ void add_lines_at(Dwarf* plugin, Dwarf_Addr address, Lines& lines) {
   }
 }
 
-/// The name of a plug-in that was loaded from memory is /proc/self/fd/N, which can be opened like any other.
+/// The name of a plug-in that was loaded from memory is /proc/PID/fd/N, which can be opened like any other.
 bool is_plugin(const char* name) {
   void* library = dlopen(name, RTLD_NOW | RTLD_NOLOAD);
   return library != nullptr && dlsym(library, "halo_make_plugin") != nullptr;

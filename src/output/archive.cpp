@@ -20,8 +20,7 @@ class PieceWriter {
  public:
   PieceWriter(const fs::path& folder, std::string name) : name_(std::move(name)), file_(folder / name_) {}
 
-  void add(Bytes content, const Box& box) {
-    const StoredEntry stored = to_stored(std::move(content), box);
+  void add(const StoredEntry& stored) {
     file_.write(text_of(stored.bytes));
     index_.entries.push_back(stored.entry);
     bytes_ += stored.bytes.size();
@@ -73,11 +72,9 @@ bool is_archive(const fs::path& folder) {
 
 SavedRun open_archive(const fs::path& folder) {
   const Bytes bytes = read_file(folder / record_name);
-  Reader in(bytes);
-  const auto expected = in.get<uint64_t>();
-  const ByteView value = in.take(in.left());
-  if (checksum(value) != expected) throw Corrupt((folder / record_name).string() + " is damaged");
-  const Record record = decode_record(std::string(text_of(value)));
+  const std::optional<ByteView> value = checked_body(bytes);
+  if (!value) throw Corrupt((folder / record_name).string() + " is damaged");
+  const Record record = decode_record(std::string(text_of(*value)));
   if (record.runs_size() != 1) throw Corrupt((folder / record_name).string() + " names no run");
   return SavedRun::in_folders({folder}, record.runs(0));
 }
@@ -112,9 +109,9 @@ ArchiveWriter::ArchiveWriter(fs::path folder, uint64_t run) : folder_(fs::absolu
   }
 }
 
-Piece ArchiveWriter::add_blob(Bytes content) {
+Piece ArchiveWriter::add_blob(const Bytes& content) {
   PieceWriter piece(folder_, blob_name({run_}, content));
-  piece.add(std::move(content), everywhere);
+  piece.add(to_stored(content, everywhere));
   return piece.finish();
 }
 
@@ -124,10 +121,10 @@ Manifest ArchiveWriter::add_state(const World& world, uint64_t step,
   for (Bytes bytes = next_parcel(); !bytes.empty();) {
     PieceWriter piece(folder_, piece_name(manifest.id, 0, static_cast<uint32_t>(manifest.pieces.size())));
     for (; !bytes.empty() && !piece.full(); bytes = next_parcel()) {
-      const ParcelView parcel = unpack(world, bytes);
-      manifest.agents += parcel.agents();
-      manifest.digest += digest_of(world, parcel);
-      piece.add(std::move(bytes), parcel.box);
+      CompressedParcel parcel = compress_parcel(world, unpack(world, bytes));
+      manifest.agents += parcel.agents;
+      manifest.digest += parcel.digest;
+      piece.add(to_stored(std::move(parcel)));
     }
     manifest.pieces.push_back(piece.finish());
   }
@@ -139,10 +136,7 @@ void ArchiveWriter::finish(const RunRecord& run) {
     sync_path(folder);
   Record record;
   *record.add_runs() = run;
-  const std::string value = encode_record(record);
-  Bytes bytes;
-  put(bytes, checksum(view_of(value)));
-  bytes.append(view_of(value));
+  const Bytes bytes = with_checksum(view_of(encode_record(record)));
   OutputFile file(folder_ / record_name);
   file.write(text_of(bytes));
   for (const fs::path& path : {file.commit(), folder_, folder_ / ".."}) sync_path(path);

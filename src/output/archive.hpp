@@ -22,7 +22,7 @@ class ArchiveWriter {
  public:
   ArchiveWriter(std::filesystem::path folder, uint64_t run);
 
-  Piece add_blob(Bytes content);
+  Piece add_blob(const Bytes& content);
   /// Takes parcels until `next_parcel` gives no bytes.
   Manifest add_state(const World& world, uint64_t step, const std::function<Bytes()>& next_parcel);
   /// Syncs all, and only then makes the folder an archive.

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "base/ownership.hpp"
 
 namespace halo {
 
@@ -17,7 +18,12 @@ PendingPath::PendingPath(fs::path path) : path_(std::move(path)), temporary_(pat
     throw BadInput(fmt::format("{} is a folder; name a file", path_.string()));
   }
   const fs::file_status status = fs::symlink_status(path_, error);
-  if (!fs::exists(status) || fs::is_regular_file(status)) temporary_ += ".partial";
+  if (!fs::exists(status) || fs::is_regular_file(status)) {
+    temporary_ += ".partial";
+    fs::remove(temporary_, error);
+  } else {
+    refuse_root_if_foreign(path_);
+  }
   fs::create_directories(fs::absolute(path_).parent_path(), error);
   if (error)
     throw BadInput(fmt::format("cannot make the folder for {}: {}", path_.string(), error.message()));
@@ -34,7 +40,7 @@ const fs::path& PendingPath::commit() {
 }
 
 OutputFile::OutputFile(const fs::path& path)
-    : path_(path), file_(std::fopen(path_.temporary().c_str(), "wbe")) {
+    : path_(path), file_(std::fopen(path_.temporary().c_str(), path_.is_direct() ? "wbe" : "wbxe")) {
   if (file_ == nullptr)
     throw BadInput(fmt::format("cannot write {}: {}", path.string(), std::strerror(errno)));
 }

@@ -8,7 +8,7 @@
 namespace halo {
 
 /// A name to write under, which `commit` renames to the real one. Without that, the file is removed.
-/// A path that is a device or a pipe is written directly.
+/// A path that is a device, a pipe or a link is written directly, though not by root if it is another user's.
 class PendingPath {
  public:
   /// Makes the folders above it. Throws BadInput.
@@ -17,6 +17,8 @@ class PendingPath {
   ~PendingPath();
 
   const std::filesystem::path& temporary() const { return temporary_; }
+  /// If not, `temporary` is free, and must be created exclusively, so that no link is followed.
+  bool is_direct() const { return temporary_ == path_; }
   const std::filesystem::path& commit();
 
  private:

@@ -150,7 +150,7 @@ uint64_t agents_that_fit(const World& world, uint64_t memory_bytes) {
 
 }  // namespace
 
-void check_sample(SavedRun& run, const SampleOrder& order,
+void check_sample(SavedRun& run, const ModelPtr& rules, const SampleOrder& order,
                   const std::function<void(const SampledWindow&)>& report) {
   const Manifest& later = run.state(order.to_step);
   const Manifest* earlier = earlier_state(run, order.from_step, later.id.step);
@@ -162,7 +162,7 @@ void check_sample(SavedRun& run, const SampleOrder& order,
       for (Bytes bytes; !(bytes = parcels.next()).empty();) take(bytes);
     };
   };
-  Stretch stretch{run.model(),
+  Stretch stretch{rules,
                   run.definition().seed(),
                   earlier == nullptr ? 0 : earlier->id.step,
                   later.id.step,

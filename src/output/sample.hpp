@@ -30,8 +30,9 @@ struct SampledWindow {
   WindowResult result;
 };
 
-/// Calls `report` for each window, one at a time. Throws BadInput.
-void check_sample(SavedRun& run, const SampleOrder& order,
+/// Recomputes with `rules`, a build of the run's model. Calls `report` for each window, one at a time. Throws
+/// BadInput.
+void check_sample(SavedRun& run, const ModelPtr& rules, const SampleOrder& order,
                   const std::function<void(const SampledWindow&)>& report);
 
 }  // namespace halo

@@ -40,11 +40,15 @@ class Disk {
   /// in one step.
   virtual void rename(const std::string& from, const std::string& to, Done done) = 0;
 
-  /// Reads up to `count` bytes from `offset`; fewer if the file ends.
+  /// Reads up to `count` bytes from `offset`; fewer if the file ends. A large read goes past the page cache.
   virtual void read(const std::string& path, uint64_t offset, uint64_t count,
                     std::function<void(std::error_code, Bytes)> done) = 0;
 
-  /// Every file below `folder`, sorted by path. A folder that is missing is empty.
+  /// Has the next reads of the file go to the medium, as far as the system allows.
+  virtual void drop_from_cache(const std::string& /*path*/) {}
+
+  /// Every file below `folder`, sorted by path. A folder that is missing is empty. Whatever below it cannot
+  /// be looked at is left out.
   virtual void list(const std::string& folder,
                     std::function<void(std::error_code, std::vector<Entry>)> done) = 0;
 

@@ -36,7 +36,12 @@ class Loop {
   /// `work` must not throw.
   virtual void compute(Task work, Task done) = 0;
 
-  /// The same on a second thread, for work that no step waits for, such as a save's digest.
+  /// Like `compute`. A simulated processor takes only `share` of a task's usual time for it.
+  virtual void compute_share(double /*share*/, Task work, Task done) {
+    compute(std::move(work), std::move(done));
+  }
+
+  /// As `compute`, on a second thread, for work that no step waits for, such as a save's digest.
   virtual void background(Task work, Task done) = 0;
 };
 

@@ -59,10 +59,10 @@ Cells refined(const Level& level, Cells coarse) {
 
 }  // namespace
 
-double PlainOperator::diagonal(Voxel cell) const {
-  return loss[cell] + over_faces(cell, [](const AxisCell& constants, size_t side, Voxel) {
-           return constants.link[side] + constants.wall[side];
-         });
+double PlainOperator::diffusive_loss(Voxel cell) const {
+  return over_faces(cell, [](const AxisCell& constants, size_t side, Voxel) {
+    return constants.link[side] + constants.wall[side];
+  });
 }
 
 double PlainOperator::inflow(const Cells& values, Voxel cell) const {
@@ -81,16 +81,18 @@ Cells plain_cycle(const std::vector<Level>& levels, size_t level, const PlainOpe
     correction = refined(
         own, plain_cycle(levels, level + 1, coarsened(equations, levels[level + 1]), coarse_residual));
   }
-  Cells inverse(own.cells);
+  Cells inverse(own.cells), is_strong_sink(own.cells);
   for_each_voxel(inverse.all(), [&](Voxel cell) {
     const double diagonal = equations.diagonal(cell);
     inverse[cell] = diagonal > 0 ? 1 / diagonal : 0;
+    is_strong_sink[cell] = equations.is_strong_sink(cell) ? 1 : 0;
   });
   for (const double weight : own.weights) {
     const Cells last = correction;
     for_each_voxel(last.all(), [&](Voxel cell) {
       const double balanced = inverse[cell] * (residual[cell] + equations.inflow(last, cell));
-      correction[cell] = inverse[cell] == 0 ? 0 : last[cell] + weight * (balanced - last[cell]);
+      const double relaxed = last[cell] + weight * (balanced - last[cell]);
+      correction[cell] = inverse[cell] == 0 ? 0 : is_strong_sink[cell] != 0 ? balanced : relaxed;
     });
   }
   for (double& value : correction.values) value = shortened(value);

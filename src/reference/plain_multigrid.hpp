@@ -53,7 +53,11 @@ struct PlainOperator {
     return along(0) + (along(1) + along(2));
   }
 
-  double diagonal(Voxel cell) const;
+  double diffusive_loss(Voxel cell) const;
+  double diagonal(Voxel cell) const { return loss[cell] + diffusive_loss(cell); }
+  bool is_strong_sink(Voxel cell) const {
+    return loss[cell] > strong_sink_ratio * (level->background_loss + diffusive_loss(cell));
+  }
   double inflow(const Cells& values, Voxel cell) const;
   double apply(const Cells& values, Voxel cell) const {
     return diagonal(cell) * values[cell] - inflow(values, cell);

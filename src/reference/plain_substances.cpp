@@ -94,9 +94,10 @@ class Advance {
     return to_fixed;
   }
 
-  /// What `values` plus `correction` come to if that is near enough to the solution.
+  /// What `values` plus `correction` come to if that is near enough to the solution. Sets `had_demand` if
+  /// any of that is being removed.
   std::optional<Cells> accept(const Cells& start, const Cells& gain, const Cells& values,
-                              const Cells& correction) const {
+                              const Cells& correction, bool& had_demand) const {
     Cells result(voxels_);
     double largest = 0, change = 0, last_change = 0;
     for_each_voxel(all(), [&](Voxel voxel) {
@@ -111,7 +112,8 @@ class Advance {
           voxel, [](const AxisCell& constants, size_t side, Voxel) { return constants.wall[side]; });
       return (equations_.loss[voxel] + to_walls) * result[voxel];
     });
-    if (!std::isfinite(supply + demand)) rule_.fail_as_unsolved(state_);
+    had_demand |= demand > 0;
+    if (!std::isfinite(supply + demand)) rule_.fail_as_unsolved(state_, had_demand);
     const double tolerance = rule_.settings->tolerance;
     if (last_change > tolerance * (rule_.varying ? std::max(change, largest / 1024) : largest)) return {};
     if (std::abs(supply - demand) > tolerance * demand && supply > SubstanceRule::negligible_supply)
@@ -129,10 +131,11 @@ class Advance {
   Cells solve(const Cells& start, const Cells& gain) const {
     Cells values = start, direction(voxels_), residual(voxels_), response(voxels_);
     double curvature = 0;
+    bool had_demand = false;
     for (int cycle = 0; cycle < SubstanceRule::most_cycles; ++cycle) {
       for_each_voxel(all(), [&](Voxel at) { residual[at] = gain[at] - equations_.apply(values, at); });
       const Cells correction = plain_cycle(rule_.levels, 0, equations_, residual);
-      if (std::optional<Cells> result = accept(start, gain, values, correction)) return *result;
+      if (std::optional<Cells> result = accept(start, gain, values, correction, had_demand)) return *result;
 
       for_each_voxel(all(), [&](Voxel at) { response[at] = equations_.apply(correction, at); });
       const double slope = grid_sum(voxels_, [&](Voxel at) { return correction[at] * residual[at]; });
@@ -147,7 +150,7 @@ class Advance {
         values[at] += length * direction[at];
       });
     }
-    rule_.fail_as_unsolved(state_);
+    rule_.fail_as_unsolved(state_, had_demand);
   }
 
   const SubstanceRule& rule_;
@@ -158,7 +161,8 @@ class Advance {
   Cells source_, production_;
 };
 
-Cells reacted(const World& world, const SubstanceRule& rule, const std::vector<Cells>& values) {
+Cells reacted(const World& world, const SubstanceRule& rule, uint64_t state,
+              const std::vector<Cells>& values) {
   Cells net(rule.grid.voxels);
   std::vector<double> reactants;
   for (const SubstanceRule::Yield& yield : rule.yields) {
@@ -168,7 +172,7 @@ Cells reacted(const World& world, const SubstanceRule& rule, const std::vector<C
       for (const Substance& reactant : reaction.reactants) reactants.push_back(values[reactant.index][voxel]);
       double speed = reaction.rate;
       for (const double value : reactants) speed *= value;
-      net[voxel] += yield.units * (reaction.law ? rule.law(reaction, reactants) : speed);
+      net[voxel] += yield.units * (reaction.law ? rule.law(reaction, reactants, state, voxel) : speed);
     });
   }
   return net;
@@ -194,7 +198,7 @@ void advance_substances(const World& world, const std::vector<SubstanceRule>& ru
     for (const auto& [rule, advance] : due) {
       if (sub_step >= rule->sub_steps) continue;
       const uint32_t grid = rule->handle.index;
-      values[grid] = advance.sub_step(world, start[grid], reacted(world, *rule, start));
+      values[grid] = advance.sub_step(world, start[grid], reacted(world, *rule, state, start));
       for (size_t i = 0; i < sums[grid].values.size(); ++i) sums[grid].values[i] += values[grid].values[i];
     }
   }

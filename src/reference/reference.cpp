@@ -57,6 +57,7 @@ void Reference::generate(bool agents, uint64_t most_agents) {
     try {
       const ModelCall call(model, 0, plot);
       model.rules->populate(model.world, seed_, plot, founders);
+      check_float_mode();
     } catch (const std::bad_alloc&) {
       throw;
     } catch (const std::exception& error) {

@@ -30,6 +30,7 @@ std::array<int32_t, 3> evaluate(const Domain& domain, const detail::PairTerm& te
   term.evaluate({1, self.crowd, other.crowd, &self.index, &other.index, &offset.x, &offset.y, &offset.z,
                  1 / quantum, &x, &y, &z},
                 Simd::scalar);
+  check_float_mode();
   return {x, y, z};
 }
 
@@ -98,6 +99,7 @@ void Reference::Turn::run_rule(uint32_t kind, uint32_t agent) {
   try {
     const ModelCall call(model_, batch);
     model_.rules->step(model_.world, batch, Simd::scalar);
+    check_float_mode();
   } catch (...) {
     throw rule_threw(model_, self_);
   }

@@ -37,7 +37,7 @@ struct Equations::Row {
         start(starts[tile].at(first)),
         production(all.rates_[tile].production(first)),
         clearance(all.rates_[tile].clearance(first)),
-        zeros(all.rates_[tile].values.data()),
+        zeros(all.rates_[tile].values[0].data()),
         residual(all.multigrid_.finest().residual[tile].at(first)) {
     const auto row_of = [&](const TileArrays& arrays) {
       return arrays.empty() ? zeros : arrays[tile].at(first);
@@ -111,28 +111,30 @@ void Equations::open_faces(size_t tile, Voxel voxel, const VoxelArray& relative)
   }
 }
 
-void Equations::clear_rates() {
+void Equations::set_rates(const StripedDeposits& deposits) {
   multigrid_.loss_has_changed();
   for (Rates& rates : rates_) {
     if (rates.range.count() == 0) continue;
-    rates.rows.assign(rates.range.count() / rates.width(), 0);
-    rates.values.assign(2 * rates.width(), 0);
+    rates.rows.assign(rates.range.count() / rates.width(), {});
+    rates.values.resize(deposits.stripes());
+    for (Array<double>& values : rates.values) values.assign(2 * rates.width(), 0);
   }
-}
-
-void Equations::set_rates(const VoxelDeposit& total) {
-  for (Rates& rates : rates_) {
-    mesh_.for_each_copy(total.voxel, rates.range, [&](Voxel voxel) {
-      size_t& row = rates.rows[rates.row_of(voxel)];
-      if (row == 0) {
-        row = rates.values.size();
-        rates.values.resize(row + 2 * rates.width(), 0);
-      }
-      const size_t at = row + (voxel[0] - rates.range.low[0]);
-      rates.values[at] = total.amount * rule_.per_volume;
-      rates.values[at + rates.width()] = total.uptake * rule_.per_volume;
-    });
-  }
+  deposits.for_each_total(rule_.handle.index, processors_.workers,
+                          [&](const VoxelDeposit& total, size_t stripe) {
+                            for (Rates& rates : rates_) {
+                              mesh_.for_each_copy(total.voxel, rates.range, [&](Voxel voxel) {
+                                Array<double>& values = rates.values[stripe];
+                                RowPlace& row = rates.rows[rates.row_of(voxel)];
+                                if (row.at == 0) {
+                                  row = {stripe, values.size()};
+                                  values.resize(row.at + 2 * rates.width(), 0);
+                                }
+                                const size_t at = row.at + (voxel[0] - rates.range.low[0]);
+                                values[at] = total.amount * rule_.per_volume;
+                                values[at + rates.width()] = total.uptake * rule_.per_volume;
+                              });
+                            }
+                          });
 }
 
 void Equations::react(const World& world, uint64_t state, const std::vector<SharedArrays>& values) {
@@ -156,7 +158,8 @@ void Equations::react(const World& world, uint64_t state, const std::vector<Shar
             reactants.clear();
             for (const Substance& reactant : reaction.reactants)
               reactants.push_back(row_of(reactant, first)[i]);
-            speeds[i] = rule_.law(reaction, reactants);
+            const Voxel voxel{first[0] + static_cast<int32_t>(i), first[1], first[2]};
+            speeds[i] = rule_.law(reaction, reactants, state, mesh_.wrap(voxel));
           }
           for (size_t i = 0; i < width; ++i) net[i] += yield.units * speeds[i];
         }
@@ -275,7 +278,10 @@ void Equations::finish(const TileArrays& values, double scale, TileArrays& corre
 uint64_t Equations::memory_bytes() const {
   uint64_t bytes = memory_bytes_of(source_) + memory_bytes_of(to_fixed_) + memory_bytes_of(fixed_) +
                    memory_bytes_of(reacted_);
-  for (const Rates& rates : rates_) bytes += sizeof(double) * (rates.rows.size() + rates.values.capacity());
+  for (const Rates& rates : rates_) {
+    bytes += sizeof(RowPlace) * rates.rows.size();
+    for (const Array<double>& values : rates.values) bytes += sizeof(double) * values.capacity();
+  }
   return bytes;
 }
 

@@ -4,8 +4,8 @@
 
 #include <vector>
 
-#include "grid/deposit_table.hpp"
 #include "solver/multigrid.hpp"
+#include "solver/striped_deposits.hpp"
 #include "solver/totals.hpp"
 
 namespace halo {
@@ -16,9 +16,8 @@ class Equations {
   Equations(const SubstanceRule& rule, const Partition& partition, Multigrid& multigrid,
             Processors processors);
 
-  /// The rates of one advance: clear them, and then set each voxel's total once.
-  void clear_rates();
-  void set_rates(const VoxelDeposit& total);
+  /// The rates of one advance.
+  void set_rates(const StripedDeposits& deposits);
   /// Before a sub-step. `values` has each grid's. Throws ModelFailure if a reaction is unstable.
   void react(const World& world, uint64_t state, const std::vector<SharedArrays>& values);
 
@@ -33,11 +32,15 @@ class Equations {
   uint64_t memory_bytes() const;
 
  private:
+  struct RowPlace {
+    size_t stripe = 0, at = 0;
+  };
   /// Agents' rates over a voxel's volume. Only rows with agents take memory or time.
   struct Rates {
     VoxelRange range;
-    Array<size_t> rows;    ///< where each row is in `values`
-    Array<double> values;  ///< a row's production and then its clearance; the first is all zeros
+    Array<RowPlace> rows;
+    /// For each stripe of the deposits: a row's production and then its clearance. The first is all zeros.
+    std::vector<Array<double>> values;
 
     size_t width() const { return range.high[0] - range.low[0]; }
     size_t row_of(Voxel voxel) const {
@@ -45,7 +48,8 @@ class Equations {
              size_t{1} * (range.high[1] - range.low[1]) * (voxel[2] - range.low[2]);
     }
     const double* production(Voxel first) const {
-      return &values[rows[row_of(first)] + first[0] - range.low[0]];
+      const RowPlace row = rows[row_of(first)];
+      return &values[row.stripe][row.at + first[0] - range.low[0]];
     }
     const double* clearance(Voxel first) const { return production(first) + width(); }
   };

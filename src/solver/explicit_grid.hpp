@@ -23,8 +23,6 @@ class ExplicitGrid {
   uint64_t memory_bytes() const { return memory_bytes_of(sources_); }
 
  private:
-  void sub_step(int32_t margin, const TileArrays& from, TileArrays& to) const;
-
   std::shared_ptr<const Partition> partition_;
   Processors processors_;
   TileArrays sources_;  ///< none if the grid has no source

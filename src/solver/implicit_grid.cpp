@@ -21,6 +21,7 @@ void ImplicitGrid::follow(const Layout& layout, const std::shared_ptr<const Part
 Task ImplicitGrid::sub_step(Mail& mail, uint64_t state, SharedArrays& values) {
   const SharedArrays start = values;
   const std::shared_ptr<TileArrays> correction = partition_->new_arrays();
+  bool had_demand = false;
   for (int cycle = 0; cycle < SubstanceRule::most_cycles; ++cycle) {
     const TileArrays& guess = cycle == 0 ? *start : guess_;
     equations_.set_residual(*start, guess);
@@ -32,16 +33,18 @@ Task ImplicitGrid::sub_step(Mail& mail, uint64_t state, SharedArrays& values) {
     tasks.push_back(all_reduce(mail, partition_->nodes, fan_out_, totals));
     while (run_all(tasks)) co_yield next_round;
 
-    if (!std::isfinite(totals.sums[Totals::supply].rounded() + totals.sums[Totals::demand].rounded())) break;
+    const double demand = totals.sums[Totals::demand].rounded();
+    had_demand |= demand > 0;
+    if (!std::isfinite(totals.sums[Totals::supply].rounded() + demand)) break;
     if (const std::optional<double> scale = scale_if_solved(totals)) {
       equations_.finish(guess, *scale, *correction);
-      partition_->fill_beyond_walls(*correction);
+      partition_->fill_beyond_walls(*correction, processors_.workers);
       values = correction;
       co_return;
     }
     descend(totals, cycle == 0, guess, *correction);
   }
-  rule_.fail_as_unsolved(state);
+  rule_.fail_as_unsolved(state, had_demand);
 }
 
 /// The factor on all values that makes the mass balance exactly.
@@ -65,8 +68,9 @@ void ImplicitGrid::descend(const Totals& totals, bool first, const TileArrays& f
     kept = curvature_ = 0;
     length = 1;
   }
-  if (guess_.empty())
-    direction_ = guess_ = arrays_for(partition_->shape.mesh, partition_->held, partition_->self);
+  for (TileArrays* arrays : {&guess_, &direction_}) {
+    if (arrays->empty()) *arrays = arrays_for(partition_->shape.mesh, partition_->held, partition_->self);
+  }
   for (size_t tile = 0; tile < guess_.size(); ++tile) {
     processors_.for_each_row(guess_[tile].range(), [&, kept, length](Voxel voxel, size_t width) {
       const double *last = from[tile].at(voxel), *proposed = correction[tile].at(voxel);

@@ -30,7 +30,7 @@ void sort_and_unique(std::vector<NodeIndex>& nodes) {
 }
 
 /// Covers the ghosts of the other axes too, so that edges and corners are right after the last axis.
-void fill_beyond_wall(VoxelArray& array, size_t axis, size_t side, FaceRule face) {
+void fill_beyond_wall(VoxelArray& array, size_t axis, size_t side, FaceRule face, Workers& workers) {
   VoxelRange layer = grown(array.range(), 1);
   for (size_t other = 1; other < 3; ++other) {
     if (array.stride(other) == 0) layer.low[other] = 0, layer.high[other] = 1;
@@ -38,12 +38,10 @@ void fill_beyond_wall(VoxelArray& array, size_t axis, size_t side, FaceRule face
   layer.low[axis] = side == 0 ? -1 : array.range().high[axis];
   layer.high[axis] = layer.low[axis] + 1;
   const ptrdiff_t inward = side == 0 ? array.stride(axis) : -array.stride(axis);
-  const bool fixed = face.wall == GridWall::fixed;
-  const double twice_wall = 2 * face.value;
-  for_each_row(layer, [&](Voxel first, size_t width) {
+  Processors{workers, Simd::scalar}.for_each_row(layer, [&, face](Voxel first, size_t width) {
     double* beyond = array.at(first);
     const double* within = beyond + inward;
-    for (size_t i = 0; i < width; ++i) beyond[i] = fixed ? twice_wall - within[i] : within[i];
+    for (size_t i = 0; i < width; ++i) beyond[i] = beyond_wall(face, within[i]);
   });
 }
 
@@ -111,13 +109,13 @@ uint64_t Partition::spare_bytes() const {
   return bytes;
 }
 
-void Partition::fill_beyond_walls(TileArrays& arrays) const {
+void Partition::fill_beyond_walls(TileArrays& arrays, Workers& workers) const {
   for (VoxelArray& array : arrays) {
     for (size_t axis = 0; axis < 3; ++axis) {
       if (shape.mesh.periodic[axis] || array.stride(axis) == 0) continue;
-      if (array.range().low[axis] == 0) fill_beyond_wall(array, axis, 0, shape.faces[axis][0]);
+      if (array.range().low[axis] == 0) fill_beyond_wall(array, axis, 0, shape.faces[axis][0], workers);
       if (array.range().high[axis] == shape.mesh.cells[axis])
-        fill_beyond_wall(array, axis, 1, shape.faces[axis][1]);
+        fill_beyond_wall(array, axis, 1, shape.faces[axis][1], workers);
     }
   }
 }

@@ -20,6 +20,11 @@ struct GridShape {
   Precision margin_precision = Precision::full;  ///< a substance's margins are filled with corrections
 };
 
+/// The ghost beyond a wall, from the voxel within.
+inline double beyond_wall(FaceRule face, double within) {
+  return face.wall == GridWall::fixed ? 2 * face.value - within : within;
+}
+
 /// Nobody changes these, and they may outlive whoever made them.
 using SharedArrays = std::shared_ptr<const TileArrays>;
 
@@ -51,7 +56,7 @@ class Partition {
   uint64_t spare_bytes() const;
 
   /// Sets the ghost cells beyond the walls, as the faces' conditions say.
-  void fill_beyond_walls(TileArrays& arrays) const;
+  void fill_beyond_walls(TileArrays& arrays, Workers& workers) const;
 
  private:
   struct Spares;

@@ -3,6 +3,8 @@
 // repeats a little of its neighbours' work, and needs nothing from them.
 #include "solver/smoother.hpp"
 
+#include <cmath>
+
 namespace halo {
 namespace {
 
@@ -127,6 +129,7 @@ class Strip {
   /// Brings a plane's equations into the rings.
   void fetch(int32_t z) {
     const VoxelRange plane = plane_of(1, z);
+    const double background_loss = job_.levels.level.background_loss;
     double *inverses = inverses_.at(plane.low), *residuals = residuals_.at(plane.low);
     for_each_row(plane, [&](Voxel first, size_t width) {
       const RowStencil<varying> stencil(job_.constants, job_.equations, job_.tile, first);
@@ -137,8 +140,9 @@ class Strip {
       std::fill_n(inverse + width / line_doubles * line_doubles, line_doubles, 0.0);
       HALO_INDEPENDENT
       for (size_t i = 0; i < width; ++i) {
-        const double diagonal = stencil.diagonal(i, loss[i]);
-        inverse[i] = diagonal > 0 ? 1 / diagonal : 0;
+        const double diffusive_loss = stencil.diffusive_loss(i), diagonal = loss[i] + diffusive_loss;
+        const bool is_strong_sink = loss[i] > strong_sink_ratio * (background_loss + diffusive_loss);
+        inverse[i] = diagonal > 0 ? (is_strong_sink ? -1.0 : 1.0) / diagonal : 0;
         copy[i] = residual[i];
       }
     });
@@ -166,7 +170,8 @@ class Strip {
       for (size_t i = 0; i < width; ++i) {
         const double balanced = inverse[i] * (residual[i] + stencil.inflow(i, rows));
         const double relaxed = rows.own[i] + weight * (balanced - rows.own[i]);
-        to[i] = inverse[i] == 0 ? 0 : relaxed;
+        const double in_sink = inverse[i] < 0 ? -balanced : 0;
+        to[i] = inverse[i] > 0 ? relaxed : in_sink;
       }
       if (is_last) store_row(to + (ranges_[sweep].low[0] - first[0]), y, z);
     }
@@ -183,7 +188,7 @@ class Strip {
   const SmoothingJob& job_;
   std::array<VoxelRange, sweeps_per_level + 1> ranges_;  ///< this and the next: by the number of sweeps done
   std::array<Ring, sweeps_per_level> corrections_;
-  Ring inverses_;  ///< of the diagonal
+  Ring inverses_;  ///< of the diagonal; negated in a strong sink, which spares the sweeps an array
   Ring residuals_;
   size_t width_ = 0;  ///< of the first sweep
   std::array<const double*, 2> links_{};
@@ -194,32 +199,47 @@ class Strip {
   int32_t first_source_ = 0, next_source_ = 0;  ///< along x, and along z
 };
 
+/// Into how many strips the range is cut along each axis, so that the threads are done soonest.
+Voxel cuts_for(const VoxelRange& range, size_t most_threads) {
+  const auto length = [&](size_t axis) { return range.high[axis] - range.low[axis]; };
+  const auto threads =
+      static_cast<int32_t>(std::clamp<size_t>(range.count() / Processors::least_task_cells, 1, most_threads));
+  const int32_t rows = std::max(fewest_rows, cells_per_plane / length(0));
+  const int32_t fewest = (length(1) + rows - 1) / rows;
+  Voxel best{};
+  double least_cells = INFINITY;
+  for (int32_t along_y = fewest; along_y < fewest + threads; ++along_y) {
+    const int32_t turns = (along_y + threads - 1) / threads;
+    const int32_t along_z = std::min(turns * threads / along_y, length(2));
+    const double cells = turns * (1.0 * length(1) / along_y + sweeps_per_level) *
+                         (1.0 * length(2) / along_z + sweeps_per_level);
+    if (cells < least_cells) least_cells = cells, best = {1, along_y, along_z};
+  }
+  return best;
+}
+
 }  // namespace
 
 void smooth(const SmoothingJob& job, const Processors& processors, std::vector<Array<double>>& scratch) {
   const VoxelRange& range = job.range;
   if (range.count() == 0) return;
   const auto length = [&](size_t axis) { return range.high[axis] - range.low[axis]; };
-  const int32_t rows = std::max(fewest_rows, cells_per_plane / length(0));
-  Voxel cuts{1, (length(1) + rows - 1) / rows, 1};
-  const size_t threads = std::min(processors.workers.threads(), range.count() / Processors::least_task_cells);
-  while (static_cast<size_t>(cuts[1]) * cuts[2] < threads)
-    ++cuts[length(1) / cuts[1] > length(2) / cuts[2] ? 1 : 2];
-
-  processors.workers.for_each(static_cast<size_t>(cuts[1]) * cuts[2], [&](size_t task, size_t thread) {
-    const std::array<int64_t, 3> place{0, int64_t(task) % cuts[1], int64_t(task) / cuts[1]};
-    VoxelRange strip;
-    for (size_t axis = 0; axis < 3; ++axis) {
-      strip.low[axis] = range.low[axis] + static_cast<int32_t>(length(axis) * place[axis] / cuts[axis]);
-      strip.high[axis] =
-          range.low[axis] + static_cast<int32_t>(length(axis) * (place[axis] + 1) / cuts[axis]);
-    }
-    if (strip.count() == 0) return;
-    with_constant(job.equations.varying, [&](auto varying) {
-      Strip<varying()> pipeline(job, strip, scratch[thread]);
-      detail::with_simd(processors.simd, [&] { pipeline.run(); });
-    });
-  });
+  const Voxel cuts = cuts_for(range, processors.workers.threads());
+  processors.workers.for_each_in_shares(
+      static_cast<size_t>(cuts[1]) * cuts[2], [&](size_t task, size_t thread) {
+        const std::array<int64_t, 3> place{0, int64_t(task) % cuts[1], int64_t(task) / cuts[1]};
+        VoxelRange strip;
+        for (size_t axis = 0; axis < 3; ++axis) {
+          strip.low[axis] = range.low[axis] + static_cast<int32_t>(length(axis) * place[axis] / cuts[axis]);
+          strip.high[axis] =
+              range.low[axis] + static_cast<int32_t>(length(axis) * (place[axis] + 1) / cuts[axis]);
+        }
+        if (strip.count() == 0) return;
+        with_constant(job.equations.varying, [&](auto varying) {
+          Strip<varying()> pipeline(job, strip, scratch[thread]);
+          detail::with_simd(processors.simd, [&] { pipeline.run(); });
+        });
+      });
 }
 
 }  // namespace halo

@@ -121,7 +121,7 @@ Task Solver::fill_margins() {
   for (size_t i = 0; i < shapes_.size(); ++i) {
     const std::shared_ptr<TileArrays> arrays = std::move(workspaces_[shapes_[i].grid].next);
     transfers[i].receive(mail_, *arrays);
-    next_.grids_[shapes_[i].grid].partition->fill_beyond_walls(*arrays);
+    next_.grids_[shapes_[i].grid].partition->fill_beyond_walls(*arrays, processors_.workers);
   }
 }
 
@@ -133,7 +133,7 @@ bool Solver::acts_in(const Moment& moment, const Layout& before, const Layout& a
 }
 
 Solver::Round Solver::begin(const Moment& moment, const Layout& before, const Layout& after,
-                            DepositTable& deposits) {
+                            StripedDeposits& deposits) {
   return start(moment.step + 1, step(moment, before, after, deposits));
 }
 
@@ -156,7 +156,7 @@ Task Solver::hand_over(const Layout& after) {
     Values::Entry& entry = next_.grids_[grid];
     const std::shared_ptr<TileArrays> arrays = entry.partition->new_arrays();
     transfer.receive(mail_, *arrays);
-    entry.partition->fill_beyond_walls(*arrays);
+    entry.partition->fill_beyond_walls(*arrays, processors_.workers);
     entry.arrays = arrays;
   }
 }

@@ -39,6 +39,8 @@ class Solver {
   /// False if the model has no such grids. Nothing else need then be called.
   bool has_grids() const { return !shapes_.empty(); }
 
+  Workers& workers() const { return processors_.workers; }
+
   /// Sets the voxels whose centres are in our region to the first state's. Throws ModelFailure.
   void generate();
   /// Copies those voxels of `part` whose centres are in our region. Ignores a part of any other grid.
@@ -52,7 +54,7 @@ class Solver {
   bool acts_in(const Moment& moment, const Layout& before, const Layout& after) const;
   /// Once all rules of the step have run here. `deposits` has what they gave Values::note, and is emptied.
   /// It and the layouts must last until the last round. Throws ModelFailure, as resume() does.
-  Round begin(const Moment& moment, const Layout& before, const Layout& after, DepositTable& deposits);
+  Round begin(const Moment& moment, const Layout& before, const Layout& after, StripedDeposits& deposits);
   /// Throws Corrupt for bytes that no node could have sent. After any exception the solver is of no use.
   Round resume(std::map<NodeIndex, Bytes> received);
 
@@ -67,8 +69,7 @@ class Solver {
   struct Workspace {
     std::unique_ptr<ExplicitGrid> explicit_grid;
     std::unique_ptr<ImplicitGrid> implicit_grid;
-    std::shared_ptr<TileArrays> next;    ///< values that are being loaded, diffused or handed over
-    std::vector<VoxelDeposit> deposits;  ///< totals, for an explicit grid
+    std::shared_ptr<TileArrays> next;  ///< values that are being loaded, diffused or handed over
   };
 
   Round start(uint64_t step, Task task);
@@ -77,10 +78,11 @@ class Solver {
   bool is_due(const GridShape& shape, uint64_t step) const;
 
   Task fill_margins();
-  Task step(Moment moment, const Layout& before, const Layout& after, DepositTable& deposits);
-  Task share_deposits(uint64_t step, DepositTable& deposits);
+  Task step(Moment moment, const Layout& before, const Layout& after, StripedDeposits& deposits);
+  Task share_deposits(uint64_t step, StripedDeposits& deposits);
   Task advance_substances(uint64_t step);
-  void finish_grid(const GridShape& shape, const Moment& moment);
+  void finish_grid(const GridShape& shape, const Moment& moment, const StripedDeposits& deposits);
+  void apply_deposits(const GridShape& shape, const StripedDeposits& deposits, TileArrays& arrays);
   Task hand_over(const Layout& after);
 
   const World& world_;

@@ -20,7 +20,7 @@ void write_deposit(const VoxelDeposit& deposit, Bytes& out) {
   if (deposit.uptake != 0) put(out, deposit.uptake);
 }
 
-void write_deposits(const Partition& partition, const DepositTable& deposits, Mail& mail) {
+void write_deposits(const Partition& partition, const StripedDeposits& deposits, Mail& mail) {
   const Tiling& takers = partition.deposit_takers;
   std::vector<Bytes*> messages;
   for (const Tile& taker : takers) messages.push_back(&mail.to(taker.node));
@@ -39,7 +39,7 @@ void write_deposits(const Partition& partition, const DepositTable& deposits, Ma
   }
 }
 
-void read_deposits(const Partition& partition, Mail& mail, DepositTable& deposits) {
+void read_deposits(const Partition& partition, Mail& mail, StripedDeposits& deposits) {
   for (const NodeIndex peer : partition.deposit_peers) {
     Reader& in = mail.from(peer);
     for (uint64_t word = 0; (word = in.get<uint64_t>()) != 0;) {
@@ -86,7 +86,7 @@ bool Solver::changes_values(const Moment& moment) const {
          });
 }
 
-Task Solver::step(Moment moment, const Layout& before, const Layout& after, DepositTable& deposits) {
+Task Solver::step(Moment moment, const Layout& before, const Layout& after, StripedDeposits& deposits) {
   if (!next_.grids_[shapes_[0].grid].partition->own.empty()) {
     std::vector<Task> tasks;
     tasks.push_back(share_deposits(moment.step, deposits));
@@ -109,14 +109,15 @@ Task Solver::step(Moment moment, const Layout& before, const Layout& after, Depo
       }
     }
     while (run_all(tasks)) co_yield next_round;
-    for (const GridShape& shape : shapes_) finish_grid(shape, moment);
+    for (const GridShape& shape : shapes_) finish_grid(shape, moment, deposits);
+    deposits.clear(processors_.workers);
   }
   if (&before == &after) co_return;
   for (Task task = hand_over(after); task.run();) co_yield next_round;
 }
 
 /// Every node that needs a voxel's deposits gets them all, and their sums are exact, so all agree.
-Task Solver::share_deposits(uint64_t step, DepositTable& deposits) {
+Task Solver::share_deposits(uint64_t step, StripedDeposits& deposits) {
   for (const GridShape& shape : shapes_) {
     if (is_due(shape, step)) write_deposits(*next_.grids_[shape.grid].partition, deposits, mail_);
   }
@@ -125,15 +126,8 @@ Task Solver::share_deposits(uint64_t step, DepositTable& deposits) {
     if (!is_due(shape, step)) continue;
     read_deposits(*next_.grids_[shape.grid].partition, mail_, deposits);
     if (workspaces_[shape.grid].implicit_grid)
-      workspaces_[shape.grid].implicit_grid->equations().clear_rates();
+      workspaces_[shape.grid].implicit_grid->equations().set_rates(deposits);
   }
-  for (size_t i = 0; i < deposits.size(); ++i) {
-    const VoxelDeposit total = deposits.total(i);
-    Workspace& workspace = workspaces_[total.grid];
-    if (workspace.implicit_grid) workspace.implicit_grid->equations().set_rates(total);
-    if (workspace.explicit_grid) workspace.deposits.push_back(total);
-  }
-  deposits.clear();
 }
 
 Task Solver::advance_substances(uint64_t step) {
@@ -165,7 +159,7 @@ Task Solver::advance_substances(uint64_t step) {
 }
 
 /// Applies the changes that fire, and then an explicit grid's deposits.
-void Solver::finish_grid(const GridShape& shape, const Moment& moment) {
+void Solver::finish_grid(const GridShape& shape, const Moment& moment, const StripedDeposits& deposits) {
   Values::Entry& entry = next_.grids_[shape.grid];
   Workspace& workspace = workspaces_[shape.grid];
   std::shared_ptr<TileArrays> arrays = std::move(workspace.next);
@@ -183,17 +177,22 @@ void Solver::finish_grid(const GridShape& shape, const Moment& moment) {
     }
   }
   if (!arrays) return;
-  for (const VoxelDeposit& total : workspace.deposits) {
-    for (VoxelArray& array : *arrays) {
+  if (workspace.explicit_grid) apply_deposits(shape, deposits, *arrays);
+  entry.partition->fill_beyond_walls(*arrays, processors_.workers);
+  entry.arrays = std::move(arrays);
+}
+
+void Solver::apply_deposits(const GridShape& shape, const StripedDeposits& deposits, TileArrays& arrays) {
+  std::vector<double> highest(deposits.stripes(), highest_uptakes_[shape.grid]);
+  deposits.for_each_total(shape.grid, processors_.workers, [&](const VoxelDeposit& total, size_t stripe) {
+    for (VoxelArray& array : arrays) {
       shape.mesh.for_each_copy(total.voxel, array.range(), [&](Voxel voxel) {
         *array.at(voxel) = (*array.at(voxel) + total.amount) / (1 + total.uptake);
-        highest_uptakes_[shape.grid] = std::max(highest_uptakes_[shape.grid], total.uptake);
+        if (total.uptake > highest[stripe]) highest[stripe] = total.uptake;
       });
     }
-  }
-  workspace.deposits.clear();
-  entry.partition->fill_beyond_walls(*arrays);
-  entry.arrays = std::move(arrays);
+  });
+  highest_uptakes_[shape.grid] = std::ranges::max(highest);
 }
 
 }  // namespace halo

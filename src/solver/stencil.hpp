@@ -87,9 +87,9 @@ class RowStencil {
   /// Takes the links along x from a copy, which may be aligned and padded.
   void use_links(std::array<const double*, 2> links) { link_ = links; }
 
-  double diagonal(size_t i, double loss) const {
-    return loss + over_faces(i, link_[0][i] + wall_[0][i], link_[1][i] + wall_[1][i], y_.link[0] + y_.wall[0],
-                             y_.link[1] + y_.wall[1], z_.link[0] + z_.wall[0], z_.link[1] + z_.wall[1]);
+  double diffusive_loss(size_t i) const {
+    return over_faces(i, link_[0][i] + wall_[0][i], link_[1][i] + wall_[1][i], y_.link[0] + y_.wall[0],
+                      y_.link[1] + y_.wall[1], z_.link[0] + z_.wall[0], z_.link[1] + z_.wall[1]);
   }
   double inflow(size_t i, const RowAndNeighbours& rows) const {
     return over_faces(i, link_[0][i] * (rows.own - 1)[i], link_[1][i] * rows.own[i + 1],
@@ -98,7 +98,7 @@ class RowStencil {
   }
   /// The left side of the cell's equation.
   double apply(size_t i, double loss, const RowAndNeighbours& rows) const {
-    return diagonal(i, loss) * rows.own[i] - inflow(i, rows);
+    return (loss + diffusive_loss(i)) * rows.own[i] - inflow(i, rows);
   }
   double loss_to_walls(size_t i) const {
     return over_faces(i, wall_[0][i], wall_[1][i], y_.wall[0], y_.wall[1], z_.wall[0], z_.wall[1]);

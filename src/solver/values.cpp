@@ -44,7 +44,7 @@ double Values::mean_at(const Entry& entry, const Vec3& position) const {
 }
 
 void Values::note(uint32_t grid, const Vec3& position, double amount, double uptake,
-                  DepositTable& table) const {
+                  StripedDeposits& table) const {
   const Entry& entry = grids_[grid];
   if (entry.substance != nullptr) {
     entry.substance->check_rates(amount, uptake);
@@ -55,28 +55,30 @@ void Values::note(uint32_t grid, const Vec3& position, double amount, double upt
   table.add(grid, voxel, amount, uptake, entry.partition->shares(voxel));
 }
 
-std::vector<Bytes> Values::parcels(const Box& region) const {
-  const World& world = model_->world;
-  std::vector<Bytes> parcels;
+std::vector<GridPart> Values::parts_in(const Box& region) const {
+  std::vector<GridPart> parts;
   for (uint32_t grid = 0; grid < grids_.size(); ++grid) {
     if (!has(grid)) continue;
-    std::vector<VoxelRange> parts;
-    split_for_parcels(voxels_in(world, grid, region), parts);
-    for (const VoxelRange& range : parts) {
-      const TileArrays& arrays = *grids_[grid].arrays;
-      const auto array = std::ranges::find_if(arrays, [&](const VoxelArray& held) {
-        return intersection(held.range(), range).count() == range.count();
-      });
-      HALO_CHECK(array != arrays.end());
-      Bytes values;
-      array->write(range, values);
-      parcels.push_back(
-          pack(world, {.box = region,
-                       .kinds = std::vector<AgentColumns>(world.kinds.size()),
-                       .grids = {{grid, range, reinterpret_cast<const double*>(values.data())}}}));
-    }
+    std::vector<VoxelRange> ranges;
+    split_for_parcels(voxels_in(model_->world, grid, region), ranges);
+    for (const VoxelRange& range : ranges) parts.push_back({grid, range});
   }
-  return parcels;
+  return parts;
+}
+
+Bytes Values::parcel_of(GridPart part, const Box& region) const {
+  const World& world = model_->world;
+  const TileArrays& arrays = *grids_[part.grid].arrays;
+  const auto array = std::ranges::find_if(arrays, [&](const VoxelArray& held) {
+    return intersection(held.range(), part.range).count() == part.range.count();
+  });
+  HALO_CHECK(array != arrays.end());
+  Bytes values;
+  array->write(part.range, values);
+  part.values = reinterpret_cast<const double*>(values.data());
+  return pack(world, {.box = intersection(box_of(world, part.grid, part.range), region),
+                      .kinds = std::vector<AgentColumns>(world.kinds.size()),
+                      .grids = {part}});
 }
 
 }  // namespace halo

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "agents/substance_rule.hpp"
-#include "grid/deposit_table.hpp"
 #include "solver/partition.hpp"
+#include "solver/striped_deposits.hpp"
 
 namespace halo {
 
@@ -20,11 +20,13 @@ class Values {
   double concentration(uint32_t grid, const Vec3& position) const;
   Vec3 gradient(uint32_t grid, const Vec3& position) const;
   /// Adds a rule's deposit to its thread's table. Throws std::out_of_range if a rule may not make it.
-  void note(uint32_t grid, const Vec3& position, double amount, double uptake, DepositTable& table) const;
+  void note(uint32_t grid, const Vec3& position, double amount, double uptake, StripedDeposits& table) const;
 
   /// The voxels whose centres are in the node's region, which may differ a little from the one that these
   /// values were made for, if the solver has not acted since.
-  std::vector<Bytes> parcels(const Box& region) const;
+  /// They are cut into parts, which have no values yet, so that a save need hold only a few at a time.
+  std::vector<GridPart> parts_in(const Box& region) const;
+  Bytes parcel_of(GridPart part, const Box& region) const;
 
  private:
   friend class Solver;

@@ -9,6 +9,7 @@
 #include "agents/grid_rule.hpp"
 #include "base/workers.hpp"
 #include "grid/extent.hpp"
+#include "solver/independent.hpp"
 
 namespace halo {
 
@@ -108,8 +109,7 @@ class VoxelArray {
       if (axis == 0 && size > 2 * line_doubles) size = static_cast<ptrdiff_t>(round_up(size, line_doubles));
     }
     values_.resize(size + line_doubles);
-    prefer_huge_pages(values_.data(), memory_bytes());
-    std::ranges::fill(values_, 0);
+    clear_for_sweeps(values_.data(), memory_bytes());
     origin_ += to_line(values_.data() + 1);  // each long row starts a line
   }
 
@@ -179,9 +179,9 @@ struct Processors {
     if (range.count() == 0) return;
     const size_t axis = range.high[2] - range.low[2] >= (range.high[1] - range.low[1]) / 4 ? 2 : 1;
     const auto layers = static_cast<size_t>((range.high[axis] - range.low[axis] + multiple - 1) / multiple);
-    const size_t wanted = workers.threads() == 1 ? 1 : std::min(layers, 4 * workers.threads());
+    const size_t wanted = workers.threads() == 1 ? 1 : std::min(layers, 8 * workers.threads());
     const size_t tasks = std::clamp<size_t>(range.count() / least_task_cells, 1, wanted);
-    workers.for_each(tasks, [&](size_t task, size_t thread) {
+    workers.for_each_in_shares(tasks, [&](size_t task, size_t thread) {
       const auto cut = [&](size_t index) {
         return std::min(range.high[axis], range.low[axis] + multiple * int32_t(layers * index / tasks));
       };

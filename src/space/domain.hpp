@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <halo/world.hpp>
+#include <limits>
 #include <optional>
 
 namespace halo {
@@ -13,6 +14,11 @@ Box intersection(const Box& a, const Box& b);
 /// The least box that holds both. An empty box counts as nothing.
 Box hull(const Box& a, const Box& b);
 inline bool overlap(const Box& a, const Box& b) { return !intersection(a, b).empty(); }
+inline constexpr Box everywhere = [] {
+  constexpr double far = std::numeric_limits<double>::infinity();
+  return Box{{-far, -far, -far}, {far, far, far}};
+}();
+
 inline double volume(const Box& box) { return box.empty() ? 0 : box.size().x * box.size().y * box.size().z; }
 
 class Domain {

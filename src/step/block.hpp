@@ -1,8 +1,7 @@
 // A box of space and this node's agents in it: the unit of scheduling, of cost and of saving.
 //
 // Agents keep their places in the columns from step to step, and their records are changed in place.
-// Other blocks never read the columns. They read the rim: copies, as ghosts, of the agents within a
-// radius of the faces, of which there is one set for even states and one for odd.
+// Other blocks never read the columns. They read the rim (rim.hpp).
 //
 // A block's box never changes. It may reach beyond the node's region, whose faces move through it.
 #pragma once
@@ -16,64 +15,83 @@
 #include "grid/block_grids.hpp"
 #include "space/layout.hpp"
 #include "step/block_plan.hpp"
-#include "step/rows.hpp"
+#include "step/chunked_rows.hpp"
+#include "step/ghost_forecast.hpp"
+#include "step/link_guesses.hpp"
+#include "step/rim.hpp"
 
 namespace halo {
+
+/// Row i of the column goes to places[i].
+template <class T>
+void permute_rows(Array<T>& column, std::span<const uint32_t> places) {
+  thread_local Array<T> before;
+  before.clear();
+  before.append(column);
+  for (size_t row = 0; row < places.size(); ++row) column[places[row]] = before[row];
+}
 
 /// The agents of one kind in one block.
 class AgentTable {
  public:
-  explicit AgentTable(const RowFormat& row_format) : format(row_format) {}
+  AgentTable(const Model& model, uint32_t kind);
 
   RowFormat format;
   Array<Id> ids;
   Array<double> x, y, z;
-  Bytes records;
-  Bytes visible;  ///< a dense copy of the records' visible fields
+  ChunkedRows records;
 
   size_t size() const { return ids.size(); }
   Vec3 position(size_t index) const { return {x[index], y[index], z[index]}; }
-  std::byte* record(size_t index) { return records.data() + index * format.record_bytes; }
-  std::byte* shown(size_t index) { return visible.data() + index * format.visible_bytes; }
-  AgentColumns columns(size_t first, size_t count) const;
-
-  void write_ghost(size_t index, std::byte* row) const {
-    format.write_ghost(row, ids[index], position(index), visible.data() + index * format.visible_bytes);
+  std::byte* record(size_t index) { return records.row(index); }
+  /// The agent's place in a dense copy of the visible fields. Null for a kind that has too many for a copy to
+  /// be worth its memory.
+  std::byte* kept_visible(size_t index) {
+    return kept_bytes_ == 0 ? nullptr : visible_.data() + index * kept_bytes_;
   }
+  /// The visible fields of agents of one batch. They are written to `room` if no copy is kept.
+  const std::byte* visible(size_t first, size_t count, std::byte* room) const {
+    if (kept_bytes_ == format.visible_bytes) return visible_.data() + first * kept_bytes_;
+    rules_.show(kind_, records.row(first), count, room);
+    return room;
+  }
+  [[gnu::always_inline]] void prefetch_ghost(size_t index) const {
+    for (const Array<double>* column : {&x, &y, &z}) detail::prefetch(column->data(), index * sizeof(double));
+    detail::prefetch(visible_.data(), index * kept_bytes_ + kept_bytes_ / 2);
+  }
+  void append_visible(Bytes& out) const;
+  /// Without the records.
+  AgentColumns columns(size_t first, size_t count) const;
+  /// The smallest box, faces included, that holds the agents. There must be some.
+  Box bounds() const;
 
-  void append(const Model& model, uint32_t kind, Id id, Vec3 position, const std::byte* record);
+  void append(Id id, Vec3 position, const std::byte* record);
+  /// Appends rows of migrants.
+  void append_rows(ByteView rows);
   /// Appends the agents of another table that lie in `box`, and returns how many they are.
   size_t append_inside(const AgentTable& other, const Box& box);
   /// Moves the last agent into the hole.
   void remove(size_t index);
-  /// Puts agents that are near each other in `box` near each other in the columns.
-  void sort_by_place(const Box& box);
+  /// Agent i goes to places[i].
+  void permute(std::span<const uint32_t> places);
+  /// Removes all agents, and frees their memory.
+  void clear() {
+    resize(0);
+    trim();
+  }
   void reserve(size_t count);
+  /// Until this is called, the room of agents that have been removed is kept for those that may arrive.
   void trim();
   size_t memory_bytes() const;
 
  private:
   void resize(size_t count);
-};
+  void set(size_t index, Id id, Vec3 position, const std::byte* record);
 
-/// Cuts a box in three along each axis. Zone x + 3y + 9z, each 0 to 2; the middle one is not rim.
-struct Zones {
-  static constexpr size_t count = 27;
-  Box inner;
-
-  Zones(const Domain& domain, const Box& box);
-
-  uint32_t at(Vec3 p) const {
-    return third(p.x, inner.low.x, inner.high.x) + 3 * third(p.y, inner.low.y, inner.high.y) +
-           9 * third(p.z, inner.low.z, inner.high.z);
-  }
-  /// The zones within a radius of `reader`, one bit each.
-  uint32_t seen_from(const Domain& domain, const Box& box, const Box& reader) const;
-
- private:
-  static uint32_t third(double at, double low, double high) {
-    return uint32_t{at >= low} + uint32_t{at >= high};
-  }
+  const detail::Plugin& rules_;
+  uint32_t kind_;
+  size_t kept_bytes_;  ///< of visible_, for each agent
+  Bytes visible_;
 };
 
 /// What has come to a block for one state, from other blocks and other nodes.
@@ -99,14 +117,16 @@ struct Block {
     uint64_t state = 0;
     Array<uint32_t> agents;  ///< for each row
     Bytes rows;
+    ForecastChoice choice;
+    GhostForecast forecast;
   };
   /// All that is kept once for each kind.
   struct Kind {
     AgentTable agents;
-    std::array<std::array<Bytes, Zones::count>, 2> rim{};
     std::map<NodeIndex, SentGhosts> sent;
-    Array<detail::Guesses> guesses;  ///< for each agent, once the kind has been seen to follow links
-    size_t unsorted = 0;             ///< arrivals since the agents were last sorted
+    Zones::Counts rim_rows{};  ///< in the last rim that was made
+    LinkGuesses links;
+    size_t unsorted = 0;  ///< arrivals since the agents were last sorted
   };
 
   Block(const Model& model, const Box& box, uint32_t serial);
@@ -115,6 +135,7 @@ struct Block {
   const Zones zones;
   const uint32_t serial;  ///< no other block of this node has it at the same time
   std::vector<Kind> kinds;
+  std::array<Rim, 2> rims;  ///< of even states and odd
   Bytes letters;
   std::vector<Mailbox> mailboxes;  ///< sorted by kind and agent
   BlockVoxels voxels;
@@ -123,17 +144,14 @@ struct Block {
   std::array<Arrivals, 2> arrivals;
   std::mutex arrivals_mutex;  ///< held by those who add to them
 
-  double seconds = 0, work_done = 0;  ///< since the last survey
-  Clump census;                       ///< the scheduler's, which reads it while the block is being stepped
+  double seconds = 0, work_done = 0, pairs = 0;  ///< since the last survey
+  std::array<double, 2> step_seconds{};  ///< of its last two steps; an interruption seldom spoils both
+  Clump census;                          ///< the scheduler's, which reads it while the block is being stepped
 
   size_t agents() const;
   size_t memory_bytes() const;
   /// The smallest box, faces included, that holds the agents. There must be some.
   Box occupied() const;
-
-  void clear_rim(uint64_t state);
-  /// Makes the rim of `state` anew, in the zones that have a bit in `read_zones`.
-  void publish_all(uint64_t state, uint32_t read_zones);
 };
 
 }  // namespace halo

@@ -1,7 +1,4 @@
 // How a node cuts its region into blocks. It tells no one, and no result depends on it.
-//
-// Where the region meets others it is cut into nested *shells*. A block waits only for those next to it, so
-// the block in the nth shell may be n steps ahead of the border or behind it. That is the node's slack.
 #pragma once
 
 #include <vector>
@@ -15,18 +12,20 @@ namespace halo {
 struct Clump {
   Box occupied;
   double agents = 0;
+  double seconds = 0;  ///< that their step takes; 0 if that is not known
 
-  double agents_in(const Box& box) const;
+  double share_in(const Box& box) const;
+  double agents_in(const Box& box) const { return agents * share_in(box); }
 };
 
 struct BlockPlan {
   /// The values of leaves. No block reaches into a foreign one.
   static constexpr uint32_t block = 0, foreign = ~uint32_t{0};
 
-  BoxTree tree;                ///< over the whole domain
-  Box anchor;                  ///< the region for which it was last planned afresh
-  double shell_thickness = 0;  ///< 0 if it has no shells
-  double block_work = 0;       ///< that it aimed at
+  BoxTree tree;           ///< over the whole domain
+  Box anchor;             ///< the region for which it was last planned afresh
+  Box region;             ///< for which it was last revised
+  double block_work = 0;  ///< that it aimed at
 
   /// Whether a block with so many agents should be cut before the next regular plan.
   bool is_overfull(const StepRules& rules, const Box& box, size_t agents) const;
@@ -36,7 +35,11 @@ struct BlockPlan {
 /// What a step of these costs, in agents.
 inline double work_of(double agents, double voxels) { return agents + voxels / 8; }
 
-/// Blocks that cover `region`, with at most about StepRules::block_agents each. As long as the `last` plan,
+/// The time that a block should take, for the threads to share a step whose blocks take `all_seconds`.
+double block_seconds_for(const StepRules& rules, double all_seconds);
+
+/// Blocks that cover `region`, with at most about StepRules::block_agents each, and fewer where they are
+/// costly. As long as the `last` plan,
 /// if any, still suits the region, only the blocks that need it change. Unless it `may_merge`, it only adds
 /// cuts.
 BlockPlan plan_blocks(const StepRules& rules, const Box& region, const std::vector<Clump>& clumps,

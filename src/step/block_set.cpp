@@ -56,15 +56,18 @@ bool BlockSet::follows(const BlockPlan& plan) const {
 void BlockSet::link(const StepRules& rules) {
   for (uint32_t index = 0; index < size(); ++index) {
     Entry& entry = entries_[index];
-    const Block& block = *entry.block;
+    Block& block = *entry.block;
     for_each_near(block.box, rules.reach, [&](uint32_t other) {
       entry.near.push_back(other);
       uint32_t zones =
           other == index ? 0 : block.zones.seen_from(domain_, block.box, entries_[other].block->box);
       if (zones != 0) entry.readers.push_back({other, zones});
       entry.read_zones |= zones;
-      for (; zones != 0; zones &= zones - 1)
-        entries_[other].near_rims.push_back({&block, static_cast<uint32_t>(std::countr_zero(zones))});
+      for (; zones != 0; zones &= zones - 1) {
+        const auto zone = static_cast<uint32_t>(std::countr_zero(zones));
+        entries_[other].near_rims.push_back({&block, zone});
+        ++entry.zone_readers[zone];
+      }
     });
   }
 }
@@ -72,7 +75,7 @@ void BlockSet::link(const StepRules& rules) {
 Clump census_of(const StepRules& rules, const BlockPlan& plan, const Block& block, const Box& region) {
   const size_t agents = block.agents();
   return {plan.is_overfull(rules, block.box, agents) ? block.occupied() : intersection(block.box, region),
-          static_cast<double>(agents)};
+          static_cast<double>(agents), std::ranges::min(block.step_seconds)};
 }
 
 void inherit(Block& heir, std::span<const Block* const> ancestors) {
@@ -86,6 +89,8 @@ void inherit(Block& heir, std::span<const Block* const> ancestors) {
     }
     const double share = static_cast<double>(taken + 1) / static_cast<double>(ancestor->agents() + 1);
     heir.seconds += share * ancestor->seconds;
+    for (double& seconds : heir.step_seconds) seconds += share * std::ranges::min(ancestor->step_seconds);
+    heir.pairs += share * ancestor->pairs;
     heir.work_done += share * ancestor->work_done;
   }
 }

@@ -16,8 +16,8 @@ class BlockSet {
  public:
   static constexpr uint32_t none = BlockPlan::foreign;
 
-  struct Rim {
-    const Block* block = nullptr;
+  struct RimZone {
+    Block* block = nullptr;
     uint32_t zone = 0;
   };
   struct Reader {
@@ -26,11 +26,12 @@ class BlockSet {
   };
   struct Entry {
     std::shared_ptr<Block> block;
-    std::vector<uint32_t> near;   ///< the blocks within StepRules::reach, with this one
-    std::vector<Rim> near_rims;   ///< of other blocks, within a radius
-    std::vector<Reader> readers;  ///< the other blocks within a radius
-    uint32_t read_zones = 0;      ///< a bit for each zone that some of them sees into
-    std::vector<Extent> extents;  ///< of the whole box, for each local grid
+    std::vector<uint32_t> near;      ///< the blocks within StepRules::reach, with this one
+    std::vector<RimZone> near_rims;  ///< of other blocks, within a radius
+    std::vector<Reader> readers;     ///< the other blocks within a radius
+    uint32_t read_zones = 0;         ///< a bit for each zone that some of them sees into
+    Zones::Counts zone_readers{};    ///< how many of them do
+    std::vector<Extent> extents;     ///< of the whole box, for each local grid
   };
 
   /// `last` may be null. The voxels have room for `span`, which holds the region before and after the change.

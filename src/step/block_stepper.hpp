@@ -23,6 +23,9 @@ class BlockStepper final : detail::Host {
   void step(const Transition& transition, uint32_t index, const Moment& moment, const Values& solved,
             Tally& tally);
 
+  /// Makes the rim of a block that is at `state` without having been stepped to it.
+  void publish_all(const BlockSet::Entry& entry, uint64_t state);
+
   Outbox& outbox() { return outbox_; }
   BlockGrids& grids() { return grids_; }
 
@@ -34,15 +37,18 @@ class BlockStepper final : detail::Host {
   /// What a kind's rule has been seen to do. No result depends on it.
   struct Habits {
     bool follows_links = false;  ///< it has called find
-    bool mostly_draws = false;   ///< in the last batch, enough to make drawing for all at once the cheaper
+    bool links_own_kind = false;
+    bool mostly_draws = false;  ///< in the last batch, enough to make drawing for all at once the cheaper
   };
 
-  void step_agents(std::span<const BlockSet::Rim> near_rims);
+  void step_agents(std::span<const BlockSet::RimZone> near_rims);
+  void step_kind();
   const uint8_t* mark_letters(size_t count);
+  std::byte* room_for_visible();
   void run_rules(size_t count);
   void move_inside_block(size_t count, uint8_t* zones);
   uint8_t move_with_care(size_t agent);
-  void publish(size_t count, const uint8_t* zones);
+  void publish(RimWriter& rim, const Id* ids, const std::byte* visible, size_t count, const uint8_t* zones);
   void remove_gone(uint32_t kind);
   Culprit culprit(size_t agent) const;
 
@@ -70,6 +76,8 @@ class BlockStepper final : detail::Host {
   NeighbourLists lists_;
   BlockGrids grids_;
   Outbox outbox_;
+  SpareTables spare_tables_;
+  GhostPlaces ghost_places_;
 
   // What is being stepped. Agent 0 of the batch is agent first_ of the block's kind_.
   Block* block_ = nullptr;
@@ -86,7 +94,9 @@ class BlockStepper final : detail::Host {
   double longest_move_ = 0;  ///< as declared for the kind
 
   std::vector<Array<uint8_t>> zones_;  ///< for each kind and agent, where it is after its move
-  std::vector<Habits> habits_;         ///< for each kind
+  std::vector<Bytes> batch_visible_;   ///< for each kind, with its padding zero
+  std::vector<uint32_t> kind_order_;
+  std::vector<Habits> habits_;  ///< for each kind
   std::array<uint8_t, batch_agents> has_letters_;
   std::array<const Block::Mailbox*, batch_agents> mailboxes_;  ///< of those that have letters
   alignas(64) std::array<detail::RandomWords, batch_agents> random_;

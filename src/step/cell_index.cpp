@@ -2,12 +2,17 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <numbers>
 
 namespace halo {
 namespace {
 
 using code::ticks_per_width;
+
+/// Folding costs a second sort, and a few strangers in each search.
+constexpr size_t fewest_agents_to_fold = 64, agents_in_a_crowded_cell = 12;
+constexpr double folded_side_in_ranges = 1.25;
 
 double cells_along(const Window& window, size_t axis, double side) {
   return window.collapsed[axis] ? 1 : std::floor(2 * window.half[axis] / side * (1 + 1e-6)) + 1;
@@ -29,8 +34,51 @@ double CellIndex::cell_side(const Window& window, size_t count, double range, co
   }
 }
 
-void CellIndex::build(const Window& window, std::span<const Point> points, size_t own, double side,
-                      const Kernels& kernels) {
+void CellIndex::build(const Window& window, std::span<const Point> points, size_t own, double range,
+                      double side, const Kernels& kernels) {
+  locate_ = kernels.locate;
+  window_ = window;
+  fold_.reset();
+  sort(window, points, own, side, kernels);
+  const double folded_side = folded_side_in_ranges * range;
+  if (side < 2 * folded_side) return;
+  if (const std::optional<Vec3> middle = crowded_place(points)) {
+    fold_.emplace(window, *middle, static_cast<double>(points.size()) + 64, folded_side);
+    sort(fold_->folded(), points, own, folded_side, kernels);
+  }
+}
+
+std::optional<Vec3> CellIndex::crowded_place(std::span<const Point> points) const {
+  constexpr size_t samples = 16;
+  if (points.size() < fewest_agents_to_fold) return std::nullopt;
+  const uint32_t* const starts = starts_.data() + spare_cells_;
+  std::span<const uint32_t> fullest;
+  size_t companions = 0;
+  for (size_t sample = 0; sample < samples; ++sample) {
+    const uint32_t cell = cells_[(2 * sample + 1) * points.size() / (2 * samples)];
+    const std::span members(agents_.data() + starts[cell], agents_.data() + starts[cell + 1]);
+    companions += members.size();
+    if (members.size() > fullest.size()) fullest = members;
+  }
+  if (companions < samples * agents_in_a_crowded_cell) return std::nullopt;
+  Vec3 sum;
+  for (const uint32_t agent : fullest) sum += points[agent].vector();
+  return sum / static_cast<double>(fullest.size());
+}
+
+void CellIndex::locate_marked(std::span<const Point> points, uint32_t mark, uint32_t* cells,
+                              uint32_t* codes) const {
+  if (!fold_) return locate_(lattice_, points, mark, cells, codes);
+  std::array<Point, 64> folded;
+  for (size_t first = 0; first < points.size(); first += folded.size()) {
+    const size_t count = std::min(folded.size(), points.size() - first);
+    std::ranges::transform(points.subspan(first, count), folded.begin(), std::cref(*fold_));
+    locate_(lattice_, std::span(folded).first(count), mark, cells + first, codes + first);
+  }
+}
+
+void CellIndex::sort(const Window& window, std::span<const Point> points, size_t own, double side,
+                     const Kernels& kernels) {
   // A layer of empty cells all round spares the search any test of bounds.
   std::array<uint32_t, 3> counts{};
   for (size_t axis = 0; axis < 3; ++axis) {
@@ -40,8 +88,6 @@ void CellIndex::build(const Window& window, std::span<const Point> points, size_
                            std::isinf(period) ? 0 : period, 1 / period};
     counts[axis] = static_cast<uint32_t>(cells_along(window, axis, side)) + 2;
   }
-  locate_ = kernels.locate;
-  window_ = window;
   side_ = side;
   counts[0] <<= code::width_bits - code::length_bits;
   lattice_.row_cells = counts[0];

@@ -3,14 +3,18 @@
 // A row is at least as wide and as high as the range of a search, and holds about a vector of candidates
 // within that range. They are tested with one load, and nearly all that pass are true neighbours. The
 // test errs only towards passing: whoever searches makes the exact one.
+//
+// Few agents in much space get wide rows. If most of them then crowd into a few cells, as a colony among
+// distant strays does, the space is folded instead (fold.hpp).
 #pragma once
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
 
 #include "base/array.hpp"
-#include "step/simd.hpp"
+#include "step/fold.hpp"
 
 namespace halo {
 
@@ -25,30 +29,6 @@ struct Ruler {
   }
 };
 
-/// The space in which a block's agents can have neighbours.
-struct Window {
-  Vec3 centre, half;
-  Vec3 period;  ///< as Domain::period()
-  /// Axes on which the window could meet itself round a periodic wall. The cells do not divide them.
-  std::array<bool, 3> collapsed{};
-
-  /// A ghost may claim to be anywhere. If this holds, it has a cell.
-  bool contains(Vec3 at) const {
-    const auto within = [](double difference, double its_period, double its_half) {
-      return int{std::min(std::abs(difference), std::abs(its_period - std::abs(difference))) <= its_half};
-    };
-    return within(at.x - centre.x, period.x, half.x) & within(at.y - centre.y, period.y, half.y) &
-           within(at.z - centre.z, period.z, half.z);
-  }
-  Window widened(double margin) const {
-    return {centre, half + Vec3{margin, margin, margin}, period, collapsed};
-  }
-  /// Both must have been widened from the same window.
-  bool holds(const Window& other) const {
-    return half.x >= other.half.x && half.y >= other.half.y && half.z >= other.half.z;
-  }
-};
-
 /// A periodic axis shorter than this many radii is collapsed. On a longer one, blocks span half at most.
 constexpr double fewest_radii_to_search = 4.5;
 
@@ -57,8 +37,9 @@ class CellIndex {
   /// A good width and height for the rows.
   static double cell_side(const Window& window, size_t count, double range, const Kernels& kernels);
 
-  /// All `points` are in the window. Those from `own` on are ghosts.
-  void build(const Window& window, std::span<const Point> points, size_t own, double side,
+  /// All `points` are in the window. Those from `own` on are ghosts. Rows are narrower than `side` only if
+  /// the space is folded, and then still cover `range`.
+  void build(const Window& window, std::span<const Point> points, size_t own, double range, double side,
              const Kernels& kernels);
 
   double side() const { return side_; }
@@ -77,14 +58,20 @@ class CellIndex {
 
   /// Writes the cell and the code of each of some points in the window. Those from `own` on are ghosts.
   void locate(std::span<const Point> points, size_t own, uint32_t* cells, uint32_t* codes) const {
-    locate_(lattice_, points.first(own), code::own_mark, cells, codes);
-    if (own < points.size())
-      locate_(lattice_, points.subspan(own), code::ghost_mark, cells + own, codes + own);
+    locate_marked(points.first(own), code::own_mark, cells, codes);
+    if (own < points.size()) locate_marked(points.subspan(own), code::ghost_mark, cells + own, codes + own);
   }
 
  private:
+  void locate_marked(std::span<const Point> points, uint32_t mark, uint32_t* cells, uint32_t* codes) const;
+  void sort(const Window& window, std::span<const Point> points, size_t own, double side,
+            const Kernels& kernels);
+  /// The middle of the fullest cell, if the usual agent shares its cell with many.
+  std::optional<Vec3> crowded_place(std::span<const Point> points) const;
+
   decltype(Kernels::locate) locate_ = nullptr;
   Window window_;
+  std::optional<Fold> fold_;
   Lattice lattice_;
   double side_ = 0;
   uint32_t spare_cells_ = 0;  ///< empty ones at each end of starts_

@@ -10,11 +10,11 @@ namespace halo {
 namespace {
 
 constexpr size_t sampled_plots = 16;
-/// Blocks are looked at, and so is the memory, whenever each thread has made about so many agents.
+/// Blocks are looked at, and so is the memory, whenever about so many agents for each thread have been made.
 constexpr uint64_t batch_agents = 65536;
 
 /// Keeps the agents that fall in the region, until they are put in their blocks.
-class Founders final : public detail::Nursery {
+class alignas(64) Founders final : public detail::Nursery {
  public:
   Founders(const StepRules& rules, const Box& region)
       : rules_(rules), region_(region), rows_(rules.formats.size()) {}
@@ -27,7 +27,8 @@ class Founders final : public detail::Nursery {
     ++count;
   }
 
-  void move_to(const BlockSet& blocks) {
+  /// Returns how many they were.
+  uint64_t move_to(const BlockSet& blocks) {
     for (uint32_t kind = 0; kind < rows_.size(); ++kind) {
       const size_t row_bytes = rules_.formats[kind].migrant_bytes;
       homes_.clear();
@@ -38,14 +39,17 @@ class Founders final : public detail::Nursery {
         const uint32_t index = home->first;
         Block& block = *blocks[index].block;
         const std::scoped_lock lock(block.arrivals_mutex);
-        for (; home != homes_.end() && home->first == index; ++home) {
+        const auto end = std::ranges::upper_bound(home, homes_.end(), std::pair(index, SIZE_MAX));
+        AgentTable& table = block.kinds[kind].agents;
+        table.records.grow_to(table.size() + (end - home));
+        for (; home != end; ++home) {
           const std::byte* row = &rows_[kind][home->second];
-          block.kinds[kind].agents.append(*rules_.model, kind, load<Id>(row),
-                                          RowFormat::migrant_position(row), row + RowFormat::record_at);
+          table.append(load<Id>(row), RowFormat::migrant_position(row), row + RowFormat::record_at);
         }
       }
       rows_[kind].clear();
     }
+    return std::exchange(count, 0);
   }
 
   uint64_t count = 0;
@@ -97,6 +101,7 @@ void FirstState::make_plot(uint64_t plot, detail::Nursery& nursery) const {
   try {
     const ModelCall call(model, 0, plot);
     model.rules->populate(model.world, rules_.seed, plot, nursery);
+    check_float_mode();
   } catch (const std::bad_alloc&) {
     throw;
   } catch (const std::exception& error) {
@@ -122,17 +127,29 @@ void FirstState::populate(uint64_t most_bytes) {
                     [&](size_t index, size_t thread) { make_plot(plots[sample(index)], founders[thread]); });
   double sampled = 0;
   for (const Founders& some : founders) sampled += static_cast<double>(some.count);
-  if (samples != 0) {
-    const double agents = sampled * static_cast<double>(plots.size()) / static_cast<double>(samples);
-    plan_for({{intersection(model.world.populated, region_), agents}});
-  }
+  const double plot_agents = samples != 0 ? sampled / static_cast<double>(samples) : 0;
+  if (samples != 0)
+    plan_for(
+        {{intersection(model.world.populated, region_), plot_agents * static_cast<double>(plots.size())}});
 
-  for (std::atomic<size_t> next = 0; next < plots.size() && !abandoned_;) {
+  // Plots that are made at the same time lie far apart, so that threads seldom wait for the same block.
+  const size_t lanes = founders.size(), lane_plots = (plots.size() + lanes - 1) / lanes;
+  std::vector<std::atomic<size_t>> taken(lanes);
+  std::atomic<size_t> next = 0;
+  const auto take_plot = [&](size_t thread) {
+    for (size_t turn = 0; turn < lanes; ++turn) {
+      const size_t lane = (thread + turn) % lanes, place = taken[lane]++, index = lane * lane_plots + place;
+      if (place < lane_plots && index < plots.size()) return ++next, index;
+    }
+    return plots.size();
+  };
+  while (next < plots.size() && !abandoned_) {
     const BlockSet& all = blocks();
+    std::atomic<uint64_t> batch = 0;  // shared, so that no thread waits for a slower one to do its part
     workers_.for_each(founders.size(), [&](size_t thread, size_t) {
       Founders& own = founders[thread];
-      own.count = 0;
-      for (size_t index = 0; own.move_to(all), own.count < batch_agents && (index = next++) < plots.size();) {
+      for (size_t index = 0; (batch += own.move_to(all)) < lanes * batch_agents &&
+                             (index = take_plot(thread)) < plots.size();) {
         if (!made[index]) make_plot(plots[index], own);
       }
     });
@@ -161,7 +178,7 @@ void FirstState::load(const ParcelView& parcel) {
       const Vec3 position = agents.position(i);
       if (!region_.contains(position)) continue;
       if (block == nullptr || !block->box.contains(position)) block = all[all.at(position)].block.get();
-      block->kinds[kind].agents.append(*rules_.model, kind, agents.ids[i], position,
+      block->kinds[kind].agents.append(agents.ids[i], position,
                                        agents.records + i * rules_.formats[kind].record_bytes);
     }
   }
@@ -199,8 +216,10 @@ void FirstState::cut_overfull_blocks() {
 std::shared_ptr<const BlockSet> FirstState::finish(uint64_t state) && {
   const BlockSet& all = blocks();
   all.voxels().renumber(state);
-  for (const BlockSet::Entry& entry : all)
+  for (const BlockSet::Entry& entry : all) {
     entry.block->census = census_of(rules_, all.plan(), *entry.block, region_);
+    for (Block::Kind& kind : entry.block->kinds) kind.unsorted = kind.agents.size();
+  }
   const size_t letter_bytes = rules_.model->world.letter_bytes();
   for_each_row(letters_, letter_bytes, [&](const std::byte* row) {
     all[all.at(halo::load<Letter>(row).place)].block->arrivals[state % 2].letters.append({row, letter_bytes});

@@ -135,6 +135,7 @@ void NeighbourLists::search(Answers& answers, size_t first) {
   kernels_.keep_neighbours({selves, answers.others->points.data(), period_, question.range}, seeker_.data(),
                            {askers, answers.starts.data(), answers.unsorted.data()});
   answers.entries_each = static_cast<double>(candidates.count) / static_cast<double>(askers);
+  count_ += candidates.count;
   answers.first_turn = turn;
   answers.end_turn = turn + askers;
 }

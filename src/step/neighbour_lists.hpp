@@ -25,6 +25,9 @@ class NeighbourLists {
   /// The agents of `kind` within `range` of `agent`. Valid until another agent asks.
   detail::NeighbourList of(size_t agent, uint32_t kind, double range, detail::Order order);
 
+  /// How many candidates have been found since the last call.
+  size_t take_count() { return std::exchange(count_, 0); }
+
  private:
   static constexpr size_t longest_stretch = 256;
 
@@ -80,6 +83,7 @@ class NeighbourLists {
   uint64_t first_turn_ = 0, end_turn_ = 1;  ///< of the agents that are asking
   std::vector<Answers> answers_;
   Array<uint32_t> seeker_, keys_;
+  size_t count_ = 0;
 };
 
 }  // namespace halo

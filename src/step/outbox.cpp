@@ -5,7 +5,8 @@
 namespace halo {
 
 Outbox::Outbox(const StepRules& rules)
-    : rules_(rules),
+    : solver_deposits(rules.threads),
+      rules_(rules),
       domain_(rules.model->domain),
       letter_bytes_(rules.model->world.letter_bytes()),
       router_(rules) {}
@@ -25,6 +26,7 @@ void Outbox::begin(const Transition& transition, const Moment& moment, Tally& ta
 }
 
 void Outbox::discard() {
+  router_.discard();
   near.clear();
   far.clear();
   departures.clear();
@@ -56,6 +58,7 @@ void Outbox::add_migrant(uint32_t kind, Id id, Vec3 from, Vec3 to, const void* r
   }
   if (is_far && !rules_.model->world.messages.empty()) departures.push_back({id, to});
 
+  if (!format.has_ghosts) return;
   // The new owner learns of the agent too late to pass it on, so its neighbours hear from here.
   layout.tree.for_each_near(domain_, {to, to}, domain_.radius(), [&](const BoxTree::Branch& leaf) {
     if (leaf.value == owner) return;

@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "agents/observations.hpp"
+#include "agents/save_sample.hpp"
+#include "solver/striped_deposits.hpp"
 #include "step/post.hpp"
 #include "step/router.hpp"
 #include "step/transition.hpp"
@@ -19,6 +21,7 @@ struct Tally {
   uint64_t ghosts_sent = 0;
   uint64_t hand_over_bytes = 0;  ///< of agents that left only because the layout changed
   uint64_t memory_bytes = 0;
+  SaveSample save_sample;
   Observations observations;
 };
 
@@ -42,7 +45,7 @@ class Outbox {
   Array<Departure> departures;
   Bytes letters_to_own;  ///< copies of those whose recipients were in this node's region
 
-  DepositTable solver_deposits;
+  StripedDeposits solver_deposits;
 
   void begin(const Transition& transition, const Moment& moment, Tally& tally);
 

@@ -87,12 +87,14 @@ void PairSums::add_batch(const Job& job, const uint32_t* self, const uint32_t* o
                               job.range, job.sum.antisymmetric && job.term.self_kind == job.term.other_kind};
   PairColumns& pairs = pairs_;
   pairs.count = count;
+  count_ += count;
   ModelCall::note_progress();
   if (kernels_.measure(geometry, self, other, pairs)) orient_coincident(job.selves.ids.data());
   job.term.evaluate(
       {count, job.selves.crowd, job.others.crowd, pairs.self.data(), pairs.other.data(), pairs.dx.data(),
        pairs.dy.data(), pairs.dz.data(), 1 / job.sum.quantum, pairs.x.data(), pairs.y.data(), pairs.z.data()},
       kernels_.simd);
+  check_float_mode();
   kernels_.accumulate(pairs, job.self_sums, job.sum.antisymmetric ? job.other_sums : nullptr);
 }
 

@@ -21,6 +21,9 @@ class PairSums {
   /// The sum of each of the block's agents of `kind`, in the block's order.
   const detail::ExactSum* of(uint32_t sum, uint32_t kind);
 
+  /// How many pairs have been evaluated since the last call.
+  size_t take_count() { return std::exchange(count_, 0); }
+
  private:
   /// One term of one sum, as it is being computed.
   struct Job {
@@ -44,6 +47,7 @@ class PairSums {
   Array<uint32_t> seeker_, found_, cells_, codes_, seeking_;
   Array<Point> inside_;
   PairColumns pairs_;
+  size_t count_ = 0;
 };
 
 }  // namespace halo

@@ -24,9 +24,12 @@ uint64_t fill_mailboxes(Block& block, ByteView arrived, size_t letter_bytes) {
   letters.clear();
   // A letter comes to every block that its recipient may have reached, so a small block gets mostly others'.
   std::bitset<4096> may_be_here;
-  for (const auto& kind : block.kinds) {
-    for (uint32_t agent = 0; agent < kind.agents.size(); ++agent)
-      may_be_here[kind.agents.ids[agent].low % may_be_here.size()] = true;
+  if (block.agents() > may_be_here.size()) {
+    may_be_here.set();
+  } else {
+    for (const auto& kind : block.kinds) {
+      for (const Id& id : kind.agents.ids) may_be_here[id.low % may_be_here.size()] = true;
+    }
   }
   for (size_t at = 0; at < arrived.size(); at += letter_bytes) {
     const auto* letter = reinterpret_cast<const Letter*>(arrived.data() + at);
@@ -40,16 +43,18 @@ uint64_t fill_mailboxes(Block& block, ByteView arrived, size_t letter_bytes) {
   const auto recipient = [&](uint32_t place) { return letters[place]->to; };
   firsts.build(letters.size(), recipient);
 
-  // Most agents get nothing, and one bit each tells so without a probe of the table.
-  std::bitset<4096> may_have_letters;
-  for (const Letter* letter : letters) may_have_letters.set(letter->to.low % may_have_letters.size());
+  // Most agents get nothing, and one flag each tells so without a probe of the table.
+  std::array<bool, 4096> may_have_letters{};
+  for (const Letter* letter : letters) may_have_letters[letter->to.low % may_have_letters.size()] = true;
 
   uint32_t delivered = 0;
   for (uint32_t kind = 0; kind < block.kinds.size(); ++kind) {
     const AgentTable& table = block.kinds[kind].agents;
-    for (uint32_t agent = 0; agent < table.size(); ++agent) {
-      const Id id = table.ids[agent];
-      if (!may_have_letters[id.low % may_have_letters.size()]) continue;
+    const auto is_wanted = [&](const Id& id) { return may_have_letters[id.low % may_have_letters.size()]; };
+    for (const Id* next = table.ids.begin();
+         (next = std::find_if(next, table.ids.end(), is_wanted)) != table.ids.end(); ++next) {
+      const auto agent = static_cast<uint32_t>(next - table.ids.begin());
+      const Id id = *next;
       const uint32_t first = delivered;
       for (uint32_t place = firsts.find(id, recipient); place < letters.size() && recipient(place) == id;
            ++place) {

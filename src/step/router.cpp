@@ -1,6 +1,14 @@
 #include "step/router.hpp"
 
+#include <numeric>
+
 namespace halo {
+namespace {
+
+/// Of room in each table of rows that are held back.
+constexpr size_t most_kept_bytes = size_t{64} << 10;
+
+}  // namespace
 
 Router::Router(const StepRules& rules)
     : rules_(rules), domain_(rules.model->domain), letter_bytes_(rules.model->world.letter_bytes()) {}
@@ -9,6 +17,7 @@ void Router::aim(const BlockSet& blocks, uint64_t state, const std::vector<bool>
   blocks_ = &blocks;
   parity_ = state % 2;
   open_ = open;
+  place_in_held_.resize(blocks.size(), 0);
 }
 
 void Router::with_arrivals(uint32_t index, const auto& add) {
@@ -17,6 +26,44 @@ void Router::with_arrivals(uint32_t index, const auto& add) {
   std::unique_lock lock(block.arrivals_mutex, std::defer_lock);
   if (rules_.threads > 1) lock.lock();
   add(block.arrivals[parity_]);
+}
+
+void Router::with_held_back(uint32_t index, const auto& add) {
+  if (rules_.threads == 1) return with_arrivals(index, add);
+  if (open_ != nullptr && !(*open_)[index]) return;
+  uint32_t& place = place_in_held_[index];
+  if (place >= held_blocks_.size() || held_blocks_[place] != index) {
+    place = static_cast<uint32_t>(held_blocks_.size());
+    if (place == held_.size()) held_.push_back({std::vector<Arrivals::Kind>(rules_.formats.size())});
+    held_blocks_.push_back(index);
+  }
+  add(held_[place]);
+}
+
+void Router::flush() {
+  const auto move = [](Bytes& rows, Bytes& to) {
+    to.append(rows);
+    rows.clear();
+    if (rows.capacity() > most_kept_bytes) rows = {};
+  };
+  for (size_t place = 0; place < held_blocks_.size(); ++place) {
+    Arrivals& held = held_[place];
+    with_arrivals(held_blocks_[place], [&](Arrivals& arrived) {
+      for (size_t kind = 0; kind < held.kinds.size(); ++kind) {
+        move(held.kinds[kind].migrants, arrived.kinds[kind].migrants);
+        move(held.kinds[kind].loose_ghosts, arrived.kinds[kind].loose_ghosts);
+      }
+      move(held.letters, arrived.letters);
+      arrived.deposits.append(held.deposits);
+      held.deposits.clear();
+    });
+  }
+  held_blocks_.clear();
+}
+
+void Router::discard() {
+  held_blocks_.clear();
+  held_.clear();
 }
 
 const std::byte* Router::ghost_of(uint32_t kind, Id id, Vec3 position, const void* record) {
@@ -28,24 +75,80 @@ const std::byte* Router::ghost_of(uint32_t kind, Id id, Vec3 position, const voi
   return ghost_.data();
 }
 
-void Router::add_migrant(uint32_t kind, Id id, Vec3 position, const void* record) {
-  const RowFormat& format = rules_.formats[kind];
+uint32_t Router::home_of(Vec3 position) const {
   const uint32_t home = blocks_->at(position);
   if (home == BlockSet::none || (open_ != nullptr && !(*open_)[home]))
     throw Corrupt("a migrant came to the wrong node");
-  with_arrivals(home, [&](Arrivals& arrived) {
-    format.write_migrant(arrived.kinds[kind].migrants.extend(format.migrant_bytes), id, position, record);
-  });
+  return home;
+}
 
+void Router::for_each_reader(uint32_t home, Vec3 position, const auto& visit) const {
   const BlockSet::Entry& entry = (*blocks_)[home];
   const uint32_t zone = 1U << entry.block->zones.at(position);
   if ((entry.read_zones & zone) == 0) return;
-  const ByteView ghost(ghost_of(kind, id, position, record), format.ghost_bytes);
   for (const BlockSet::Reader& reader : entry.readers) {
     // A block that sees only another part of the zone need not be waiting for the one that sent this.
     if ((reader.zones & zone) != 0 &&
         domain_.near((*blocks_)[reader.index].block->box, {position, position}, domain_.radius()))
-      with_arrivals(reader.index, [&](Arrivals& arrived) { arrived.kinds[kind].loose_ghosts.append(ghost); });
+      visit(reader.index);
+  }
+}
+
+void Router::add_migrant(uint32_t kind, Id id, Vec3 position, const void* record) {
+  const RowFormat& format = rules_.formats[kind];
+  const uint32_t home = home_of(position);
+  with_held_back(home, [&](Arrivals& arrived) {
+    format.write_migrant(arrived.kinds[kind].migrants.extend(format.migrant_bytes), id, position, record);
+  });
+  if (!format.has_ghosts) return;
+  ByteView ghost;
+  for_each_reader(home, position, [&](uint32_t reader) {
+    if (ghost.empty()) ghost = {ghost_of(kind, id, position, record), format.ghost_bytes};
+    with_held_back(reader, [&](Arrivals& arrived) { arrived.kinds[kind].loose_ghosts.append(ghost); });
+  });
+}
+
+void Router::add_migrants(uint32_t kind, ByteView rows) {
+  const RowFormat& format = rules_.formats[kind];
+  to_homes_.clear();
+  to_readers_.clear();
+  ghosts_.clear();
+  uint32_t ghosts = 0;
+  for_each_row(rows, format.migrant_bytes, [&](const std::byte* row) {
+    const Vec3 position = RowFormat::migrant_position(row);
+    const uint32_t home = home_of(position);
+    to_homes_.push_back({home, static_cast<uint32_t>(to_homes_.size())});
+    if (!format.has_ghosts) return;
+    const size_t before = to_readers_.size();
+    for_each_reader(home, position, [&](uint32_t reader) { to_readers_.push_back({reader, ghosts}); });
+    if (to_readers_.size() == before) return;
+    ghosts_.append({ghost_of(kind, load<Id>(row), position, row + RowFormat::record_at), format.ghost_bytes});
+    ++ghosts;
+  });
+  hand_out(to_homes_, rows.data(), format.migrant_bytes, kind, &Arrivals::Kind::migrants);
+  hand_out(to_readers_, ghosts_.data(), format.ghost_bytes, kind, &Arrivals::Kind::loose_ghosts);
+}
+
+void Router::hand_out(std::span<const Addressed> addressed, const std::byte* rows, size_t row_bytes,
+                      uint32_t kind, Bytes Arrivals::Kind::*table) {
+  if (addressed.empty()) return;
+  const uint32_t blocks = blocks_->size();
+  ends_.assign(blocks, 0);
+  for (const Addressed& one : addressed) ++ends_[one.block];
+  std::exclusive_scan(ends_.begin(), ends_.end(), ends_.begin(), 0U);
+  rows_by_block_.resize(addressed.size());
+  for (const Addressed& one : addressed) rows_by_block_[ends_[one.block]++] = one.row;
+  // Threads begin at different blocks, and so do not queue behind each other.
+  for (uint32_t turn = 0, index = addressed.front().block; turn < blocks; ++turn, ++index) {
+    if (index == blocks) index = 0;
+    const std::span own(rows_by_block_.data() + (index == 0 ? 0 : ends_[index - 1]),
+                        rows_by_block_.data() + ends_[index]);
+    if (own.empty()) continue;
+    with_arrivals(index, [&](Arrivals& arrived) {
+      std::byte* to = (arrived.kinds[kind].*table).extend(own.size() * row_bytes);
+      for (const uint32_t row : own)
+        std::memcpy(std::exchange(to, to + row_bytes), rows + row * row_bytes, row_bytes);
+    });
   }
 }
 
@@ -54,7 +157,7 @@ void Router::add_ghost(uint32_t kind, const std::byte* row) {
   const Vec3 at = format.ghost_position(row);
   if (!domain_.box().contains(at)) throw Corrupt("a ghost is outside the world");
   blocks_->for_each_near({at, at}, domain_.radius(), [&](uint32_t index) {
-    with_arrivals(index, [&](Arrivals& arrived) {
+    with_held_back(index, [&](Arrivals& arrived) {
       arrived.kinds[kind].loose_ghosts.append({row, format.ghost_bytes});
     });
   });
@@ -68,7 +171,7 @@ void Router::add_ghost_table(uint32_t kind, ByteView rows, std::span<const uint3
 void Router::add_letter(const std::byte* row) {
   const Vec3 place = load<Letter>(row).place;
   const auto add = [&](uint32_t index) {
-    with_arrivals(index, [&](Arrivals& arrived) { arrived.letters.append({row, letter_bytes_}); });
+    with_held_back(index, [&](Arrivals& arrived) { arrived.letters.append({row, letter_bytes_}); });
   };
   const BoxTree::Branch& leaf = blocks_->plan().tree.leaf_at(place);
   if (leaf.value == BlockSet::none) return blocks_->for_each_near({place, place}, rules_.near_move, add);
@@ -88,7 +191,7 @@ void Router::add_deposit(const VoxelDeposit& deposit, std::span<const uint32_t> 
   const uint32_t slot = rules_.grids.slot_of(deposit.grid);
   for (const uint32_t index : candidates) {
     if ((*blocks_)[index].extents[slot].find(deposit.voxel))
-      with_arrivals(index, [&](Arrivals& arrived) { arrived.deposits.push_back(deposit); });
+      with_held_back(index, [&](Arrivals& arrived) { arrived.deposits.push_back(deposit); });
   }
 }
 

@@ -18,6 +18,8 @@ class Router {
 
   /// Also shows the agent to the other blocks that can see it. Throws Corrupt if no open block is there.
   void add_migrant(uint32_t kind, Id id, Vec3 position, const void* record);
+  /// The same for rows of migrants, which locks each block once for many of them.
+  void add_migrants(uint32_t kind, ByteView rows);
   void add_ghost(uint32_t kind, const std::byte* row);
   /// The rows must stay where they are until their readers have stepped.
   void add_ghost_table(uint32_t kind, ByteView rows, std::span<const uint32_t> readers);
@@ -25,12 +27,31 @@ class Router {
   /// `candidates` include all blocks that hold the voxel.
   void add_deposit(const VoxelDeposit& deposit, std::span<const uint32_t> candidates);
 
+  /// With several threads, single rows are held back until this is called, which locks each block once. Call
+  /// it before anyone may read the arrivals, and before the next aim().
+  void flush();
+  /// Forgets the rows that are held back.
+  void discard();
+
   /// A ghost's row, valid until the next call.
   const std::byte* ghost_of(uint32_t kind, Id id, Vec3 position, const void* record);
 
  private:
+  /// A row, and the block that it is for.
+  struct Addressed {
+    uint32_t block = 0, row = 0;
+  };
+
+  uint32_t home_of(Vec3 position) const;
+  /// Calls visit(index) for each other block that can see a place in block `home`.
+  void for_each_reader(uint32_t home, Vec3 position, const auto& visit) const;
+  /// Appends each addressed row to that table of its block's arrivals.
+  void hand_out(std::span<const Addressed> addressed, const std::byte* rows, size_t row_bytes, uint32_t kind,
+                Bytes Arrivals::Kind::*table);
   /// Calls add(arrived) under the block's lock, if it is open.
   void with_arrivals(uint32_t index, const auto& add);
+  /// The same, or with the rows that are held back for the block.
+  void with_held_back(uint32_t index, const auto& add);
 
   const StepRules& rules_;
   const Domain& domain_;
@@ -39,6 +60,12 @@ class Router {
   size_t parity_ = 0;
   const std::vector<bool>* open_ = nullptr;
   Bytes visible_, ghost_;
+  Bytes ghosts_;
+  Array<Addressed> to_homes_, to_readers_;
+  Array<uint32_t> ends_, rows_by_block_;
+  Array<uint32_t> held_blocks_;  ///< for which the first of `held_` are
+  std::vector<Arrivals> held_;
+  Array<uint32_t> place_in_held_;  ///< for each block; it counts only if `held_blocks_` agrees
 };
 
 }  // namespace halo

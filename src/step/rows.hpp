@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "agents/model.hpp"
+#include "agents/parcel.hpp"
 #include "base/bytes.hpp"
 
 namespace halo {
@@ -60,29 +61,38 @@ class RowFormat {
         migrant_bytes(round_up(record_at + record_bytes, 8)),
         visible_at(sizeof(Id) + (model.domain.resolution() != 0 ? sizeof(Fixed) : sizeof(Vec3))),
         ghost_bytes(round_up(visible_at + visible_bytes, 8)),
+        has_ghosts(!model.unseen_kinds.contains(kind)),
         resolution_(model.domain.resolution()),
         per_unit_(resolution_ != 0 ? 1 / resolution_ : 0) {}
 
   static constexpr size_t record_at = sizeof(Id) + sizeof(Vec3);
   size_t record_bytes, visible_bytes, migrant_bytes, visible_at, ghost_bytes;
+  bool has_ghosts;
 
   void write_ghost(std::byte* row, Id id, Vec3 at, const std::byte* visible) const {
-    write_ghost_head(row, id, at);
-    copy_small(row + visible_at, visible, visible_bytes);
+    with_ghost_writer([&](auto write) { write(row, {1, &id, &at.x, &at.y, &at.z}, visible, 0); });
   }
 
-  /// All but the visible fields. A coordinate at a time: a struct of them would go through the stack, and
-  /// stall.
-  void write_ghost_head(std::byte* row, const Id& id, Vec3 at) const {
-    store(row + ghost_bytes - 8, uint64_t{0});
-    store(row, id);
-    for (size_t axis = 0; axis < 3; ++axis) {
-      if (resolution_ != 0) {
-        store(row + sizeof(Id) + axis * sizeof(uint32_t), fix(at[axis]));
-      } else {
-        store(row + sizeof(Id) + axis * sizeof(double), at[axis]);
-      }
-    }
+  /// Calls `work` with a function that writes the row of one agent of a table, and has no branch:
+  /// write(row, columns, the agent's visible fields, agent).
+  template <class Work>
+  void with_ghost_writer(const Work& work) const {
+    const auto with = [&](auto coordinate) {
+      with_copier(visible_bytes, [&](auto copy) {
+        work([=, last_word = ghost_bytes - 8](std::byte* row, const AgentColumns& agents,
+                                              const std::byte* visible, size_t agent) {
+          constexpr size_t each = sizeof coordinate(0.0);
+          store(row + last_word, uint64_t{0});
+          store(row, agents.ids[agent]);
+          store(row + sizeof(Id), coordinate(agents.x[agent]));
+          store(row + sizeof(Id) + each, coordinate(agents.y[agent]));
+          store(row + sizeof(Id) + 2 * each, coordinate(agents.z[agent]));
+          copy(row + sizeof(Id) + 3 * each, visible);
+        });
+      });
+    };
+    if (resolution_ == 0) return with([](double at) { return at; });
+    with([per_unit = per_unit_](double at) { return static_cast<uint32_t>(at * per_unit); });
   }
 
   /// The same as ghost_position. The fourth lane is 0.
@@ -117,7 +127,6 @@ class RowFormat {
 
  private:
   using Fixed = Vector<uint32_t>;
-  uint32_t fix(double coordinate) const { return static_cast<uint32_t>(coordinate * per_unit_); }
 
   double resolution_, per_unit_;
 };

@@ -2,20 +2,33 @@
 
 #include <algorithm>
 
+#include "step/sorting.hpp"
+
 namespace halo {
 namespace {
 
 constexpr uint64_t steps_between_sorts = 32;
-constexpr size_t parcel_payload_bytes = max_parcel_bytes / 2;
+/// Every buffer that such a parcel passes through is small enough for the allocator to recycle.
+constexpr size_t parcel_payload_bytes = size_t{7} << 19;
+
+/// A little more than the bytes of each of a block's parcels, if they are all alike.
+size_t even_share(const Block& block) {
+  size_t bytes = block.letters.size();
+  for (const Block::Kind& kind : block.kinds) bytes += kind.agents.size() * kind.agents.format.migrant_bytes;
+  return bytes / (bytes / parcel_payload_bytes + 1) + 4096;
+}
 
 /// Packs the agents and letters, which lie in `box`, into parcels of bounded size.
-void pack_agents(const World& world, const Block& block, const Box& box, std::vector<Bytes>& parcels) {
+void pack_agents(const World& world, const Block& block, const Box& box,
+                 std::vector<CompressedParcel>& parcels) {
   ParcelView parcel{box, std::vector<AgentColumns>(block.kinds.size())};
-  size_t room = parcel_payload_bytes;
+  const size_t share = even_share(block);
+  size_t room = share;
+  std::vector<Bytes> records(block.kinds.size());
   const auto flush = [&] {
-    if (room != parcel_payload_bytes) parcels.push_back(pack(world, parcel));
+    if (room != share) parcels.push_back(compress_parcel(world, parcel));
     parcel = {box, std::vector<AgentColumns>(block.kinds.size())};
-    room = parcel_payload_bytes;
+    room = share;
   };
   const auto fill = [&](size_t count, size_t row_bytes, const auto& add) {
     for (size_t first = 0; first < count;) {
@@ -28,8 +41,13 @@ void pack_agents(const World& world, const Block& block, const Box& box, std::ve
   };
   for (size_t kind = 0; kind < block.kinds.size(); ++kind) {
     const AgentTable& table = block.kinds[kind].agents;
-    fill(table.size(), table.format.migrant_bytes,
-         [&](size_t first, size_t count) { parcel.kinds[kind] = table.columns(first, count); });
+    fill(table.size(), table.format.migrant_bytes, [&](size_t first, size_t count) {
+      records[kind].clear();
+      records[kind].reserve(count * table.format.record_bytes);
+      table.records.copy_out(first, count, records[kind]);
+      parcel.kinds[kind] = table.columns(first, count);
+      parcel.kinds[kind].records = records[kind].data();
+    });
   }
   const size_t letter_bytes = world.letter_bytes();
   fill(block.letters.size() / letter_bytes, letter_bytes, [&](size_t first, size_t count) {
@@ -63,18 +81,14 @@ void settle(const StepRules& rules, Block& block, uint64_t state, BlockGrids& gr
   for (uint32_t index = 0; index < block.kinds.size(); ++index) {
     Block::Kind& kind = block.kinds[index];
     Bytes& migrants = arrived.kinds[index].migrants;
-    for_each_row(migrants, kind.agents.format.migrant_bytes, [&](const std::byte* row) {
-      kind.agents.append(model, index, load<Id>(row), RowFormat::migrant_position(row),
-                         row + RowFormat::record_at);
-      ++kind.unsorted;
-    });
+    kind.agents.append_rows(migrants);
+    kind.agents.trim();
+    kind.unsorted += migrants.size() / kind.agents.format.migrant_bytes;
     empty_out(migrants);
     // Blocks take turns, so that no step is much slower than the rest.
     if (block.serial % steps_between_sorts == state % steps_between_sorts &&
-        4 * kind.unsorted > kind.agents.size()) {
-      kind.agents.sort_by_place(block.box);
-      kind.unsorted = 0;
-    }
+        8 * kind.unsorted > kind.agents.size())
+      sort_by_place(kind);
   }
   tally.letters_delivered += fill_mailboxes(block, arrived.letters, model.world.letter_bytes());
   empty_out(arrived.letters);
@@ -85,19 +99,31 @@ void settle(const StepRules& rules, Block& block, uint64_t state, BlockGrids& gr
 }
 
 void capture(const StepRules& rules, Block& block, const Box& region, const VoxelStore& voxels,
-             uint64_t state, BlockGrids& grids, std::vector<Bytes>& parcels) {
+             uint64_t state, BlockGrids& grids, std::vector<CompressedParcel>& parcels) {
   const Box box = intersection(block.box, region);
   if (box.empty()) return;
   pack_agents(rules.model->world, block, box, parcels);
   if (rules.grids.all().empty()) return;
   grids.enter(box, block.voxels, voxels, state);
-  grids.capture(parcels);
+  std::vector<Bytes> plain;
+  grids.capture(plain);
+  const World& world = rules.model->world;
+  for (Bytes& parcel : plain) {
+    parcels.push_back(compress_parcel(world, unpack(world, parcel)));
+    parcel = {};
+  }
 }
 
 BlockLoad survey(Block& block, const Box& region) {
   BlockLoad load{intersection(block.box, region), block.agents(), block.memory_bytes()};
-  if (block.work_done > 0) load.seconds = block.seconds / block.work_done * work_of(block);
-  block.seconds = block.work_done = 0;
+  if (block.work_done > 0) {
+    load.seconds = block.seconds / block.work_done * work_of(block);
+    load.counts.of[WorkCounts::pairs] = static_cast<float>(block.pairs / block.work_done * work_of(block));
+  }
+  block.seconds = block.work_done = block.pairs = 0;
+  for (size_t kind = 0; kind < block.kinds.size(); ++kind)
+    load.counts.of[std::min(kind, WorkCounts::kinds - 1)] +=
+        static_cast<float>(block.kinds[kind].agents.size());
   for (size_t axis = 0; axis < 3 && load.agents != 0; ++axis)
     load.spread[axis] = spread_along(block, load.box, axis);
   return load;

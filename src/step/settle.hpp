@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "agents/compression/compressed_parcel.hpp"
 #include "step/outbox.hpp"
 
 namespace halo {
@@ -12,7 +13,13 @@ void settle(const StepRules& rules, Block& block, uint64_t state, BlockGrids& gr
 
 /// Appends a settled block's part of `region`, as parcels.
 void capture(const StepRules& rules, Block& block, const Box& region, const VoxelStore& voxels,
-             uint64_t state, BlockGrids& grids, std::vector<Bytes>& parcels);
+             uint64_t state, BlockGrids& grids, std::vector<CompressedParcel>& parcels);
+
+/// Whether the block is to be captured only to learn what a save would cost. Blocks take turns, and that adds
+/// about a thousandth to the work.
+inline bool is_sampled(const Block& block, uint64_t state) {
+  return (block.serial * 1265 + state) % 2048 == 1024;
+}
 
 /// What a step of a settled block would cost now, judged by its steps since the last call.
 BlockLoad survey(Block& block, const Box& region);

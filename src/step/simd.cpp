@@ -23,13 +23,16 @@ HWY_BEFORE_NAMESPACE();
 #include "step/kernels/lists.hpp"
 #include "step/kernels/sort.hpp"
 #include "step/kernels/draw.hpp"
+#include "step/kernels/tags.hpp"
+#include "step/kernels/choose.hpp"
 // clang-format on
 
 namespace halo::HWY_NAMESPACE {
 
 inline Kernels kernels(Simd simd) {
-  return {simd,       locate,  sum_before, search<true>, search<false>, search_each, keep_neighbours,
-          sort_lists, measure, accumulate, draw};
+  return {simd,        locate,          sum_before, search<true>, search<false>,
+          search_each, keep_neighbours, sort_lists, measure,      accumulate,
+          draw,        make_tags,       find_tag,   choose_from,  choose_by_bit};
 }
 
 }  // namespace halo::HWY_NAMESPACE

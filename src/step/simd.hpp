@@ -89,6 +89,9 @@ struct Lists {
   uint32_t* entries = nullptr;  ///< needs the overrun
 };
 
+/// Sixteen bits that tell most ids apart: the engine's, which are random, and imported ones that count up.
+inline uint16_t tag_of(const Id& id) { return static_cast<uint16_t>(id.high + id.low); }
+
 struct Kernels {
   Simd simd = Simd::scalar;
 
@@ -127,6 +130,17 @@ struct Kernels {
 
   /// philox(id, key) of each id.
   void (*draw)(const Id* ids, size_t count, uint64_t key, detail::RandomWords* out) = nullptr;
+
+  void (*make_tags)(std::span<const Id> ids, uint16_t* tags) = nullptr;
+  /// The first place from `first` on that has the tag, or `end`. It may read so many tags beyond that.
+  size_t (*find_tag)(const uint16_t* tags, size_t first, size_t end, uint16_t tag) = nullptr;
+  static constexpr size_t tag_overrun = 64;
+
+  /// Both list the places of some items, and return how many. `places` needs CellView::overrun.
+  /// Those that are at least `least`.
+  size_t (*choose_from)(std::span<const uint16_t> items, uint16_t least, uint32_t* places) = nullptr;
+  /// Those that are the number of a bit in `bits`. All are under 64, and bit 31 is not set.
+  size_t (*choose_by_bit)(std::span<const uint8_t> items, uint32_t bits, uint32_t* places) = nullptr;
 };
 
 /// The best kernels that this processor can run, up to `most`.

@@ -6,6 +6,8 @@ namespace halo {
 
 namespace {
 
+constexpr size_t rows_copied_together = 128;
+
 /// Makes the points of a table, and widens `bounds` to hold them.
 void make_points(const AgentColumns agents, Point* points, Box& bounds) {
   Lanes low{bounds.low.x, bounds.low.y, bounds.low.z, 0};
@@ -69,7 +71,10 @@ class Scout {
 }  // namespace
 
 Surroundings::Surroundings(const Model& model, const Kernels& kernels)
-    : domain_(model.domain), kernels_(kernels), kinds_(model.world.kinds.size()) {
+    : domain_(model.domain),
+      kernels_(kernels),
+      kinds_(model.world.kinds.size()),
+      finders_(kinds_.size(), IdFinder(kernels)) {
   for (const Kind& kind : kinds_) crowds_.push_back(&kind.crowd);
   occupied_.period = domain_.period();
   for (size_t axis = 0; axis < 3; ++axis) {
@@ -85,10 +90,19 @@ Surroundings::Surroundings(const Model& model, const Kernels& kernels)
   }
 }
 
-void Surroundings::enter(const Block& block, std::span<const BlockSet::Rim> near_rims, uint64_t state) {
+void Surroundings::enter(const Block& block, std::span<const BlockSet::RimZone> near_rims, uint64_t state) {
   block_ = &block;
-  near_rims_ = near_rims;
-  state_ = state;
+  for (uint32_t k = 0; k < kinds_.size(); ++k) {
+    const Arrivals::Kind& arrived = block.arrivals[state % 2].kinds[k];
+    kinds_[k].tables = arrived.remote_ghosts;
+    kinds_[k].tables.emplace_back(arrived.loose_ghosts);
+  }
+  for (const auto [other, zone] : near_rims) {
+    for (uint32_t k = 0; k < kinds_.size(); ++k) {
+      if (const ByteView rows = other->rims[state % 2].rows(zone, k); !rows.empty())
+        kinds_[k].tables.push_back(rows);
+    }
+  }
   Box occupied{block.box.high, block.box.low};
   for (uint32_t k = 0; k < kinds_.size(); ++k) copy_own(k, occupied);
   occupied_.centre = occupied.centre();
@@ -108,17 +122,11 @@ void Surroundings::copy_own(uint32_t k, Box& occupied) {
   const AgentTable& table = own.agents;
   Kind& kind = kinds_[k];
   kind.own = table.size();
-  kind.has_ghosts = kind.has_table = false;
+  kind.has_ghosts = false;
+  finders_[k].reset();
   kind.crowd.count = 0;
   kind.built_indices = 0;
 
-  const Arrivals::Kind& arrived = block_->arrivals[state_ % 2].kinds[k];
-  kind.tables = arrived.remote_ghosts;
-  kind.tables.emplace_back(arrived.loose_ghosts);
-  for (const BlockSet::Rim& rim : near_rims_) {
-    const Bytes& rows = rim.block->kinds[k].rim[state_ % 2][rim.zone];
-    if (!rows.empty()) kind.tables.emplace_back(rows);
-  }
   size_t bytes = 0;
   for (const ByteView rows : kind.tables) bytes += rows.size();
   const size_t most = kind.own + bytes / table.format.ghost_bytes + 1;
@@ -128,7 +136,7 @@ void Surroundings::copy_own(uint32_t k, Box& occupied) {
   kind.visible.reserve(most * table.format.visible_bytes);
 
   kind.visible.clear();
-  kind.visible.append(table.visible);
+  if (table.format.has_ghosts) table.append_visible(kind.visible);
   kind.points.resize(kind.own);
   detail::with_simd(kernels_.simd,
                     [&] { make_points(table.columns(0, kind.own), kind.points.data(), occupied); });
@@ -139,10 +147,22 @@ void Surroundings::add_ghosts(Kind& kind, const RowFormat& row_format, const Win
   const RowFormat format = row_format;  // copies that the stores below cannot alias
   const WindowTest window(kind.window);
   const std::byte** const taken = taken_rows_.data();
+  const auto copy_taken = [&](size_t count) {
+    kind.points.extend(count);
+    Id* const ids = kind.ids.extend(count);
+    std::byte* const visible = kind.visible.extend(count * format.visible_bytes);
+    with_copier(format.visible_bytes, [&](auto copy) {
+      for (size_t i = 0; i < count; ++i) {
+        const std::byte* const row = taken[i];
+        std::memcpy(ids + i, row, sizeof(Id));
+        copy(visible + i * format.visible_bytes, row + format.visible_at);
+      }
+    });
+  };
   Scout scout(kind.tables);
+  size_t count = 0;
   for (const ByteView rows : kind.tables) {
     Point* const points = kind.points.end();
-    size_t count = 0;
     for (const std::byte* row = rows.data(); row != rows.data() + rows.size(); row += format.ghost_bytes) {
       scout.advance(format.ghost_bytes);
       Lanes at;
@@ -152,22 +172,16 @@ void Surroundings::add_ghosts(Kind& kind, const RowFormat& row_format, const Win
       count -= window.contains(at);
       if (gathered_before != nullptr) count += WindowTest(*gathered_before).contains(at);
     }
-    kind.points.extend(count);
-    Id* const ids = kind.ids.extend(count);
-    std::byte* const visible = kind.visible.extend(count * format.visible_bytes);
-    with_copier(format.visible_bytes, [&](auto copy) {
-      for (size_t i = 0; i < count; ++i) {
-        std::memcpy(ids + i, taken[i], sizeof(Id));
-        copy(visible + i * format.visible_bytes, taken[i] + format.visible_at);
-      }
-    });
+    if (count >= rows_copied_together) copy_taken(std::exchange(count, 0));
   }
+  copy_taken(count);
 }
 
 void Surroundings::gather(uint32_t k, double reach) {
   Kind& kind = kinds_[k];
   if (kind.has_ghosts && reach <= kind.reach) return;
   const AgentTable& own = block_->kinds[k].agents;
+  HALO_CHECK(own.format.has_ghosts);
   const bool first = !std::exchange(kind.has_ghosts, true);
   if (first) {
     kind.ids.clear();
@@ -175,7 +189,6 @@ void Surroundings::gather(uint32_t k, double reach) {
   }
   const Window before = std::exchange(kind.window, occupied_.widened(reach + domain_.slack()));
   kind.reach = reach;
-  kind.has_table = false;
   detail::with_simd(kernels_.simd, [&] { add_ghosts(kind, own.format, first ? nullptr : &before); });
   const Point* points = kind.points.data();
   kind.crowd = {kind.ids.data(),   &points->x,          &points->y,
@@ -212,18 +225,16 @@ const CellIndex& Surroundings::index(uint32_t k, double range, size_t seekers) {
   if (kind.built_indices == kind.indices.size()) kind.indices.emplace_back();
   auto& [made, shortest_range] = kind.indices[kind.built_indices++];
   // A rule may ask for a new range with every agent; then each index must serve a band of them.
-  made.build(kind.window, kind.points, kind.own, (kind.built_indices > 2 ? 1.25 : 1) * best_side(), kernels_);
+  made.build(kind.window, kind.points, kind.own, safe_range,
+             (kind.built_indices > 2 ? 1.25 : 1) * best_side(), kernels_);
   shortest_range = range;
   return made;
 }
 
-uint32_t Surroundings::place_of(uint32_t k, Id id) {
-  Kind& kind = kinds_[k];
-  const auto id_at = [ids = gathered(k).ids.data()](uint32_t place) { return ids[place]; };
+uint32_t Surroundings::place_of(uint32_t k, Id id, size_t guess) {
   while (true) {
-    if (!std::exchange(kind.has_table, true)) kind.table.build(kind.ids.size(), id_at);
-    const uint32_t place = kind.table.find(id, id_at);
-    if (place != IdTable::absent || kind.reach == domain_.radius()) return place;
+    const uint32_t place = finders_[k].find(gathered(k).ids, id, guess);
+    if (place != IdFinder::absent || kinds_[k].reach == domain_.radius()) return place;
     gather(k, domain_.radius());
   }
 }
@@ -231,8 +242,9 @@ uint32_t Surroundings::place_of(uint32_t k, Id id) {
 bool Surroundings::find(uint32_t self_kind, size_t self, uint32_t k, Id id, detail::Sighting& found) {
   const Kind& kind = kinds_[k];
   const Point here = kinds_[self_kind].points[self];
-  const uint32_t other = place_of(k, id);
-  if (other == IdTable::absent || (self_kind == k && other == self)) return false;
+  // A link with no guess is new, and mostly leads to a newborn or to a ghost.
+  const uint32_t other = place_of(k, id, found.index == 0 ? kind.own : found.index);
+  if (other == IdFinder::absent || (self_kind == k && other == self)) return false;
   const Vec3 offset = ruler_.offset(here, kind.points[other]);
   note(found, offset, other);
   return dot(offset, offset) < domain_.radius() * domain_.radius();

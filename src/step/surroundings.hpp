@@ -11,7 +11,7 @@
 
 #include "step/block_set.hpp"
 #include "step/cell_index.hpp"
-#include "step/id_table.hpp"
+#include "step/id_finder.hpp"
 
 namespace halo {
 
@@ -37,7 +37,7 @@ class Surroundings {
   Surroundings(const Model& model, const Kernels& kernels);
 
   /// Call before any rule runs. The block must have agents, and lose none until its rules have all run.
-  void enter(const Block& block, std::span<const BlockSet::Rim> near_rims, uint64_t state);
+  void enter(const Block& block, std::span<const BlockSet::RimZone> near_rims, uint64_t state);
 
   size_t own(uint32_t kind) const { return kinds_[kind].own; }
   const Point* own_points(uint32_t kind) const { return kinds_[kind].points.data(); }
@@ -62,8 +62,7 @@ class Surroundings {
     double reach = 0;              ///< out to which this block's ghosts have been gathered
     Window window;                 ///< the space within `reach` of the block's agents
     std::vector<ByteView> tables;  ///< of all ghosts that may be in sight
-    bool has_ghosts = false, has_table = false;
-    IdTable table;
+    bool has_ghosts = false;
     std::deque<Index> indices;
     size_t built_indices = 0;
   };
@@ -71,18 +70,17 @@ class Surroundings {
   void copy_own(uint32_t kind, Box& occupied);
   void gather(uint32_t kind, double reach);
   void add_ghosts(Kind& kind, const RowFormat& format, const Window* gathered_before);
-  uint32_t place_of(uint32_t kind, Id id);
+  uint32_t place_of(uint32_t kind, Id id, size_t guess);
 
   const Domain& domain_;
   Kernels kernels_;
   const Block* block_ = nullptr;
-  std::span<const BlockSet::Rim> near_rims_;
-  uint64_t state_ = 0;
   Window occupied_;  ///< just holds the block's agents
   Ruler ruler_;
 
   Array<const std::byte*> taken_rows_;
   std::vector<Kind> kinds_;
+  std::vector<IdFinder> finders_;  ///< for each kind
   std::vector<const detail::Crowd*> crowds_;
 };
 

@@ -1,8 +1,10 @@
-// The cluster's record, and messages on the control lane, which are fed to three nodes in mid-run.
+// The cluster's record, a run's entry, and messages on the control lane, which are fed to three nodes in
+// mid-run.
 #include <spdlog/spdlog.h>
 
 #include "cluster/client/client.hpp"
 #include "cluster/node/node.hpp"
+#include "cluster/record_merge.hpp"
 #include "cluster/wire.hpp"
 #include "keeper/fixed_keeper.hpp"
 #include "model/load.hpp"
@@ -22,6 +24,18 @@ void read_as_record(ByteView input) {
       status_of(run);
       RunFiles::of(run);
     }
+  } catch (const Corrupt&) {
+  }
+}
+
+void read_as_entry(ByteView input) {
+  try {
+    Entry entry;
+    if (!entry.ParseFromArray(input.data(), static_cast<int>(input.size()))) entry = decode_entry(input);
+    Record record;
+    std::mt19937_64 random(input.size());
+    merge_entries(
+        record, {&entry, 1}, [](const Manifest&) { return true; }, random);
   } catch (const Corrupt&) {
   }
 }
@@ -68,6 +82,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   google::protobuf::SetLogHandler(nullptr);
   const ByteView input = std::as_bytes(std::span(data, size));
   read_as_record(input);
+  read_as_entry(input);
   if (is_message(input)) send_to_cluster(input);
   return 0;
 }

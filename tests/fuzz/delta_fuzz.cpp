@@ -1,5 +1,6 @@
 // Any bytes are either refused or applied safely as a delta, and any two tables survive the round trip.
 #include "exchange/delta.hpp"
+#include "step/ghost_forecast.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace halo;
@@ -10,7 +11,11 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
 
   try {
     Bytes table(rows * row_bytes, std::byte{});
-    apply_delta(row_bytes, Bytes(input), table);
+    GhostForecast forecast;
+    for (int step = 0; step < 2; ++step) {
+      forecast.extrapolate(row_bytes, data[0] / 10, table);
+      apply_delta(row_bytes, Bytes(input), table);
+    }
   } catch (const Corrupt&) {
   }
 

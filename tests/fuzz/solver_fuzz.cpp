@@ -63,7 +63,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   try {
     for (Solver& solver : solvers) solver.generate();
     run([&](NodeIndex node) { return solvers[node].introduce(0); });
-    std::array<DepositTable, 2> deposits;
+    std::array<StripedDeposits, 2> deposits;
     for (const uint32_t grid : {0, 1})
       solvers[0].values()->note(grid, {4.5, 1, 0}, 0.001, 0.002, deposits[0]);
     run([&](NodeIndex node) { return solvers[node].begin({0}, layout, layout, deposits[node]); });

@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "checkpoint/server/intake.hpp"
+#include "checkpoint/server/suspect_list.hpp"
 #include "checkpoint/vault.hpp"
 #include "checkpoint/wire.hpp"
 #include "platform/sim/world.hpp"
@@ -39,6 +40,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   } catch (const Corrupt&) {
   }
   world.run_for(std::chrono::minutes(1));
-  for (const auto& [path, bytes] : holder.drive().durable()) HALO_CHECK(id_in_name(final_path(path)));
+  for (const auto& [path, bytes] : holder.drive().durable())
+    HALO_CHECK(id_in_name(final_path(path)) || path == suspect_list_path);
   return 0;
 }

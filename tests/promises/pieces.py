@@ -10,6 +10,8 @@ PARCEL_HEADER = struct.Struct("<IIII48x")
 GRID_PART_BYTES = 32
 ID_BYTES = 16
 POSITION_BYTES = 24
+COMPRESSED_HEADER = struct.Struct("<BI")
+COMPRESSED_MARK = 0
 
 
 def saves_on_two_disks(data_folders, run_number):
@@ -22,13 +24,13 @@ def saves_on_two_disks(data_folders, run_number):
     for (name, content), count in copies.items():
         step, epoch = map(int, name.split("-")[:2])
         if count >= 2:
-            saves[step, epoch] += [agent for parcel in parcels(content) for agent in ids(parcel)]
+            saves[step, epoch] += list(ids_in_piece(content))
     return [
         {"step": step, "agents": len(found), "ids": len(set(found))} for (step, _), found in saves.items()
     ]
 
 
-def parcels(piece):
+def ids_in_piece(piece):
     """None, if the piece does not end in a trailer."""
     magic, _, entries, length, _ = TRAILER.unpack(piece[-TRAILER.size :].rjust(TRAILER.size, b"\0"))
     if (magic, length) != (b"halopiec", len(piece)):
@@ -38,8 +40,20 @@ def parcels(piece):
         piece[-TRAILER.size - entries * INDEX_ENTRY.size : -TRAILER.size]
     ):
         entry = piece[offset : offset + stored]
-        yield entry if stored == plain else decompress(entry, plain)
+        if stored == plain:
+            yield from ids(entry)
+        elif entry[0] == COMPRESSED_MARK:
+            yield from ids_in_compressed(entry)
+        else:
+            yield from ids(decompress(entry, plain))
         offset += stored
+
+
+def ids_in_compressed(parcel):
+    _, agents = COMPRESSED_HEADER.unpack_from(parcel)
+    return (
+        parcel[at : at + ID_BYTES] for at in range(COMPRESSED_HEADER.size, len(parcel), ID_BYTES)[:agents]
+    )
 
 
 def decompress(block, length):

@@ -3,22 +3,25 @@
 
 #include "disk_auditor.hpp"
 #include "keeper/simulated_etcd.hpp"
+#include "rule_tap.hpp"
 #include "truth.hpp"
 
 namespace halo::simulation {
 
 /// The points in a run that a fault can be aimed at.
 enum class Moment : uint8_t {
-  step,       ///< a frame of an ordinary step is sent
-  tally,      ///< a frame that counts far migrants or forwards their letters
-  hand_over,  ///< a frame of a step that changes the layout
-  introduce,  ///< a frame that opens an epoch or a layout
-  copy,       ///< a message of a save, a restore or a repair
-  control,    ///< a message between a node and its coordinator or a client
-  commit,     ///< the coordinator has had a record agreed, and starts to secure it
-  secured,    ///< it has, and may now announce it
-  announced,  ///< a client has heard of a saved step
+  step,        ///< a frame of an ordinary step is sent
+  tally,       ///< a frame that counts far migrants or forwards their letters, or one of the solver
+  hand_over,   ///< a frame of a step that changes the layout
+  introduce,   ///< a frame that opens an epoch or a layout
+  copy,        ///< a message of a save, a restore or a repair
+  control,     ///< a message between a node and its coordinator or a client
+  commit,      ///< the coordinator has had a record agreed, and starts to secure it
+  secured,     ///< it has, and may now announce it
+  announced,   ///< a client has heard of a saved step
+  membership,  ///< a message that adds nodes to a running epoch, or removes some
 };
+/// Of those that any schedule aims at. The last is only for Operation::resize.
 constexpr size_t moment_count = 9;
 
 class Cluster {
@@ -47,7 +50,8 @@ class Cluster {
   std::vector<sim::Machine*> spare_machines;  ///< off, until an operator sets them up
   KnownCluster clients_know;
   std::map<const sim::Machine*, KnownCluster> nodes_know;
-  bool may_form_anew = false;  ///< every keeper has lost every trace of the founding
+  std::set<const sim::Machine*> cannot_load;  ///< any model
+  bool may_form_anew = false;                 ///< every keeper has lost every trace of the founding
   std::map<const sim::Machine*, std::string> keepers_waiting;  ///< why, as each last said
 
  private:
@@ -58,6 +62,7 @@ class Cluster {
   const Scenario& scenario_;
   const Truth& truth_;
   Findings& findings_;
+  RuleTap rule_tap_{truth_.model, world, findings_};
   ClusterFile file_;
   uint64_t founded_ = 0;            ///< the lineage of the first record that was secured
   std::vector<const Node*> nodes_;  ///< by machine; valid while it is running

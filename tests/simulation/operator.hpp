@@ -22,7 +22,8 @@ class Operator {
 
   void drain_several();
   void replace_next();
-  void await_arrivals(Loop::Task then);
+  void resize(size_t rounds);
+  void await_newcomer(const Machine& newcomer, Loop::Task then);
   void drain(Machine& machine, Loop::Task then);
   void take_out_of_service(Machine& machine);
   void put_into_service(Machine& machine);
@@ -43,7 +44,8 @@ class Operator {
   size_t tasks_ = 0;
   size_t replaced_ = 0;
   size_t refusals_ = 0;
-  std::set<Address> arrived_;
+  size_t changing_ = 0;  ///< machines, in this round of `resize`
+  std::vector<Machine*> out_of_service_ = cluster_.spare_machines;
   Client* client_ = nullptr;
 };
 

@@ -24,9 +24,12 @@ class Users {
   void drain(const sim::Machine& machine);
   /// As `halo cluster recover` does.
   void declare_gone(const sim::Machine& machine);
+  /// Forgets the uploads that were cut short together with a store, whose files only an operator may delete.
+  void forget_inherited_uploads();
   bool has_run() const { return run_ != 0; }
   size_t saved_steps() const { return history_.size(); }
   size_t drains() const { return drains_; }
+  bool has_drained(const sim::Machine& machine) const { return drained_.contains(&machine); }
 
   /// Reads every copy of all that is kept back through a new client, and compares the digests.
   /// Waits until so many machines have joined, since nothing else would read the copies of the others.
@@ -59,6 +62,7 @@ class Users {
   uint64_t run_ = 0;
   bool wants_stop_ = false;
   size_t drains_ = 0;
+  std::set<const sim::Machine*> drained_;  ///< or asked to be
   size_t machines_to_verify_ = 0;
   Vault::JobPtr verification_;
   Duration supply_model_after_{};

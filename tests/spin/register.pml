@@ -4,8 +4,11 @@
  * No member of etcd starts on a disk that it finds, so within a generation etcd is a correct store, and is modelled as
  * one. A coordinator commits there, and the steward then writes that log to the witnesses.
  *
+ * With SEARCH, a candidate whose quorum is in doubt first hears every node that is not gone. That is RecordSearch when
+ * the nodes answer or call in time. Without it, they do not.
+ *
  * Planted mistakes: TRUST_A_MAJORITY_OF_DISKS, NO_JOINT_QUORUM, BREAK_PROMISES, ACCEPT_ENDED_GENERATIONS,
- * KEEP_EARLY_VOTES, FILL_EMPTY_DISKS_UNASKED, FILL_WITHOUT_A_NEW_VERSION.
+ * KEEP_EARLY_VOTES, FILL_EMPTY_DISKS_UNASKED, FILL_WITHOUT_A_NEW_VERSION, STEWARD_TRUSTS_EMPTY_DISKS.
  */
 
 #include "disks.pml"
@@ -17,16 +20,23 @@
 #define FOUNDINGS 0 /* of etcd, after the first; at most 2 */
 #endif
 
+#ifndef GONE
+#define GONE 0 /* nodes that are destroyed with the first steward, and then named to `halo cluster recover` */
+#endif
+
+bool is_destroyed;
 byte store[3];   /* by generation */
 byte founded = 1; /* the generations that have been, as bits */
 byte foundings;
 byte noticed[4], vouched[4]; /* by steward: the empty disks that it knows of, and those that it may write to */
+byte cleared[4];             /* and those that were empty during its search */
 hidden byte writer;
 
 inline on_restart(n) {
   for (writer : 1 .. WRITERS) {
     noticed[writer] = noticed[writer] & ~BIT(n);
-    vouched[writer] = vouched[writer] & ~BIT(n)
+    vouched[writer] = vouched[writer] & ~BIT(n);
+    cleared[writer] = cleared[writer] & ~BIT(n)
   }
   skip /* A loop may not end a d_step. */
 }
@@ -34,6 +44,41 @@ inline on_snapshot() { skip }
 inline on_old_disk() { skip }
 
 #define VERSION(ballot, serial) ((ballot) * 16 + (serial))
+
+#define ANSWERS(n) (n < NODES && !(is_destroyed && HAS(GONE, n)))
+
+/* Campaign::adopt */
+inline strike_the_gone() {
+  record.witnesses = record.witnesses & ~GONE;
+  record.outgoing = record.outgoing & ~GONE
+}
+
+/* rests_on_empty_disk, of a tally that is a quorum; and Campaign::doubt */
+#define WITH_RECORD(set, tally) ((set) & tally.heard & ~tally.blank)
+#define NEEDS_EMPTY(set, seats, tally) \
+  ((set) != 0 && SIZE(WITH_RECORD(set, tally)) < DISK_QUORUM(SIZE(set)) && \
+   2 * SIZE(WITH_RECORD(set, tally) & SAME_LIVES(seats, tally.lives)) <= SIZE(set))
+#define HAS_RESTARTED(set, seats, tally) ((WITH_RECORD(set, tally) & ~SAME_LIVES(seats, tally.lives)) != 0)
+#define IN_EITHER_LIST(test, tally) \
+  (test(record.witnesses, record.seats, tally) || test(record.outgoing, record.outgoing_seats, tally))
+#ifdef SEARCH
+#define RESTS_ON_EMPTY_DISK(tally) (IN_EITHER_LIST(NEEDS_EMPTY, tally) && IN_EITHER_LIST(HAS_RESTARTED, tally))
+#define IN_DOUBT (GONE != 0 || RESTS_ON_EMPTY_DISK(tally))
+#else
+#define RESTS_ON_EMPTY_DISK(tally) false
+#define IN_DOUBT false
+#endif
+
+/* RecordSearch. It asks for no promise. */
+inline search(n) {
+  d_step {
+    ANSWERS(n) && !HAS(searched, n) && IN_DOUBT && QUORUM(record, tally) ->
+    if
+    :: disk[n].version > record.version -> COPY(record, disk[n]); strike_the_gone(); CLEAR(tally); searched = 0
+    :: else -> searched = searched | BIT(n)
+    fi
+  }
+}
 
 /* Campaign::count. On seeing a newer record or an empty disk, it asks again for the votes that it had. */
 inline canvass(n) {
@@ -43,6 +88,8 @@ inline canvass(n) {
     if
     :: disk[n].version > record.version ->
       COPY(record, disk[n]);
+      strike_the_gone();
+      searched = 0;
 #ifndef KEEP_EARLY_VOTES
       CLEAR(tally)
 #endif
@@ -71,7 +118,7 @@ inline canvass(n) {
 /* Witness::accept, and the status that follows the sync. */
 inline write(n) {
   d_step {
-    n < NODES && OBEYS(n) && (disk[n].version != 0 || MAY_FILL(n)) ->
+    ANSWERS(n) && OBEYS(n) && (disk[n].version != 0 || MAY_FILL(n)) ->
     promised[n] = ballot;
     COPY(disk[n], record);
     count(tally, n)
@@ -96,6 +143,13 @@ inline notice(n) {
 
 hidden Tally loyal;
 
+/* Peers::is_trusted_quorum */
+#ifdef STEWARD_TRUSTS_EMPTY_DISKS
+#define IS_TRUSTED(tally) true
+#else
+#define IS_TRUSTED(tally) (!RESTS_ON_EMPTY_DISK(tally) || (tally.blank & cleared[ballot]) != 0)
+#endif
+
 inline vouch() {
   loyal.blank = noticed[ballot] & ~vouched[ballot];
   loyal.heard = tally.heard | loyal.blank;
@@ -104,7 +158,7 @@ inline vouch() {
     SET_LIFE(loyal.lives, i, (HAS(loyal.blank, i) -> LIFE(lives, i) : LIFE(tally.lives, i)))
   }
   if
-  :: QUORUM(record, loyal) -> vouched[ballot] = noticed[ballot]
+  :: QUORUM(record, loyal) && IS_TRUSTED(loyal) -> vouched[ballot] = noticed[ballot]
   :: else
   fi
 }
@@ -112,20 +166,26 @@ inline vouch() {
 proctype steward(byte ballot) {
   Record record;
   Tally tally;
-  byte set;
+  byte set, searched;
   bool is_outdated;
   atomic {
     record.version = FIRST_VERSION; /* as old a record as there is */
     record.witnesses = FIRST;
     if
     :: ballot == 1 -> tally.heard = ALL; goto plan /* in office from the start */
-    :: else
+    :: else -> GONE == 0 || is_destroyed; strike_the_gone()
     fi
   }
 
   do
   FOR_ANY_NODE(canvass)
-  :: d_step { QUORUM(record, tally) -> record.version = VERSION(ballot, 1); CLEAR(tally) }; break
+  FOR_ANY_NODE(search)
+  :: d_step {
+      QUORUM(record, tally) && (!IN_DOUBT || searched == (ALL & ~GONE)) ->
+      cleared[ballot] = (IN_DOUBT -> tally.blank & SAME_LIVES(tally.lives, lives) : 0);
+      record.version = VERSION(ballot, 1); CLEAR(tally); searched = 0
+    };
+    break
   od;
 
 agree:
@@ -134,7 +194,7 @@ agree:
   FOR_ANY_NODE(notice)
   :: d_step { noticed[ballot] != vouched[ballot] -> vouch() }
   :: d_step {
-      QUORUM(record, tally) ->
+      QUORUM(record, tally) && !(is_destroyed && ballot == 1) ->
       assert(!is_outdated);
       confirm(record);
       if
@@ -182,6 +242,12 @@ resigned:
 
 proctype faults() { cause_faults() }
 
+/* What only the destroyed nodes knew is lost whatever is done, so another must have all that was confirmed. */
+#define OUTLIVES(n) (n < NODES && !HAS(GONE, n) && disk[n].version >= confirmed_version)
+proctype destruction() {
+  d_step { OUTLIVES(0) || OUTLIVES(1) || OUTLIVES(2) || OUTLIVES(3) || OUTLIVES(4) -> is_destroyed = true }
+}
+
 init {
   atomic {
     for (i : 0 .. NODES - 1) {
@@ -190,6 +256,9 @@ init {
       promised[i] = 1
     }
     for (i : 1 .. WRITERS) { run steward(i) }
+#if GONE
+    run destruction();
+#endif
     run faults()
   }
 }

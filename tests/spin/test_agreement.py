@@ -16,6 +16,8 @@ OLD_DISK = "register OLD=1 FOUNDINGS=1"
 TWO_DISKS_IN_TURN = "register EMPTY=2 CHANGES=2 NEXT=7 COMMITS=1"
 TWO_DISKS_AT_ONCE = "register NODES=4 FIRST=15 EMPTY=2 AT_ONCE=2 COMMITS=1"
 DRAIN = "register NODES=4 CHANGES=1 NEXT=8 COMMITS=1 WIPE_DRAINED"
+FORMER_WITNESS = "register NODES=4 FIRST=3 CHANGES=1 NEXT=13 COMMITS=1 WIPE_DRAINED OLD=1 ONE_SNAPSHOT"
+RECOVER = "register NODES=4 CHANGES=1 NEXT=14 COMMITS=1 GONE=6"
 GUARD = "guard OLD=1 ONE_SNAPSHOT CHANGES=1"
 GUARD_TIE = "guard OLD=1 ONE_SNAPSHOT WRITERS=3"
 
@@ -51,6 +53,8 @@ def holds(case, folder):
         OLD_DISK,
         TWO_DISKS_AT_ONCE,
         DRAIN,
+        f"{FORMER_WITNESS} SEARCH",
+        f"{RECOVER} SEARCH",
         "register OLD=1 ONE_SNAPSHOT CHANGES=1 COMMITS=1",
         GUARD,
         GUARD_TIE,
@@ -87,6 +91,7 @@ def test_nothing_confirmed_is_lost_or_contradicted(case, tmp_path):
         f"{TWO_DISKS_AT_ONCE} KEEP_EARLY_VOTES",
         f"{DRAIN} NO_JOINT_QUORUM",
         f"{DRAIN} FILL_EMPTY_DISKS_UNASKED",
+        f"{FORMER_WITNESS} SEARCH STEWARD_TRUSTS_EMPTY_DISKS",
         f"{GUARD} TRUST_A_MAJORITY_OF_DISKS",
         *long(
             f"{TWO_DISKS_IN_TURN} KEEP_EARLY_VOTES",
@@ -100,6 +105,11 @@ def test_a_planted_mistake_is_found(case, tmp_path):
 
 @pytest.mark.parametrize("case", [f"{GUARD_TIE} TIE=AS_ETCD", f"{GUARD_TIE} TIE=NOT_ETCD"])
 def test_without_ballots_the_guard_must_wait_at_a_tie(case, tmp_path):
+    assert not holds(case, tmp_path)
+
+
+@pytest.mark.parametrize("case", [FORMER_WITNESS, RECOVER])
+def test_without_the_search_a_stale_record_wins(case, tmp_path):
     assert not holds(case, tmp_path)
 
 

@@ -160,7 +160,7 @@ def wait_until(look, what):
 def processes_using(folder):
     """The command lines, by process id, of the living processes that name something in the folder."""
     found = {}
-    for file in Path("/proc").glob("[0-9]*/cmdline"):
+    for file in (Path("/proc", name, "cmdline") for name in os.listdir("/proc") if name.isdigit()):
         try:
             command = file.read_bytes().decode(errors="replace").replace("\0", " ")
         except OSError:

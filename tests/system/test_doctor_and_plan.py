@@ -72,12 +72,18 @@ def test_a_plan_is_close_to_the_run(run_dir):
     assert 0.99 <= planned["save_bytes"] * int(figures["saves"]) / int(figures["save_bytes"]) < 1.3
 
 
+def test_a_memory_limit_may_have_a_fraction():
+    limits = ("3GiB", "3.6GiB", "3865470567", "4GiB")
+    machines = [plan("spheres", "--set=side=1200", f"--memory-limit={x}")["fewest_machines"] for x in limits]
+    assert machines[0] > machines[1] == machines[2] > machines[3]
+
+
 def test_a_plan_scales_to_what_this_machine_cannot_hold():
     small = plan("spheres", "--set=side=120", "--memory-limit=4GiB")
     large = plan("spheres", "--set=side=1200", "--memory-limit=4GiB")
     assert large["agents"] == pytest.approx(1000 * small["agents"], rel=0.01)
     assert small["fewest_machines"] == 1
-    assert 2 < large["fewest_machines"] * 2**32 / large["state_bytes"] < 4  # a save copies the state
+    assert 1.7 < large["fewest_machines"] * 2**32 / large["state_bytes"] < 1.85  # 90% of a budget of 2.5 GiB
     grown = plan("spheres", "--set=side=120", "--agents", large["agents"])
     assert grown["state_bytes"] == pytest.approx(large["state_bytes"], rel=0.01)
     too_few = halo("plan", "spheres", "--set=side=1200", "--memory-limit=4GiB", "--machines=100", code=2)

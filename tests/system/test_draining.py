@@ -4,12 +4,10 @@ import contextlib
 import json
 
 from cluster import JUMPERS, PORT
-from harness import halo
+from harness import halo, wait_until
 
 
 def drain(cluster, nodes):
-    """From then on, clients must find the cluster by themselves."""
-    cluster.names_nodes_to_clients = False
     with contextlib.ExitStack() as stack:
         for client in [stack.enter_context(cluster.command("drain", node.name)) for node in nodes]:
             client.finish()
@@ -85,3 +83,24 @@ def test_the_record_keeps_two_machines_even_with_no_run(make_cluster):
         node.start()
     with cluster.command("drain", "n0") as client:
         assert "too few machines" in client.finish(code=1).errors
+
+
+def test_a_node_that_first_starts_when_every_keeper_is_gone_is_called_by_the_cluster(make_cluster):
+    """`halo cluster init` was given its address. Its own files name only the keepers."""
+    cluster = make_cluster(6)
+    keepers, successors, late = cluster.nodes[:3], cluster.nodes[3:5], cluster.nodes[5]
+    late.file = cluster.copy_files("unused")
+
+    def listed():
+        return {
+            node["name"]
+            for node in json.loads(cluster.ask("status", "--json", via=successors).output)["nodes"]
+        }
+
+    for node in cluster.without(late):
+        node.start()
+    wait_until(lambda: len(listed()) == 5, "the first nodes")
+    drain(cluster, keepers)
+    destroy(keepers)
+    late.start()
+    wait_until(lambda: late.name in listed(), "the late node")

@@ -51,6 +51,47 @@ def test_values_still_to_be_read_outlive_a_stop_an_archive_and_the_end(run_dir, 
     assert halo("resume", run_dir, "--steps", ended.steps + 9, "--json").done["step"] == ended.steps + 9
 
 
+PASSES_THE_ENDING = "goes on past"
+
+
+def warnings_of(command):
+    """All but the one that this model always draws, about its grid."""
+    texts = [event["text"] for event in command.events("warning")]
+    return [text for text in texts if not text.startswith("grid 'drug' cannot be trusted")]
+
+
+def test_a_run_that_continues_one_which_has_ended_makes_no_step(run_dir, tmp_path):
+    submitted, ended = treatment()
+    first = run(submitted, run_dir).done
+    halo("archive", run_dir, "--out", tmp_path / "archive")
+    again = (*submitted.arguments(), "--from", tmp_path / "archive", "--json")
+    for second in halo("run", *again, "--dir", tmp_path / "again"), halo("reference", *again):
+        assert (second.done["step"], second.done["digest"]) == (ended.steps, first["digest"])
+        assert f"ends the run at step {ended.steps}" in warnings_of(second)[0]
+    further = halo("resume", tmp_path / "again", "--steps", ended.steps + 9, "--json")
+    assert further.done["step"] == ended.steps + 9
+    assert PASSES_THE_ENDING in further.errors
+
+
+def test_whatever_goes_on_past_an_ending_says_so(run_dir, tmp_path):
+    submitted, ended = treatment()
+    run(submitted, run_dir)
+    later = ("--steps", ended.steps + 9, "--json")
+    assert not warnings_of(halo("resume", run_dir, "--json"))
+    branch = halo("run", "--from", run_dir, "--seed", 99, *later, "--dir", tmp_path / "branch")
+    for command in branch, halo("resume", run_dir, *later):
+        assert command.done["step"] == ended.steps + 9
+        assert PASSES_THE_ENDING in warnings_of(command)[0]
+    assert not warnings_of(halo("resume", run_dir, "--steps", ended.steps + 10, "--json"))
+
+
+def test_the_same_command_again_finds_the_run_that_has_ended(run_dir):
+    submitted, ended = treatment()
+    run(submitted, run_dir)
+    again = run(submitted, run_dir, "--reuse")
+    assert (again.events("folder")[0]["found"], again.done["step"]) == ("finished", ended.steps)
+
+
 def test_a_lost_node_changes_nothing(run_dir):
     submitted, ended = treatment("delay=2500")
     with start_run(submitted, run_dir, "--nodes", 4, "--save-every", 50) as process:

@@ -8,7 +8,18 @@ import subprocess
 
 import pytest
 
-from harness import HALO, ROOT, Process, Scenario, free_port, halo, processes_using, reference, wait_until
+from harness import (
+    HALO,
+    ROOT,
+    Process,
+    Scenario,
+    free_port,
+    halo,
+    plugin_for_tests,
+    processes_using,
+    reference,
+    wait_until,
+)
 from slurm import Slurm
 
 EXAMPLES = ROOT / "share" / "halo" / "cluster"
@@ -49,6 +60,22 @@ def test_a_slurm_job_archives_before_its_time_limit_and_the_next_goes_on(run_dir
         assert reference(whole).done["digest"] in run_job(whole, nodes=2)
     assert (results / "latest").readlink().name == f"step-{whole.steps}"
     halo("verify", results / "latest")
+
+
+@pytest.mark.long
+def test_a_second_slurm_job_leaves_a_run_that_has_ended_on_its_condition(run_dir, scratch):
+    results = run_dir / "results"
+    scenario = Scenario(plugin_for_tests("treatment"), 400)
+    with Slurm(run_dir / "slurm", HOSTS) as slurm:
+        slurm.env |= {"HALO_PORT": str(free_port()), "HALO_SCRATCH": str(scratch)}
+        slurm.start()
+        job = ("sbatch", "--parsable", "--nodes=3", EXAMPLES / "job.sbatch", results, *scenario.arguments())
+        jobs = [slurm.command(*job) for _ in range(2)]
+        slurm.wait_until_idle()
+        assert all("JobState=COMPLETED" in slurm.command("scontrol", "show", "job", job) for job in jobs)
+    last = f"step-{reference(scenario).done['step']}"
+    assert [archive.name for archive in results.glob("step-*")] == [last] != ["step-400"]
+    assert (results / "latest").readlink().name == last
 
 
 @pytest.mark.long

@@ -5,12 +5,13 @@ import dataclasses
 import os
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 
 from cluster import CORTEX, ENDLESS, JUMPERS, long
-from harness import Process, Scenario, plugin_for_tests, reference, wait_until
+from harness import Process, Scenario, plugin_for_tests, reference, start_run, wait_until
 from networks import may_make_namespaces, needs_root
 
 ROLES = ["coordinator", *long("keeper", "worker")]
@@ -219,3 +220,32 @@ def test_resume_follows_the_run_from_where_it_had_stopped(make_cluster):
     due = [step for step in range(first, last) if step % cluster.save_every == 0]
     assert [event["step"] for event in resumed.events("saved")] == [*due, last]
     assert resumed.done["digest"] == reference(dataclasses.replace(JUMPERS, steps=last)).done["digest"]
+
+
+@pytest.mark.parametrize("stage", ["own", "copied"])
+def test_power_loss_in_a_save_that_is_streamed(make_cluster, tmp_path, stage):
+    """Each node has 14 MB to save, of which it may hold 8. Saves are far enough apart not to be hurried."""
+    scenario = Scenario("spheres", 1200, "side=54")
+    with start_run(scenario, tmp_path / "undisturbed", "--threads", 2) as undisturbed:
+        digest = undisturbed.wait_for("done")["digest"]
+    cluster = make_cluster(3)
+    for node in cluster.nodes:
+        node.start()
+    cluster.submit(scenario, save_every=150)
+    watcher = cluster.watch()
+    watcher.wait_for("saved")
+    node = cluster.role("keeper")
+
+    def is_in_that_stage():
+        arriving = list(node.data.glob("incoming/*.piece.*"))
+        steps = {path.name.split("+")[-1].split("-")[0] for path in arriving}
+        return any(bool(node.pieces(step)) == (stage == "copied") for step in steps)
+
+    deadline = time.monotonic() + 120
+    while not is_in_that_stage():  # a stage lasts for milliseconds
+        assert time.monotonic() < deadline, "no save was seen"
+    node.cut_power()
+    watcher.wait_for("recovery")
+    node.start()
+    assert watcher.wait_for("done")["digest"] == digest
+    cluster.verify()

@@ -55,6 +55,9 @@ def check_runs(root, program):
         events = root.run(command, CXX="g++-4.8", GCC_EXEC_PREFIX="/opt/gcc/", LIBRARY_PATH="/opt/gcc/lib")
         expected = Scenario(STARTER, 150) if scenario.model == "starter.cpp" else scenario
         assert digest_in(events) == reference(expected).done["digest"]
+        own = root.run(f"{program} reference {words} --json")
+        assert digest_in(own) == digest_in(events)
+        assert "has no plain build" not in own
 
 
 def test_auditwheel_finds_the_wheel_fit_for_glibc_2_28(dist):
@@ -91,6 +94,13 @@ def test_glibc_2_28_or_the_package_has_every_function_that_is_asked_for(dist, tm
     have |= {name for file in libraries for name, _ in dynamic_symbols(file, "--defined-only")}
     programs = [file for file in dist.glob("halo/**/*") if file.is_file() and os.access(file, os.X_OK)]
     files = {plugin, *libraries, *programs, *dist.glob("halo/lib/halo/models/*.so")}
+    for model in (plugin, *dist.glob("halo/lib/halo/models/*.so")):
+        plain = tmp_path / f"{model.stem}.plain"
+        subprocess.run(
+            ["objcopy", f"--dump-section=.halo_plain={plain}", model, tmp_path / "copy"], check=True
+        )
+        assert plain.exists(), f"{model.name} has no plain build"
+        files.add(plain)
     assert {"halo", "etcd", "cc1plus", "ld", "cortex.so", "libstdc++.so.6"} <= {file.name for file in files}
     wanted = {(file.name, *symbol) for file in files for symbol in dynamic_symbols(file, "-u")}
     assert len(wanted) > 1000

@@ -38,6 +38,20 @@ def test_broken_link_between_two_nodes_that_both_reach_etcd(make_cluster, role):
     cluster.finish()
 
 
+def test_holders_of_copies_that_the_others_cannot_reach(make_cluster):
+    """The coordinator reaches all. Of the rest, one half cannot reach the other."""
+    cluster = make_cluster(5).begin(CORTEX)
+    others = cluster.without(cluster.role("coordinator"))
+    cluster.cut(others[:2], others[2:])
+    cluster.watchers[0].wait_for("recovery")
+    cluster.goes_on()
+    reasons = [node["reason"] for node in cluster.status()["nodes"] if node["state"] == "SET_ASIDE"]
+    assert len(reasons) == 2 and all("cannot reach" in reason for reason in reasons)
+    cluster.network.heal()
+    cluster.goes_on(cluster.nodes)
+    cluster.finish()
+
+
 @pytest.mark.parametrize("companion", [*long("worker"), "keeper"])
 def test_minority_with_the_coordinator_publishes_nothing(make_cluster, companion):
     """Two machines could hold two copies. If both are keepers, they even have etcd's quorum."""

@@ -1,11 +1,14 @@
 """A rule that never returns, takes all memory or kills its node ends its run, and not the cluster."""
 
+import itertools
+import os
 import re
+import signal
 
 import pytest
 
 from cluster import long
-from harness import ROOT, Scenario, halo, reference, run, wait_until
+from harness import ROOT, Scenario, halo, plugin_for_tests, reference, run, start_run, wait_until
 
 RUNAWAY = ROOT / "tests" / "models" / "runaway.cpp"
 SOUND = Scenario(RUNAWAY, 20)
@@ -111,6 +114,23 @@ def test_a_rule_that_gets_its_node_killed_is_not_tried_for_ever(make_cluster, fa
 
 def test_a_rule_that_kills_the_only_node_of_a_local_run(run_dir):
     check_names_the_place(run(scenario_with("killed"), run_dir, "--save-every", 5, code=1).errors)
+
+
+def test_kills_from_outside_are_not_blamed_on_a_slow_law(run_dir):
+    """Nearly all the time is spent in the law, and no step is saved between the kills."""
+    endless = Scenario(plugin_for_tests("slow_law"), 10**9)
+    with start_run(endless, run_dir, "--save-every", 0) as process:
+        for kills in range(8):
+
+            def has_stepped_anew(kills=kills):
+                assert process.popen.poll() is None, process.errors
+                events = [event["event"] for event in process.events()]
+                since = itertools.takewhile(lambda event: event != "recovery", reversed(events))
+                return events.count("recovery") >= kills and list(since).count("progress") > 1 + kills
+
+            wait_until(has_stepped_anew, "steps")
+            if kills < 7:
+                os.kill(process.node_pid(0), signal.SIGKILL)
 
 
 def test_a_rule_that_crashes_costs_no_node(make_cluster):

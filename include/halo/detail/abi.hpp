@@ -11,14 +11,6 @@
 #include "halo/id.hpp"
 #include "halo/random.hpp"
 
-/// Says that no turn of the next loop reads what another writes.
-#if defined(__clang__)
-#pragma clang diagnostic ignored "-Wpass-failed"
-#define HALO_INDEPENDENT _Pragma("clang loop vectorize(assume_safety)")
-#else
-#define HALO_INDEPENDENT _Pragma("GCC ivdep")
-#endif
-
 namespace halo {
 
 class Parameters;
@@ -26,7 +18,8 @@ struct World;
 
 namespace detail {
 
-/// Changes with any change to the headers that a plug-in and the engine share.
+/// Changes with any change to the headers that a plug-in and the engine share. A save holds its plug-in, so
+/// earlier saves can then no longer be read.
 inline constexpr uint32_t abi_version = 11;
 
 /// The instructions that a kernel may use. Every level gives the same bits.
@@ -128,6 +121,7 @@ class Host {
 
 /// Rules run on so many agents at a time, so that their inputs and outputs stay in the nearest cache.
 inline constexpr size_t batch_agents = 256;
+inline constexpr size_t records_read_ahead_bytes = 3072, guesses_read_ahead = 8;
 
 /// What the rules of a batch have decided.
 struct alignas(64) Outcomes {
@@ -144,6 +138,9 @@ struct Cursor {
 struct Batch {
   Host* host = nullptr;
   uint32_t kind = 0;
+  /// If not 0, many guesses lead into the kind's own crowd, and guesses_read_ahead more follow the batch's.
+  /// It is only a hint, and lies where earlier plug-ins have padding.
+  uint32_t links_own_kind = 0;
   size_t count = 0;
   uint64_t step = 0;  ///< the state that is read
   uint64_t key = 0;   ///< step_key(seed, step + 1)
@@ -156,7 +153,9 @@ struct Batch {
   const uint8_t* has_letters = nullptr;  ///< 0 for each agent whose inbox is empty
 
   std::byte* records = nullptr;  ///< changed in place
-  std::byte* visible = nullptr;  ///< receives the new visible fields; their padding is left alone
+  /// Receives the new visible fields; their padding is left alone. Null if the plug-in says that none can
+  /// look.
+  std::byte* visible = nullptr;
   Outcomes* outcomes = nullptr;
   Cursor* cursor = nullptr;
   size_t drawers = 0;  ///< receives how many agents drew a random number
@@ -205,15 +204,20 @@ class Plugin {
 };
 
 /// Asks for the `bytes` that begin `ahead` bytes after `at`, which may be past the end of an array.
-inline void prefetch(const void* at, size_t ahead, size_t bytes = 1) {
+[[gnu::always_inline]] inline void prefetch(const void* at, size_t ahead, size_t bytes = 1) {
   for (size_t line = 0; line < bytes; line += 64) {
     // NOLINTNEXTLINE(performance-no-int-to-ptr): a pointer may not point there
     __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(at) + ahead + line), 0, 3);
   }
 }
 
+// A model's plain build, which the reference runs, has only the instructions that every processor has.
+#if defined(__x86_64__) && !defined(HALO_PLAIN_BUILD)
+#define HALO_DETAIL_X86_VECTORS
+#endif
+
 // Runs `work`, and all that it calls, compiled for the given instructions.
-#if defined(__x86_64__)
+#if defined(HALO_DETAIL_X86_VECTORS)
 #define HALO_DETAIL_AVX512 gnu::target("avx512f,avx512vl,avx512dq,avx512bw,bmi,bmi2"), gnu::flatten
 #define HALO_DETAIL_AVX2 gnu::target("avx2,bmi,bmi2"), gnu::flatten
 template <class Work>
@@ -240,7 +244,7 @@ inline Simd widest_simd() {
 
 template <class Work>
 void with_simd([[maybe_unused]] Simd simd, const Work& work) {
-#if defined(__x86_64__)
+#if defined(HALO_DETAIL_X86_VECTORS)
   if (simd == Simd::avx512) return with_avx512(work);
   if (simd == Simd::avx2) return with_avx2(work);
 #endif

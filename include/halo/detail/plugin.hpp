@@ -22,6 +22,9 @@
   extern "C" [[gnu::visibility("default")]] uint32_t halo_abi_version() {                \
     return ::halo::detail::abi_stamp;                                                    \
   }                                                                                      \
+  extern "C" [[gnu::visibility("default")]] bool halo_looks_at(uint32_t kind) {          \
+    return ::halo::detail::looks_at_kind<__VA_ARGS__>(kind);                             \
+  }                                                                                      \
   extern "C" [[gnu::visibility("default")]] ::halo::detail::Plugin* halo_make_plugin() { \
     return new ::halo::detail::PluginOf<Model, __VA_ARGS__>(                             \
         #Model, {HALO_DETAIL_EACH(HALO_DETAIL_NAME, __VA_ARGS__)});                      \
@@ -42,11 +45,34 @@ inline constexpr uint32_t abi_stamp = [] {
   return stamp;
 }();
 
+/// Whether a rule can ask for neighbours of a kind, or find one. Earlier plug-ins do not say.
+template <class... Kinds>
+bool looks_at_kind(uint32_t kind) {
+  return std::array{is_looked_at<Kinds>...}[kind];
+}
+
 template <class Kind>
 void show_each(const std::byte* records, size_t count, std::byte* visible) {
   if constexpr (visible_bytes<Kind> != 0) {
     for (size_t i = 0; i < count; ++i)
       reinterpret_cast<const Kind*>(records)[i].halo_show(reinterpret_cast<Visible<Kind>*>(visible)[i]);
+  }
+}
+
+/// A large block does not fit the second-level cache, and a rule leaves time to wait for memory in.
+/// Unless it is inlined at once, g++ takes it for a function without effect, and drops the call.
+template <class Kind>
+[[gnu::always_inline]] inline void read_ahead(const Batch& batch, size_t i) {
+  if constexpr (sizeof(Kind) <= 512)
+    prefetch(batch.records + i * sizeof(Kind), records_read_ahead_bytes, sizeof(Kind));
+  if constexpr (visible_bytes<Kind> >= 16) prefetch(batch.visible, i * visible_bytes<Kind>);
+  if (batch.links_own_kind == 0) return;
+  prefetch(batch.points, (i + 4 * guesses_read_ahead) * sizeof(Point));
+  const Guesses& soon = batch.guesses[i + guesses_read_ahead];
+  for (const size_t place : {soon[0], soon[1]}) {
+    prefetch(batch.own_crowd.x, place * sizeof(Point));
+    prefetch(batch.own_crowd.ids, place * sizeof(Id));
+    prefetch(batch.own_crowd.visible, place * visible_bytes<Kind> + visible_bytes<Kind> / 2);
   }
 }
 
@@ -56,8 +82,7 @@ void step_batch(const Model& model, const World& world, Batch& batch) {
   Cursor& cursor = *batch.cursor;
   for (size_t i = 0; i < count; ++i) {
     cursor.agent = static_cast<uint32_t>(i);
-    // Records are the one thing that a rule reads from main memory.
-    if constexpr (sizeof(Kind) <= 512) prefetch(batch.records + i * sizeof(Kind), 3072, sizeof(Kind));
+    read_ahead<Kind>(batch, i);
     Agent<Kind> self(world, batch, i);
     model.step(self);
     const Vec3 target = self.target();
@@ -69,7 +94,7 @@ void step_batch(const Model& model, const World& world, Batch& batch) {
     if (self.has_drawn()) ++batch.drawers;
   }
   // Apart from the rules, since a wide load of what narrow stores have just written would stall.
-  show_each<Kind>(batch.records, count, batch.visible);
+  if (batch.visible != nullptr) show_each<Kind>(batch.records, count, batch.visible);
 }
 
 template <class Model, class... Kinds>

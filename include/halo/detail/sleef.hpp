@@ -3,7 +3,7 @@
 //
 // HALO_DETAIL_SLEEF(exp, u10, UNARY, TWO_LANES) provides `double halo_exp(double)`. u10 is SLEEF's name for
 // the accuracy. For a single value it calls SLEEF's function of ONE_LANE or of TWO_LANES, whichever is
-// faster.
+// faster. A model's plain build calls only those of one lane.
 #pragma once
 
 namespace halo::detail {
@@ -21,7 +21,7 @@ using Doubles8 [[gnu::vector_size(64)]] = double;
 #define HALO_DETAIL_PAIRS_BINARY Doubles2{x, x}, Doubles2{y, y}
 
 #define HALO_DETAIL_ONE_LANE(name, ulps, arity) Sleef_cinz_##name##d1_##ulps##purec(HALO_DETAIL_PASS_##arity)
-#if defined(__x86_64__)
+#if defined(__x86_64__) && !defined(HALO_PLAIN_BUILD)
 #define HALO_DETAIL_TWO_LANES(name, ulps, arity) Sleef_cinz_##name##d2_##ulps##sse2(HALO_DETAIL_PAIRS_##arity)[0]
 #else
 #define HALO_DETAIL_TWO_LANES HALO_DETAIL_ONE_LANE
@@ -31,7 +31,7 @@ using Doubles8 [[gnu::vector_size(64)]] = double;
   [[gnu::const]] double Sleef_cinz_##name##d1_##ulps##purec(HALO_DETAIL_TAKES_##arity(double)) noexcept;   \
   [[gnu::const]] Doubles2 Sleef_cinz_##name##d2_##ulps##sse2(HALO_DETAIL_TAKES_##arity(Doubles2)) noexcept;
 
-#if defined(__x86_64__) && !defined(__clang__)
+#if defined(__x86_64__) && !defined(HALO_PLAIN_BUILD) && !defined(__clang__)
 
 // g++ vectorises a loop that calls a function marked `simd`, by calling variants whose names the vector ABI
 // fixes: _ZGVeN8v_halo_exp takes eight doubles. It must see no definition, or it would make slow variants of

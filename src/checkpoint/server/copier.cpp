@@ -26,8 +26,11 @@ void Copier::copy(const std::string& name, const vault_wire::Copy& order, Calls:
 }
 
 void Copier::start(Copying& copying, const std::string& name, const vault_wire::Copy& order) {
+  const VaultSettings& settings = calls_.settings();
+  const Upload::Flow flow{settings.window_chunks,
+                          order.bytes_per_second() >= 1 ? order.bytes_per_second() : paced(settings, 0)};
   copying.upload = std::make_unique<Upload>(
-      calls_, name, order.bytes(), Holders{calls_.self()},
+      calls_, name, order.bytes(), Holders{calls_.self()}, flow,
       [this, name, seal = order.seal()](const Upload::Result& result) {
         const bool synced = !result.piece.holders.empty() && result.piece.seal == seal;
         end(name,

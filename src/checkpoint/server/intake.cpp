@@ -21,6 +21,8 @@ Reply refusal(const std::string& reason) { return reply_of(Reply::REFUSED, reaso
 
 Reply refusal(std::error_code error) { return refusal("cannot write to its disk: " + error.message()); }
 
+Reply no_room() { return refusal("has no room on its disk"); }
+
 constexpr const char* name_in_use = "has another piece of that name";
 
 }  // namespace
@@ -43,22 +45,37 @@ void Intake::write(const Address& from, const std::string& name, const vault_wir
   if (write.offset() == 0) {
     if (const auto earlier = arrivals_.find(key); earlier != arrivals_.end()) cancel(earlier);
     const bool is_repeat = shelf_.holds(name);
-    const uint64_t room = disk_.free_bytes() - std::min(disk_.free_bytes(), calls_.settings().reserve_bytes);
-    if (!is_repeat && room < write.expected_bytes()) return answer(refusal("has no room on its disk"), {});
+    if (!is_repeat && room() < write.expected_bytes()) return answer(no_room(), {});
     ++serials_;
-    arrivals_[key] = {serials_, is_repeat ? "" : temporary_path(name, serials_)};
+    arrivals_[key] = {serials_, is_repeat ? "" : temporary_path(name, serials_),
+                      is_repeat ? 0 : write.expected_bytes()};
   }
   const auto found = arrivals_.find(key);
   if (found == arrivals_.end() || found->second.next_offset != write.offset()) {
     return answer(refusal("has missed a part of the piece"), {});
   }
   Arrival& arrival = found->second;
+  if (!arrival.temporary.empty() && write.offset() > arrival.expected_bytes && room() < payload.size()) {
+    cancel(found);
+    return answer(no_room(), {});
+  }
   arrival.next_offset += payload.size();
   arrival.heard = calls_.loop().now();
   if (write.last()) return complete(key, write.offset(), std::move(payload), answer);
   if (arrival.temporary.empty()) return answer(reply_of(Reply::DONE), {});
   disk_.write(arrival.temporary, write.offset(), std::make_shared<const Bytes>(std::move(payload)),
               unless_failed(key, answer, [answer] { answer(reply_of(Reply::DONE), {}); }));
+}
+
+/// Less the reserve, and what other uploads are still expected to bring, unless their senders are silent.
+uint64_t Intake::room() const {
+  uint64_t bytes = disk_.free_bytes();
+  bytes -= std::min(bytes, calls_.settings().reserve_bytes);
+  for (const auto& [key, arrival] : arrivals_) {
+    if (calls_.loop().now() - arrival.heard > calls_.settings().patience) continue;
+    bytes -= std::min(bytes, arrival.expected_bytes - std::min(arrival.expected_bytes, arrival.next_offset));
+  }
+  return bytes;
 }
 
 void Intake::complete(const Key& key, uint64_t offset, Bytes tail, const Calls::Answer& answer) {

@@ -38,12 +38,14 @@ class Intake {
   struct Arrival {
     uint64_t serial = 0;
     std::string temporary;  ///< empty if the piece is here already, and is only to be compared
+    uint64_t expected_bytes = 0;
     uint64_t next_offset = 0;
     Duration heard{};
   };
   using Key = std::pair<std::string, Address>;
   using Arrivals = std::map<Key, Arrival>;
 
+  uint64_t room() const;
   void complete(const Key& key, uint64_t offset, Bytes tail, const Calls::Answer& answer);
   void publish(const std::string& temporary, const Piece& piece, const Calls::Answer& answer);
   Disk::Done unless_failed(const Key& key, Calls::Answer answer, std::function<void()> next);

@@ -10,10 +10,17 @@ namespace {
 using vault_wire::Read;
 using vault_wire::Reply;
 
+/// A small read costs a disk as much as one of this size.
+constexpr uint64_t least_bytes_charged = 64 << 10;
+constexpr uint64_t bytes_in_one_read = 1 << 20;
+
+/// REFUSED is for errors that tell of the process and not of the file, so that a reader may try again.
 Reply::Status status_of(std::error_code error) {
-  if (error == std::errc::no_such_file_or_directory) return Reply::MISSING;
-  // Other errors, such as a lack of memory or of file handles, say nothing about the copy.
-  return error == std::errc::io_error ? Reply::DAMAGED : Reply::REFUSED;
+  using enum std::errc;
+  if (error == no_such_file_or_directory) return Reply::MISSING;
+  const bool passes = error == too_many_files_open || error == too_many_files_open_in_system ||
+                      error == not_enough_memory || error == resource_unavailable_try_again;
+  return passes ? Reply::REFUSED : Reply::DAMAGED;
 }
 
 /// Calls `done` when it has itself been called `count` times.
@@ -81,6 +88,15 @@ Served serve(const Read& read, Bytes stored, const Model* model) {
 
 }  // namespace
 
+struct Shelf::FullRead {
+  std::string name;
+  Pace pace;
+  IndexDone done;
+  PieceIndex index{};
+  size_t next_entry = 0;
+  uint64_t next_offset = 0;
+};
+
 Shelf::Shelf(Calls& calls, Disk& disk) : calls_(calls), disk_(disk) {
   inventory([](const std::vector<Piece>&) {});
 }
@@ -90,9 +106,10 @@ void Shelf::examine(const std::string& name, std::function<void(Reply::Status, c
   const auto listed = [=, this](std::error_code error, const std::vector<Disk::Entry>& files) {
     const auto file = std::ranges::find(files, name, &Disk::Entry::path);
     if (file == files.end()) return fail(error ? Reply::REFUSED : Reply::MISSING);
-    load_index(name, file->bytes, [=, this](Reply::Status status, const PieceIndex& index) {
+    const auto tell = [=, this](Reply::Status status, const PieceIndex& index) {
       status == Reply::DONE ? done(status, describe(name, index)) : fail(status);
-    });
+    };
+    holds(name) ? read_in_full(name, file->bytes, Pace::full, tell) : load_index(name, file->bytes, tell);
   };
   // There is seldom such a file, and then the folder need not be listed to learn its length.
   disk_.read(name, 0, 1, from_disk([=, this](std::error_code error, const Bytes&) {
@@ -103,7 +120,9 @@ void Shelf::examine(const std::string& name, std::function<void(Reply::Status, c
 
 void Shelf::add(const Piece& piece) {
   files_.insert(piece.name);
+  lengths_[piece.name] = piece.bytes;
   whole_[piece.name] = piece;
+  suspects_.erase(piece.name);
   damaged_.erase(piece.name);
 }
 
@@ -125,13 +144,17 @@ void Shelf::read(const std::string& name, Read read, ModelPtr model, Calls::Answ
     return answer(reply_of(Reply::REFUSED, "is asked for too much"), {});
   }
   const auto respond = lifetime_.guard([this, name, answer](std::optional<Served> served) {
+    if (--computing_ == 0) showing_progress_.cancel();
     if (!served) return answer(report(name, Reply::DAMAGED), {});
     answer(std::move(served->reply), std::move(served->payload));
   });
+  // Whoever wants nothing of the entries wants to know whether the medium still has them.
+  if (read.want() == Read::NOTHING && read.offset() == 0) disk_.drop_from_cache(name);
   disk_.read(name, read.offset(), stored_bytes, from_disk([=, this](std::error_code error, Bytes stored) {
                if (error) return answer(report(name, status_of(error)), {});
+               if (computing_++ == 0) show_progress_while_computing();
                in_background(
-                   calls_.loop(),
+                   calls_, plain_bytes,
                    [read, model, stored = std::move(stored)]() mutable {
                      return serve(read, std::move(stored), model.get());
                    },
@@ -139,8 +162,17 @@ void Shelf::read(const std::string& name, Read read, ModelPtr model, Calls::Answ
              }));
 }
 
+/// Unlike a disk, the background thread always gets to its work, however long its queue is.
+void Shelf::show_progress_while_computing() {
+  calls_.loop().after(calls_.settings().patience / 4, showing_progress_.guard([this] {
+    calls_.show_progress();
+    hang_watch_.progressed();
+    show_progress_while_computing();
+  }));
+}
+
 void Shelf::load_index(const std::string& name, uint64_t file_bytes, IndexDone done) {
-  const auto parse = from_disk([done](std::error_code error, const Bytes& tail) {
+  const auto parse = from_disk([this, name, done](std::error_code error, const Bytes& tail) {
     if (error) return done(status_of(error), {});
     PieceIndex index;
     try {
@@ -148,6 +180,8 @@ void Shelf::load_index(const std::string& name, uint64_t file_bytes, IndexDone d
     } catch (const Corrupt&) {
       return done(Reply::DAMAGED, {});
     }
+    // Another piece has been put in the copy's place. The next scan lists it as what it is.
+    if (holds(name) && whole_.at(name).seal != index.seal()) whole_.erase(name);
     done(Reply::DONE, std::move(index));
   });
   const size_t last = std::min<uint64_t>(file_bytes, PieceIndex::trailer_bytes);
@@ -163,22 +197,96 @@ void Shelf::load_index(const std::string& name, uint64_t file_bytes, IndexDone d
              }));
 }
 
+void Shelf::read_in_full(const std::string& name, uint64_t file_bytes, Pace pace, IndexDone done) {
+  const auto reading = std::make_shared<FullRead>(FullRead{name, pace, std::move(done)});
+  load_index(name, file_bytes, [this, reading](Reply::Status status, PieceIndex index) {
+    if (status != Reply::DONE) return reading->done(report(reading->name, status).status(), {});
+    reading->index = std::move(index);
+    read_on(reading);
+  });
+}
+
+void Shelf::read_on(const std::shared_ptr<FullRead>& reading) {
+  const std::vector<IndexEntry>& entries = reading->index.entries;
+  if (reading->next_entry == entries.size()) return reading->done(Reply::DONE, std::move(reading->index));
+  Read part;
+  part.set_want(Read::NOTHING);
+  part.set_offset(reading->next_offset);
+  for (uint64_t plain_bytes = 0; reading->next_entry < entries.size(); ++reading->next_entry) {
+    const IndexEntry& entry = entries[reading->next_entry];
+    plain_bytes += entry.plain_bytes;
+    if (plain_bytes > bytes_in_one_read && !part.entries().empty()) break;
+    Read::Entry& asked = *part.add_entries();
+    asked.set_stored_bytes(entry.stored_bytes);
+    asked.set_plain_bytes(entry.plain_bytes);
+    asked.set_checksum(entry.checksum);
+    reading->next_offset += entry.stored_bytes;
+  }
+  const auto charged =
+      static_cast<double>(std::max(reading->next_offset - part.offset(), least_bytes_charged));
+  const std::chrono::duration<double> pause(
+      reading->pace == Pace::scrubbing ? charged / calls_.settings().scrub_bytes_per_second : 0);
+  read(reading->name, std::move(part), nullptr, [=, this](const Reply& reply, const Bytes&) {
+    calls_.loop().after(duration_cast<Duration>(pause), lifetime_.guard([=, this, status = reply.status()] {
+      status == Reply::DONE ? read_on(reading) : reading->done(status, {});
+    }));
+  });
+}
+
+void Shelf::check(const std::string& name, Pace pace, std::function<void()> done) {
+  if (!lengths_.contains(name)) return calls_.loop().after({}, lifetime_.guard(std::move(done)));
+  const bool was_held = holds(name);
+  read_in_full(name, was_held ? whole_.at(name).bytes : lengths_.at(name), pace,
+               [=, this](Reply::Status status, const PieceIndex& index) {
+                 status == Reply::DONE && !was_held ? sync_and_add(describe(name, index), done) : done();
+               });
+}
+
+/// One at a time, which bounds the memory.
+void Shelf::check_each(std::vector<std::string> names, std::function<void()> done) {
+  if (names.empty()) return done();
+  const std::string name = std::move(names.back());
+  names.pop_back();
+  check(name, Pace::full, [this, names = std::move(names), done = std::move(done)]() mutable {
+    check_each(std::move(names), std::move(done));
+  });
+}
+
 void Shelf::inventory(Vault::Done<std::vector<Piece>> done) {
   hang_watch_.began();
-  disk_.list(std::string(vault_folder),
-             from_disk([this, done](std::error_code, const std::vector<Disk::Entry>& files) {
-               const auto seen = after_calls(files.size() + 1, [this, done] {
-                 hang_watch_.ended();
-                 done(held());
-               });
-               // Disk operations keep their order, so whatever is known to be whole was there to be listed.
-               std::erase_if(whole_, [&](const auto& known) {
-                 const auto file = std::ranges::lower_bound(files, known.first, {}, &Disk::Entry::path);
-                 return file == files.end() || file->path != known.first || file->bytes < known.second.bytes;
-               });
-               for (const Disk::Entry& file : files) recognise(file, seen);
-               seen();
-             }));
+  suspects_.when_loaded([this, done = std::move(done)] { scan(done); });
+}
+
+void Shelf::scan(Vault::Done<std::vector<Piece>> done) {
+  const auto listed = [this, done = std::move(done)](std::error_code error,
+                                                     const std::vector<Disk::Entry>& files) {
+    // Disk operations keep their order, so whatever is known to be whole was there to be listed.
+    std::erase_if(whole_, [&](const auto& known) {
+      const auto file = std::ranges::lower_bound(files, known.first, {}, &Disk::Entry::path);
+      return file == files.end() || file->path != known.first || file->bytes < known.second.bytes;
+    });
+    const auto seen = after_calls(files.size() + 1, [this, error, done] {
+      if (!error) suspects_.complete([this](const std::string& name) { return files_.contains(name); });
+      hang_watch_.ended();
+      done(held());
+    });
+    std::vector<std::string> to_check;
+    for (const Disk::Entry& file : files) {
+      const bool is_piece = id_in_name(file.path).has_value();
+      if (is_piece) files_.insert(file.path);
+      if (is_piece) lengths_[file.path] = file.bytes;
+      if (!is_piece || holds(file.path) || damaged_.contains(file.path)) {
+        seen();
+      } else if (suspects_.is_suspect(file.path)) {
+        to_check.push_back(file.path);
+        seen();
+      } else {
+        recognise(file, seen);
+      }
+    }
+    check_each(std::move(to_check), seen);
+  };
+  disk_.list(std::string(vault_folder), from_disk(listed));
 }
 
 std::vector<Piece> Shelf::held() const {
@@ -188,35 +296,46 @@ std::vector<Piece> Shelf::held() const {
   return pieces;
 }
 
-std::vector<Piece> Shelf::held_or_damaged() const {
-  std::vector<Piece> pieces = held();
-  for (const auto& [name, piece] : damaged_) {
-    if (piece) pieces.push_back(*piece);
+std::vector<std::string> Shelf::suspects() const {
+  std::vector<std::string> names;
+  for (const std::string& name : suspects_.names()) {
+    if (lengths_.contains(name)) names.push_back(name);
   }
-  return pieces;
+  return names;
 }
 
-void Shelf::found_sound(const Piece& piece) {
-  const auto known = damaged_.find(piece.name);
-  if (known == damaged_.end() || !files_.contains(piece.name)) return;
-  spdlog::info("this node's copy of {} can be read again", piece.name);
-  add(piece);
+std::vector<std::string> Shelf::held_or_suspect() const {
+  std::vector<std::string> names = suspects();
+  for (const Piece& piece : held()) names.push_back(piece.name);
+  return names;
 }
 
-/// Adds a file to `whole_` if it is a whole piece. An earlier process may have died before it had synced
-/// the folder.
+/// Holds a file that is not suspect if it ends in a sound index.
 void Shelf::recognise(const Disk::Entry& file, std::function<void()> done) {
-  const std::string name = file.path;
-  if (!id_in_name(name)) return done();
-  files_.insert(name);
-  if (whole_.contains(name) || damaged_.contains(name)) return done();
-  load_index(name, file.bytes, [=, this](Reply::Status status, const PieceIndex& index) {
-    if (status != Reply::DONE) return done();
-    disk_.sync(name, from_disk([this, piece = describe(name, index), done](std::error_code error) {
-                 if (!error && !damaged_.contains(piece.name)) whole_[piece.name] = piece;
-                 done();
-               }));
-  });
+  load_index(file.path, file.bytes,
+             [this, name = file.path, done](Reply::Status status, const PieceIndex& index) {
+               // Meanwhile the copy may have been replaced, or have failed another read.
+               if (holds(name) || suspects_.is_suspect(name)) return done();
+               if (status == Reply::DONE) return sync_and_add(describe(name, index), done);
+               report(name, status);
+               done();
+             });
+}
+
+/// An earlier process may have died before it had synced the folder. The copy is not added if it becomes
+/// suspect meanwhile.
+void Shelf::sync_and_add(const Piece& piece, std::function<void()> done) {
+  const bool was_suspect = suspects_.is_suspect(piece.name);
+  disk_.sync(
+      piece.name, from_disk([this, piece, was_suspect, done = std::move(done)](std::error_code error) {
+        if (error && !holds(piece.name)) report(piece.name, status_of(error));
+        if (!error && files_.contains(piece.name) && (was_suspect || !suspects_.is_suspect(piece.name))) {
+          if (damaged_.contains(piece.name))
+            spdlog::info("this node's copy of {} can be read again", piece.name);
+          add(piece);
+        }
+        done();
+      }));
 }
 
 void Shelf::remove_if(uint64_t run, const std::function<bool(const std::string&)>& unwanted,
@@ -243,6 +362,7 @@ void Shelf::remove(const std::vector<std::string>& paths, std::function<void()> 
   const auto removed = after_calls(paths.size() + 1, std::move(done));
   for (const std::string& path : paths) {
     erase_below(files_, path);
+    erase_below(lengths_, path);
     disk_.remove(path, from_disk([this, path, removed](std::error_code) {
                    erase_below(whole_, path);
                    erase_below(damaged_, path);
@@ -257,11 +377,11 @@ Piece Shelf::describe(const std::string& name, const PieceIndex& index) const {
 }
 
 Reply Shelf::report(const std::string& name, Reply::Status fault) {
-  if (fault == Reply::DAMAGED && !damaged_.contains(name)) {
-    spdlog::warn("this node's copy of {} is damaged", name);
-    damaged_[name] = holds(name) ? std::optional(whole_.at(name)) : std::nullopt;
-  }
-  if (fault != Reply::REFUSED) whole_.erase(name);
+  if (fault == Reply::DAMAGED && damaged_.insert(name).second)
+    spdlog::warn("this node's copy of {} is damaged, or may not be read", name);
+  if (fault != Reply::MISSING) suspects_.add(name);
+  if (fault == Reply::MISSING) lengths_.erase(name);
+  whole_.erase(name);
   return reply_of(fault, "cannot read its copy");
 }
 

@@ -2,12 +2,17 @@
 //
 // A file gets its name only once it is whole and synced (see Intake). So one that ends in a sound index was
 // once whole on the disk, and any other has been damaged since.
+//
+// A copy is *held*, and so counts for the cluster, until any read of it fails, for whatever reason. It is
+// then *suspect*, also in later processes, until it has been replaced or all of it has been read without a
+// fault.
 #pragma once
 
 #include <map>
 #include <set>
 
 #include "checkpoint/calls.hpp"
+#include "checkpoint/server/suspect_list.hpp"
 #include "platform/hang_watch.hpp"
 
 namespace halo {
@@ -23,10 +28,12 @@ class Shelf {
   void inventory(Vault::Done<std::vector<Piece>> done);
   std::vector<Piece> held() const;
   bool holds(const std::string& name) const { return whole_.contains(name); }
-  /// With the copies that were whole in this process and have since been found damaged.
-  std::vector<Piece> held_or_damaged() const;
-  /// All of the copy has been read without a fault.
-  void found_sound(const Piece& piece);
+  std::vector<std::string> suspects() const;
+  std::vector<std::string> held_or_suspect() const;
+
+  enum class Pace : uint8_t { scrubbing, full };
+  /// Reads all of a copy. Afterwards it is held only if it is sound.
+  void check(const std::string& name, Pace pace, std::function<void()> done);
   bool hangs() const { return hang_watch_.hangs(); }
 
   /// Removes the run's files whose names are `unwanted`.
@@ -35,7 +42,8 @@ class Shelf {
   /// Removes the folders of the runs that are `unwanted`.
   void remove_runs(const std::function<bool(uint64_t run)>& unwanted, std::function<void()> done);
 
-  /// Reads the index of the file with this name. The piece is given if the status is DONE.
+  /// Reads the index of the file with this name, and all of it if it is held. The piece is given if the
+  /// status is DONE.
   void examine(const std::string& name, std::function<void(vault_wire::Reply::Status, const Piece&)> done);
   /// The piece has been synced under its name.
   void add(const Piece& piece);
@@ -53,9 +61,16 @@ class Shelf {
 
  private:
   using IndexDone = std::function<void(vault_wire::Reply::Status, PieceIndex)>;
+  struct FullRead;
 
   void load_index(const std::string& name, uint64_t file_bytes, IndexDone done);
+  void read_in_full(const std::string& name, uint64_t file_bytes, Pace pace, IndexDone done);
+  void read_on(const std::shared_ptr<FullRead>& reading);
+  void scan(Vault::Done<std::vector<Piece>> done);
   void recognise(const Disk::Entry& file, std::function<void()> done);
+  void check_each(std::vector<std::string> names, std::function<void()> done);
+  void sync_and_add(const Piece& piece, std::function<void()> done);
+  void show_progress_while_computing();
   void remove(const std::vector<std::string>& paths, std::function<void()> done);
   vault_wire::Reply report(const std::string& name, vault_wire::Reply::Status fault);
 
@@ -64,9 +79,14 @@ class Shelf {
   HangWatch hang_watch_{calls_.loop()};
 
   std::set<std::string> files_;  ///< all that have been seen, sound or not, and are not being removed
+  std::map<std::string, uint64_t> lengths_;  ///< of those that have not since been found missing
   std::map<std::string, Piece> whole_;
-  std::map<std::string, std::optional<Piece>> damaged_;  ///< with what each was, if that is known
+  SuspectList suspects_{disk_};
+  /// The suspects whose fault is not likely to pass. Only the scrubber reads them again, and not each scan.
+  std::set<std::string> damaged_;
 
+  size_t computing_ = 0;  ///< reads that are waiting for the background thread
+  Lifetime showing_progress_;
   Lifetime lifetime_;
 };
 

@@ -10,6 +10,7 @@ bool still_needed(const KeepOrder& order, const std::string& name) {
   const std::optional<SaveId> id = id_in_name(name);
   if (!id || id->run != order.moment.run || id->epoch == 0) return true;
   if (std::tie(id->epoch, id->step) > std::tie(order.moment.epoch, order.moment.step)) return true;
+  if (!order.is_obsolete(*id)) return true;
   return is_blob(name) ? order.blobs.contains(name) : order.saves.contains(*id);
 }
 

@@ -43,7 +43,9 @@ struct CheckOptions {
 /// The digest of each state, from the first. Also gives the warnings that a run would.
 std::vector<std::string> expected_digests(const Submission& submission, uint64_t most_agents,
                                           Reporter& reporter) {
-  Reference reference(submission.model, submission.definition.seed());
+  const RunDefinition& definition = submission.definition;
+  Reference reference(load_for_reference(submission.plugin, settings_of(definition), reporter),
+                      definition.seed());
   reference.generate(true, most_agents);
   std::vector<std::string> digests;
   SavedStep steps;
@@ -59,7 +61,7 @@ std::vector<std::string> expected_digests(const Submission& submission, uint64_t
     LedgerRow& row = *steps.add_ledger();
     row.set_step(reference.ledger().step);
     add_excess_uptake(reference.observations(), row);
-    if (row.step() == submission.definition.steps() || reference.ended()) break;
+    if (row.step() == definition.steps() || reference.ended()) break;
   }
   reporter.warn_of_result(steps);
   return digests;
@@ -146,7 +148,8 @@ void check(const CheckOptions& options) {
   if (!all_agree) {
     throw std::runtime_error(
         "the model's results depend on how it is run. Look for a global, static or mutable variable that a "
-        "rule changes, and for reads of uninitialised memory; docs/semantics.md lists the usual causes");
+        "rule changes, and for reads of uninitialised memory; docs/semantics.md lists the usual causes. If "
+        "there is none, suspect the compiler and its flags: the reference runs a plain build of the rules");
   }
   if (!portable) {
     throw std::runtime_error(

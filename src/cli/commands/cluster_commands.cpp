@@ -50,19 +50,23 @@ void recover(const RecoverOptions& options) {
       loop, network, contacts, options.gone,
       [&](const std::string& latest) {
         obstacle = latest;
-        if (obstacle.empty()) loop.stop();
+        if (obstacle.empty()) return loop.stop();
+        fmt::print(stderr, "Waiting: {}\n", obstacle);
       },
-      file.known.founded);
+      file.known);
   loop.after(std::chrono::seconds(options.cluster.timeout_s), [&] { loop.stop(); });
   loop.run();
   if (!obstacle.empty()) throw std::runtime_error("the cluster is still waiting: " + obstacle);
-  fmt::print("The cluster is working. Empty the data folder of a machine named here before it returns.\n");
+  fmt::print(
+      "The cluster is working. Before a machine named here returns, delete `keeper` in its data folder.\n");
 }
 
 void add_init_command(CLI::App& cluster) {
   auto [command, options] = add_command(cluster, "init", "Write a new cluster's file and keys",
                                         "halo cluster init host1 host2 host3", init);
-  command.add_option("nodes", options.plan.nodes, "The first few nodes; the port is 7400 unless given")
+  command
+      .add_option("nodes", options.plan.nodes,
+                  "The keepers, then any other nodes; the port is 7400 unless given")
       ->type_name("HOST[:PORT]")
       ->required();
   command.add_option("--out", options.out, "The cluster file; the keys go beside it")->type_name("PATH");
@@ -78,12 +82,11 @@ void add_init_command(CLI::App& cluster) {
 
 void add_recover_command(CLI::App& cluster) {
   auto [command, options] =
-      add_command(cluster, "recover", "Go on without machines that are gone for good, disks and all",
+      add_command(cluster, "recover", "Go on without machines that are gone for good, or without the record",
                   "halo cluster recover --cluster cluster.toml --gone host1 host2", recover);
   options.cluster.add_to(command);
-  command.add_option("--gone", options.gone, "Be sure: if only they knew of a saved step, it is lost")
-      ->type_name("HOST[:PORT]")
-      ->required();
+  command.add_option("--gone", options.gone, "Be sure: if only they held a saved step, it is lost")
+      ->type_name("HOST[:PORT]");
 }
 
 }  // namespace

@@ -3,6 +3,11 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <cmath>
+
+#include <fmt/format.h>
+
+#include <charconv>
 
 namespace halo::cli {
 
@@ -19,11 +24,27 @@ CLI::Validator whole_number(uint64_t least, uint64_t most) {
   return {check, ""};
 }
 
-CLI::Option* add_bytes(CLI::App& command, const std::string& name, uint64_t& bytes, const std::string& help) {
+namespace {
+
+/// Turns a size such as 3.6GiB or 500MB into bytes. Returns what is wrong with it, if anything.
+std::string expand_size(std::string& text) {
+  const size_t unit_at = std::min(text.find_first_not_of("0123456789."), text.size());
+  double number = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + unit_at, number);
+  std::string unit = "1" + text.substr(unit_at);
   const bool kilo_is_1000 = true;
-  return command.add_option(name, bytes, help)
-      ->transform(CLI::AsSizeValue(kilo_is_1000).description(""))
-      ->type_name("SIZE");
+  if (error != std::errc() || end != text.data() + unit_at || !CLI::AsSizeValue(kilo_is_1000)(unit).empty())
+    return fmt::format("{} is not a size such as 3.6GiB or 500MB", text);
+  double bytes = number * std::stod(unit);
+  if (bytes >= 0x1p63) return fmt::format("{} is too large", text);
+  text = fmt::format("{:.0f}", std::ceil(bytes));
+  return "";
+}
+
+}  // namespace
+
+CLI::Option* add_bytes(CLI::App& command, const std::string& name, uint64_t& bytes, const std::string& help) {
+  return command.add_option(name, bytes, help)->transform(CLI::Validator(expand_size, ""))->type_name("SIZE");
 }
 
 void add_json_flag(CLI::App& command, bool& json) {

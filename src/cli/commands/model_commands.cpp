@@ -7,11 +7,19 @@
 #include "model/installation.hpp"
 #include "model/load.hpp"
 #include "model/parameters.hpp"
+#include "model/plain_build.hpp"
+#include "output/output_file.hpp"
 
 namespace halo::cli {
 namespace {
 
 namespace fs = std::filesystem;
+
+void copy_whole(const fs::path& from, const fs::path& to) {
+  OutputFile copy(to);
+  copy.write(text_of(read_file(from)));
+  copy.commit();
+}
 
 struct NewOptions {
   std::string file;
@@ -21,9 +29,9 @@ void write_starter(const NewOptions& options) {
   fs::path file = options.file;
   if (!file.has_extension()) file += ".cpp";
   if (file.extension() != ".cpp") throw BadInput(fmt::format("{} must end in .cpp", file.string()));
-  if (fs::exists(file)) throw BadInput(fmt::format("{} exists already; choose another name", file.string()));
-  if (file.has_parent_path()) fs::create_directories(file.parent_path());
-  write_file(file, read_file(installation().shared_files / "starter.cpp"));
+  if (fs::exists(fs::symlink_status(file)))
+    throw BadInput(fmt::format("{} exists already; choose another name", file.string()));
+  copy_whole(installation().shared_files / "starter.cpp", file);
   fmt::print("Wrote {0}. Run it with:\n  halo run {0} --seed 1 --steps 500 --dir runs/{1}\n", file.string(),
              file.stem().string());
 }
@@ -58,9 +66,15 @@ struct CompileOptions {
 void compile(const CompileOptions& options) {
   if (fs::path(options.out).extension() != ".so") throw BadInput("--out must end in .so");
   Reporter reporter(false);
-  fs::copy_file(ModelOptions{options.source}.build(reporter).plugin, options.out,
-                fs::copy_options::overwrite_existing);
+  copy_whole(ModelOptions{options.source}.build(reporter).plugin, options.out);
 }
+
+struct LauncherOptions {
+  std::string last_flags;
+  std::vector<std::string> command;
+};
+
+void launch_compiler(const LauncherOptions& options) { compile_plainly(options.command, options.last_flags); }
 
 }  // namespace
 
@@ -78,6 +92,14 @@ void add_model_commands(CLI::App& app) {
                   "halo compile colony.cpp --out colony.so", compile);
   compiler.add_option("model", files.source, "The model's .cpp file")->required();
   compiler.add_option("--out", files.out, "Where to write the plug-in")->type_name("FILE.so")->required();
+
+  // Only halo_add_model calls this, so the help does not list it.
+  auto [launcher, launch] =
+      add_command(app, "compile-plainly", "Compile one file of a model's plain build",
+                  "halo compile-plainly --last=-O2 -- g++ -o a.o -c a.cpp", launch_compiler);
+  launcher.group("");
+  launcher.add_option("--last", launch.last_flags, "Flags that override the command's own");
+  launcher.add_option("command", launch.command, "The compiler and its arguments")->required();
 }
 
 }  // namespace halo::cli

@@ -30,6 +30,12 @@ struct Options {
   bool solo = false;
 };
 
+/// A node sends a save to four others, and takes one from four.
+size_t bulk_threads(const NodeOptions& options) {
+  const size_t threads = options.threads != 0 ? options.threads : usable_cores();
+  return threads == 1 ? 0 : std::min<size_t>(threads, 8);
+}
+
 NodeOptions with_defaults(NodeOptions options) {
   if (options.threads == 0) options.threads = usable_cores();
   if (options.memory_limit_bytes == 0) options.memory_limit_bytes = usable_memory_bytes();
@@ -49,13 +55,13 @@ std::string host_to_bind(const Options& options, const Address& address) {
 [[noreturn]] void run_node(const Options& options) {
   ClusterFile cluster = read_cluster_file(options.cluster_file);
   for (const Address& node : options.via) host_of(node);
-  cluster.known.witnesses.insert(cluster.known.witnesses.begin(), options.via.begin(), options.via.end());
+  cluster.via = options.via;
   const Address address = options.address.empty() ? own_address(cluster) : options.address;
   const std::string host = host_to_bind(options, address);
   const std::string port = address.substr(address.rfind(':'));
   create_only_private_files();
   const FolderLock lock(options.data_folder);
-  for (const char* part : {"vault", "keeper"})
+  for (const char* part : {"vault", "keeper", "entries"})
     close_to_others(std::filesystem::path(options.data_folder) / part);
   std::signal(SIGPIPE, SIG_IGN);
 
@@ -73,11 +79,13 @@ std::string host_to_bind(const Options& options, const Address& address) {
   TcpNetwork network(loop, {.keys = keys_in(cluster.keys),
                             .listen = host + port,
                             .advertise = port == ":0" ? "" : address,
-                            .encrypt_bulk = cluster.encrypt_bulk});
+                            .encrypt_bulk = cluster.encrypt_bulk,
+                            .bulk_threads = bulk_threads(options.node)});
   RealDisk disk(loop, options.data_folder);
   const std::unique_ptr<Keeper> keeper =
       options.solo ? make_solo_keeper(loop, disk)
-                   : make_cluster_keeper(loop, network, cluster, {options.data_folder, options.etcd, host});
+                   : make_cluster_keeper(loop, network, cluster,
+                                         {options.data_folder, options.etcd, host, node_options.machine});
   Node node(loop, network, disk, *keeper, std::move(node_options));
   watchdog.start([&](const Death& death) { loop.post([&node, death] { node.note_crash(death); }); });
   spdlog::info("listening on {}, with data in {}", network.address(), options.data_folder);

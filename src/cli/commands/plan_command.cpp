@@ -5,6 +5,8 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "agents/float_mode.hpp"
+#include "balance/capacity.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/local/machine.hpp"
 #include "cli/options/model_options.hpp"
@@ -17,9 +19,11 @@ namespace {
 constexpr uint64_t most_plots_counted = 4096;
 constexpr uint64_t enough_agents_counted = 4'000'000;
 constexpr double head_bytes = sizeof(Id) + sizeof(Vec3);
-/// For spare room in columns, ghosts and search hints. journal/live-page.md compares it with real runs.
-constexpr double memory_allowance = 1.25;
-/// Regions are cut for equal time, so some are fuller than the mean.
+/// For spare room in columns. journal/streamed-saves.md compares this and the next with real runs.
+constexpr double memory_allowance = 1.1;
+/// Agents near a block's faces are also held as ghosts, for each of two states.
+constexpr double ghosts_per_agent = 1.2, ghost_head_bytes = 32;
+/// Regions are cut for equal time, so some have more to save than the mean.
 constexpr double fullest_region = 1.2;
 /// A voxel has a present and a next value, and may have a source and a value between sub-steps.
 constexpr double values_per_voxel = 4;
@@ -54,7 +58,8 @@ struct State {
 
   void add_agents(double count, double record_bytes, double visible_bytes) {
     agents += count;
-    memory_bytes += memory_allowance * (count * head_bytes + record_bytes + visible_bytes);
+    memory_bytes += memory_allowance * (count * head_bytes + record_bytes + visible_bytes) +
+                    ghosts_per_agent * (count * ghost_head_bytes + visible_bytes);
     save_bytes += count * head_bytes + record_bytes;
   }
 };
@@ -70,6 +75,7 @@ State first_state(const Model& model, uint64_t seed) {
   for (; counted < std::min(plots, most_plots_counted) && (all || census.agents < enough_agents_counted);
        ++counted)
     model.rules->populate(world, seed, all ? counted : random() % plots, census);
+  check_float_mode();
 
   State state;
   const double scale = static_cast<double>(plots) / static_cast<double>(counted);
@@ -106,7 +112,8 @@ Plan make_plan(const Model& model, const Options& options, uint64_t node_memory_
   Plan plan{first.agents, grown_to(first, static_cast<double>(options.agents), model.world)};
   const auto copies = static_cast<double>(options.copies);
   const auto budget_bytes = static_cast<double>(std::max<uint64_t>(memory_budget(node_memory_bytes), 1));
-  plan.fewest_machines = std::max(1.0, std::ceil(fullest_region * plan.state.memory_bytes / budget_bytes));
+  plan.fewest_machines =
+      std::max(1.0, std::ceil(plan.state.memory_bytes / (comfortable_fill * budget_bytes)));
   plan.machines = options.machines != 0 ? static_cast<double>(options.machines)
                                         : std::max(plan.fewest_machines + 1, copies + 1);
   const double saves = saves_in_passing + static_cast<double>(options.kept);
@@ -137,7 +144,7 @@ void print_sentences(const Plan& plan, const Options& options, uint64_t node_mem
              bytes_text(static_cast<double>(node_memory_bytes)));
   fmt::print("Machines planned for  {:.0f}{}\n", plan.machines,
              options.machines == 0 ? ", so that the run goes on if one is lost" : "");
-  fmt::print("Disk on each          {}\n", bytes_text(plan.disk_bytes_per_machine));
+  fmt::print("Disk on each          {} at most\n", bytes_text(plan.disk_bytes_per_machine));
 }
 
 void plan(const Options& options) {

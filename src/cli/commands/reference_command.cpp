@@ -95,7 +95,7 @@ class ReferenceRun {
 void run_reference(const ReferenceOptions& options) {
   Reporter reporter(options.json);
   const ReportedPrinting printing(reporter);
-  const Submission scenario = options.scenario.prepare(reporter);
+  const Submission scenario = options.scenario.prepare(reporter, ScenarioOptions::Purpose::reference);
   const RunDefinition& definition = scenario.definition;
   Reference reference(scenario.model, definition.seed());
   reference.generate(!scenario.next_parcel);

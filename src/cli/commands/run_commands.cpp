@@ -38,8 +38,9 @@ class LocalRun {
         [&](Client& client, auto done) { client.submit(std::move(submission), done); });
   }
 
-  RunStatus resume(uint64_t steps) {
-    return connection_.ask<RunStatus>([&](Client& client, auto done) { client.resume(0, steps, done); });
+  RunStatus resume(uint64_t steps, uint64_t past_ending = 0) {
+    return connection_.ask<RunStatus>(
+        [&](Client& client, auto done) { client.resume(0, steps, done, past_ending); });
   }
 
   void follow(const RunStatus& run, uint64_t from_announcement) {
@@ -137,6 +138,14 @@ void tell_what_resumes(const RunStatus& run, const std::vector<std::string>& edi
       "this run has failed before: {}.\nIf that was the model's mistake, it will fail again.", run.reason()));
 }
 
+/// If going on to `steps` passes the model's own ending, warns of that and returns its step. Otherwise 0.
+uint64_t warn_of_passed_ending(const RunDefinition& run, uint64_t steps, Reporter& reporter) {
+  if (!run.has_asked_steps() || steps <= run.steps()) return 0;
+  reporter.warning(
+      fmt::format("the model ended this run at step {}, and --steps goes on past that.", run.steps()));
+  return run.steps();
+}
+
 void resume_here(const ResumeOptions& options) {
   create_only_private_files();
   const RunFolder folder = RunFolder::existing(options.folder);
@@ -148,8 +157,9 @@ void resume_here(const ResumeOptions& options) {
   Reporter reporter(options.json);
   tell_what_resumes(folder.status_at_rest(), folder.edited_sources(), reporter);
   if (const std::optional<RunRecord> record = folder.record()) {
+    const uint64_t ending = warn_of_passed_ending(record->definition(), options.steps, reporter);
     LocalRun local(folder, resources, options.json);
-    return local.follow(local.resume(options.steps), status_of(*record).announcements());
+    return local.follow(local.resume(options.steps, ending), status_of(*record).announcements());
   }
   Submission submission = from_the_start(folder, options.steps);
   LocalRun local(folder, resources, options.json);
@@ -235,12 +245,16 @@ void resume_on_cluster(const ResumeOptions& options) {
   Reporter reporter(options.json);
   Connection connection(options.cluster, reporter);
   const RunStatus before = connection.status_of_run(options.run);
+  const uint64_t ending = warn_of_passed_ending(before.definition(), options.steps, reporter);
   const auto run = connection.ask<RunStatus>(
-      [&](Client& client, auto done) { client.resume(before.run(), options.steps, done); });
+      [&](Client& client, auto done) { client.resume(before.run(), options.steps, done, ending); });
   tell_what_resumes(before, {}, reporter);
   reporter.submitted(run);
   reporter.expect(run.definition());
-  if (options.watch) connection.follow({.run = run.run(), .from_announcement = before.announcements()});
+  if (!options.watch) return;
+  connection.follow({.run = run.run(),
+                     .from_announcement = before.announcements(),
+                     .cursor_progress = before.has_saved_step() ? before.saved_step() + 1 : 0});
 }
 
 void resume(const ResumeOptions& options) {

@@ -78,7 +78,9 @@ std::optional<Death> CallTrace::take_death() const {
   Death death;
   death.set_run(header.run);
   death.set_epoch(header.epoch);
+  bool is_step_known = true;
   for (CallSite site; read(file, site);) {
+    is_step_known &= site.has_step();
     death.set_step(std::max(death.step(), site.step));
     if (site.code != CallSite::Code::none) death.add_places(fit_for_record(site.describe()));
   }
@@ -89,6 +91,7 @@ std::optional<Death> CallTrace::take_death() const {
       fmt::format("{} was running when its node was killed{}",
                   death.places().empty() ? fmt::format("step {}: no rule", death.step()) : death.places(0),
                   for_memory ? " for lack of memory" : ""));
+  if (!is_step_known) death.clear_step();
   return death;
 }
 

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/error.hpp"
+#include "base/ownership.hpp"
 
 namespace halo::cli {
 namespace {
@@ -29,6 +30,7 @@ bool held_by_another(int descriptor, int kind) {
 FolderLock::FolderLock(const std::filesystem::path& folder) {
   std::error_code error;
   std::filesystem::create_directories(folder, error);
+  for (const std::filesystem::path& name : {folder, folder / "."}) refuse_root_if_foreign(name);
   descriptor_ = open_folder(folder);
   if (descriptor_ < 0) {
     throw BadInput(fmt::format("cannot use the folder {}: {}", folder.string(),

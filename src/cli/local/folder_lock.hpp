@@ -9,6 +9,7 @@ namespace halo::cli {
 class FolderLock {
  public:
   /// Makes the folder if need be. Waits a few seconds for a holder that is dying, then throws BadInput.
+  /// Whoever locks a folder means to write in it, so root is refused one that belongs to another user.
   explicit FolderLock(const std::filesystem::path& folder);
   FolderLock(const FolderLock&) = delete;
   FolderLock& operator=(const FolderLock&) = delete;

@@ -12,6 +12,7 @@
 #include "base/checksum.hpp"
 #include "cli/local/folder_lock.hpp"
 #include "cli/reporter.hpp"
+#include "cluster/record_merge.hpp"
 #include "keeper/keepers.hpp"
 #include "model/files.hpp"
 #include "output/archive.hpp"
@@ -30,10 +31,11 @@ bool is_there(const fs::path& path) {
   return fs::exists(path, unreadable);
 }
 
-/// The last step, and those that are kept.
+/// The last step that was asked for, and those that are kept.
 std::string steps_text(const RunDefinition& run) {
   const std::set<uint64_t> kept(run.keep_steps().begin(), run.keep_steps().end());
-  return fmt::format("{} {} {}", run.steps(), kept, run.keep_every());
+  return fmt::format("{} {} {}", run.has_asked_steps() ? run.asked_steps() : run.steps(), kept,
+                     run.keep_every());
 }
 
 /// True of two equal files, and of a copy that was cut off while it was being made.
@@ -60,6 +62,24 @@ bool rehome(const fs::path& file, const fs::path& name, std::span<const fs::path
   }
   return std::ranges::any_of(folders,
                              [&](const fs::path& folder) { return is_prefix_of(file, folder / name); });
+}
+
+/// Those that can be read.
+std::vector<Entry> entries_in(std::span<const fs::path> data_folders) {
+  std::vector<Entry> entries;
+  for (const fs::path& folder : data_folders) {
+    std::error_code has_none;
+    for (const fs::path& file : fs::directory_iterator(folder / entries_folder, has_none)) {
+      try {
+        Entry entry = decode_entry(read_file(file));
+        if (run_of_entry_path(file.lexically_relative(folder).string()) == entry.head().run())
+          entries.push_back(std::move(entry));
+      } catch (const std::runtime_error&) {
+        continue;
+      }
+    }
+  }
+  return entries;
 }
 
 }  // namespace
@@ -108,8 +128,10 @@ bool RunFolder::in_use() const { return FolderLock::is_held(path_); }
 
 std::optional<RunRecord> RunFolder::record() const {
   const std::optional<Anchor> anchor = newest_anchor(data_folders());
-  if (!anchor) return std::nullopt;
-  const Record agreed = decode_record(anchor->value);
+  Record agreed = decode_record(anchor ? anchor->value : "");
+  std::mt19937_64 names_of_branches(agreed.version());  // This record is never committed.
+  merge_entries(
+      agreed, entries_in(data_folders()), [](const Manifest&) { return true; }, names_of_branches);
   const RunRecord* run = find_run(agreed);
   return run == nullptr ? std::nullopt : std::optional(*run);
 }
@@ -227,6 +249,13 @@ void RunFolder::shrink_to(size_t nodes) const {
       if (!fs::is_regular_file(file)) continue;
       all_moved &=
           rehome(file, file.lexically_relative(folders[node]), std::span(folders).first(nodes), node);
+    }
+    for (const Entry& entry : entries_in(std::span(folders).subspan(node, 1))) {
+      const auto is_as_new = [&](const Entry& own) {
+        return own.head().run() == entry.head().run() && covers(own.head(), entry.head());
+      };
+      if (std::ranges::none_of(entries_in(std::span(folders).first(nodes)), is_as_new))
+        replace_file(folders[0] / entry_path(entry.head().run()), encode_entry(entry), only_owner);
     }
     if (all_moved) fs::remove_all(folders[node]);
   }

@@ -5,6 +5,8 @@
 
 #include "cli/commands/commands.hpp"
 #include "model/files.hpp"
+#include "model/load.hpp"
+#include "model/plain_build.hpp"
 #include "model/resolve.hpp"
 
 namespace halo::cli {
@@ -68,6 +70,15 @@ Settings ModelOptions::settings() const {
     all[assignment.substr(0, equals)] = assignment.substr(equals + 1);
   }
   return all;
+}
+
+ModelPtr load_for_reference(ByteView plugin, const Settings& settings, Reporter& reporter) {
+  if (const std::optional<Bytes> plain = plain_build_in(plugin)) return load_model(*plain, settings);
+  ModelPtr model = load_model(plugin, settings);
+  reporter.warning(
+      "the model's plug-in has no plain build, so the reference runs the same machine code as a run, and "
+      "shares any mistake of the compiler. Build it with `halo compile` or halo_add_model");
+  return model;
 }
 
 }  // namespace halo::cli

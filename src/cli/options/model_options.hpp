@@ -29,4 +29,7 @@ struct ModelOptions {
   Settings settings() const;
 };
 
+/// Loads the plug-in's plain build. If it has none, warns, and loads the plug-in itself.
+ModelPtr load_for_reference(ByteView plugin, const Settings& settings, Reporter& reporter);
+
 }  // namespace halo::cli

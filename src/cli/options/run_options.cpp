@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "agents/feedback.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/opened_run.hpp"
 #include "model/files.hpp"
@@ -20,20 +21,26 @@ const std::map<std::string, RunDefinition::Instructions> instruction_sets = {
     {"scalar", RunDefinition::SCALAR}, {"avx2", RunDefinition::AVX2}, {"avx512", RunDefinition::BEST}};
 
 /// What `options` do not give is taken from `origin`, which may be null.
-Submission with_model(const ModelOptions& options, SavedRun* origin, Reporter& reporter) {
+Submission with_model(const ModelOptions& options, SavedRun* origin, ScenarioOptions::Purpose purpose,
+                      Reporter& reporter) {
   Settings settings = options.settings();
   if (origin != nullptr) settings.merge(settings_of(origin->definition()));
   Submission submission;
+  std::filesystem::path file;
   if (options.model.empty()) {
     submission.plugin = origin->blob(origin->files().model);
-    submission.model = load_model(submission.plugin, settings);
     submission.definition.set_model_name(origin->definition().model_name());
   } else {
     const BuiltModel built = options.build(reporter);
     submission.plugin = read_file(built.plugin);
     submission.sources = built.sources;
-    submission.model = load_model(built.plugin, settings);
+    file = built.plugin;
     submission.definition.set_model_name(std::filesystem::path(options.model).stem());
+  }
+  if (purpose == ScenarioOptions::Purpose::reference) {
+    submission.model = load_for_reference(submission.plugin, settings, reporter);
+  } else {
+    submission.model = file.empty() ? load_model(submission.plugin, settings) : load_model(file, settings);
   }
   submission.definition.mutable_settings()->insert(settings.begin(), settings.end());
   return submission;
@@ -46,6 +53,41 @@ void start_from(Import import, uint64_t step, Submission& submission) {
   submission.definition.set_import_hash(import.hash);
   submission.definition.set_first_step(step);
   submission.next_parcel = std::move(import.next_parcel);
+}
+
+std::vector<GlobalValue> globals_of(SavedRun& run, const Manifest& state) {
+  std::vector<GlobalValue> values;
+  ParcelStream parcels(run, state.pieces, {origin_box});
+  for (Bytes parcel; !(parcel = parcels.next()).empty();) {
+    const ParcelView view = unpack(run.model()->world, parcel);
+    values.insert(values.end(), view.globals.begin(), view.globals.end());
+  }
+  return values;
+}
+
+/// The plug-in's hash is no sign of a branch, since each job may compile the same source anew.
+bool branches_from(const RunDefinition& origin, const RunDefinition& run) {
+  return run.seed() != origin.seed() || settings_of(run) != settings_of(origin) ||
+         run.model_name() != origin.model_name();
+}
+
+/// A run that continues from a state at which the model ends it makes no step. A branch goes on.
+/// The state itself tells, so it does not matter what wrote it. `origin` is null for an imported file.
+void heed_ending(Submission& submission, SavedRun* origin, Reporter& reporter) {
+  const World& world = submission.model->world;
+  RunDefinition& run = submission.definition;
+  const uint64_t step = run.first_step();
+  if (world.endings.empty()) return;
+  std::vector<GlobalValue> globals;
+  if (origin != nullptr) globals = globals_of(*origin, origin->state(step));
+  if (!is_last_state(world, step, globals)) return;
+  const bool branches = origin != nullptr && branches_from(origin->definition(), run);
+  if (run.steps() > step) {
+    reporter.warning(fmt::format("the model ends the run at step {}, where this one starts, {}.", step,
+                                 branches ? "but this is a branch, and goes on past that"
+                                          : "so no step is made. `halo resume --steps` can go further"));
+  }
+  if (!branches) end_at(run, step);
 }
 
 }  // namespace
@@ -75,14 +117,14 @@ void ScenarioOptions::add_to(CLI::App& command) {
       ->group(start);
 }
 
-Submission ScenarioOptions::prepare(Reporter& reporter) const {
+Submission ScenarioOptions::prepare(Reporter& reporter, Purpose purpose) const {
   const std::shared_ptr<SavedRun> origin =
       from.empty() ? nullptr : OpenedRun({.place = {.cluster = from}}).saved();
   if (!origin && model.model.empty()) throw BadInput("name a model, or a saved step with --from");
   if (!origin && !seed) throw BadInput("--seed is required");
   if (from_step && !origin && import_path.empty()) throw BadInput("--from-step needs --from or --import");
 
-  Submission submission = with_model(model, origin.get(), reporter);
+  Submission submission = with_model(model, origin.get(), purpose, reporter);
   RunDefinition& definition = submission.definition;
   definition.set_seed(seed ? *seed : origin->definition().seed());
   definition.set_steps(steps);
@@ -94,6 +136,7 @@ Submission ScenarioOptions::prepare(Reporter& reporter) const {
   } else if (!import_path.empty()) {
     start_from(import_file(submission.model, import_path), from_step.value_or(0), submission);
   }
+  heed_ending(submission, origin.get(), reporter);
   return submission;
 }
 

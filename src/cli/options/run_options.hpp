@@ -22,8 +22,10 @@ struct ScenarioOptions {
 
   void add_to(CLI::App& command);
 
+  enum class Purpose { run, reference };
+
   /// Finds, builds and loads the model, and opens any first state. Throws BadInput.
-  Submission prepare(Reporter& reporter) const;
+  Submission prepare(Reporter& reporter, Purpose purpose = Purpose::run) const;
 };
 
 /// How the engine does it. None of these changes the result.

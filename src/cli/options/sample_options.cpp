@@ -6,6 +6,7 @@
 
 #include "cli/commands/commands.hpp"
 #include "cli/local/machine.hpp"
+#include "cli/options/model_options.hpp"
 
 namespace halo::cli {
 namespace {
@@ -87,7 +88,10 @@ void SampleOptions::check(SavedRun& run, std::optional<uint64_t> step, bool json
   }
 
   std::string failure;
-  check_sample(run, complete, [&](const SampledWindow& sampled) {
+  Reporter reporter(json);
+  const ModelPtr rules =
+      load_for_reference(run.blob(run.files().model), settings_of(run.definition()), reporter);
+  check_sample(run, rules, complete, [&](const SampledWindow& sampled) {
     fmt::print("{}\n", json ? event_of(sampled) : sentence_of(sampled));
     std::fflush(stdout);
     if (sampled.result.difference.empty()) return;

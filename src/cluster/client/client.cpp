@@ -37,6 +37,7 @@ class Client::Parts {
   /// Asks for what follows the announcements that `order` has had.
   void poll(const std::shared_ptr<WatchOrder>& order, std::optional<uint64_t> known_step) {
     wire::Request request = about(order->run);
+    if (order->cursor_progress) request.mutable_watch()->set_cursor_progress(*order->cursor_progress);
     request.mutable_watch()->set_from_step(order->from_step);
     request.mutable_watch()->set_next_announcement(order->from_announcement);
     if (known_step) request.mutable_watch()->set_known_step(*known_step);
@@ -67,6 +68,7 @@ class Client::Parts {
     const bool moved = response.has_step() && response.step() != known_step;
     order->run = response.run();
     order->from_announcement = response.next_announcement();
+    order->cursor_progress = response.cursor_progress();
     if (!response.has_run_status()) poll(order, moved ? response.step() : known_step);
     caller.tell_waiting(response.text());
     for (const Announcement& announcement : response.announcements()) {
@@ -113,8 +115,9 @@ void Client::stop(uint64_t run, Done<RunStatus> done, bool at_once) {
   parts_->caller.call(std::move(request), with_run_status(std::move(done)));
 }
 
-void Client::resume(uint64_t run, uint64_t steps, Done<RunStatus> done) {
+void Client::resume(uint64_t run, uint64_t steps, Done<RunStatus> done, uint64_t past_ending) {
   wire::Request request = about(run);
+  request.mutable_resume()->set_past_ending(past_ending);
   request.mutable_resume()->set_steps(steps);
   parts_->caller.call(std::move(request), with_run_status(std::move(done)));
 }

@@ -43,6 +43,9 @@ struct WatchOrder {
   uint64_t run = 0;
   uint64_t from_step = 0;          ///< leaves out announcements of earlier steps
   uint64_t from_announcement = 0;  ///< leaves out this many; see RunStatus::announcements
+  /// The last saved step among those plus one, or 0 if there is none. With this the watch repeats no step,
+  /// even if the run has since been given another history (see chronicle.hpp).
+  std::optional<uint64_t> cursor_progress;
 
   /// Each announcement once, in order.
   std::function<void(const SavedStep&)> saved;
@@ -90,8 +93,9 @@ class Client {
   /// Answers once the run has saved the step that it had reached, and stopped.
   /// `at_once` saves nothing more, for a model whose step never ends.
   void stop(uint64_t run, Done<RunStatus> done, bool at_once = false);
-  /// Goes on from the last saved step, to `steps` unless that is 0.
-  void resume(uint64_t run, uint64_t steps, Done<RunStatus> done);
+  /// Goes on from the last saved step, to `steps` unless that is 0. A run that its model has ended goes on
+  /// only if `past_ending` is the step at which it did.
+  void resume(uint64_t run, uint64_t steps, Done<RunStatus> done, uint64_t past_ending = 0);
   /// Deletes a run that is not active, with its saved steps.
   void forget(uint64_t run, Done<ClusterStatus> done);
   /// Answers once the node with this name or address has no region, and no copy that is needed.

@@ -5,7 +5,7 @@
 namespace halo {
 namespace {
 
-constexpr size_t import_part_bytes = size_t{128} << 20;
+constexpr size_t import_part_bytes = size_t{64} << 20;
 constexpr uint32_t most_failures = 10;
 constexpr Duration pause_after_failure = 2s;
 constexpr Duration renewal_period = 3s;
@@ -72,6 +72,8 @@ void Submitter::restore_model(const wire::Response& response) {
   job_ = vault_.store_blob({response.run(), 0, 0}, submission_.plugin, wire::decode(response.holders()),
                            redundancy, [this, run = response.run()](const SaveResult& result) {
                              if (!result.failure.empty()) return try_again(result.failure);
+                             // With an id, this was a sign of life, and the next may find it lost again.
+                             if (run_.id() != 0) return void(awaits_renewal_ = false);
                              supplied_.push_back(run);
                              prepare();
                            });

@@ -1,6 +1,5 @@
 #include "cluster/coordinator/admission.hpp"
 
-#include "base/checksum.hpp"
 #include "cluster/coordinator/epochs/launch.hpp"
 #include "cluster/run_ids.hpp"
 
@@ -10,7 +9,6 @@ namespace {
 using wire::Request;
 using wire::Response;
 
-constexpr int most_forgotten_runs = 32;
 /// A client says nothing while it reads its input, or is paused.
 constexpr Duration longest_silence_of_client = 5min;
 constexpr Duration time_to_connect_again = 15s;
@@ -23,7 +21,7 @@ uint64_t kept_saves(const RunDefinition& run) {
          (run.keep_every() == 0 ? 0 : (run.steps() - run.first_step()) / run.keep_every());
 }
 
-Response::Outcome refuse_retired(Response& response) {
+Response::Outcome refuse_abandoned(Response& response) {
   return say(response, Response::REFUSED,
              "another run was submitted meanwhile, or this client was out of touch for too long, and the "
              "files that it had stored are deleted: submit again");
@@ -48,20 +46,14 @@ Response::Outcome refuse_for(const RunRecord& active, Response& response) {
              fmt::format("the cluster is busy with run {}: wait for it, or stop it", active.id()));
 }
 
-void remove_run(Record& record, uint64_t id) {
-  record.mutable_runs()->erase(std::ranges::find(record.runs(), id, &RunRecord::id));
-  record.add_forgotten(id);
-  if (record.forgotten_size() > most_forgotten_runs)
-    record.mutable_forgotten()->erase(record.forgotten().begin());
-}
-
 Admission::Admission(const Services& services, Registry& registry, Roster& roster, Custodian& custodian)
     : services_(services), registry_(registry), roster_(roster), custodian_(custodian) {}
 
 const RunRecord* Admission::find_same(uint64_t fingerprint) const {
   const auto& runs = registry_.record().runs();
-  const auto found = std::ranges::find(runs, fingerprint, &RunRecord::fingerprint);
-  return found == runs.end() ? nullptr : &*found;
+  // A repaired record may have two: one that had been lost, and one that was submitted in its place.
+  const auto found = std::ranges::find(runs.rbegin(), runs.rend(), fingerprint, &RunRecord::fingerprint);
+  return found == runs.rend() ? nullptr : &*found;
 }
 
 bool Admission::ask_for_model(const Request::Prepare& request, Response& response) {
@@ -83,7 +75,7 @@ bool Admission::ask_for_model(const Request::Prepare& request, Response& respons
 Response::Outcome Admission::prepare(const Address& client, uint64_t id, const Request::Prepare& request,
                                      Response& response) {
   if (const RunRecord* active = registry_.active_run()) return refuse_for(*active, response);
-  if (id != 0 && !renew(client, id)) return refuse_retired(response);
+  if (id != 0 && !renew(client, id)) return refuse_abandoned(response);
   const size_t wanted = request.definition().wait_for_nodes();
   if (roster_.members().size() < wanted) {
     return say(response, Response::NOT_YET,
@@ -98,27 +90,23 @@ Response::Outcome Admission::prepare(const Address& client, uint64_t id, const R
         fmt::format("on these nodes at most {} saved steps can be kept: keep fewer, and archive others",
                     most));
   }
-  const std::optional<uint64_t> own_id = id != 0 ? id : reserve(client, request.fingerprint());
+  const std::optional<uint64_t> own_id = id != 0 ? id : reserve(client);
   return own_id ? offer_places(crew, *own_id, response) : Response::NOT_YET;
 }
 
 /// An id is told once, when it is secured. If that answer is lost, the client gets another id.
-std::optional<uint64_t> Admission::reserve(const Address& client, uint64_t fingerprint) {
+std::optional<uint64_t> Admission::reserve(const Address& client) {
   for (auto& [id, upload] : uploads_) {
     if (!upload.untold || upload.client != client || !renew(client, id)) continue;
     upload.untold = false;
     return id;
   }
   if (!registry_.idle()) return std::nullopt;
-  std::string incarnations;
-  for (const auto& [name, member] : roster_.members())
-    incarnations += std::to_string(member.latest.incarnation());
   const auto id = std::make_shared<uint64_t>();
-  registry_.change(
-      [&](Record& record) { *id = reserve_run_id(record, fingerprint, checksum(view_of(incarnations))); },
-      [this, id, client] {
-        uploads_[*id] = {.client = client, .heard = services_.loop.now(), .untold = true};
-      });
+  registry_.change([&](Record& record) { *id = reserve_run_id(record, services_.random()); },
+                   [this, id, client] {
+                     uploads_[*id] = {.client = client, .heard = services_.loop.now(), .untold = true};
+                   });
   return std::nullopt;
 }
 
@@ -136,7 +124,7 @@ Response::Outcome Admission::submit(const Address& client, const Request::Submit
   if (const RunRecord* active = registry_.active_run()) return refuse_for(*active, response);
   RunRecord run = request.run();
   Upload* upload = renew(client, run.id());
-  if (!upload) return refuse_retired(response);
+  if (!upload) return refuse_abandoned(response);
   if (!std::exchange(upload->roll_called, true)) roster_.call_roll();
   if (!roster_.roll_answered() || !registry_.idle()) return Response::NOT_YET;
   const Crew crew = choose_crew(roster_, run.definition());
@@ -154,9 +142,9 @@ Response::Outcome Admission::submit(const Address& client, const Request::Submit
   for (Piece* piece : files.pieces()) piece->holders.clear();
   files.write_to(run);
   const bool fits = registry_.grow([&](Record& record) {
-    while (request.forget_earlier_runs() && !record.runs().empty()) remove_run(record, record.runs(0).id());
-    record.clear_uploads();
-    *record.add_runs() = run;
+    while (request.forget_earlier_runs() && !record.runs().empty()) forget_run(record, record.runs(0).id());
+    activate_run(record, run);
+    while (!record.uploads().empty()) abandon_upload(record, record.uploads(0));
   });
   if (fits) return Response::NOT_YET;
   return say(response, Response::REFUSED,
@@ -175,9 +163,8 @@ void Admission::advance() {
   for (const uint64_t id : listed) {
     const Upload& upload = uploads_.try_emplace(id, Upload{.heard = now}).first->second;
     if (now - upload.heard < (upload.hung_up ? time_to_connect_again : longest_silence_of_client)) continue;
-    services_.log("the client that was storing the files of run {} has gone, so they are deleted", id);
-    return registry_.change(
-        [&](Record& record) { record.mutable_uploads()->erase(std::ranges::find(record.uploads(), id)); });
+    services_.log("the client that was storing the files of run {} has gone", id);
+    return registry_.change([&](Record& record) { abandon_upload(record, id); });
   }
 }
 

@@ -2,8 +2,8 @@
 //
 // 1. A client *prepares*. The record gives it a run id that no other client has, and lists that as an upload.
 // 2. The client stores the model and any imported state under that id. It prepares again every few seconds,
-//    to show that it is alive. The upload of a client that has gone is taken off the record, which retires
-//    the id, so that the nodes delete its files.
+//    to show that it is alive. The upload of a client that has gone is named in the record as abandoned,
+//    so that the nodes delete its files.
 // 3. The client *submits*. The run enters the record only if the nodes, asked anew, list enough copies of
 //    every file. Otherwise the client is told which copies there are, and makes more.
 #pragma once
@@ -17,9 +17,6 @@ namespace halo {
 /// Sets the response's text, and returns `outcome`.
 wire::Response::Outcome say(wire::Response& response, wire::Response::Outcome outcome, std::string text);
 wire::Response::Outcome refuse_for(const RunRecord& active, wire::Response& response);
-
-/// An edit of the record.
-void remove_run(Record& record, uint64_t id);
 
 class Admission {
  public:
@@ -52,7 +49,7 @@ class Admission {
 
   /// Null if the record does not list the upload.
   Upload* renew(const Address& client, uint64_t id);
-  std::optional<uint64_t> reserve(const Address& client, uint64_t fingerprint);
+  std::optional<uint64_t> reserve(const Address& client);
 
   const Services& services_;
   Registry& registry_;

@@ -4,24 +4,35 @@ namespace halo {
 
 Coordinator::Coordinator(const Services& services, const Office& office, size_t expected_nodes)
     : services_(services),
-      registry_(services, office, [this] { wake(); }),
+      registry_(
+          services, office, [this] { wake(); },
+          [this](const Record& record, auto done) { replicator_.replicate(record, std::move(done)); }),
       roster_(services, office.term, expected_nodes,
               {.changed = [this] { wake(); },
-               .troubled = [this](const Member& member) { director_.troubled(member); }}),
+               .troubled = [this](const Member& member) { director_.troubled(member); },
+               .listed_entries = [this](const Member& member) { note_entries(member); }}),
       custodian_(services, registry_, roster_),
+      replicator_(services, roster_, custodian_, office.term.lineage(), [this] { wake(); }),
+      record_repairer_(services, registry_, roster_, custodian_, replicator_),
       repairer_(services, registry_, roster_, custodian_),
-      collector_(services, registry_, roster_),
-      director_(services, registry_, roster_, custodian_, repairer_, collector_, [this] { wake(); }),
-      reception_(services, registry_, roster_, custodian_, collector_, director_.historian(),
-                 director_.run_job(), [this] { wake(); }),
+      collector_(services, registry_, roster_, replicator_),
+      director_(services, registry_, roster_, custodian_, replicator_, repairer_, collector_,
+                [this] { wake(); }),
+      reception_(services, registry_, roster_, custodian_, replicator_, record_repairer_, collector_,
+                 director_.historian(), director_.run_job(), [this] { wake(); }),
       ticker_(services.loop, tick_period, [this] {
         roster_.tick();
+        if (director_.run_job().launcher().lacks_nodes()) roster_.invite_absentees();
         wake();
       }) {}
 
 void Coordinator::receive(const Address& from, wire::Envelope message) {
   if (message.has_heartbeat()) roster_.receive(std::move(*message.mutable_heartbeat()));
   if (message.has_report()) director_.receive(message.report());
+  if (message.has_entry()) {
+    record_repairer_.receive(std::move(*message.mutable_entry()));
+    wake();
+  }
   if (message.has_request()) {
     reception_.receive(from, std::move(*message.mutable_request()));
     wake();
@@ -34,14 +45,30 @@ void Coordinator::broken(const Address& peer) {
   reception_.broken(peer);
 }
 
-bool Coordinator::should_resign(const std::vector<Address>& complainants) const {
-  const auto unheard =
-      std::ranges::count_if(complainants, [&](const Address& node) { return !roster_.at(node); });
+bool Coordinator::should_resign(const std::vector<Address>& complainants) {
   const Member* self = roster_.find(services_.name);
   const bool others_can_lead =
       std::ranges::any_of(roster_.members(), [](const auto& entry) { return !entry.second.leaving; });
-  return registry_.superseded() || static_cast<size_t>(unheard) > roster_.members().size() ||
+  return registry_.superseded() || director_.cannot_load_model() || hears_too_few(complainants) ||
          (self && self->leaving && others_can_lead && director_.run_job().is_at_rest());
+}
+
+/// With no successor, the role is left to chance only if that costs a run nothing, since it cannot step
+/// anyway, and a complaint shows that there is a node to be gained.
+bool Coordinator::hears_too_few(const std::vector<Address>& complainants) {
+  std::vector<Address> unheard = complainants;
+  std::erase_if(unheard, [this](const Address& node) { return roster_.at(node) != nullptr; });
+  const Launcher& launcher = director_.run_job().launcher();
+  const bool is_outnumbered = unheard.size() > roster_.members().size();
+  if (!is_outnumbered && !launcher.lacks_nodes() && !launcher.lacks_saved_step()) return false;
+  const std::vector<Address> absentees =
+      launcher.lacks_nodes() ? roster_.absentees() : std::vector<Address>();
+  if (unheard.empty() && absentees.empty()) return false;
+  const SuccessorChoice::Outcome outcome = successor_choice_.advance(unheard, absentees);
+  if (outcome != SuccessorChoice::Outcome::none) return outcome == SuccessorChoice::Outcome::passed_on;
+  if (unheard.empty()) return false;
+  const bool has_no_work = roster_.members().size() < 2 || !registry_.ready() || !registry_.active_run();
+  return launcher.lacks_nodes() || (is_outnumbered && has_no_work);
 }
 
 void Coordinator::wake() {
@@ -52,10 +79,17 @@ void Coordinator::wake() {
   }));
 }
 
+void Coordinator::note_entries(const Member& member) {
+  replicator_.note(member);
+  if (record_repairer_.note(member)) wake();
+}
+
 void Coordinator::advance() {
   if (registry_.ready()) roster_.open(registry_.record().epoch());
+  replicator_.advance();
+  if (registry_.ready()) record_repairer_.advance([this] { director_.start_afresh(); });
   reception_.advance();
-  if (!registry_.ready()) return;
+  if (!record_repairer_.is_record_current()) return;
   director_.advance();
   collector_.keep_house();
   repairer_.advance(director_.run_job().pace_of_repairs());

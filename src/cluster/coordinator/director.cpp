@@ -1,18 +1,44 @@
 #include "cluster/coordinator/director.hpp"
 
+#include "cluster/branch.hpp"
+
 namespace halo {
 
 Director::Director(const Services& services, Registry& registry, Roster& roster, Custodian& custodian,
-                   Repairer& repairer, GarbageCollector& collector, std::function<void()> changed)
-    : context_{services,  registry,   roster, custodian,         repairer,
-               collector, probation_, *this,  std::move(changed)},
+                   const EntryReplicator& replicator, Repairer& repairer, GarbageCollector& collector,
+                   std::function<void()> changed)
+    : links_(services, roster),
+      context_{services,  registry,   roster, custodian, replicator,        repairer,
+               collector, probation_, links_, *this,     std::move(changed)},
       historian_(context_),
       run_job_(context_, historian_) {}
 
+bool Director::cannot_load_model() const {
+  return historian_.launcher().needs_other_coordinator() || run_job_.launcher().needs_other_coordinator();
+}
+
 void Director::advance() {
   if (job_) watch_members();
+  if (!job_ && context_.registry.idle()) pass_unknown_epochs();
   advance(historian_);
   advance(run_job_);
+}
+
+/// A member that has known a branch which the record lacks would refuse an epoch with a lower number.
+void Director::pass_unknown_epochs() {
+  const uint64_t latest = context_.roster.latest_epoch();
+  const Record& known = context_.registry.record();
+  // A cluster is founded by its first submission, and not by this.
+  if (latest <= known.epoch() || known.version() == 0) return;
+  context_.registry.change([&](Record& record) {
+    record.set_epoch(latest);
+    leap_epochs(record, context_.services.random);
+  });
+}
+
+void Director::start_afresh() {
+  if (job_) fault(repaired_record);
+  for (Job* job : std::initializer_list<Job*>{&historian_, &run_job_}) job->start_afresh();
 }
 
 void Director::advance(Job& job) {
@@ -36,7 +62,7 @@ void Director::launch(Job& job) {
         context_.services.log("epoch {} {}", number, job.describe_launch(launch));
         epoch_.emplace(context_.services, job.run(), number, std::move(launch), context_.changed);
         job_ = &job;
-        roster_version_ = 0;
+        roster_version_ = unanswered_calls_ = 0;
       });
 }
 
@@ -46,7 +72,21 @@ void Director::watch_members() {
     const std::vector<std::string> lost = lost_of(nodes_, roster);
     if (!lost.empty()) return fault(fmt::format("node {} was lost", lost.front()));
   }
+  links_.is_testing();  // takes a test further
   job_->watch_members(*epoch_);
+}
+
+/// A broken link that no step needs ends no epoch, but every save would wait for it. Once a test has shown
+/// it, other nodes are chosen.
+void Director::test_links_if_calls_failed() {
+  std::vector<std::string> callers;
+  uint64_t calls = 0;
+  for (const auto& [name, member] : context_.roster.members()) {
+    if (member.latest.epoch() != epoch_->number() || member.latest.unanswered_calls() == 0) continue;
+    callers.push_back(name);
+    calls += member.latest.unanswered_calls();
+  }
+  if (std::exchange(unanswered_calls_, calls) < calls && !links_.is_testing()) links_.begin_test(callers);
 }
 
 /// Each call into the job may end the epoch, or begin a change of the record.
@@ -56,6 +96,7 @@ void Director::supervise() {
   if (!goes_on()) return;
   if (std::optional<StoredState> state = epoch_->take_stored()) {
     context_.custodian.credit(state->manifest.pieces);
+    test_links_if_calls_failed();
     job_->take(*epoch_, std::move(*state));
     if (!goes_on()) return;
   }
@@ -72,6 +113,7 @@ void Director::receive(const wire::Report& report) {
 void Director::troubled(const Member& member) {
   run_job_.note_death(member);
   if (!member.latest.has_trouble() || !epoch_ || member.latest.epoch() != epoch_->number()) return;
+  if (!nodes_.contains(member.name())) return;  // It has left the epoch.
   const wire::Trouble& trouble = member.latest.trouble();
   trouble.kind() == wire::Trouble::MISTAKE ? epoch_->note_mistake(trouble) : fault(member.name(), trouble);
 }
@@ -90,6 +132,7 @@ void Director::fault(const std::string& reporter, const wire::Trouble& trouble) 
 void Director::end_epoch() {
   std::exchange(job_, nullptr)->epoch_ends(*epoch_);
   context_.roster.end_epoch(epoch_->number());
+  epoch_->note_speeds(context_.roster.speeds());
   epoch_.reset();
   context_.changed();
 }

@@ -17,14 +17,22 @@ namespace halo {
 class Director final : EpochControl {
  public:
   Director(const Services& services, Registry& registry, Roster& roster, Custodian& custodian,
-           Repairer& repairer, GarbageCollector& collector, std::function<void()> changed);
+           const EntryReplicator& replicator, Repairer& repairer, GarbageCollector& collector,
+           std::function<void()> changed);
 
   RunJob& run_job() { return run_job_; }
   const RunJob& run_job() const { return run_job_; }
   Historian& historian() { return historian_; }
 
+  /// Whether this node cannot load a model that is needed, and another can.
+  bool cannot_load_model() const;
+
   /// Does whatever is due. Call it after every change, and at every tick.
   void advance();
+
+  /// The record is about to be repaired. Ends any epoch, and has the jobs drop all that they knew of the
+  /// runs.
+  void start_afresh();
 
   void receive(const wire::Report& report);
   void troubled(const Member& member);
@@ -32,17 +40,20 @@ class Director final : EpochControl {
 
  private:
   void advance(Job& job);
+  void pass_unknown_epochs();
   void launch(Job& job);
   void supervise();
   void watch_members();
+  void test_links_if_calls_failed();
   void fault(const std::string& reporter, const wire::Trouble& trouble);
 
   Epoch* epoch_of(const Job& job) override { return job_ == &job ? &*epoch_ : nullptr; }
-  const Enrolments& nodes() const override { return nodes_; }
+  Enrolments& nodes() override { return nodes_; }
   void end_epoch() override;
   void fault(const std::string& text) override { fault(context_.services.name, passing_trouble(text)); }
 
   Probation probation_;
+  LinkGraph links_;
   const JobContext context_;
   Historian historian_;
   RunJob run_job_;
@@ -51,6 +62,7 @@ class Director final : EpochControl {
   std::optional<Epoch> epoch_;
   Enrolments nodes_;
   uint64_t roster_version_ = 0;
+  uint64_t unanswered_calls_ = 0;  ///< in this epoch, at its last save
   StallWatch stall_watch_;
 };
 

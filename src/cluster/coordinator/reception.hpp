@@ -9,17 +9,20 @@
 #include "cluster/coordinator/admission.hpp"
 #include "cluster/coordinator/history/chronicle.hpp"
 #include "cluster/coordinator/jobs/run_job.hpp"
+#include "cluster/coordinator/upkeep/drain_check.hpp"
+#include "cluster/coordinator/upkeep/record_repairer.hpp"
 
 namespace halo {
 
 class Reception {
  public:
   Reception(const Services& services, Registry& registry, Roster& roster, Custodian& custodian,
+            const EntryReplicator& replicator, const RecordRepairer& record_repairer,
             GarbageCollector& collector, Historian& historian, RunJob& run_job,
             std::function<void()> changed);
 
   void receive(const Address& client, wire::Request request);
-  void broken(const Address& peer) { admission_.broken(peer); }
+  void broken(const Address& peer);
   /// Call it after every change, and at every tick.
   void advance();
 
@@ -29,34 +32,45 @@ class Reception {
     wire::Request request;
     Duration since{};
     std::optional<uint64_t> ticket;  ///< see Registry::confirm_office
-    bool acted = false;
   };
   using Outcome = wire::Response::Outcome;
 
   bool may_answer(Held& held);
   Outcome attempt(Held& held, wire::Response& response);
   Outcome attempt_on_run(Held& held, const RunRecord& run, wire::Response& response);
+  Outcome attempt_on_unknown_run(const wire::Request& request, wire::Response& response);
+  Outcome confirm_submission(const RunRecord& run, wire::Response& response);
   Outcome watch(const Held& held, const RunRecord& run, wire::Response& response);
-  Outcome resume(Held& held, const RunRecord& run, wire::Response& response);
+  Outcome resume(const Held& held, const RunRecord& run, wire::Response& response);
   Outcome forget(const RunRecord& run, wire::Response& response);
   Outcome drain(const std::string& node, wire::Response& response);
   Outcome catalogue(const RunRecord& run, wire::Response& response);
 
+  Outcome confirm_phase(const RunRecord& run, wire::Response& response);
+  bool may_tell_last_step(const RunRecord& run) const;
+  Outcome await_entry(const RunRecord& run, wire::Response& response);
   Outcome tell(const RunRecord& run, wire::Response& response);
   Outcome tell_of_cluster(wire::Response& response);
-  RunStatus live_status(const RunRecord& run);
+  RunStatus live_status(const RunRecord& committed);
+  bool is_spare(const Member& member);
   bool is_drained(const Member& member);
 
   const Services& services_;
   Registry& registry_;
   Roster& roster_;
   Custodian& custodian_;
+  const EntryReplicator& replicator_;
+  const RecordRepairer& record_repairer_;
   GarbageCollector& collector_;
   Historian& historian_;
   RunJob& run_job_;
   Admission admission_;
   Chronicle chronicle_;
+  DrainCheck drain_check_{services_, registry_, roster_, custodian_};
   std::list<Held> held_;
+  /// The run and the steps of each client's resume that has been carried out, and not yet answered. The
+  /// client repeats its request while it waits, and by then the run may have ended again.
+  std::map<Address, std::pair<uint64_t, uint64_t>> resumed_for_;
 };
 
 }  // namespace halo

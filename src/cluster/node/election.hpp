@@ -42,10 +42,12 @@ class Election {
   void defend();
   /// A node that cannot reach the keepers could secure nothing, so it does not stand, and soon resigns.
   void note_keepers(bool reached);
+  /// The coordinator has asked this node to take the role from it.
+  void take_over_from(const Address& coordinator);
   /// Gives up the role, and lets others stand first.
   void resign();
-  /// From now on, lets others stand first.
-  void stand_back() { standing_back_ = true; }
+  /// Whether this node lets others stand first.
+  void stand_back(bool does) { standing_back_ = does; }
 
   const std::optional<wire::Term>& tenure() const { return tenure_; }
   /// While this node leads: the nodes that have said that they reach the store, but not this node.

@@ -1,9 +1,10 @@
-// A node's tie to its coordinator: sends heartbeats with the vault's inventory, and obeys the answers.
+// A node's tie to its coordinator: sends heartbeats that list its pieces and entries, and obeys the answers.
 #pragma once
 
 #include <functional>
 #include <optional>
 
+#include "cluster/node/entry_store.hpp"
 #include "cluster/node/model_replica.hpp"
 #include "cluster/services.hpp"
 #include "cluster/timing.hpp"
@@ -22,13 +23,17 @@ class Follower {
     std::function<void()> unheard;
   };
 
-  Follower(const Services& services, Hooks hooks);
+  Follower(const Services& services, const EntryStore& entries, Hooks hooks);
 
   void follow(const wire::Term& term, const Address& coordinator);
+  /// Follows a coordinator that has called, if this node hears none and that is later than its last. The
+  /// store could have given the same news, in an answer that was slow to arrive.
+  void consider_invitation(const wire::Term& term, const Address& coordinator);
   /// Follows no one, until told to again.
   void leave();
   /// Empty if none is being heard.
   Address coordinator() const;
+  wire::Term term() const { return tie_ ? tie_->term : wire::Term(); }
   size_t nodes() const { return tie_ ? tie_->nodes : 0; }
 
   /// Sends a heartbeat without waiting for its time.
@@ -41,6 +46,7 @@ class Follower {
   void take_inventory();
   void scan_disk();
   void tidy(const wire::Housekeeping& housekeeping);
+  bool knows_better(const wire::Housekeeping::Keep& keep, uint64_t branch) const;
   bool in_touch() const;
 
   struct Tie {
@@ -48,6 +54,7 @@ class Follower {
     Address coordinator;
     uint64_t roll_call = 0;
     uint64_t inventory = 0;  ///< the version that the coordinator has
+    uint64_t entries = 0;    ///< the same for the list of entries
     uint64_t housekeeping = 0;
     size_t nodes = 0;
     std::optional<Duration> heard;
@@ -56,12 +63,15 @@ class Follower {
   };
 
   const Services& services_;
+  const EntryStore& entries_;
   Hooks hooks_;
   std::optional<Tie> tie_;
+  std::optional<wire::Term> last_term_;  ///< that this process has followed
   Duration sent_{};
 
   wire::Heartbeat::Inventory inventory_;
   std::vector<Piece> held_;  ///< what it was made from
+  uint64_t latest_epoch_held_ = 0;
   bool disk_hung_ = false;
   bool scanned_ = false;
   ModelReplica model_replica_{services_};

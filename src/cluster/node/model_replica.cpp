@@ -1,6 +1,6 @@
 #include "cluster/node/model_replica.hpp"
 
-#include "cluster/run_ids.hpp"
+#include "cluster/id_set.hpp"
 #include "cluster/timing.hpp"
 
 namespace halo {
@@ -22,8 +22,8 @@ void ModelReplica::tick() {
       });
 }
 
-void ModelReplica::note(const wire::RunIds& ids) {
-  if (is_retired(ids, run_)) name_.clear();
+void ModelReplica::note(const IdSet& forgotten) {
+  if (contains(forgotten, run_)) name_.clear();
 }
 
 }  // namespace halo

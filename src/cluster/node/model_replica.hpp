@@ -14,8 +14,8 @@ class ModelReplica {
   explicit ModelReplica(const Services& services) : services_(services) {}
 
   void tick();
-  /// The model of a retired run is not written again.
-  void note(const wire::RunIds& ids);
+  /// The model of a forgotten run is not written again.
+  void note(const IdSet& forgotten);
 
  private:
   const Services& services_;

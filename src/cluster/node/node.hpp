@@ -2,7 +2,7 @@
 //
 // A node keeps copies in its vault, steps its region in each epoch that names it, and follows one
 // coordinator. If there is none it stands for that role itself. It remembers nothing across a restart
-// but its vault, which the coordinator trusts only as far as the node's inventory goes.
+// but its vault, which the coordinator trusts only as far as the node's inventory goes, and its entries.
 #pragma once
 
 #include <memory>
@@ -33,6 +33,8 @@ struct NodeOptions {
   std::string rack;
   size_t threads = 1;
   uint64_t memory_limit_bytes = 0;  ///< for the whole process; 0 if there is none
+  /// Blocks wait at a saved step while so many bytes are on their way to the disks; 0 to go by the threads.
+  uint64_t save_memory_bytes = 0;
   /// If not 0, the cluster is known to start with this many nodes, and waits neither less nor longer.
   size_t expected_nodes = 0;
   uint64_t incarnation = 0;  ///< differs each time that the node starts: give a random number

@@ -1,5 +1,7 @@
 // One node's part in one epoch: restores its region, steps it as the plans allow, and saves it.
 //
+// A node may also join an epoch that is running, or leave it (cluster/membership.hpp).
+//
 // It mends nothing. At the first sign of trouble it stops, and says why in every heartbeat until the
 // coordinator ends the epoch.
 #pragma once
@@ -11,6 +13,7 @@
 
 #include "cluster/node/link_watch.hpp"
 #include "cluster/node/node.hpp"
+#include "cluster/node/peers.hpp"
 #include "cluster/node/reporter.hpp"
 #include "cluster/wire.hpp"
 #include "exchange/stepper.hpp"
@@ -19,14 +22,18 @@ namespace halo {
 
 class Participant {
  public:
-  /// Passes `begin` on down the tree. `troubled` is never called from inside a call.
+  /// Passes `begin` on down the tree. `changed` asks for a heartbeat, and is never called from inside a call.
   Participant(const Services& services, const NodeOptions& options, std::shared_ptr<Workers> workers,
-              const wire::Begin& begin, std::function<void()> troubled);
+              Peers& peers, const wire::Begin& begin, std::function<void()> changed);
   ~Participant();
 
   uint64_t epoch() const { return save_id_.epoch; }
   uint64_t run() const { return save_id_.run; }
   std::optional<Duration> stepped_at() const { return stepped_at_; }
+
+  /// Whether `begin` gives the node a new part in this epoch, which it has left or is about to hear that it
+  /// has.
+  bool is_taken_back_by(const wire::Begin& begin) const;
 
   void follow(const wire::Plan& plan);
   void relay(const wire::Report& report);
@@ -45,33 +52,48 @@ class Participant {
 
  private:
   void join_tree(const wire::Begin& begin);
+  bool load_model(const wire::Begin& begin);
   void make_stepper(const wire::Begin& begin);
   void load_state(const wire::Begin& begin);
+  void restore_failed(const RestoreResult& result);
+  void pass_on_and_adopt(const wire::Plan& plan);
   void adopt(const wire::Plan& plan);
+  void change_membership(MembershipPtr next);
+  std::shared_ptr<const Layout> parse_next_layout(const std::string& bytes) const;
+  void use_link(const Address& peer);
   void stop_tracing();
   void stepped(StepReport report);
-  void save(uint64_t step);
-  void begin_save();
+  uint64_t save_memory_bytes() const;
+  Vault::Saving& saving(uint64_t step);
+  void capture_ended(uint64_t step);
+  void finish_save();
   void stepper_failed(const Stepper::Failure& failure);
   void give_up(wire::Trouble::Kind kind, const std::string& text, const Address& peer = {});
-  void send_to_children(const Bytes& message);
-  const Address& address_of(NodeIndex node) const { return (*holders_)[node].address; }
+  bool has_left() const { return !membership_->has(self_); }
+  const Address& address_of(NodeIndex node) const { return addresses_.at(node); }
+  std::vector<Address> tree_peers() const {
+    return reporter_ ? reporter_->tree_peers() : std::vector<Address>();
+  }
 
   const Services& services_;
   const NodeOptions& options_;
   std::shared_ptr<Workers> workers_;
-  std::function<void()> troubled_;
+  Peers& peers_;
+  std::function<void()> changed_;
   std::optional<wire::Trouble> trouble_;
   std::optional<wire::Trouble> mistake_;  ///< ends the stepping, but not the saving of earlier steps
 
   SaveId save_id_;  ///< of the epoch's first state, then of its latest save
   uint64_t first_step_;
-  Redundancy redundancy_;
+  Redundancy redundancy_;  ///< of the latest save, as are the next three
   HoldersPtr holders_;
+  bool saves_globals_ = false;
+  std::vector<uint32_t> last_resorts_;  ///< places among those holders
   Address coordinator_;
   NodeIndex self_ = 0;
-  std::vector<NodeIndex> children_;
-  std::vector<Address> tree_peers_;  ///< the parent first
+  MembershipPtr membership_;
+  std::map<NodeIndex, Address> addresses_;  ///< of all who have been in one
+  std::vector<wire::Plan> early_plans_;     ///< from a parent in a tree that is not known yet
   std::set<Address> halo_peers_;
 
   ModelPtr model_;
@@ -79,15 +101,16 @@ class Participant {
   std::shared_ptr<const Layout> layout_;  ///< of the first state
   uint64_t plans_ = 0;
   uint64_t saves_ = 0;
+  const uint64_t earlier_unanswered_calls_ = services_.vault.unanswered_calls();
   uint64_t through_step_ = 0;
   uint64_t hurry_step_ = 0;
   double save_seconds_ = 0;
   std::optional<uint64_t> reached_step_;
   std::optional<Duration> stepped_at_;
   uint64_t memory_bytes_ = 0;
+  uint64_t saved_memory_bytes_ = 0;  ///< at the step that is being saved
 
-  /// Node 0 saves the global values too, which come from the coordinator after the capture.
-  std::vector<Bytes> captured_;
+  /// One node saves the global values too, which come from the coordinator after the capture.
   bool capture_ended_ = false;
   Bytes globals_;
 
@@ -95,7 +118,7 @@ class Participant {
   std::optional<Reporter> reporter_;
   std::optional<Stepper> stepper_;
   Vault::JobPtr restoring_;
-  Vault::JobPtr saving_;
+  std::unique_ptr<Vault::Saving> saving_;
   Lifetime lifetime_;
 };
 

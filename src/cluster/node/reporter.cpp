@@ -10,9 +10,10 @@ namespace {
 /// The weight of the latest step in a node's recent times.
 constexpr double recent_weight = 0.1;
 
-std::vector<NodeIndex> sources_of(const Reporter::Place& place) {
-  std::vector<NodeIndex> sources = place.children;
-  sources.push_back(place.self);
+std::vector<NodeIndex> sources_of(const Membership& tree, NodeIndex self) {
+  if (!tree.has(self)) return {};
+  std::vector<NodeIndex> sources = tree.children_of(self);
+  sources.push_back(self);
   return sources;
 }
 
@@ -34,13 +35,39 @@ Reporter::Reporter(const Services& services, const World& world, Place place)
     : services_(services),
       world_(world),
       place_(std::move(place)),
-      merger_(world, place_.first_step, sources_of(place_)),
-      next_step_(place_.first_step),
+      merger_(world, place_.membership->first_step(), sources_of(*place_.membership, place_.self)),
+      next_step_(place_.membership->first_step()),
       halo_bytes_counted_(services.network.sent_bytes(Lane::halo)) {
   own_.set_step(place_.first_step);
 }
 
+void Reporter::change_tree(MembershipPtr next) {
+  if (next_step_ < place_.membership->first_step()) throw Corrupt("an epoch's nodes changed too soon");
+  merger_.change_sources(next->first_step(), sources_of(*next, place_.self));
+  earlier_ = std::exchange(place_.membership, std::move(next));
+  for (const wire::Report& report : std::exchange(early_reports_, {})) relay(report);
+}
+
+Address Reporter::parent_in(const Membership& tree) const {
+  const std::optional<NodeIndex> parent = tree.parent_of(place_.self);
+  return parent ? tree.holder_of(*parent).address : place_.coordinator;
+}
+
+std::vector<Address> Reporter::tree_peers() const {
+  std::vector<Address> peers;
+  const bool needs_earlier = next_step_ < place_.membership->first_step();
+  for (const Membership* tree : {place_.membership.get(), needs_earlier ? earlier_.get() : nullptr}) {
+    if (tree == nullptr || !tree->has(place_.self)) continue;
+    peers.push_back(parent_in(*tree));
+    for (const NodeIndex child : tree->children_of(place_.self))
+      peers.push_back(tree->holder_of(child).address);
+  }
+  return peers;
+}
+
 void Reporter::add_step(StepReport report) {
+  // A node that joins begins with the state before the first that it reports.
+  if (report.step < next_step_) return;
   StepTotal total{sum_of(report), std::move(report.observations)};
   if (report.step == place_.first_step) {
     total.observations = Observations(world_);
@@ -70,6 +97,9 @@ wire::StepSum Reporter::sum_of(const StepReport& report) {
   sum.set_ghosts(report.ghosts_sent);
   sum.set_hand_over_bytes(report.hand_over_bytes_sent);
   sum.set_memory_bytes(report.memory_bytes);
+  sum.set_sampled_memory_bytes(report.save_sample.memory_bytes);
+  sum.set_sampled_save_bytes(report.save_sample.save_bytes);
+  sum.set_sampled_seconds(report.save_sample.seconds);
   sum.set_fullest(static_cast<double>(report.memory_bytes) / static_cast<double>(place_.memory_budget));
   *sum.mutable_seconds() = split_of(report.times);
 
@@ -103,6 +133,7 @@ void Reporter::add_save(const Manifest& manifest, uint64_t memory_bytes) {
 }
 
 void Reporter::relay(const wire::Report& report) {
+  if (report.membership_version() > place_.membership->version()) return early_reports_.push_back(report);
   merger_.add(report);
   batch_.mutable_surveys()->MergeFrom(report.surveys());
   batch_.mutable_parts()->MergeFrom(report.parts());
@@ -125,17 +156,26 @@ void Reporter::send_soon() {
 }
 
 void Reporter::send() {
-  next_batch_ = services_.loop.now() + report_period(place_.nodes);
-  batch_.set_epoch(place_.epoch);
-  batch_.set_sender(place_.self);
+  const Membership& tree = *place_.membership;
+  next_batch_ = services_.loop.now() + report_period(tree.size());
+  wire::Report earlier_steps;
   for (StepTotal& step : merger_.take_complete()) {
     Bytes observations;
     step.observations.write(observations);
     step.sum.set_observations(string_of(observations));
-    *batch_.add_steps() = std::move(step.sum);
-    ++next_step_;
+    *(next_step_++ < tree.first_step() ? earlier_steps : batch_).add_steps() = std::move(step.sum);
   }
-  wire::send(services_.network, place_.parent, std::exchange(batch_, {}));
+  if (!earlier_steps.steps().empty()) send_up(*earlier_, std::move(earlier_steps));
+  if (batch_.ByteSizeLong() != 0)
+    send_up(tree.has(place_.self) ? tree : *earlier_, std::exchange(batch_, {}));
+}
+
+void Reporter::send_up(const Membership& tree, wire::Report report) {
+  report.set_epoch(place_.epoch);
+  report.set_sender(place_.self);
+  report.set_membership_version(tree.version());
+  report.set_is_for_parent(tree.parent_of(place_.self).has_value());
+  wire::send(services_.network, parent_in(tree), std::move(report));
 }
 
 }  // namespace halo

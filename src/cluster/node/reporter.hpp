@@ -1,8 +1,8 @@
 // Sends what a node and those below it have to report up the tree, in batches.
 #pragma once
 
+#include "cluster/membership.hpp"
 #include "cluster/services.hpp"
-#include "cluster/tree.hpp"
 #include "exchange/stepper.hpp"
 
 namespace halo {
@@ -13,9 +13,8 @@ class Reporter {
     uint64_t epoch = 0;
     uint64_t first_step = 0;
     NodeIndex self = 0;
-    uint32_t nodes = 1;
-    std::vector<NodeIndex> children;
-    Address parent;
+    MembershipPtr membership;  ///< the first that has this node
+    Address coordinator;
     uint64_t memory_budget = 0;
   };
 
@@ -24,6 +23,11 @@ class Reporter {
 
   /// Batches end early enough that the next plan comes before this step is reached.
   void expect(uint64_t through_step) { through_step_ = through_step; }
+
+  /// Takes the next membership, which need not have this node. Throws Corrupt.
+  void change_tree(MembershipPtr next);
+  /// The parents and children with which this node still has reports or plans to exchange.
+  std::vector<Address> tree_peers() const;
 
   void add_step(StepReport report);
   void add_survey(uint64_t step, ByteView summary);
@@ -38,10 +42,14 @@ class Reporter {
   wire::StepSum sum_of(const StepReport& report);
   void send_soon();
   void send();
+  void send_up(const Membership& tree, wire::Report report);
+  Address parent_in(const Membership& tree) const;
 
   const Services& services_;
   const World& world_;
   Place place_;
+  MembershipPtr earlier_;                    ///< the one before place_.membership, if this node was in it
+  std::vector<wire::Report> early_reports_;  ///< from children in a tree that is not known yet
   StepMerger merger_;
   wire::Report batch_;
   uint64_t through_step_ = 0;

@@ -20,8 +20,9 @@ constexpr Duration declaration_lasts = 5s;
 
 class AgreedKeeper final : public Keeper {
  public:
-  AgreedKeeper(Loop& loop, Network& network, Disk& disk, Etcd& etcd, ClusterFile file, uint64_t seed)
-      : context_(loop, network, disk, etcd, std::move(file), seed),
+  AgreedKeeper(Loop& loop, Network& network, Disk& disk, Etcd& etcd, ClusterFile file, uint64_t seed,
+               const std::string& machine)
+      : context_(loop, network, disk, etcd, std::move(file), seed, machine),
         witness_(context_),
         runner_(context_, [this] { report_to_steward(); }),
         audience_(context_) {}
@@ -42,6 +43,10 @@ class AgreedKeeper final : public Keeper {
 
   void secure(Anchor anchor, std::function<void(bool)> done) override {
     follower_->secure(std::move(anchor), std::move(done));
+  }
+
+  void check_generation(uint64_t generation, std::function<void(bool)> done) override {
+    follower_->check_generation(generation, std::move(done));
   }
 
   uint64_t lineage() const override { return follower_->lineage(); }
@@ -80,8 +85,9 @@ class AgreedKeeper final : public Keeper {
   void tick() {
     context_.loop.after(tick_interval, lifetime_.guard([this] { tick(); }));
     if (leader_ && context_.since(leader_->heard_at) > steward_silence) leader_.reset();
-    if (!gone_.empty() && context_.since(declared_at_) > declaration_lasts) {
+    if ((!gone_.empty() || !stand_ins_.empty()) && context_.since(declared_at_) > declaration_lasts) {
       gone_.clear();
+      stand_ins_.clear();
       campaign_.reset();
     }
     if (steward_ && steward_->relieved()) {
@@ -91,16 +97,26 @@ class AgreedKeeper final : public Keeper {
     if (steward_ && steward_->deposed()) resign();
     if (steward_) {
       steward_->tick();
-    } else if (!leader_ && witnesses_of(witness_.record()).contains(context_.address())) {
-      if (!campaign_) campaign_.emplace(context_, witness_, gone_, highest_round_);
-      campaign_->canvass();
+    } else if (!leader_ && may_stand()) {
+      if (!campaign_) campaign_.emplace(context_, witness_, *follower_, gone_, stand_ins_, highest_round_);
+      campaign_->tick();
     } else if (leader_ && leader_->address == context_.address() && campaign_) {
-      campaign_->canvass();
+      campaign_->tick();
     } else {
       campaign_.reset();
     }
+    if (steward_ || campaign_)
+      call_on_past_witnesses(context_, witness_.record(), steward_.has_value(), ticks_++);
     publish();
     follower_->tick(informed());
+  }
+
+  bool may_stand() const {
+    const std::set<Address> witnesses = witnesses_of(witness_.record());
+    const auto is_gone = [this](const Address& address) { return is_among(address, gone_); };
+    return witnesses.contains(context_.address()) ||
+           (std::ranges::count(stand_ins_, context_.address()) > 0 &&
+            std::ranges::all_of(witnesses, is_gone));
   }
 
   void resign() {
@@ -148,7 +164,7 @@ class AgreedKeeper final : public Keeper {
       case Envelope::kSecure:
         return pass_on(from, envelope.secure());
       case Envelope::kSecured:
-        return pass_back(envelope.secured());
+        return pass_back(from, envelope.secured());
       case Envelope::kAsk:
         publish();
         return audience_.asked(from, envelope.ask(), witness_.record().carried());
@@ -156,6 +172,8 @@ class AgreedKeeper final : public Keeper {
         return informed() ? void() : follower_->heard(from, envelope.view());
       case Envelope::kDeclare:
         return declared(from, envelope.declare());
+      case Envelope::kReferral:
+        return referred(from, envelope.referral());
       case Envelope::BODY_NOT_SET:
         return;
     }
@@ -191,7 +209,7 @@ class AgreedKeeper final : public Keeper {
       witness_.promise(canvass.ballot());
       leader_ = {from, context_.loop.now()};
     }
-    if (campaign_ && witness_.blank() && !campaign_->knows(canvass.known())) campaign_->ask(from);
+    if (campaign_ && !campaign_->knows(canvass.known())) campaign_->ask(from);
     // Also when only asked: a witness whose disk fails can be part of no quorum, and must not seem so.
     witness_.sync([this, from, canvass, led] {
       Vote vote;
@@ -202,19 +220,22 @@ class AgreedKeeper final : public Keeper {
       vote.set_blank(witness_.blank());
       vote.set_led(led);
       vote.set_current(informed());
+      for (const Address& witness : follower_->reported_witnesses()) vote.add_referrals(witness);
       context_.send(from, &Envelope::mutable_vote, std::move(vote));
     });
   }
 
   void voted(const Address& from, const Vote& vote) {
     if (!campaign_) return;
+    follower_->refer(vote.referrals());
     std::optional<Record> won = campaign_->count(from, vote);
     if (!won) return;
     spdlog::info("this node is now the keepers' steward");
     highest_round_ = won->version().ballot().round();
+    std::set<uint64_t> cleared = campaign_->cleared_empty_disks();
     campaign_.reset();
     gone_.clear();
-    steward_.emplace(context_, std::move(*won));
+    steward_.emplace(context_, std::move(*won), std::move(cleared));
   }
 
   void written(const Address& from, const Write& write) {
@@ -236,6 +257,18 @@ class AgreedKeeper final : public Keeper {
     if (behind) witness_.sync([this] { report_to_steward(); });
   }
 
+  /// Taking another steward's record is as safe as if that steward had written it here.
+  void referred(const Address& from, const Referral& referral) {
+    if (informed() && referral.has_record() && witness_.accept(referral.record())) {
+      spdlog::warn("{} follows another steward, to which this node's gives way", from);
+      witness_.sync([] {});
+      leader_.reset();
+    }
+    if (!informed()) return follower_->refer(referral.witnesses());
+    if (referral.has_ballot() && !referral.has_record())
+      answer_other_steward(context_, from, referral.ballot(), witness_.record());
+  }
+
   void report_to_steward() {
     if (leader_) send_status(leader_->address);
   }
@@ -247,6 +280,7 @@ class AgreedKeeper final : public Keeper {
     *status.mutable_promised() = witness_.promised();
     *status.mutable_accepted() = witness_.record().version();
     *status.mutable_synced() = witness_.synced();
+    status.set_machine(context_.seat.machine());
     status.set_leaving(context_.leaving);
     status.set_blank(witness_.blank());
     status.set_disk_failed(witness_.disk_failed());
@@ -263,18 +297,23 @@ class AgreedKeeper final : public Keeper {
     }
   }
 
-  void pass_back(const Secured& reply) {
-    if (reply.origin() == context_.address()) return follower_->heard(reply);
+  void pass_back(const Address& from, const Secured& reply) {
+    if (reply.origin() == context_.address()) return follower_->heard(from, reply);
     context_.send(reply.origin(), &Envelope::mutable_secured, reply);
   }
 
   void declared(const Address& from, const Declare& declare) {
     std::set<std::string> gone(declare.gone().begin(), declare.gone().end());
     declared_at_ = context_.loop.now();
+    if (!informed()) follower_->refer(declare.referrals());
     if (!informed() && gone != gone_) {
       spdlog::warn("an operator has declared {} gone", fmt::join(gone, ", "));
       gone_ = std::move(gone);
       campaign_.reset();
+    }
+    if (!informed() && !std::ranges::equal(declare.stand_ins(), stand_ins_)) {
+      stand_ins_.assign(declare.stand_ins().begin(), declare.stand_ins().end());
+      if (campaign_ && campaign_->needs_stand_ins()) campaign_.reset();
     }
     View view = present_view();
     for (const Address& contact : follower_->contacts()) view.add_witnesses(contact);
@@ -291,9 +330,11 @@ class AgreedKeeper final : public Keeper {
   std::optional<Leader> leader_;
   bool started_ = false;
   std::set<Address> strangers_;
+  uint64_t ticks_ = 0;
   uint64_t call_ = 0;
   uint64_t highest_round_ = 0;
   std::set<std::string> gone_;
+  std::vector<Address> stand_ins_;
   Duration declared_at_{};
   Lifetime lifetime_;
 };
@@ -302,6 +343,7 @@ class AgreedKeeper final : public Keeper {
 }  // namespace halo::keeping
 
 std::unique_ptr<halo::Keeper> halo::make_agreed_keeper(Loop& loop, Network& network, Disk& disk,
-                                                       keeping::Etcd& etcd, ClusterFile file, uint64_t seed) {
-  return std::make_unique<keeping::AgreedKeeper>(loop, network, disk, etcd, std::move(file), seed);
+                                                       keeping::Etcd& etcd, ClusterFile file, uint64_t seed,
+                                                       const std::string& machine) {
+  return std::make_unique<keeping::AgreedKeeper>(loop, network, disk, etcd, std::move(file), seed, machine);
 }

@@ -6,7 +6,8 @@
 //
 //   witness        promises and accepts, and answers only once that is on its disk
 //   campaign       finds the newest record and makes this node the steward
-//   steward        writes the next record to a quorum; peers says who should witness
+//   record_search  looks further for that record, if the campaign's quorum is in doubt
+//   steward        writes the next record to a quorum; witness_choice says who should witness
 //   directory      lists all nodes, so that the steward can call those that have lost their way
 //   membership     decides who runs etcd, and when it is founded anew
 //   member_runner  runs this node's etcd member, if the record says so
@@ -27,8 +28,9 @@
 
 namespace halo {
 
-/// `seed` must differ at every start of every node.
+/// `seed` must differ at every start of every node. Nodes with the same `machine` can be lost together; if it
+/// is empty, the node is a machine of its own.
 std::unique_ptr<Keeper> make_agreed_keeper(Loop& loop, Network& network, Disk& disk, keeping::Etcd& etcd,
-                                           ClusterFile file, uint64_t seed);
+                                           ClusterFile file, uint64_t seed, const std::string& machine = {});
 
 }  // namespace halo

@@ -1,5 +1,7 @@
 #include "keeper/protocol/audience.hpp"
 
+#include <algorithm>
+
 namespace halo::keeping {
 
 View view_of_record(const Record& record, const Address& steward, const std::string& obstacle) {
@@ -14,6 +16,7 @@ View view_of_record(const Record& record, const Address& steward, const std::str
   }
   view.set_generation(record.generation());
   view.set_lineage(record.lineage());
+  view.set_majority_machine(majority_machine(record));
   view.set_store_id(record.store_id());
   for (const Member& member : record.members()) {
     if (is_voter(member)) view.add_endpoints(member.urls().client());
@@ -25,7 +28,7 @@ void Audience::publish(View view, const StoredAnchor& carried) {
   const auto stale = [&](const Address& address) {
     return !followers_.contains(address) || context_.since(followers_[address].asked_at) > node_silence;
   };
-  std::erase_if(latest_, stale);
+  std::erase_if(latest_, [&](const Seat& seat) { return stale(seat.address()); });
   if (view.SerializeAsString() == view_.SerializeAsString()) return;
   view_ = std::move(view);
   std::erase_if(followers_, [&](const auto& follower) { return stale(follower.first); });
@@ -34,9 +37,15 @@ void Audience::publish(View view, const StoredAnchor& carried) {
 
 void Audience::asked(const Address& from, const Ask& ask, const StoredAnchor& carried) {
   followers_[from] = {ask.generation(), context_.loop.now()};
-  std::erase(latest_, from);
-  if (!ask.leaving()) latest_.push_back(from);
-  if (latest_.size() > max_witnesses) latest_.erase(latest_.begin());
+  std::erase_if(latest_, [&](const Seat& seat) { return seat.address() == from; });
+  if (!ask.leaving()) latest_.push_back(make_seat(from, 0, ask.machine()));
+  if (latest_.size() > max_witnesses) {
+    // The many nodes of one machine must not crowd out the only node of another.
+    const auto surplus = std::ranges::find_if(latest_, [&](const Seat& seat) {
+      return std::ranges::count(latest_, seat.machine(), &Seat::machine) > 1;
+    });
+    latest_.erase(surplus == latest_.end() ? latest_.begin() : surplus);
+  }
   tell(from, ask.generation(), carried);
 }
 

@@ -20,7 +20,7 @@ class Audience {
   void forget(const Address& address) { followers_.erase(address); }
 
   /// The last few to ask, of which the steward may make witnesses.
-  const std::vector<Address>& latest() const { return latest_; }
+  const std::vector<Seat>& latest() const { return latest_; }
 
  private:
   struct Known {
@@ -33,7 +33,7 @@ class Audience {
   Context& context_;
   View view_;
   std::map<Address, Known> followers_;
-  std::vector<Address> latest_;
+  std::vector<Seat> latest_;
 };
 
 }  // namespace halo::keeping

@@ -4,21 +4,14 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <iterator>
 
 namespace halo::keeping {
 namespace {
 
 constexpr Duration ballot_patience = 10s;
-/// How long nodes that may know a newer record are waited for. Some are gone for good.
-constexpr Duration straggler_patience = 60s;
 
 /// The declared witnesses may have known later rounds and generations than any survivor does.
 constexpr uint64_t overruling_leap = 1000;
-
-bool is_among(const Address& address, const std::set<std::string>& gone) {
-  return gone.contains(address) || gone.contains(address.substr(0, address.rfind(':')));
-}
 
 bool strike(Seats& seats, const std::set<std::string>& gone) {
   const auto kept_end = std::remove_if(seats.begin(), seats.end(),
@@ -30,8 +23,14 @@ bool strike(Seats& seats, const std::set<std::string>& gone) {
 
 }  // namespace
 
-Campaign::Campaign(Context& context, Witness& witness, std::set<std::string> gone, uint64_t highest_round)
-    : context_(context), witness_(witness), gone_(std::move(gone)), highest_round_(highest_round) {
+Campaign::Campaign(Context& context, Witness& witness, const Follower& follower, std::set<std::string> gone,
+                   const std::vector<Address>& stand_ins, uint64_t highest_round)
+    : context_(context),
+      witness_(witness),
+      gone_(std::move(gone)),
+      stand_ins_(stand_ins),
+      highest_round_(highest_round),
+      search_(context, follower, newest_, gone_) {
   adopt(witness.record());
   begin_round(std::nullopt);
 }
@@ -45,10 +44,33 @@ void Campaign::begin_round(std::optional<Ballot> ballot) {
 
 void Campaign::adopt(Record record) {
   newest_ = std::move(record);
-  doubts_since_.reset();
+  search_.restart();
   overruled_ = strike(*newest_.mutable_witnesses(), gone_);
   overruled_ |= strike(*newest_.mutable_outgoing(), gone_);
   if (newest_.witnesses().empty()) newest_.mutable_witnesses()->Swap(newest_.mutable_outgoing());
+  needs_stand_ins_ = lacks_the_record() || (newest_.witnesses().empty() && newest_.generation() != 0);
+  if (!has_stand_ins()) return;
+  overruled_ = true;
+  newest_.clear_witnesses();
+  newest_.clear_outgoing();
+  for (const Address& address : stand_ins_) newest_.add_witnesses()->set_address(address);
+}
+
+/// The very lives that have voted are seated, so their empty disks may be given the record.
+void Campaign::seat_stand_ins(Record& won) const {
+  won.clear_witnesses();
+  for (const Address& address : stand_ins_) {
+    if (const auto voter = voters_.find(address); voter != voters_.end())
+      *won.add_witnesses() = make_seat(address, voter->second.answer.incarnation);
+  }
+  if (!lacks_the_record()) return;
+  won.set_lineage(context_.founded);
+  won.set_generation(1);
+}
+
+void Campaign::tick() {
+  search_.tick(doubt());
+  canvass();
 }
 
 void Campaign::canvass() {
@@ -56,8 +78,11 @@ void Campaign::canvass() {
   if (!ballot_) {
     std::erase_if(voters_, [&](const auto& voter) { return context_.since(voter.second.heard_at) > 2s; });
   }
-  for (const Address& address : witnesses_of(newest_)) ask(address);
-  for (const Address& address : stragglers()) ask(address);
+  std::set<Address> asked = witnesses_of(newest_);
+  if (doubt() != Doubt::none) {
+    for (const Address& address : search_.unheard()) asked.insert(address);
+  }
+  for (const Address& address : asked) ask(address);
 }
 
 void Campaign::ask(const Address& address) {
@@ -77,36 +102,25 @@ Answers Campaign::answers() const {
   for (const auto& [address, voter] : voters_) {
     answers[address] = voter.answer;
     // Before the first generation there is nothing that an empty disk could have lost.
-    if (newest_.generation() == 0) answers[address].blank = false;
+    if (newest_.generation() == 0 || has_stand_ins()) answers[address].blank = false;
   }
   return answers;
 }
 
-/// If the record is from an old disk, the empty one may be that of a former witness, wiped since it left.
-/// Neither then knows of the present witnesses, who are to be looked for among the record's other nodes.
-std::vector<Address> Campaign::stragglers() const {
-  Answers with_record = answers();
-  if (!is_quorum(newest_, with_record)) return {};
-  std::erase_if(with_record, [](const auto& entry) { return entry.second.blank; });
-  const auto has_restarted = [&](const Seat& seat) {
-    const auto found = with_record.find(seat.address());
-    return found != with_record.end() && found->second.incarnation != seat.incarnation();
-  };
-  const bool may_be_old = std::ranges::any_of(newest_.witnesses(), has_restarted) ||
-                          std::ranges::any_of(newest_.outgoing(), has_restarted);
-  if (!may_be_old || is_quorum(newest_, with_record)) return {};
-  const std::set<Address> witnesses = witnesses_of(newest_);
-  std::vector<Address> silent;
-  std::ranges::copy_if(newest_.nodes(), std::back_inserter(silent), [&](const Address& address) {
-    return !witnesses.contains(address) && !voters_.contains(address) && !is_among(address, gone_);
-  });
-  return silent;
+Doubt Campaign::doubt() const {
+  if (newest_.generation() == 0 && context_.founded == 0) return Doubt::none;
+  if (overruled_) return Doubt::witnesses_declared_gone;
+  return rests_on_empty_disk(newest_, answers()) ? Doubt::empty_disk : Doubt::none;
 }
 
-bool Campaign::waits_for_stragglers() {
-  if (stragglers().empty()) return false;
-  if (!doubts_since_) doubts_since_ = context_.loop.now();
-  return context_.since(*doubts_since_) < straggler_patience;
+std::set<uint64_t> Campaign::cleared_empty_disks() const {
+  std::set<uint64_t> incarnations;
+  if (doubt() == Doubt::none) return incarnations;
+  const std::set<Address> witnesses = witnesses_of(newest_);
+  for (const auto& [address, answer] : answers()) {
+    if (answer.blank && witnesses.contains(address)) incarnations.insert(answer.incarnation);
+  }
+  return incarnations;
 }
 
 std::optional<Record> Campaign::count(const Address& from, const Vote& vote) {
@@ -133,8 +147,9 @@ std::optional<Record> Campaign::count(const Address& from, const Vote& vote) {
     return std::nullopt;
   }
   voters_[from] = {{vote.incarnation(), vote.blank()}, context_.loop.now()};
+  search_.heard(from);
   if (!is_quorum(newest_, answers())) return std::nullopt;
-  if (lacks_the_record() || waits_for_stragglers()) return std::nullopt;
+  if ((lacks_the_record() && !has_stand_ins()) || !search_.is_over(doubt())) return std::nullopt;
 
   if (!ballot_) {
     Ballot ballot;
@@ -149,7 +164,10 @@ std::optional<Record> Campaign::count(const Address& from, const Vote& vote) {
   *won.mutable_version()->mutable_ballot() = *ballot_;
   won.mutable_version()->set_serial(1);
   won.mutable_version()->clear_reissue();
-  if (!newest_.has_version()) won.set_lineage(context_.draw());
+  // A record without a generation holds nothing. It may be from an old disk, whose lineage has gone on since.
+  if (won.generation() == 0) won.set_lineage(context_.draw());
+  if (has_stand_ins()) seat_stand_ins(won);
+  search_.list_departed(won);
   if (overruled_ && won.generation() != 0) {
     won.set_generation(won.generation() + overruling_leap);
     won.clear_store_id();
@@ -170,20 +188,19 @@ std::string Campaign::obstacle() const {
       blank.push_back(address);
     }
   }
-  if (lacks_the_record()) {
+  if (lacks_the_record() && !has_stand_ins()) {
     return fmt::format(
         "the cluster has been used, but the nodes that answer have no record of it{}. Start the other "
-        "machines. If every disk is lost, make a new cluster with `halo cluster init`",
+        "machines. If the record is lost, `halo cluster recover` rebuilds it from the nodes' disks. If every "
+        "disk is lost, make a new cluster with `halo cluster init`",
         silent.empty() ? "" : fmt::format(", and there is no answer from {}", fmt::join(silent, ", ")));
   }
   if (newest_.witnesses().empty())
     return "every node that held the newest saved step's record is declared gone";
-  if (const std::vector<Address> others = stragglers(); !others.empty()) {
-    return fmt::format("a keeper's disk is empty, so up to a minute is given to {}, which may know more",
-                       fmt::join(others, ", "));
-  }
+  if (!search_.obstacle().empty() && is_quorum(newest_, heard)) return search_.obstacle();
   if (silent.empty() && blank.size() < 2) return "the keepers are choosing a steward";
-  if (newest_.generation() == 0) return fmt::format("waiting for {} to start", fmt::join(silent, ", "));
+  if (newest_.generation() == 0 || has_stand_ins())
+    return fmt::format("waiting for {} to start", fmt::join(silent, ", "));
 
   std::vector<std::string> causes;
   if (!silent.empty()) causes.push_back(fmt::format("no answer from {}", fmt::join(silent, ", ")));

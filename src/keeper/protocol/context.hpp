@@ -16,7 +16,7 @@ namespace halo::keeping {
 
 using namespace std::chrono_literals;
 
-// Times decide only who acts and when. No anchor is lost if they prove too short.
+// These times decide only who acts and when. No anchor is lost if they prove too short.
 constexpr Duration tick_interval = 250ms;
 constexpr Duration steward_silence = 3s;  ///< after this another node stands
 constexpr Duration node_silence = 5s;     ///< after this a witness is replaced
@@ -27,14 +27,15 @@ constexpr size_t max_witnesses = 5;
 
 class Context {
  public:
-  Context(Loop& loop, Network& network, Disk& disk, Etcd& etcd, ClusterFile file, uint64_t seed)
+  Context(Loop& loop, Network& network, Disk& disk, Etcd& etcd, ClusterFile file, uint64_t seed,
+          const std::string& machine)
       : loop(loop),
         network(network),
         disk(disk),
         etcd(etcd),
         file(std::move(file)),
         random_(seed),
-        seat(make_seat(network.address(), draw())) {}
+        seat(make_seat(network.address(), draw(), machine.empty() ? network.address() : machine)) {}
 
   /// A random number that is not zero.
   uint64_t draw() { return random_() | 1; }

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "base/checksum.hpp"
+
 namespace halo::keeping {
 namespace {
 
@@ -16,6 +18,10 @@ constexpr Duration secure_interval = 500ms;
 constexpr int secure_attempts = 20;
 constexpr size_t most_referrals = 4 * max_witnesses;
 
+uint64_t checksum_of(const Hints& hints) {
+  return checksum(view_of(fmt::format("{}", fmt::join(hints.witnesses(), " "))));
+}
+
 }  // namespace
 
 Follower::Follower(Context& context, Keeper::Listener listener)
@@ -24,21 +30,30 @@ Follower::Follower(Context& context, Keeper::Listener listener)
       turn_(context.draw() >> 32),
       usable_at_(context.loop.now()) {
   auto loaded = [this](std::error_code error, const Bytes& bytes) {
-    View found;
+    Hints found;
     const bool read = !error && found.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
-    if (read && hints_.witnesses().empty()) *hints_.mutable_witnesses() = found.witnesses();
+    const bool is_sound = !found.has_checksum() || found.checksum() == checksum_of(found);
+    if (read && is_sound && hints_.witnesses().empty()) *hints_.mutable_witnesses() = found.witnesses();
   };
   context_.disk.read(hints_path, 0, 1 << 16, lifetime_.guard(loaded));
 }
 
-std::vector<Address> Follower::contacts() const {
-  std::vector<Address> contacts(hints_.witnesses().begin(), hints_.witnesses().end());
-  for (const std::vector<Address>& others : {referrals_, context_.file.contacts()}) {
-    for (const Address& other : others) {
-      if (std::ranges::count(contacts, other) == 0) contacts.push_back(other);
+std::vector<Address> Follower::hints_and(const std::vector<Address>& from_files) const {
+  std::vector<Address> all(hints_.witnesses().begin(), hints_.witnesses().end());
+  for (const std::vector<Address>* others : {&referrals_, &from_files}) {
+    for (const Address& other : *others) {
+      if (std::ranges::count(all, other) == 0) all.push_back(other);
     }
   }
-  return contacts;
+  return all;
+}
+
+void Follower::refer(const Addresses& witnesses) {
+  for (const Address& witness : witnesses) {
+    if (std::ranges::count(reported_witnesses(), witness) > 0) continue;
+    if (referrals_.size() == most_referrals) referrals_.erase(referrals_.begin());
+    referrals_.push_back(witness);
+  }
 }
 
 void Follower::tick(bool informed) {
@@ -58,6 +73,7 @@ void Follower::ask() {
   ask_at_ = context_.loop.now() + answer_patience;
   Ask ask;
   ask.set_generation(generation_);
+  ask.set_machine(context_.seat.machine());
   ask.set_leaving(context_.leaving);
   context_.send(contact_, &Envelope::mutable_ask, std::move(ask));
 }
@@ -69,10 +85,7 @@ void Follower::broken(const Address& address) {
 }
 
 void Follower::heard(const Address& from, const View& view) {
-  if (!view.waiting().empty()) {
-    explained_at_ = context_.loop.now();
-    obstacle_ = view.waiting();
-  }
+  if (!view.waiting().empty()) explain(view.waiting());
   const bool led = !view.steward().empty();
   if (led || hints_.witnesses().empty()) note_witnesses(view);
   if (from == contact_) {
@@ -85,14 +98,14 @@ void Follower::heard(const Address& from, const View& view) {
     known_.witnesses.assign(view.witnesses().begin(), view.witnesses().end());
     tell_listener();
   }
-  for (const Address& referral : view.referrals()) {
-    if (std::ranges::count(contacts(), referral) > 0) continue;
-    if (referrals_.size() == most_referrals) referrals_.erase(referrals_.begin());
-    referrals_.push_back(referral);
-  }
+  refer(view.referrals());
   if (view.generation() == 0) return;
-  if (view.lineage() != lineage_) generation_ = 0;
-  if (view.generation() >= generation_) use_store(view);
+  // Witnesses with a stale record count generations again. A node whose own store has long been silent then
+  // forgets it, as it would if it restarted.
+  const bool is_behind = view.generation() <= generation_ && view.store_id() != store_id_;
+  if (view.lineage() != lineage_ || (is_behind && context_.since(usable_at_) > quiet_trouble))
+    generation_ = 0;
+  if (view.generation() > generation_ || !is_behind) use_store(view);
 }
 
 void Follower::note_founding() {
@@ -113,11 +126,17 @@ void Follower::tell_listener() {
 void Follower::note_witnesses(const View& view) {
   if (std::ranges::equal(view.witnesses(), hints_.witnesses())) return;
   *hints_.mutable_witnesses() = view.witnesses();
+  hints_.set_checksum(checksum_of(hints_));
   context_.disk.replace(hints_path, bytes_of(hints_.SerializeAsString()), [](std::error_code) {});
 }
 
 void Follower::use_store(const View& view) {
   if (view.generation() > generation_ && !view.has_carried()) return;
+  // A node without the store holds no copies. So no step is on two machines while its record is on one.
+  const std::string& machine = view.majority_machine();
+  if (view.generation() > generation_ && !machine.empty() && machine != context_.seat.machine()) {
+    return explain(fmt::format("the record of runs is being copied from {} to a second machine", machine));
+  }
   usable_at_ = context_.loop.now();
   obstacle_.clear();
   report();
@@ -126,8 +145,14 @@ void Follower::use_store(const View& view) {
   }
   lineage_ = view.lineage();
   generation_ = view.generation();
+  store_id_ = view.store_id();
   const std::unique_ptr<Etcd::Client> earlier = std::exchange(client_, context_.etcd.connect(view));
   listener_.ready(generation_, client_->store(), from_stored(view.carried()));
+}
+
+void Follower::explain(std::string obstacle) {
+  explained_at_ = context_.loop.now();
+  obstacle_ = std::move(obstacle);
 }
 
 void Follower::report() {
@@ -143,14 +168,18 @@ void Follower::report() {
 
 void Follower::secure(Anchor anchor, std::function<void(bool)> done) {
   Secure body;
-  body.set_lineage(lineage_);
   *body.mutable_anchor() = to_stored(std::move(anchor));
+  request(std::move(body), std::move(done));
+}
+
+void Follower::check_generation(uint64_t generation, std::function<void(bool)> done) {
+  Secure body;
+  body.mutable_check()->set_generation(generation);
   request(std::move(body), std::move(done));
 }
 
 void Follower::seek_release(Loop::Task released) {
   Secure body;
-  body.set_lineage(lineage_);
   body.set_leaver(context_.seat.incarnation());
   request(std::move(body), [this, released = std::move(released)](bool granted) {
     if (granted) return released();
@@ -161,6 +190,8 @@ void Follower::seek_release(Loop::Task released) {
 void Follower::request(Secure request, std::function<void(bool)> done) {
   const uint64_t id = context_.draw();
   request.set_id(id);
+  request.set_lineage(lineage_);
+  request.set_store_id(store_id_);
   request.set_origin(context_.address());
   pending_[id] = {std::move(request), std::move(done)};
   send_anchor(id);
@@ -173,13 +204,16 @@ void Follower::send_anchor(uint64_t id) {
   if (attempt == secure_attempts) return pending_.extract(found).mapped().done(false);
 
   // Every other attempt goes by way of a witness, in case only the direct link is broken.
+  // So does the first, if the last answer came that way.
   const std::vector<Address> ways = contacts();
-  const Address& to = attempt % 2 == 0 && !steward_.empty() ? steward_ : ways[attempt / 2 % ways.size()];
+  const Address& usual = attempt % 2 == 0 && !steward_.empty() ? steward_ : ways[attempt / 2 % ways.size()];
+  const Address& to = attempt == 0 && !detour_.empty() ? detour_ : usual;
   if (!context_.congested(to)) context_.send(to, &Envelope::mutable_secure, found->second.request);
   context_.loop.after(secure_interval, lifetime_.guard([this, id] { send_anchor(id); }));
 }
 
-void Follower::heard(const Secured& reply) {
+void Follower::heard(const Address& from, const Secured& reply) {
+  detour_ = from == steward_ ? "" : from;
   tell_listener();
   if (const auto pending = pending_.extract(reply.id())) pending.mapped().done(reply.secured());
 }

@@ -19,12 +19,15 @@ class Follower {
   /// `informed`: this node hears from the steward itself, and need ask nobody.
   void tick(bool informed);
   void heard(const Address& from, const View& view);
+  /// Another node, or the operator, has heard of these witnesses.
+  void refer(const Addresses& witnesses);
   void broken(const Address& address);
 
   void secure(Anchor anchor, std::function<void(bool)> done);
+  void check_generation(uint64_t generation, std::function<void(bool)> done);
   /// Asks the steward until it has released this node.
   void seek_release(Loop::Task released);
-  void heard(const Secured& reply);
+  void heard(const Address& from, const Secured& reply);
 
   /// Forgets the generation if it is of another lineage, and tells the listener.
   void note_founding();
@@ -33,7 +36,9 @@ class Follower {
   uint64_t lineage() const { return lineage_; }
   const auto& witnesses() const { return hints_.witnesses(); }
   /// The witnesses last heard of, then those that other nodes and the cluster's files name.
-  std::vector<Address> contacts() const;
+  std::vector<Address> contacts() const { return hints_and(context_.file.contacts()); }
+  /// The contacts that are said to have been witnesses.
+  std::vector<Address> reported_witnesses() const { return hints_and(context_.file.known.witnesses); }
 
  private:
   struct Pending {
@@ -42,10 +47,12 @@ class Follower {
     int attempts = 0;
   };
 
+  std::vector<Address> hints_and(const std::vector<Address>& from_files) const;
   void ask();
   void try_another();
   void note_witnesses(const View& view);
   void use_store(const View& view);
+  void explain(std::string obstacle);
   void report();
   void tell_listener();
   void request(Secure request, std::function<void(bool)> done);
@@ -53,11 +60,13 @@ class Follower {
 
   Context& context_;
   Keeper::Listener listener_;
-  View hints_;  ///< the witnesses only; kept on disk, in case the cluster file's keepers are gone
+  Hints hints_;  ///< kept on disk, in case the cluster file's keepers are gone
   Address steward_;
+  Address detour_;  ///< the witness that passed on the steward's last answer, if one did
   std::vector<Address> referrals_;
   KnownCluster known_;
   KnownCluster told_;
+  uint64_t store_id_ = 0;
   uint64_t lineage_ = 0;
   uint64_t generation_ = 0;
   std::unique_ptr<Etcd::Client> client_;

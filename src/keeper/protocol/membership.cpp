@@ -124,6 +124,10 @@ bool Membership::found(Record& record) {
     record.clear_members();
     return was_offered;
   }
+  // The last members may have failed because they cannot reach each other. The steward reaches them all.
+  if (failed_foundings_ > 0)
+    std::stable_partition(members.begin(), members.end(),
+                          [&](const Member& member) { return member.seat() == context_.seat; });
   members.resize(std::min(members.size(), context_.file.etcd_members));
 
   lifetime_.cancel();
@@ -152,6 +156,10 @@ bool Membership::is_listed(const Record& record, const Member& member) const {
 
 bool Membership::tidy(Record& record) {
   bool changed = added_.has_value();
+  // A member that is dropped stops at once. One that runs may be needed for the quorum that removes another.
+  bool is_removing = std::ranges::any_of(record.members(), [&](const Member& member) {
+    return health_of(member) != nullptr && health_of(member)->listed_size() > record.members_size();
+  });
   google::protobuf::RepeatedPtrField<Member> kept;
   for (Member member : record.members()) {
     if (member.retiring() && !is_listed(record, member)) {
@@ -159,8 +167,11 @@ bool Membership::tidy(Record& record) {
       continue;
     }
     const Duration allowed = may_run(member) ? 2 * patience() : silence_allowed(record);
-    if (ended(member) || context_.since(healthy_at_.at(member.ticket())) > allowed) {
+    const bool is_silent = context_.since(healthy_at_.at(member.ticket())) > allowed;
+    if (ended(member) || (is_silent && !(is_removing && may_run(member)))) {
+      is_removing = true;
       spdlog::info("the etcd member on {} is lost", member.seat().address());
+      if (member.joins() && !member.serving()) ++failed_joins_[member.seat().address()];
       changed = true;
       continue;
     }
@@ -169,6 +180,7 @@ bool Membership::tidy(Record& record) {
       member.set_serving(true);
       record.set_store_id(health->store_id());
       failed_foundings_ = 0;
+      failed_joins_.erase(member.seat().address());
       changed = true;
     }
     kept.Add(std::move(member));
@@ -208,7 +220,13 @@ bool Membership::reconfigure(Record& record) {
 }
 
 bool Membership::add_learner(const Record& record, const std::string& endpoint) {
-  for (Member& learner : volunteers(record)) {
+  // A node that reaches the steward may not reach the members, so the others get their turn.
+  std::vector<Member> learners = volunteers(record);
+  std::ranges::stable_sort(learners, {}, [&](const Member& member) {
+    const auto failures = failed_joins_.find(member.seat().address());
+    return failures == failed_joins_.end() ? 0 : failures->second;
+  });
+  for (Member& learner : learners) {
     const auto same_node = [&](const Member& m) { return m.seat().address() == learner.seat().address(); };
     if (std::ranges::any_of(record.members(), same_node)) continue;
     auto members = record.members();

@@ -50,6 +50,7 @@ class Membership {
   const Peers& peers_;
   Loop::Task changed_;
   std::map<uint64_t, Duration> healthy_at_;  ///< by ticket; at first, when the member was first seen
+  std::map<Address, int> failed_joins_;      ///< since a member on that node last served
   std::optional<Duration> majority_lost_at_;
   int failed_foundings_ = 0;
   bool requesting_ = false;

@@ -6,18 +6,25 @@ namespace halo::keeping {
 namespace {
 
 /// Two are spares, ready to take a seat. Every peer syncs every anchor, so more would only cost.
-constexpr ptrdiff_t max_live_peers = max_witnesses + 2;
-
-/// Nodes on loopback addresses are a trial on one machine, where each stands for a machine.
-bool share_machine(const Address& a, const Address& b) {
-  const size_t host_end = a.rfind(':');
-  return a == b || (!a.starts_with("127.") && a.substr(0, host_end) == b.substr(0, b.rfind(':')));
-}
+constexpr size_t max_live_peers = max_witnesses + 2;
 
 }  // namespace
 
-void Peers::add(const Address& address) {
-  peers_.try_emplace(address, Peer{.heard_at = context_.loop.now()});
+void Peers::add(const Address& address, const std::string& machine) {
+  peers_.try_emplace(address, Peer{.machine = machine, .heard_at = context_.loop.now()});
+}
+
+/// A spare is wanted on each further machine. While there is only one machine, spares share it.
+bool Peers::wants_spare_on(const std::string& machine) const {
+  size_t usable = 0;
+  std::set<std::string> machines;
+  for (const auto& [address, peer] : peers_) {
+    if (down(address) || leaving(address)) continue;
+    ++usable;
+    machines.insert(peer.machine.empty() ? address : peer.machine);
+  }
+  if (!machines.contains(machine)) return machines.size() < max_live_peers;
+  return machines.size() == 1 && usable < max_live_peers;
 }
 
 void Peers::update(const Record& record) {
@@ -25,7 +32,7 @@ void Peers::update(const Record& record) {
   needed.insert(context_.address());
   for (const auto& keeper : context_.file.keepers) needed.insert(keeper.address);
   for (const Member& member : record.members()) needed.insert(member.seat().address());
-  for (const Address& address : needed) add(address);
+  for (const Address& address : needed) add(address, "");
   for (const Address& address : addresses()) {
     if (!needed.contains(address) && down(address)) peers_.erase(address);
   }
@@ -38,14 +45,12 @@ bool Peers::heard(const Address& from, const Status& status, const Version& pres
       status.blank() && !(sender.status.blank() && sender.status.incarnation() == status.incarnation());
   const bool is_still_blank = status.blank() && !is_news;
   sender = {.status = status,
+            .machine = status.machine(),
             .heard_at = context_.loop.now(),
             .blank_since = is_still_blank ? sender.blank_since : present,
             .vouched = is_still_blank && sender.vouched};
-  const auto usable = [&](const auto& peer) { return !down(peer.first) && !leaving(peer.first); };
-  for (const Address& follower : status.followers()) {
-    const auto beside = [&](const auto& peer) { return share_machine(peer.first, follower) && usable(peer); };
-    const auto count = std::ranges::count_if(peers_, usable);
-    if (count < 2 || (count < max_live_peers && std::ranges::none_of(peers_, beside))) add(follower);
+  for (const Seat& follower : status.followers()) {
+    if (wants_spare_on(follower.machine())) add(follower.address(), follower.machine());
   }
   return is_news;
 }
@@ -61,7 +66,7 @@ std::vector<Address> Peers::vouch(const Record& record) {
           (status.blank() || status.synced() > blank.blank_since))
         answers[other] = {status.incarnation(), status.blank()};
     }
-    blank.vouched = is_quorum(record, answers);
+    blank.vouched = is_trusted_quorum(record, answers);
     if (blank.vouched) vouched.push_back(address);
   }
   return vouched;
@@ -109,7 +114,7 @@ std::vector<Seat> Peers::fit(const Ballot& ballot) const {
   for (const auto& [address, peer] : peers_) {
     const bool answers = peer.breaks == 0 && context_.since(peer.heard_at) <= steward_silence;
     if (answers && !peer.status.disk_failed() && peer.status.synced().ballot() == ballot) {
-      seats.push_back(make_seat(address, peer.status.incarnation()));
+      seats.push_back(make_seat(address, peer.status.incarnation(), peer.machine));
     }
   }
   std::ranges::stable_sort(seats, {}, [&](const Seat& seat) {
@@ -142,37 +147,12 @@ Answers Peers::in_touch(const Record& record) const {
   return answers;
 }
 
-Seats next_witnesses(const Record& record, const Peers& peers) {
-  const std::vector<Seat> fit = peers.fit(record.version().ballot());
-  Seats next;
-  for (const Seat& seat : record.witnesses()) {
-    const auto live = std::ranges::find(fit, seat.address(), &Seat::address);
-    if (live != fit.end()) {
-      *next.Add() = *live;
-    } else if (!peers.down(seat.address()) && !peers.status(seat.address()).disk_failed()) {
-      *next.Add() = seat;
-    }
-  }
-  const auto leaves = [&](const Seat& seat) { return peers.leaving(seat.address()); };
-  Seats staying;
-  for (const Seat& seat : next) {
-    if (!leaves(seat)) *staying.Add() = seat;
-  }
-  const bool has_leavers = staying.size() < next.size();
-  for (const Seat& seat : fit) {
-    const auto beside = [&](const Seat& other) { return share_machine(seat.address(), other.address()); };
-    if (leaves(seat) || std::cmp_greater_equal(staying.size(), max_witnesses)) continue;
-    // The coordinator drains no node whose machine is needed. Its nodes may share an address all the same.
-    const bool is_needed = has_leavers && staying.size() < 2 && std::ranges::count(staying, seat) == 0;
-    if (is_needed || std::ranges::none_of(staying, beside)) *staying.Add() = seat;
-  }
-  // A leaver can wait, so it stays while those who would remain are too few, or one of them is in doubt.
-  const auto is_fit = [&](const Seat& seat) {
-    return std::ranges::count(fit, seat) > 0 && peers.prompt(seat.address());
+bool Peers::is_trusted_quorum(const Record& record, const Answers& answers) const {
+  const auto is_cleared = [&](const auto& entry) {
+    return entry.second.blank && cleared_empty_disks_.contains(entry.second.incarnation);
   };
-  if (!has_leavers || (staying.size() >= 2 && std::ranges::all_of(staying, is_fit)))
-    next = std::move(staying);
-  return next.size() < std::min(2, record.witnesses_size()) ? record.witnesses() : next;
+  return is_quorum(record, answers) &&
+         (!rests_on_empty_disk(record, answers) || std::ranges::any_of(answers, is_cleared));
 }
 
 }  // namespace halo::keeping

@@ -10,7 +10,9 @@ namespace halo::keeping {
 
 class Peers {
  public:
-  explicit Peers(Context& context) : context_(context) {}
+  /// `cleared_empty_disks` is as in Campaign.
+  Peers(Context& context, std::set<uint64_t> cleared_empty_disks)
+      : context_(context), cleared_empty_disks_(std::move(cleared_empty_disks)) {}
 
   /// Makes the peers those that `record` or the cluster file names, and a few live followers.
   void update(const Record& record);
@@ -44,25 +46,27 @@ class Peers {
   Answers holding(const Version& version, uint64_t call) const;
   /// Those that have answered lately, or have not yet had the time.
   Answers in_touch(const Record& record) const;
+  /// A steward may have slept while the cluster moved on. So it trusts a quorum that rests on an empty disk
+  /// only if its own campaign has searched for a newer record since that disk was emptied.
+  bool is_trusted_quorum(const Record& record, const Answers& answers) const;
 
  private:
   struct Peer {
     Status status;
+    std::string machine;  ///< empty until the peer or a witness has told it
     Duration heard_at{};
     int breaks = 0;       ///< failed connections since it was heard
     Version blank_since;  ///< while its disk is empty: the version at the time that became known
     bool vouched = false;
   };
 
-  void add(const Address& address);
+  void add(const Address& address, const std::string& machine);
+  bool wants_spare_on(const std::string& machine) const;
 
   Context& context_;
+  const std::set<uint64_t> cleared_empty_disks_;
   std::map<Address, Peer> peers_;
   std::set<uint64_t> leavers_;
 };
-
-/// Who should witness next. The restarted are seated anew, the lost and the leaving are dropped as long
-/// as two remain, and others are added up to the limit, each on a machine of its own.
-Seats next_witnesses(const Record& record, const Peers& peers);
 
 }  // namespace halo::keeping

@@ -24,10 +24,11 @@ bool operator==(const Seat& a, const Seat& b) {
   return a.address() == b.address() && a.incarnation() == b.incarnation();
 }
 
-Seat make_seat(const Address& address, uint64_t incarnation) {
+Seat make_seat(const Address& address, uint64_t incarnation, const std::string& machine) {
   Seat seat;
   seat.set_address(address);
   seat.set_incarnation(incarnation);
+  seat.set_machine(machine);
   return seat;
 }
 
@@ -48,6 +49,16 @@ std::set<Address> witnesses_of(const Record& record) {
   for (const Seat& seat : record.witnesses()) addresses.insert(seat.address());
   for (const Seat& seat : record.outgoing()) addresses.insert(seat.address());
   return addresses;
+}
+
+std::string majority_machine(const Record& record) {
+  for (const Seats* seats : {&record.witnesses(), &record.outgoing()}) {
+    for (const Seat& seat : *seats) {
+      const auto beside = std::ranges::count(*seats, seat.machine(), &Seat::machine);
+      if (!seat.machine().empty() && 2 * beside > seats->size()) return seat.machine();
+    }
+  }
+  return "";
 }
 
 bool is_voter(const Member& member) { return (member.serving() || !member.joins()) && !member.retiring(); }
@@ -77,22 +88,24 @@ bool is_quorum(const Record& record, const Answers& answers) {
          (record.outgoing().empty() || is_quorum(record.outgoing(), answers));
 }
 
-Bytes encode_saved(const Saved& saved) {
-  const std::string body = saved.SerializeAsString();
-  Bytes bytes;
-  put(bytes, checksum(view_of(body)));
-  bytes.append(view_of(body));
-  return bytes;
+bool rests_on_empty_disk(const Record& record, Answers answers) {
+  if (!is_quorum(record, answers)) return false;
+  std::erase_if(answers, [](const auto& entry) { return entry.second.blank; });
+  const auto has_restarted = [&](const Seat& seat) {
+    const auto found = answers.find(seat.address());
+    return found != answers.end() && found->second.incarnation != seat.incarnation();
+  };
+  return !is_quorum(record, answers) && (std::ranges::any_of(record.witnesses(), has_restarted) ||
+                                         std::ranges::any_of(record.outgoing(), has_restarted));
 }
 
+Bytes encode_saved(const Saved& saved) { return with_checksum(view_of(saved.SerializeAsString())); }
+
 Saved decode_saved(ByteView bytes) {
-  Reader reader(bytes);
-  const auto expected = reader.get<uint64_t>();
-  const ByteView body = reader.take(reader.left());
+  const std::optional<ByteView> body = checked_body(bytes);
   Saved saved;
-  if (checksum(body) != expected || !saved.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
+  if (!body || !saved.ParseFromArray(body->data(), static_cast<int>(body->size())))
     throw Corrupt("the keeper's state is damaged");
-  }
   return saved;
 }
 

@@ -13,6 +13,7 @@
 namespace halo::keeping {
 
 using Seats = google::protobuf::RepeatedPtrField<Seat>;
+using Addresses = google::protobuf::RepeatedPtrField<Address>;
 
 std::strong_ordering operator<=>(const Ballot& a, const Ballot& b);
 std::strong_ordering operator<=>(const Version& a, const Version& b);
@@ -21,12 +22,16 @@ inline bool operator==(const Ballot& a, const Ballot& b) { return std::is_eq(a <
 inline bool operator==(const Version& a, const Version& b) { return std::is_eq(a <=> b); }
 bool operator==(const Seat& a, const Seat& b);
 
-Seat make_seat(const Address& address, uint64_t incarnation);
+Seat make_seat(const Address& address, uint64_t incarnation, const std::string& machine = {});
 StoredAnchor to_stored(Anchor anchor);
 Anchor from_stored(const StoredAnchor& stored);
 
 /// The witnesses' addresses, those of the outgoing ones included.
 std::set<Address> witnesses_of(const Record& record);
+
+/// The machine that has a majority of the witnesses, or of the outgoing ones. Empty if there is none, and
+/// every quorum thus spans two machines.
+std::string majority_machine(const Record& record);
 
 /// Whether the etcd member counts towards etcd's quorum, and will go on doing so.
 bool is_voter(const Member& member);
@@ -48,6 +53,10 @@ bool is_quorum(const Seats& witnesses, const Answers& answers);
 
 /// The same for both the witnesses and the outgoing ones.
 bool is_quorum(const Record& record, const Answers& answers);
+
+/// True if the quorum in `answers` needs an empty disk, and has a witness that has restarted. The record may
+/// then be from an old disk, and the empty disk that of a node that left the witnesses long ago.
+bool rests_on_empty_disk(const Record& record, Answers answers);
 
 /// Paths in a node's data folder.
 inline const std::string saved_path = "keeper/state";

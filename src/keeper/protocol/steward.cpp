@@ -5,12 +5,14 @@
 
 #include <algorithm>
 
+#include "keeper/protocol/witness_choice.hpp"
+
 namespace halo::keeping {
 
-Steward::Steward(Context& context, Record won)
+Steward::Steward(Context& context, Record won, std::set<uint64_t> cleared_empty_disks)
     : context_(context),
       record_(std::move(won)),
-      peers_(context),
+      peers_(context, std::move(cleared_empty_disks)),
       membership_(context, peers_, [this] { advance(); }) {
   tick();
 }
@@ -25,15 +27,12 @@ void Steward::tick() {
 /// There is no need while a keeper is up, since every node knows those.
 void Steward::call_on_an_absent_node() {
   const auto is_up = [&](const ClusterFile::Keeper& keeper) { return !peers_.down(keeper.address); };
-  if (std::ranges::any_of(context_.file.keepers, is_up)) return;
-  const std::optional<Address> absent = directory_.next_absent(record_);
-  if (!absent || context_.congested(*absent)) return;
-  View view;
-  for (const Address& witness : witnesses_of(record_)) view.add_referrals(witness);
-  context_.send(*absent, &Envelope::mutable_view, std::move(view));
+  if (std::ranges::none_of(context_.file.keepers, is_up)) directory_.call_on_an_absent_node(record_);
 }
 
-bool Steward::deposed() const { return outvoted_by_ != 0 || !is_quorum(record_, peers_.in_touch(record_)); }
+bool Steward::deposed() const {
+  return outvoted_by_ != 0 || !peers_.is_trusted_quorum(record_, peers_.in_touch(record_));
+}
 
 bool Steward::needs(const Address& address) const {
   const auto runs_there = [&](const Member& member) { return member.seat().address() == address; };
@@ -81,31 +80,43 @@ void Steward::advance() {
   changed |= record_.version().serial() == 1;  // Followers are told nothing of a first record.
   changed |= directory_.plan(record_, changed);
   if (changed) record_.mutable_version()->set_serial(record_.version().serial() + 1);
-  // An older anchor needs no disk, but a fresh quorum all the same, to show that it is not fenced.
+  // A request that changes nothing needs no disk, but a fresh quorum all the same, to show that it is not
+  // fenced.
   if (!changed && writing_.empty()) return;
   ++call_;
   agreed_ = false;
   for (const Address& address : peers_.addresses()) write(address);
 }
 
+bool Steward::may_grant(const Secure& request) const {
+  if (request.lineage() != record_.lineage()) return false;
+  if (!request.has_leaver() && request.store_id() != record_.store_id()) return false;
+  switch (request.what_case()) {
+    case Secure::kAnchor:
+      return request.anchor().generation() == record_.generation();
+    case Secure::kCheck:
+      return request.check().generation() == record_.generation();
+    case Secure::kLeaver:
+      return !needs(request.origin()) && request.origin() != context_.address();
+    default:
+      return false;
+  }
+}
+
 bool Steward::take_requests() {
   bool changed = false;
   for (Request& request : std::exchange(queued_, {})) {
-    const StoredAnchor& anchor = request.body.anchor();
-    bool granted = anchor.generation() == record_.generation();
-    if (request.body.leaver() != 0) {
-      peers_.note_leaver(request.body.leaver());
-      granted = !needs(request.body.origin()) && request.body.origin() != context_.address();
-    }
-    if (!granted || request.body.lineage() != record_.lineage()) {
+    const Secure& body = request.body;
+    if (body.has_leaver()) peers_.note_leaver(body.leaver());
+    if (!may_grant(body)) {
       answer(request, false);
       continue;
     }
-    // A proof of office has no revision, and must not take the place of an earlier generation's anchor.
-    if (anchor.revision() != 0 && anchor > record_.anchor()) {
-      *record_.mutable_anchor() = anchor;
+    if (body.has_anchor() && body.anchor() > record_.anchor()) {
+      *record_.mutable_anchor() = body.anchor();
       changed = true;
     }
+    if (body.has_leaver()) changed |= directory_.note_release(record_, body.origin());
     writing_.push_back(std::move(request));
   }
   return changed;

@@ -17,8 +17,8 @@ namespace halo::keeping {
 
 class Steward {
  public:
-  /// `won` is what a Campaign gave. It is written unchanged before anything is built on it.
-  Steward(Context& context, Record won);
+  /// The arguments are what a Campaign gave. `won` is written unchanged before anything is built on it.
+  Steward(Context& context, Record won, std::set<uint64_t> cleared_empty_disks);
 
   void tick();
   void heard(const Address& from, const Status& status);
@@ -43,6 +43,7 @@ class Steward {
 
   void advance();
   bool needs(const Address& address) const;
+  bool may_grant(const Secure& request) const;
   bool take_requests();
   bool plan_witnesses();
   void call_on_an_absent_node();

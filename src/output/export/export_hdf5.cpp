@@ -9,7 +9,7 @@ namespace {
 
 class StateFile {
  public:
-  StateFile(const std::filesystem::path& path, const World& world, std::vector<Table> tables)
+  StateFile(const PendingPath& path, const World& world, std::vector<Table> tables)
       : root_(hdf5::Group::create_file(path)), tables_(std::move(tables)), datasets_(tables_.size()) {
     std::map<Table::Group, hdf5::Group> groups;
     for (const Table::Group group : all_groups) groups.emplace(group, root_.create_group(name_of(group)));
@@ -87,7 +87,7 @@ Written export_hdf5(SavedRun& run, const ExportOrder& order, Workers& workers) {
   const World& world = run.model()->world;
   PendingPath path(order.out);
   {
-    StateFile file(path.temporary(), world, chosen_tables(world, order.selection));
+    StateFile file(path, world, chosen_tables(world, order.selection));
     describe(run.definition(), world, *order.states.at(0), file.root());
     scan(run, *order.states.at(0), order.selection, workers,
          [&](const Rows& rows) { return file.convert(rows); });

@@ -6,7 +6,7 @@ namespace halo {
 
 VtkSeries::VtkSeries(const std::filesystem::path& path, const std::string& type, size_t steps)
     : path_(path),
-      file_(hdf5::Group::create_file(path_.temporary())),
+      file_(hdf5::Group::create_file(path_)),
       root_(file_.create_group("VTKHDF")),
       steps_(root_.create_group("Steps")),
       point_data_(root_.create_group("PointData")),

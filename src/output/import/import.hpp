@@ -13,8 +13,8 @@ struct Import {
   std::function<Bytes()> next_parcel;
 };
 
-/// Reads HDF5 if the file is that, and otherwise CSV. It holds 32 bytes for each agent, to find
-/// duplicate ids, and at most a few hundred megabytes besides. Throws BadInput.
+/// Reads HDF5 if the file is that, and otherwise CSV. It holds about 200 MB, all messages, and a bit for
+/// each voxel. To find duplicate ids it writes 32 bytes for each agent to a temporary file. Throws BadInput.
 Import import_file(const ModelPtr& model, const std::filesystem::path& path);
 
 /// `model` may have other parameters or rules than the run's. Throws BadInput unless it has the same

@@ -28,22 +28,24 @@ ParcelMaker::ParcelMaker(const Model& model, RowSource& source)
     : model_(model), source_(source), voxels_seen_(model.world.grids.size()) {}
 
 Bytes ParcelMaker::next() {
-  const RowSource::Take take = [this](const RowSource::Row& row) {
-    if (row.table->group == Table::Group::messages) return take_letter(row);
-    if (row.table->group == Table::Group::agents) return take_agent(row);
-    take_voxel(row);
-  };
-  while (ready_.empty() && !ended_) {
-    if (source_.read(take)) continue;
-    ended_ = true;
-    flush_agents();
-    flush_voxels();
-    check_the_whole();
+  while (ready_.empty() && !(ended_ && unpacked_.empty())) {
+    unpacked_.empty() ? read_rows() : pack_next_agents();
+    if (ended_ && unpacked_.empty()) check_the_whole();
   }
   if (ready_.empty()) return {};
   Bytes parcel = std::move(ready_.front());
   ready_.pop_front();
   return parcel;
+}
+
+void ParcelMaker::read_rows() {
+  ended_ = !source_.read([this](const RowSource::Row& row) {
+    if (row.table->group == Table::Group::messages) return take_letter(row);
+    if (row.table->group == Table::Group::agents) return take_agent(row);
+    take_voxel(row);
+  });
+  if (ended_) flush_voxels();
+  if (ended_ || rows_.size() >= batch_bytes) unpacked_.emplace_back(held_);
 }
 
 void ParcelMaker::take_letter(const RowSource::Row& row) {
@@ -68,10 +70,9 @@ void ParcelMaker::take_agent(const RowSource::Row& row) {
     fail(origin, fmt::format("{} is {}, which is not from 0 to {}", "xyz"[axis], position[axis],
                              model_.world.size[axis]));
   }
-  seen_.push_back({id, origin});
+  duplicates_.add({id, row.number, row.table});
   held_.push_back({model_.domain.place(position).value(), row.table, rows_.size()});
   rows_.append(row.bytes);
-  if (rows_.size() >= batch_bytes) flush_agents();
 }
 
 void ParcelMaker::take_voxel(const RowSource::Row& row) {
@@ -105,11 +106,10 @@ void ParcelMaker::take_voxel(const RowSource::Row& row) {
 }
 
 void ParcelMaker::check_the_whole() {
-  std::ranges::sort(seen_, {}, [](const Seen& seen) { return std::pair(seen.id, seen.origin.number); });
-  const Seen* twice = std::ranges::adjacent_find(seen_, {}, &Seen::id);
-  if (twice != seen_.end()) {
-    fail(twice[1].origin, fmt::format("id {} is also that of {}", to_string(twice->id),
-                                      source_.where(*twice->origin.table, twice->origin.number)));
+  if (const auto twice = std::move(duplicates_).find()) {
+    const auto& [first, second] = *twice;
+    fail({second.table, second.number}, fmt::format("id {} is also that of {}", to_string(first.id),
+                                                    source_.where(*first.table, first.number)));
   }
   if (!letters_.empty())
     fail(letters_.begin()->second.origin, "the message is to an agent that is not there");
@@ -119,31 +119,34 @@ void ParcelMaker::fail(const Origin& origin, const std::string& what) const {
   throw BadInput(fmt::format("{}: {}", source_.where(*origin.table, origin.number), what));
 }
 
-void ParcelMaker::flush_agents() {
-  pack_agents(held_);
-  held_.clear();
-  rows_.clear();
-}
-
-/// Halves the agents along their longest side until they make a parcel.
-void ParcelMaker::pack_agents(std::span<Held> agents) {
-  const World& world = model_.world;
-  ParcelView parcel;
+/// Packs the next part of the batch or, if that is too large for a parcel, halves it along its longest side.
+void ParcelMaker::pack_next_agents() {
+  const std::span<Held> agents = unpacked_.back();
+  unpacked_.pop_back();
+  Box box;
   size_t bytes = 0;
   for (const Held& agent : agents) {
-    parcel.box = hull(parcel.box, box_around(agent.position));
+    box = hull(box, box_around(agent.position));
     bytes += agent.table->row_bytes;
   }
   if (bytes > parcel_bytes && agents.size() > 1) {
-    const Vec3 size = parcel.box.size();
+    const Vec3 size = box.size();
     const size_t axis = size.x >= std::max(size.y, size.z) ? 0 : size.y >= size.z ? 1 : 2;
     const size_t half = agents.size() / 2;
     std::ranges::nth_element(agents, agents.begin() + static_cast<ptrdiff_t>(half), {},
                              [&](const Held& agent) { return agent.position[axis]; });
-    pack_agents(agents.first(half));
-    return pack_agents(agents.subspan(half));
+    unpacked_.insert(unpacked_.end(), {agents.subspan(half), agents.first(half)});
+    return;
   }
+  pack_agents(agents, box);
+  if (!unpacked_.empty()) return;
+  held_.clear();
+  rows_.clear();
+}
 
+void ParcelMaker::pack_agents(std::span<const Held> agents, const Box& box) {
+  const World& world = model_.world;
+  ParcelView parcel{.box = box};
   std::vector<AgentRows> kinds(world.kinds.size());
   Bytes letters;
   for (const Held& agent : agents) {
@@ -169,14 +172,7 @@ void ParcelMaker::flush_voxels() {
   const double* values = voxel_values_.data();
   for (GridPart& run : parcel.grids) {
     run.values = std::exchange(values, values + run.range.count());
-    Box box = model_.domain.box();
-    for (size_t axis = 0; axis < 3; ++axis) {
-      const double side = world.size[axis] / world.grids[run.grid].voxels[axis];
-      if (side > 0)
-        std::tie(box.low[axis], box.high[axis]) =
-            std::pair(run.range.low[axis] * side, run.range.high[axis] * side);
-    }
-    parcel.box = hull(parcel.box, box);
+    parcel.box = hull(parcel.box, intersection(box_of(world, run.grid, run.range), model_.domain.box()));
   }
   ready_.push_back(pack(world, parcel));
   voxel_values_.clear();

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "output/import/duplicate_finder.hpp"
 #include "output/import/row_source.hpp"
 
 namespace halo {
@@ -22,10 +23,6 @@ class ParcelMaker {
     const Table* table = nullptr;
     uint64_t number = 0;
   };
-  struct Seen {
-    Id id;
-    Origin origin;
-  };
   struct Waiting {
     Bytes letter;
     Origin origin;
@@ -42,8 +39,9 @@ class ParcelMaker {
   void check_the_whole();
   [[noreturn]] void fail(const Origin& origin, const std::string& what) const;
 
-  void flush_agents();
-  void pack_agents(std::span<Held> agents);
+  void read_rows();
+  void pack_next_agents();
+  void pack_agents(std::span<const Held> agents, const Box& box);
   void flush_voxels();
 
   const Model& model_;
@@ -52,9 +50,10 @@ class ParcelMaker {
   bool ended_ = false;
 
   std::map<std::tuple<Id, Id, uint32_t>, Waiting> letters_;  ///< by recipient, sender and sequence
-  Array<Seen> seen_;
+  DuplicateFinder duplicates_;
   Array<Held> held_;
   Bytes rows_;
+  std::vector<std::span<Held>> unpacked_;  ///< parts of `held_`; no rows are read until all are packed
 
   std::vector<std::vector<bool>> voxels_seen_;
   std::vector<GridPart> voxel_runs_;  ///< each along x; their values are in `voxel_values_`

@@ -1,5 +1,7 @@
 #include "output/import/row_source.hpp"
 
+#include "agents/float_mode.hpp"
+
 namespace halo {
 
 ImportTables::ImportTables(ModelPtr imported) : model(std::move(imported)) {
@@ -14,6 +16,7 @@ Bytes ImportTables::default_row(const Table& table) const {
   // Field by field, so that the padding stays zero and an import always gives the same bytes.
   Bytes made = row;
   model->rules->make_default(table.index, made.data() + sizeof(AgentHead));
+  check_float_mode();
   for (const Field& field : table.fields) std::copy_n(&made[field.offset], field.bytes, &row[field.offset]);
   return row;
 }

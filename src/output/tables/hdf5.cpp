@@ -129,9 +129,10 @@ void Dataset::read(uint64_t first_row, uint64_t rows, void* values) const {
       H5Dread(handle_, type_of(scalar_), space_of(size), part_of(handle_, start, size), transfer, values));
 }
 
-Group Group::create_file(const std::filesystem::path& path) {
+Group Group::create_file(const PendingPath& path) {
   set_up_library();
-  return Group(Handle(H5Fcreate(path.c_str(), H5F_ACC_TRUNC, H5P_DEFAULT, H5P_DEFAULT)));
+  const unsigned access = path.is_direct() ? H5F_ACC_TRUNC : H5F_ACC_EXCL;
+  return Group(Handle(H5Fcreate(path.temporary().c_str(), access, H5P_DEFAULT, H5P_DEFAULT)));
 }
 
 Group Group::open_file(const std::filesystem::path& path) {

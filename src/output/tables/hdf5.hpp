@@ -8,6 +8,8 @@
 
 #include "output/tables/table.hpp"
 
+#include "output/output_file.hpp"
+
 namespace halo::hdf5 {
 
 struct Error : std::runtime_error {
@@ -57,7 +59,7 @@ class Dataset {
 class Group {
  public:
   /// These give a file's root group. The file is closed when all that was opened in it is.
-  static Group create_file(const std::filesystem::path& path);
+  static Group create_file(const PendingPath& path);
   static Group open_file(const std::filesystem::path& path);
 
   Group create_group(const std::string& name);

@@ -5,7 +5,6 @@
 namespace halo {
 namespace {
 
-constexpr size_t max_gathered_buffers = 64;
 constexpr Duration redial_delay = std::chrono::milliseconds(200);
 
 std::string misdeed_of(SocketError error) {
@@ -16,6 +15,14 @@ std::string misdeed_of(SocketError error) {
 std::string version_mismatch(uint32_t version) {
   return fmt::format("it speaks version {} of the protocol, not {}; run one release of halo everywhere",
                      version, wire_version);
+}
+
+/// The socket must have no operation under way.
+std::optional<Tcp::socket> moved_to(asio::io_context& context, Tcp::socket& socket) {
+  SocketError error;
+  const Tcp protocol = socket.local_endpoint(error).protocol();
+  if (error) return std::nullopt;
+  return Tcp::socket(context, protocol, socket.release());
 }
 
 }  // namespace
@@ -41,6 +48,23 @@ auto Connection::then(Next next) {
   };
 }
 
+template <class Task>
+void Connection::on_stream(Task task) {
+  auto bound = [stream = stream_, task = std::move(task)]() mutable { task(*stream); };
+  thread_ != nullptr ? asio::post(*thread_, std::move(bound)) : bound();
+}
+
+template <class... Arguments, class Task>
+std::function<void(Arguments...)> Connection::on_loop(Task task) {
+  const auto run = [alive = weak_from_this(), task](Arguments... arguments) {
+    if (const auto self = alive.lock(); self && !self->closed_) task(std::move(arguments)...);
+  };
+  if (thread_ == nullptr) return run;
+  return [run, loop = deadline_.get_executor()](Arguments... arguments) {
+    asio::post(loop, [run, ... arguments = std::move(arguments)]() mutable { run(std::move(arguments)...); });
+  };
+}
+
 void Connection::call(const Address& peer, Lane lane) {
   peer_ = peer;
   lane_ = lane;
@@ -62,6 +86,8 @@ void Connection::close() {
   socket_.close(ignored);
   deadline_.cancel();
   redial_.cancel();
+  if (stream_) on_stream([](MessageStream& stream) { stream.close(); });
+  stream_.reset();
 }
 
 void Connection::fail(const std::string& misdeed) {
@@ -72,7 +98,7 @@ void Connection::fail(const std::string& misdeed) {
 void Connection::set_deadline() {
   deadline_.expires_after(timeouts_.connect);
   deadline_.async_wait([this, self = shared_from_this()](SocketError) {
-    if (!closed_ && !open_) fail("");
+    if (!closed_ && !stream_) fail("");
   });
 }
 
@@ -140,67 +166,25 @@ void Connection::on_answer(const Greeting& answer) {
 }
 
 void Connection::open(bool in_clear) {
-  open_ = true;
   deadline_.cancel();
-  if (!in_clear) records_.emplace(tls_->native_handle());
+  auto records = in_clear ? nullptr : std::make_unique<TlsRecords>(tls_->native_handle());
   tls_.reset();
-  read();
-  write();
-}
-
-void Connection::read() {
-  const auto [first, second] =
-      records_ ? std::array{records_->space(), std::span<std::byte>()} : inbox_.space();
-  const std::array buffers{asio::buffer(first.data(), first.size()),
-                           asio::buffer(second.data(), second.size())};
-  socket_.async_read_some(buffers, then([this](size_t count) {
-                            std::vector<Bytes> messages;
-                            try {
-                              messages = messages_in(count);
-                            } catch (const Corrupt& error) {
-                              return fail(error.what());
-                            }
-                            for (Bytes& message : messages) {
-                              owner_.received(*this, std::move(message));
-                              if (closed_) return;
-                            }
-                            read();
-                          }));
-}
-
-std::vector<Bytes> Connection::messages_in(size_t count) {
-  if (!records_) return inbox_.filled(count);
-  records_->filled(count);
-  std::vector<Bytes> messages;
-  while (true) {
-    const auto [direct, staging] = inbox_.space();
-    const size_t opened = records_->open(direct.empty() ? staging : direct);
-    if (opened == 0) return messages;
-    std::ranges::move(inbox_.filled(opened), std::back_inserter(messages));
-  }
+  thread_ = owner_.thread_for(lane_);
+  std::optional<Tcp::socket> socket = thread_ != nullptr ? moved_to(*thread_, socket_) : std::move(socket_);
+  if (!socket) return fail("");
+  MessageStream::Listener listener{
+      on_loop<Bytes>([this](Bytes message) { owner_.received(*this, std::move(message)); }),
+      on_loop<size_t>([this](size_t bytes) { owner_.wrote(lane_, bytes); }),
+      on_loop<std::string>([this](const std::string& misdeed) { fail(misdeed); })};
+  stream_ = std::make_shared<MessageStream>(std::move(*socket), std::move(records),
+                                            std::exchange(outbox_, {}), std::move(listener));
+  on_stream([](MessageStream& stream) { stream.start(); });
 }
 
 void Connection::send(Bytes message) {
-  outbox_.push(std::move(message));
-  write();
-}
-
-void Connection::write() {
-  if (!open_ || writing_ || queued_bytes() == 0) return;
-  writing_ = true;
-  std::vector<ByteView> views = outbox_.front(max_gathered_buffers);
-  if (records_) {
-    if (records_->output().empty()) outbox_.taken(records_->seal(views));
-    views = {records_->output()};
-  }
-  std::vector<asio::const_buffer> buffers;
-  for (const ByteView view : views) buffers.emplace_back(view.data(), view.size());
-  socket_.async_write_some(buffers, then([this](size_t count) {
-                             records_ ? records_->taken(count) : outbox_.taken(count);
-                             owner_.wrote(lane_, count);
-                             writing_ = false;
-                             write();
-                           }));
+  if (!stream_) return outbox_.push(std::move(message));
+  on_stream(
+      [message = std::move(message)](MessageStream& stream) mutable { stream.send(std::move(message)); });
 }
 
 }  // namespace halo

@@ -4,12 +4,11 @@
 //   2. The caller's greeting and the answer, inside TLS. A declined caller starts again a little later.
 //   3. One bare byte from the caller. Until it comes the other end is silent, so that neither end's TLS
 //      stream can have read ahead into the messages.
-//   4. Messages, both ways: in the clear if both agreed to that, and otherwise through TlsRecords.
+//   4. Messages, both ways: in the clear if both agreed to that, and otherwise encrypted. They may be handled
+//      on a thread other than the loop's, which the owner never notices.
 #pragma once
 
-#include "platform/real/asio.hpp"
-#include "platform/real/tls_records.hpp"
-#include "platform/real/wire.hpp"
+#include "platform/real/message_stream.hpp"
 
 namespace halo {
 
@@ -20,6 +19,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     virtual Greeting greet(Lane lane) = 0;
     /// A caller has greeted; returns whether this connection is to be used.
     virtual bool admit(Connection& connection, const Greeting& greeting) = 0;
+    /// Where the messages of a new connection are to be handled; null for the loop.
+    virtual asio::io_context* thread_for(Lane lane) = 0;
     virtual void received(Connection& connection, Bytes message) = 0;
     virtual void wrote(Lane lane, size_t bytes) = 0;
     /// `misdeed` is empty unless the peer did something that the operator should hear of.
@@ -41,7 +42,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   /// Queues the message until stage 4.
   void send(Bytes message);
-  size_t queued_bytes() const { return outbox_.bytes() + (records_ ? records_->output().size() : 0); }
+  size_t queued_bytes() const { return stream_ ? stream_->queued_bytes() : outbox_.bytes(); }
   /// Takes over the queue of a call that has not been answered.
   void inherit_queue(Connection& call) { outbox_ = std::exchange(call.outbox_, {}); }
 
@@ -56,6 +57,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// A handler that goes on to `next` unless the operation failed or the connection has been closed.
   template <class Next>
   auto then(Next next);
+  /// Calls task(stream) on the stream's thread.
+  template <class Task>
+  void on_stream(Task task);
+  /// A callback for the stream, which goes on to `task` on the loop unless the connection has been closed.
+  template <class... Arguments, class Task>
+  std::function<void(Arguments...)> on_loop(Task task);
   void fail(const std::string& misdeed);
   void set_deadline();
   void dial();
@@ -67,27 +74,22 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void on_greeting(const Greeting& greeting);
   void on_answer(const Greeting& answer);
   void open(bool in_clear);
-  void read();
-  std::vector<Bytes> messages_in(size_t count);
-  void write();
 
   Owner& owner_;
   asio::ssl::context& tls_context_;
   Timeouts timeouts_;
   Tcp::socket socket_;
-  std::optional<TlsStream> tls_;       ///< until stage 4
-  std::optional<TlsRecords> records_;  ///< from then on, unless in the clear
+  std::optional<TlsStream> tls_;           ///< until stage 4
+  std::shared_ptr<MessageStream> stream_;  ///< from then on
+  asio::io_context* thread_ = nullptr;     ///< the stream's, unless that is the loop's
   asio::steady_timer deadline_;
   asio::steady_timer redial_;
   Address peer_;
   Lane lane_ = Lane::control;
   Bytes greeting_;
   std::optional<Greeting> agreed_;
-  SendQueue outbox_;
-  Reassembler inbox_;
+  SendQueue outbox_;  ///< until stage 4
   bool awaits_answer_ = false;
-  bool open_ = false;
-  bool writing_ = false;
   bool closed_ = false;
 };
 

@@ -2,9 +2,12 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <memory>
+#include <random>
+#include <tuple>
 
 namespace halo {
 namespace {
@@ -40,6 +43,12 @@ class File {
   }
 
   uint64_t size() const { return checked(::lseek(descriptor_, 0, SEEK_END)); }
+  void drop_cached_pages() const { ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
+  /// Only root can give a file away, so for others the owner may stay.
+  void copy_access(const struct stat& from) const {
+    std::ignore = ::fchown(descriptor_, from.st_uid, from.st_gid);
+    ::fchmod(descriptor_, from.st_mode & ACCESSPERMS);
+  }
   void sync() const { checked(::fsync(descriptor_)); }
 
  private:
@@ -81,10 +90,36 @@ void write_aligned(const fs::path& path, uint64_t offset, ByteView bytes) {
   if (done == 0 || done < bytes.size()) open_to_write(path, 0).write(offset + done, bytes.subspan(done));
 }
 
+BounceBuffer& bounce_buffer() {
+  thread_local const auto buffer = std::make_unique<BounceBuffer>();
+  return *buffer;
+}
+
+/// Reads past the page cache, whose fresh pages cost a virtual machine more than the reading does. Returns
+/// how many bytes it has filled: none where that is unsupported.
+size_t read_direct(const fs::path& path, uint64_t offset, std::span<std::byte> into) {
+  size_t done = 0;
+  try {
+    const File file(path, O_RDONLY | O_DIRECT);
+    while (done < into.size()) {
+      const size_t skipped = (offset + done) % page_bytes;
+      const size_t asked = std::min(round_up(skipped + into.size() - done, page_bytes), best_write_bytes);
+      const size_t got = file.read_some(offset + done - skipped, {bounce_buffer().bytes, asked});
+      if (got <= skipped) break;
+      const size_t count = std::min(got - skipped, into.size() - done);
+      std::memcpy(&into[done], bounce_buffer().bytes + skipped, count);
+      done += count;
+    }
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::invalid_argument) throw;
+  }
+  return done;
+}
+
 }  // namespace
 
 void write_at(const fs::path& path, uint64_t offset, std::span<const ByteView> parts) {
-  thread_local const auto bounce = std::make_unique<BounceBuffer>();
+  BounceBuffer* const bounce = &bounce_buffer();
   size_t filled = 0;
   for (ByteView rest : parts) {
     while (!rest.empty()) {
@@ -106,7 +141,8 @@ Bytes read_at(const fs::path& path, uint64_t offset, uint64_t count) {
   if (fs::is_directory(path)) throw std::system_error(make_error_code(std::errc::is_a_directory));
   const uint64_t size = file.size();
   Bytes bytes(std::min(count, size - std::min(size, offset)));
-  for (size_t done = 0; done < bytes.size();) {
+  size_t done = bytes.size() >= least_direct_bytes ? read_direct(path, offset, bytes) : 0;
+  while (done < bytes.size()) {
     const size_t got = file.read_some(offset + done, std::span(bytes).subspan(done));
     if (got == 0) bytes.resize(done);
     done += got;
@@ -114,17 +150,39 @@ Bytes read_at(const fs::path& path, uint64_t offset, uint64_t count) {
   return bytes;
 }
 
+void drop_cached_pages(const fs::path& path) { File(path, O_RDONLY).drop_cached_pages(); }
+
 void sync_path(const fs::path& path) { File(path, O_RDONLY).sync(); }
 
 void replace_file(const fs::path& path, ByteView bytes, mode_t mode) {
   const fs::path folder = fs::absolute(path).parent_path();
   const fs::path draft = fs::path(path).concat(draft_suffix);
   fs::create_directories(folder);
-  const File file(draft, O_WRONLY | O_CREAT | O_TRUNC, mode);
+  ::unlink(draft.c_str());
+  const File file(draft, O_WRONLY | O_CREAT | O_EXCL, mode);
   file.write(0, bytes);
   file.sync();
   fs::rename(draft, path);
   sync_path(folder);
+}
+
+void replace_shared_file(const fs::path& path, ByteView bytes, const fs::path& like) {
+  struct stat access {};
+  checked(::stat(like.c_str(), &access));
+  const fs::path folder = fs::absolute(path).parent_path();
+  const fs::path draft =
+      folder / ('.' + path.filename().string() + '-' + std::to_string(std::random_device()()));
+  const File file(draft, O_WRONLY | O_CREAT | O_EXCL, only_owner);
+  try {
+    file.write(0, bytes);
+    file.copy_access(access);
+    file.sync();
+    fs::rename(draft, path);
+  } catch (const std::system_error&) {
+    ::unlink(draft.c_str());
+    throw;
+  }
+  File(folder, O_RDONLY | O_DIRECTORY).sync();
 }
 
 }  // namespace halo

@@ -25,10 +25,18 @@ void write_at(const std::filesystem::path& path, uint64_t offset, std::span<cons
 /// Up to `count` bytes; fewer if the file ends.
 Bytes read_at(const std::filesystem::path& path, uint64_t offset, uint64_t count);
 
+/// Asks the kernel to forget what it has cached of a synced file.
+void drop_cached_pages(const std::filesystem::path& path);
+
 /// Syncs a file, or a folder's list of names.
 void sync_path(const std::filesystem::path& path);
 
-/// Replaces a file in one step, and syncs it and its folder.
+/// Replaces a file in one step, and syncs it and its folder. No link in that folder is followed.
 void replace_file(const std::filesystem::path& path, ByteView bytes, mode_t mode = as_umask_allows);
+
+/// The same for a file that several processes may replace at once. It gets the owner and mode of the file
+/// `like`. They are set through the open file and never by name, so the folder may be another user's.
+void replace_shared_file(const std::filesystem::path& path, ByteView bytes,
+                         const std::filesystem::path& like);
 
 }  // namespace halo

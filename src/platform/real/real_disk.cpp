@@ -189,15 +189,22 @@ void RealDisk::read(const std::string& path, uint64_t offset, uint64_t count,
                        std::move(done));
 }
 
+void RealDisk::drop_from_cache(const std::string& path) {
+  state_->run([&disk = *state_, path] { drop_cached_pages(disk.locate(path)); }, [](std::error_code) {});
+}
+
 void RealDisk::list(const std::string& folder,
                     std::function<void(std::error_code, std::vector<Entry>)> done) {
   state_->fetch<std::vector<Entry>>(
       [&disk = *state_, folder] {
         std::vector<Entry> entries;
         if (!fs::is_directory(disk.locate(folder))) return entries;
-        for (const auto& file : fs::recursive_directory_iterator(disk.locate(folder))) {
-          if (!file.is_regular_file() || file.path().native().ends_with(draft_suffix)) continue;
-          entries.push_back({file.path().lexically_relative(disk.root), file.file_size()});
+        for (const auto& file : fs::recursive_directory_iterator(
+                 disk.locate(folder), fs::directory_options::skip_permission_denied)) {
+          std::error_code no_plain_file;
+          const uint64_t bytes = file.file_size(no_plain_file);
+          if (no_plain_file || file.path().native().ends_with(draft_suffix)) continue;
+          entries.push_back({file.path().lexically_relative(disk.root), bytes});
         }
         std::ranges::sort(entries, {}, &Entry::path);
         return entries;

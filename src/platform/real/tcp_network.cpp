@@ -11,6 +11,7 @@
 #include <set>
 
 #include "platform/real/connection.hpp"
+#include "platform/real/socket_threads.hpp"
 
 namespace halo {
 namespace {
@@ -41,7 +42,8 @@ class TcpNetwork::Links final : Connection::Owner {
       : loop_(loop),
         options_(std::move(options)),
         tls_(make_tls_context(options_.keys)),
-        acceptor_(loop.context()) {
+        acceptor_(loop.context()),
+        bulk_threads_(options_.bulk_threads) {
     allow_many_sockets();
     address = options_.listen.empty() ? fmt::format("client-{:016x}", process_) : bind();
     if (!options_.advertise.empty()) address = options_.advertise;
@@ -144,6 +146,10 @@ class TcpNetwork::Links final : Connection::Owner {
     return true;
   }
 
+  asio::io_context* thread_for(Lane lane) override {
+    return lane == Lane::bulk ? bulk_threads_.next() : nullptr;
+  }
+
   void received(Connection& connection, Bytes message) override {
     deliver(connection.peer(), connection.lane(), std::move(message));
   }
@@ -174,6 +180,7 @@ class TcpNetwork::Links final : Connection::Owner {
   Options options_;
   asio::ssl::context tls_;
   Tcp::acceptor acceptor_;
+  SocketThreads bulk_threads_;
   uint64_t process_ = draw_process_id();
   uint64_t greetings_ = 0;
   uint64_t refusals_ = 0;

@@ -20,6 +20,8 @@ class TcpNetwork final : public Network {
     Duration connect_timeout = std::chrono::seconds(10);  ///< includes the handshake
     /// A connection breaks when the peer's kernel has acknowledged nothing for this long.
     Duration link_timeout = std::chrono::seconds(15);
+    /// So many threads share the connections of the bulk lane. With none, the loop serves them.
+    size_t bulk_threads = 0;
   };
 
   /// Throws BadInput if the keys cannot be read or the address cannot be bound.

@@ -127,6 +127,12 @@ void Drive::lose_power(Random& random) {
   restore(image);
 }
 
+std::error_code Drive::read_error(const std::string& path) const {
+  const auto file = files_.find(path);
+  return file == files_.end() ? make_error_code(std::errc::no_such_file_or_directory)
+                              : file->second.read_error;
+}
+
 bool Drive::flip_bit(const std::string& path, Random& random) {
   const Bytes* contents = find(path);
   if (contents == nullptr || contents->empty()) return false;

@@ -41,6 +41,12 @@ class Drive {
   /// Flips one bit of a file, on the medium too. Returns false if it is missing or empty.
   bool flip_bit(const std::string& path, Random& random);
 
+  /// Makes every read of an existing file fail with `error`, until the file is replaced or the power is cut.
+  /// An empty code ends that.
+  void refuse_reads(const std::string& path, std::error_code error) { files_.at(path).read_error = error; }
+  /// What a read of the file fails with now, if anything.
+  std::error_code read_error(const std::string& path) const;
+
   /// Lower it to fill the disk.
   uint64_t capacity_bytes = uint64_t{8} << 30;
 
@@ -54,6 +60,7 @@ class Drive {
     std::vector<Write> unsynced;
     Bytes cached;  ///< `synced` with `unsynced` applied; unused while `unsynced` is empty
     bool write_failed = false;
+    std::error_code read_error;
     const Bytes& contents() const { return unsynced.empty() && synced ? *synced : cached; }
   };
 

@@ -7,8 +7,11 @@ namespace halo::sim {
 SimDisk::SimDisk(Process& process) : process_(process), drive_(process.machine().drive()) {}
 
 void SimDisk::write(const std::string& path, uint64_t offset, std::shared_ptr<const Bytes> bytes, Done done) {
+  const uint64_t gathered = process_.world().conditions().gathered_write_bytes;
+  const double share =
+      bytes->size() < gathered ? static_cast<double>(bytes->size()) / static_cast<double>(gathered) : 1;
   enqueue_change(
-      path, bytes->size(), [=, this] { return drive_.write(path, offset, bytes); }, std::move(done));
+      path, bytes->size(), [=, this] { return drive_.write(path, offset, bytes); }, std::move(done), share);
 }
 
 void SimDisk::sync(const std::string& path, Done done) {
@@ -29,8 +32,8 @@ void SimDisk::rename(const std::string& from, const std::string& to, Done done) 
 void SimDisk::read(const std::string& path, uint64_t offset, uint64_t count,
                    std::function<void(std::error_code, Bytes)> done) {
   enqueue(0, [=, this, done = std::move(done)] {
+    if (const std::error_code error = drive_.read_error(path)) return done(error, {});
     const Bytes* file = drive_.find(path);
-    if (file == nullptr) return done(make_error_code(std::errc::no_such_file_or_directory), {});
     const ByteView rest = ByteView(*file).subspan(std::min(offset, file->size()));
     done({}, Bytes(rest.first(std::min(count, rest.size()))));
   });
@@ -57,16 +60,17 @@ void SimDisk::remove(const std::string& path, Done done) {
 
 uint64_t SimDisk::free_bytes() const { return drive_.free_bytes(); }
 
-void SimDisk::enqueue(uint64_t bytes, Loop::Task task) {
-  queue_.push_back({bytes, std::move(task)});
+void SimDisk::enqueue(uint64_t bytes, Loop::Task task, double share) {
+  queue_.push_back({bytes, std::move(task), share});
   if (queue_.size() == 1) begin_next();
 }
 
 /// The time is drawn only now, so that a disk that is no longer slow works off its queue.
 void SimDisk::begin_next() {
   World& world = process_.world();
-  const Duration usual = world.random().within(world.conditions().disk) +
-                         world.conditions().per_byte * static_cast<int64_t>(queue_.front().bytes);
+  const Duration usual =
+      std::chrono::floor<Duration>(queue_.front().share * world.random().within(world.conditions().disk)) +
+      world.conditions().per_byte * static_cast<int64_t>(queue_.front().bytes);
   const Duration takes = std::chrono::floor<Duration>(usual * process_.machine().faults.disk_slowdown);
   world.schedule(world.now() + takes, &process_, [this] { end_first(); });
 }
@@ -83,17 +87,21 @@ void SimDisk::end_first() {
 }
 
 void SimDisk::enqueue_change(const std::string& path, uint64_t bytes, std::function<std::error_code()> change,
-                             Done done) {
+                             Done done, double share) {
   const auto error = std::make_shared<std::error_code>();
-  enqueue(bytes, [this, path, error, change = std::move(change)] {
-    const auto& fails = process_.machine().faults.disk_fails;
-    if (fails && fails(path)) {
-      *error = make_error_code(std::errc::io_error);
-      return drive_.spoil(path);
-    }
-    *error = change();
-  });
-  enqueue(0, [error, done = std::move(done)] { done(*error); });
+  enqueue(
+      bytes,
+      [this, path, error, change = std::move(change)] {
+        const auto& fails = process_.machine().faults.disk_fails;
+        if (fails && fails(path)) {
+          *error = make_error_code(std::errc::io_error);
+          return drive_.spoil(path);
+        }
+        *error = change();
+      },
+      share);
+  enqueue(
+      0, [error, done = std::move(done)] { done(*error); }, share);
 }
 
 }  // namespace halo::sim

@@ -32,13 +32,14 @@ class SimDisk final : public Disk {
   struct Operation {
     uint64_t bytes;
     Loop::Task task;
+    double share;  ///< of the usual time
   };
 
-  void enqueue(uint64_t bytes, Loop::Task task);
+  void enqueue(uint64_t bytes, Loop::Task task, double share = 1);
   void begin_next();
   void end_first();
   void enqueue_change(const std::string& path, uint64_t bytes, std::function<std::error_code()> change,
-                      Done done);
+                      Done done, double share = 1);
 
   Process& process_;
   Drive& drive_;

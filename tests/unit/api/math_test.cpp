@@ -110,7 +110,6 @@ void expect_same_bits(const char* name, auto ours, auto plain) {
   for (const detail::Simd simd : {detail::Simd::scalar, detail::Simd::avx2, detail::Simd::avx512}) {
     detail::with_simd(std::min(simd, detail::widest_simd()),
                       [&, x = xs.data(), y = ys.data(), out = results.data(), count = xs.size()] {
-                        HALO_INDEPENDENT
                         for (size_t i = 0; i < count; ++i) out[i] = ours(x[i], y[i]);
                       });
     for (size_t i = 0; i < xs.size(); ++i) ASSERT_TRUE(agrees(i, results[i])) << name << " " << xs[i];

@@ -94,7 +94,8 @@ TEST(Random, FollowsEachDistribution) {
 
 TEST(Random, ChancesOfZeroAndOneAreCertain) {
   const detail::RandomWords zeros{}, ones{~0U, ~0U, ~0U, ~0U};
-  Random lowest({}, 0, &zeros), highest({}, 0, &ones);
+  const Id owner;
+  Random lowest(&owner, 0, 0, &zeros), highest(&owner, 0, 0, &ones);
   EXPECT_FALSE(lowest.chance(0));
   EXPECT_TRUE(highest.chance(1));
 }

@@ -19,18 +19,19 @@ ToyCluster with_memory(ToyCluster cluster, uint64_t bytes) {
 TEST(Balancer, FollowsATumourCheaply) {
   ToyCluster cluster = tumour();
   const ToyCluster::Result run = cluster.run();
-  EXPECT_LT(run.imbalance(0.5), 1.12);
+  EXPECT_LT(run.imbalance(0.5), 1.10);
   EXPECT_LT(run.imbalance(0.99), 1.5);
   EXPECT_LT(run.hand_over_seconds, 0.05 * run.seconds);
   cluster.balances = false;
   EXPECT_GT(cluster.run().seconds, 4 * run.seconds);
 }
 
-TEST(Balancer, FollowsAMovingHotSpot) { EXPECT_LT(hot_spot().run().imbalance(0.5), 1.22); }
+TEST(Balancer, FollowsAMovingHotSpot) { EXPECT_LT(hot_spot().run().imbalance(0.5), 1.15); }
 
-TEST(Balancer, SharesOutASheetInEmptySpace) {
+TEST(Balancer, CutsASheetInEmptySpaceIntoCompactRegions) {
   const ToyCluster::Result run = sheet().run();
   EXPECT_LT(run.imbalance(0.5), 1.10);
+  EXPECT_LT(run.ghost_share, 0.08);
 }
 
 TEST(Balancer, FindsAndSharesOutWhatGrowsFromOneCell) { EXPECT_LT(last_imbalance(one_cell().run()), 1.5); }
@@ -65,8 +66,25 @@ TEST(Balancer, LeavesRoomOnMachinesWhoseSpeedWanders) {
   ToyCluster cluster = unequal(64, 480, 2000);
   const ToyCluster::Result run = cluster.run();
   EXPECT_LT(run.imbalance(0.5), 1.15);
+  EXPECT_LT(run.move_steps.size(), 8U);
   cluster.balances = false;
   EXPECT_LT(run.seconds, 0.8 * cluster.run().seconds);
+}
+
+TEST(Balancer, DoesNotRelyOnOneMachineThatIsMuchFasterForAWhile) {
+  ToyCluster cluster = even();
+  cluster.steps = 700;
+  cluster.recorded_slowness.assign(27, std::vector<double>(cluster.steps, 1));
+  std::fill_n(cluster.recorded_slowness[13].begin(), 600, 0.45);
+  EXPECT_LT(cluster.run().imbalance(1), 1.15);
+}
+
+TEST(Balancer, GivesMoreToAFasterKindOfMachine) {
+  ToyCluster cluster = even();
+  cluster.steps = 400;
+  cluster.true_speeds.assign(27, 1);
+  std::fill_n(cluster.true_speeds.begin(), 4, 2);
+  EXPECT_LT(last_imbalance(cluster.run()), 1.07);
 }
 
 TEST(Balancer, GivesMoreToMachinesWithMoreCores) {
@@ -75,7 +93,7 @@ TEST(Balancer, GivesMoreToMachinesWithMoreCores) {
   cluster.nodes[4].threads = 8;
   const ToyCluster::Result run = cluster.run();
   EXPECT_NEAR(volume_of(run.layout, 4) / (120 * 120 * 120), 8.0 / 15, 0.03);
-  EXPECT_LT(run.move_steps.at(0), 30U);
+  EXPECT_LT(run.move_steps.at(0), 20U);
 }
 
 TEST(Balancer, DoesNotChaseNoise) {
@@ -87,7 +105,7 @@ TEST(Balancer, DoesNotChaseNoise) {
     for (uint64_t seed = 1; seed <= 8; ++seed) seconds += cluster.run(seed).seconds;
     cluster.balances = false;
     for (uint64_t seed = 1; seed <= 8; ++seed) seconds_when_off += cluster.run(seed).seconds;
-    EXPECT_LT(seconds, 1.04 * seconds_when_off) << noise;
+    EXPECT_LT(seconds, 1.01 * seconds_when_off) << noise;
   }
 }
 
@@ -147,6 +165,23 @@ TEST(Balancer, GoesOnSheddingWhenTheTrendWouldOverfillTheWholeCluster) {
   }
 }
 
+// Half way through a move a node may hold more than at either end, so room must be made early.
+TEST(Balancer, IsNotBoxedInByASmallClumpThatGrowsFast) {
+  for (const size_t nodes : {14, 17, 18, 20}) {
+    for (const double growth_steps : {270, 300, 360}) {
+      ToyCluster cluster = with_memory(even(nodes), 3000e6 / nodes);
+      cluster.steps = 420;
+      cluster.crowds = [=](double step) {
+        const double agents = 5e4 * std::pow(100, std::min(step / growth_steps, 1.0));
+        return Loads{spheres(120), crowd(cube_at({28, 90, 50}, 11), agents, 0.04)};
+      };
+      const ToyCluster::Result run = cluster.run();
+      EXPECT_EQ(run.bytes_needed, 0U) << nodes << " nodes, " << growth_steps;
+      EXPECT_LT(run.fill, 1) << nodes << " nodes, " << growth_steps;
+    }
+  }
+}
+
 TEST(Balancer, DoesNotOverfillAFastNodeWithLittleMemory) {
   ToyCluster cluster = with_memory(even(8), 200e6);
   cluster.nodes[2] = {.threads = 16, .memory_bytes = 150'000'000};
@@ -157,18 +192,61 @@ TEST(Balancer, DoesNotOverfillAFastNodeWithLittleMemory) {
 
 TEST(Balancer, SaysWhatIsNeededBeforeTheClusterOverflows) {
   ToyCluster cluster = with_memory(tumour(), 28e6);
-  const ToyCluster::Result run = cluster.run();
-  EXPECT_GT(run.bytes_needed, 800e6);
-  EXPECT_LT(run.fill, 1.05);
-  EXPECT_GT(run.imbalances.size(), 1000U);
+  for (const bool balancing : {true, false}) {
+    cluster.balances = balancing;
+    const ToyCluster::Result run = cluster.run();
+    EXPECT_GT(run.bytes_needed, 800e6);
+    EXPECT_LT(run.fill, 1);
+    if (balancing) {
+      EXPECT_GT(run.imbalances.size(), 1000U);
+    }
+  }
 }
 
-TEST(Balancer, FollowsOneHotRegionAmongHundreds) {
+TEST(Balancer, MovesLittleForOneHotRegionAmongHundreds) {
   ToyCluster cluster = with_memory(tumour(216, 720, 120), 1800e6);
   cluster.seconds_per_byte = 5e-9;
   const ToyCluster::Result run = cluster.run();
   EXPECT_LT(run.imbalance(0.5), 1.2);
   EXPECT_LT(run.hand_over_seconds, 0.17 * run.seconds);
+  EXPECT_LT(run.bytes_moved, 0.5 * spheres(720).bytes);
+}
+
+TEST(Balancer, FollowsAFastTumourOnASlowNetworkInFewMoves) {
+  ToyCluster cluster = with_memory(tumour(64, 480, 160, 400), 2200e6);
+  cluster.steps = 400;
+  cluster.lead_steps = 16;
+  cluster.seconds_per_byte = 13e-9;
+  const ToyCluster::Result run = cluster.run();
+  EXPECT_LT(run.hand_over_seconds, 0.22 * run.seconds);
+  EXPECT_LT(run.seconds, 160);
+}
+
+TEST(Balancer, GainsOnTheRecordedSpeedsOfRealMachines) {
+  for (const char* trace : {"cortex_a", "cortex_b", "cortex_c", "cortex_d", "spheres_a", "spheres_b"}) {
+    ToyCluster cluster = on_recorded_machines(even(64, 480), trace);
+    const ToyCluster::Result run = cluster.run();
+    EXPECT_LT(run.bytes_moved, 0.5 * spheres(480).bytes) << trace;
+    cluster.balances = false;
+    EXPECT_LT(run.seconds, cluster.run().seconds) << trace;
+  }
+}
+
+TEST(Balancer, MovesNoMoreWhenNoisyMachinesStandStillForAMoment) {
+  ToyCluster cluster = on_recorded_machines(even(64, 480), "cortex_c");
+  const double usual_bytes = cluster.run().bytes_moved;
+  for (size_t step = 300; step < 900; step += 150) {
+    for (size_t node = 0; node < 3; ++node) cluster.recorded_slowness[step / 20 + node][step] = 50;
+  }
+  EXPECT_LT(cluster.run().bytes_moved, usual_bytes + 0.02 * spheres(480).bytes);
+}
+
+TEST(Balancer, DoesNotRunAwayWhenAPatchyTissueFillsMuchOfTheMemory) {
+  ToyCluster cluster = with_memory(on_recorded_machines(patchy_tissue(), "cortex_a"), 750e6);
+  const ToyCluster::Result run = cluster.run();
+  EXPECT_EQ(run.bytes_needed, 0U);
+  EXPECT_LT(run.fill, 1);
+  EXPECT_LT(run.hand_over_seconds, 0.15 * run.seconds);
 }
 
 }  // namespace

@@ -1,7 +1,9 @@
 // Loads that are hard to balance, for a toy cluster.
 #pragma once
 
+#include <fstream>
 #include <numbers>
+#include <sstream>
 
 #include "unit/balance/toy_cluster.hpp"
 
@@ -28,7 +30,46 @@ inline ToyCluster unequal(size_t nodes, double side, uint64_t steps) {
     cluster.true_speeds.push_back(1 / (1 + 0.5 * random() * 0x1p-32));
   cluster.wanderers = nodes / 16;
   cluster.steps = steps;
-  cluster.seconds_per_byte = 5e-9;
+  cluster.lead_steps = 10;
+  cluster.seconds_per_byte = 20e-9;
+  return cluster;
+}
+
+/// A trace has a row for each of 64 rented machines, and a column for each step of a real run: what an update
+/// cost there, in percent of the mean. The run has as many steps as the trace.
+inline ToyCluster on_recorded_machines(ToyCluster cluster, const std::string& trace) {
+  std::ifstream file(std::string(HALO_TESTS_DIR) + "/unit/balance/traces/" + trace + ".csv");
+  for (std::string row; std::getline(file, row);) {
+    std::vector<double>& factors = cluster.recorded_slowness.emplace_back();
+    std::istringstream cells(row);
+    for (std::string cell; std::getline(cells, cell, ',');) factors.push_back(std::stod(cell) / 100);
+  }
+  cluster.steps = cluster.recorded_slowness.at(0).size();
+  cluster.noise = 0;
+  cluster.lead_steps = 16;
+  cluster.seconds_per_byte = 13e-9;
+  return cluster;
+}
+
+/// Like the main job: 64 nodes, and clusters of agents of all sizes, which grow to 100 million in 700 steps.
+inline ToyCluster patchy_tissue() {
+  ToyCluster cluster = even(64, 480);
+  std::mt19937 random(5);
+  const auto uniform = [&](double low, double high) { return std::lerp(low, high, random() * 0x1p-32); };
+  Loads grown;
+  std::vector<double> exponents;
+  for (int patch = 0; patch < 1500; ++patch) {
+    const Box box = cube_at({uniform(0, 480), uniform(0, 480), uniform(0, 480)}, uniform(10, 60));
+    grown.push_back(crowd(intersection(box, {{}, {480, 480, 480}}), 100e6 / 1500));
+    exponents.push_back(uniform(0.5, 2));
+  }
+  cluster.crowds = [=](double step) {
+    Loads loads;
+    for (size_t patch = 0; patch < grown.size(); ++patch)
+      loads.push_back(
+          crowd(grown[patch].box, grown[patch].agents * std::pow(0.1 + step / 780, exponents[patch])));
+    return loads;
+  };
   return cluster;
 }
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "balance/balancer.hpp"
+#include "balance/cuts.hpp"
 #include "balance/first_layout.hpp"
 #include "unit/balance/worlds.hpp"
 
@@ -17,10 +19,10 @@ struct Cluster {
 
   Succession next() const { return succeed(old, std::vector<uint64_t>(old.nodes, 1e9), nodes); }
 
-  void expect_survivors_keep(const Layout& layout, double share) const {
+  void expect_survivors_keep_all(const Layout& layout) const {
     for (NodeIndex node = 0; node < nodes.size(); ++node) {
       if (!nodes[node].was) continue;
-      EXPECT_GE(volume_in(layout.region(node), old.region(*nodes[node].was)), share * 1000 - 1e-6);
+      EXPECT_NEAR(volume_in(layout.region(node), old.region(*nodes[node].was)), 1000, 1e-6);
     }
   }
 
@@ -29,12 +31,61 @@ struct Cluster {
   std::vector<Successor> nodes;
 };
 
-TEST(Succession, ALostRegionIsSpreadOverManySurvivors) {
-  Cluster cluster(10);
-  cluster.nodes.erase(cluster.nodes.begin() + 555);
-  const Layout layout = Layout::parse(cluster.next().layout.serialise());
-  cluster.expect_survivors_keep(layout, 0.4);
-  for (NodeIndex node = 0; node < 999; ++node) EXPECT_LT(volume_of(layout, node), 1070);
+// As if the load had been guessed badly.
+TEST(Succession, TheBalancerRelievesAnHeirOfTwoRegions) {
+  const Cluster cluster(10);
+  Claims claims(cluster.old.tree.branches().size());
+  for (uint32_t index = 0; index < claims.size(); ++index) {
+    const BoxTree::Branch& branch = cluster.old.tree[index];
+    if (branch.leaf() && branch.value != 555)
+      claims[index].push_back({branch.value - (branch.value > 555 ? 1 : 0), 1, INFINITY});
+  }
+  const Layout layout = shift_cuts(cluster.old.tree, 999, claims, {{cluster.domain.box(), 1, 1}}, 1.01);
+  EXPECT_NEAR(volume(std::ranges::max(layout.regions(), {}, volume)), 2000, 1e-6);
+
+  Balancer balancer(std::vector<Capacity>(999), {});
+  Survey survey{.step = 0, .steps = 8, .lead_steps = 16, .steps_left = 10'000};
+  for (const Box& region : layout.regions()) {
+    LoadPatch patch{{region, 200e-6 * volume(region), 1e6 * volume(region), 3000 * volume(region)}};
+    patch.counts.of[0] = static_cast<float>(patch.agents);
+    survey.summaries.push_back({{patch}});
+  }
+  std::optional<Move> move;
+  while (!move && (survey.step += survey.steps) < 100) move = balancer.advise(layout, survey).move;
+  ASSERT_TRUE(move);
+  double volume_moved = 0;
+  for (NodeIndex node = 0; node < 999; ++node) {
+    EXPECT_LT(volume_of(move->last(), node), 1070);
+    volume_moved += volume_of(layout, node) - volume_in(move->last().region(node), layout.region(node));
+  }
+  EXPECT_LT(volume_moved, 6 * 1000);
+}
+
+TEST(Succession, WhicheverNodeIsLostTheLoadIsEvenAndMostSpaceIsKept) {
+  for (const auto& [along, most_gained] : {std::pair{2U, 650}, {3U, 750}, {4U, 800}, {10U, 950}}) {
+    const uint32_t nodes = along * along * along;
+    for (uint32_t lost = 0; lost < nodes; lost += nodes / 100 * 11 + 1) {
+      Cluster cluster(along);
+      cluster.nodes.erase(cluster.nodes.begin() + lost);
+      const std::vector<Box> before = cluster.old.regions(), after = cluster.next().layout.regions();
+      double all_gained = 0;
+      for (NodeIndex node = 0; node + 1 < nodes; ++node) {
+        const double gained = volume(after[node]) - volume_in(after[node], before[*cluster.nodes[node].was]);
+        EXPECT_LT(volume(after[node]), 1.06 * 1000 * nodes / (nodes - 1));
+        EXPECT_LT(gained, most_gained);
+        all_gained += gained;
+      }
+      EXPECT_LT(all_gained, 1000 * (1 + std::log2(nodes) / 2));
+    }
+  }
+}
+
+TEST(Succession, EmptySpaceIsNotTakenForLoad) {
+  Cluster cluster(2);
+  cluster.nodes.pop_back();
+  const Box populated{{9, 9, 9}, {11, 11, 11}};
+  const Layout layout = succeed(cluster.old, std::vector<uint64_t>(8, 1e9), cluster.nodes, populated).layout;
+  for (const Box& region : layout.regions()) EXPECT_LT(volume_in(region, populated), 1.06 * 8 / 7);
 }
 
 TEST(Succession, AReplacementTakesTheLostRegion) {
@@ -42,7 +93,7 @@ TEST(Succession, AReplacementTakesTheLostRegion) {
   cluster.nodes.erase(cluster.nodes.begin() + 4);
   cluster.nodes.emplace_back();
   const Layout layout = cluster.next().layout;
-  cluster.expect_survivors_keep(layout, 1);
+  cluster.expect_survivors_keep_all(layout);
   EXPECT_EQ(layout.region(26), cluster.old.region(4));
 }
 
@@ -50,7 +101,7 @@ TEST(Succession, NewcomersGetWork) {
   Cluster cluster(2);
   cluster.nodes.resize(24);
   const Layout layout = cluster.next().layout;
-  for (NodeIndex node = 0; node < 24; ++node) EXPECT_NEAR(volume_of(layout, node), 8000.0 / 24, 1);
+  for (NodeIndex node = 0; node < 24; ++node) EXPECT_NEAR(volume_of(layout, node), 8000.0 / 24, 1e-3);
 }
 
 TEST(Succession, AnyCountCanFollowAnyOther) {
@@ -62,7 +113,7 @@ TEST(Succession, AnyCountCanFollowAnyOther) {
   }
 }
 
-TEST(Succession, EveryNodeHasOneBoxWhileNodesComeAndGo) {
+TEST(Succession, BoxesDoNotMultiplyWhenNodesComeAndGo) {
   const Domain domain = cube(20);
   Layout layout = equal_boxes(domain, 8);
   for (int change = 0; change < 40; ++change) {
@@ -71,6 +122,7 @@ TEST(Succession, EveryNodeHasOneBoxWhileNodesComeAndGo) {
     for (NodeIndex node = 0; node < layout.nodes; ++node) bytes.push_back(1e6 * volume_of(layout, node));
     for (NodeIndex node = 0; node < 7; ++node) nodes[node].was = (node + 1) % layout.nodes;
     layout = Layout::parse(succeed(layout, bytes, nodes).layout.serialise());
+    ASSERT_LT(layout.tree.branches().size() / 2, 8U + 7 * (change + 1));
     ASSERT_EQ(std::ranges::count_if(layout.regions(), &Box::empty), 0);
   }
 }
@@ -101,7 +153,7 @@ TEST(Succession, SaysWhatIsNeededWhenTheSurvivorsAreTooSmall) {
   Cluster cluster(2);
   cluster.nodes.resize(6);
   for (Successor& node : cluster.nodes) node.capacity.memory_bytes = 1.2e9;
-  EXPECT_NEAR(cluster.next().bytes_needed, 8e9 / comfortable_fill, 1e6);
+  EXPECT_NEAR(cluster.next().bytes_needed, 10e9, 1e6);
 }
 
 }  // namespace

@@ -30,8 +30,10 @@ double seconds_in(const LoadSummary& summary, const Box& box) {
 TEST(Summary, OfAnEvenRegionIsShortAndKeepsTheTotals) {
   const LoadSummary summary = summarise(blocks([](Vec3) { return 1; }));
   EXPECT_LE(summary.patches.size(), 8U);
-  EXPECT_NEAR(total(summary.patches, &Load::work), 8000, 1e-6);
-  EXPECT_NEAR(total(summary.patches, &Load::bytes), 24e6, 1e-3);
+  const Loads patches(summary.patches.begin(), summary.patches.end());
+  EXPECT_NEAR(total(patches, &Load::work), 8000, 1e-6);
+  EXPECT_NEAR(total(patches, &Load::agents), 80'000, 1e-6);
+  EXPECT_NEAR(total(patches, &Load::bytes), 24e6, 1e-3);
 }
 
 TEST(Summary, IsBoundedAndStillShowsAHotSpot) {
@@ -39,6 +41,14 @@ TEST(Summary, IsBoundedAndStillShowsAHotSpot) {
   const LoadSummary summary = summarise(blocks([&](Vec3 at) { return hot.contains(at) ? 1000 : at.x; }));
   EXPECT_LE(summary.patches.size(), 1 + LoadSummary::most_cuts);
   EXPECT_NEAR(seconds_in(summary, hot), 27'000, 2000);
+}
+
+TEST(Summary, IsShorterInALargeClusterAndStillShowsAHotSpot) {
+  const Box hot{{3, 11, 7}, {6, 14, 10}};
+  const LoadSummary summary =
+      summarise(blocks([&](Vec3 at) { return hot.contains(at) ? 1000 : at.x; }), 2000);
+  EXPECT_LE(summary.patches.size(), 16U);
+  EXPECT_GT(seconds_in(summary, hot), 27'000 / 2);
 }
 
 TEST(Summary, LooksInsideABlock) {

@@ -24,17 +24,20 @@ struct ToyCluster {
   std::vector<Capacity> nodes = std::vector<Capacity>(27);
   std::function<Loads(double step)> crowds;
   uint64_t steps = 2000;
-  uint64_t lead_steps = 16;         ///< from a survey to the first step that it can change
-  std::vector<double> true_speeds;  ///< hidden from the balancer; all 1 if empty
-  double noise = 0.03;              ///< of each node's time
-  double noise_steps = 10;          ///< for how long the noise is correlated
-  size_t wanderers = 0;  ///< the first nodes, which also slow by 1.8 times for 300 steps, and recover
+  uint64_t lead_steps = 4;                             ///< from a survey to the first step that it can change
+  std::vector<double> true_speeds;                     ///< hidden from the balancer; all 1 if empty
+  std::vector<std::vector<double>> recorded_slowness;  ///< if given, a factor for each node and step
+  double noise = 0.03;                                 ///< of each node's time
+  double noise_steps = 10;                             ///< for how long the noise is correlated
+  size_t wanderers = 0;            ///< the first nodes, which also slow by up to 1.8 times, and recover
   double seconds_per_byte = 2e-9;  ///< sent or received in a hand-over
+  bool work_is_in_pairs = false;   ///< otherwise only agents are counted, however costly they are
   bool balances = true;
 
   struct Result {
-    double seconds = 0, hand_over_seconds = 0;
-    double fill = 0;                 ///< the most of any node at any time
+    double seconds = 0, hand_over_seconds = 0, bytes_moved = 0;
+    double ghost_share = 0;          ///< of the work, over the run
+    double fill = 0;                 ///< the most of any node at any time, bytes in transit included
     std::vector<double> imbalances;  ///< of each step, without the noise
     std::vector<uint64_t> move_steps;
     uint64_t bytes_needed = 0;

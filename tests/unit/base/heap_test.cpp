@@ -6,7 +6,9 @@
 #include <vector>
 
 #include "base/allocator.hpp"
+#include "base/arenas.hpp"
 #include "base/array.hpp"
+#include "base/bytes.hpp"
 
 namespace halo {
 namespace {
@@ -30,6 +32,41 @@ TEST(Heap, TakesTheSmallestHoleThatFitsAndJoinsThoseThatTouch) {
   EXPECT_EQ(heap.taken_bytes(), 40);
   heap.give_back(last, 40);
   EXPECT_EQ(heap.take(100), range.data());
+}
+
+TEST(Heap, DoesNotCountItsFreeEndAsAGap) {
+  std::vector<std::byte> range(100);
+  Heap heap(range);
+  std::byte* const first = heap.take(60);
+  heap.take(10);
+  EXPECT_EQ(heap.take_from_gap(1), nullptr);
+  heap.give_back(first, 60);
+  EXPECT_EQ(heap.gap_bytes(), 60);
+  EXPECT_EQ(heap.take_from_gap(20), first);
+}
+
+TEST(Arenas, AThreadKeepsToItsOwnUnlessThatIsFullOrAnotherHasManyGaps) {
+  constexpr size_t page = Arenas::page_bytes;
+  Bytes range(16 * page);
+  Arenas arenas(range, 2);
+  void* const large = arenas.take(0, 6 * page);
+  void* const small = arenas.take(0, page);
+  arenas.take(0, page / 2);
+  EXPECT_EQ(arenas.arena_of(arenas.take(0, page)), 1);
+  arenas.give_back(small, page);
+  EXPECT_EQ(arenas.arena_of(arenas.take(1, page)), 1);
+  arenas.give_back(large, 6 * page);
+  EXPECT_EQ(arenas.take(1, page), large);
+  EXPECT_EQ(arenas.take(1, 7 * page), nullptr);
+}
+
+TEST(HugePages, ClearingAnArrayLeavesZerosInItAndNowhereElse) {
+  for (const size_t bytes : {size_t{100}, size_t{3} << 20, size_t{9} << 20}) {
+    Bytes room(bytes + 48, std::byte{1});
+    clear_for_sweeps(room.data() + 24, bytes);
+    EXPECT_EQ(std::count(room.begin() + 24, room.end() - 24, std::byte{}), bytes);
+    EXPECT_EQ(std::ranges::count(room, std::byte{1}), 48);
+  }
 }
 
 TEST(HugePages, ArraysKeepTheirItemsAsTheyGrowAndShrinkPastEveryLimit) {

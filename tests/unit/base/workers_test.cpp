@@ -23,6 +23,22 @@ TEST(Workers, RunsEachTaskOnceAndNeverTwoOnOneThread) {
   }
 }
 
+TEST(Workers, RunsEachTaskOfAllSharesOnceAndNeverTwoOnOneThread) {
+  for (const size_t threads : {1, 3, 40}) {
+    Workers workers(threads);
+    for (const size_t count : {0, 2, 7, 41, 5000}) {
+      std::vector<int> calls(count);
+      std::vector<std::atomic<int>> inside(threads);
+      workers.for_each_in_shares(count, [&](size_t index, size_t thread) {
+        EXPECT_EQ(++inside.at(thread), 1);
+        ++calls.at(index);
+        --inside[thread];
+      });
+      EXPECT_THAT(calls, testing::Each(1));
+    }
+  }
+}
+
 TEST(Workers, PassesOnAnExceptionAndStaysUsable) {
   Workers workers(4);
   const auto fail_once = [](size_t index, size_t) {

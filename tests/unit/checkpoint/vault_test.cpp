@@ -48,6 +48,16 @@ TEST(Vault, RestoresOnAnotherLayoutWithOrWithoutClipping) {
   EXPECT_LT(3 * sent[0], 2 * sent[1]);
 }
 
+TEST(Vault, MostOfAStateIsNoMoreToFetchThanAllOfIt) {
+  Vaults vaults(2);
+  const Manifest manifest = vaults.save_all();
+  const auto bytes_below = [&](double y) {
+    return vaults.restore(vaults.client(), manifest.pieces, {{{0, 0, 0}, {99, y, 99}}}).result.fetched_bytes;
+  };
+  EXPECT_LE(bytes_below(0.97 * sample::side), bytes_below(99));
+  EXPECT_LT(bytes_below(0.1 * sample::side), bytes_below(99));
+}
+
 TEST(Vault, ReadsItsOwnRegionFromItsOwnDisk) {
   Vaults vaults(4);
   const Manifest part = vaults.save(1).part;
@@ -115,20 +125,6 @@ TEST(Vault, KeepsItsPaceUnlessHurried) {
     });
     EXPECT_NEAR(seconds_of(vaults.world.now()) / paced_s, hurried ? 0.2 : 1, 0.2);
   }
-}
-
-TEST(Vault, AHurriedSaveOnManyThreadsMakesTheSamePieces) {
-  Vaults alone(2), helped(2);
-  SaveOrder order = helped.save_order(0, {Vaults::run, 10, 1});
-  const SaveResult expected = alone.wait<SaveResult>([&](auto done) { return alone[0].save(order, done); });
-  order.workers = std::make_shared<Workers>(3);
-  const SaveResult saved = helped.wait<SaveResult>([&](auto done) {
-    auto job = helped[0].save(std::move(order), done);
-    job->hurry();
-    return job;
-  });
-  EXPECT_EQ(saved.part.pieces, expected.part.pieces);
-  EXPECT_EQ(saved.part.digest, sample::digest(helped.model->world, helped.parcels(0)));
 }
 
 TEST(Vault, SavesNothingAndSavesFromAClient) {

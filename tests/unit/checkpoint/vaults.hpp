@@ -65,6 +65,11 @@ class Vaults {
     return parcels;
   }
 
+  /// The padding of the sample's letters is not set, so parcels that are made twice may differ in it.
+  void use_parcels_of(const Vaults& other) {
+    for (size_t node = 0; node < size(); ++node) parcels_[node] = other.parcels(node);
+  }
+
   Digest true_digest() const {
     Digest sum;
     for (size_t node = 0; node < size(); ++node) sum += sample::digest(model->world, parcels(node));

@@ -1,7 +1,6 @@
 // A run's files before it is admitted, after it is forgotten, and its model in between.
 #include <set>
 
-#include "cluster/run_ids.hpp"
 #include "small_cluster.hpp"
 
 namespace halo {
@@ -16,17 +15,6 @@ std::set<uint64_t> runs_on(sim::Machine& machine) {
   for (const Disk::Entry& file : machine.drive().list(std::string(vault_folder)))
     runs.insert(id_in_name(file.path).value().run);
   return runs;
-}
-
-TEST(RunIds, OnlyAnIdThatThisRecordGaveOutAndNoLongerUsesIsRetired) {
-  Record record, other;
-  const uint64_t dropped = reserve_run_id(record, 1, 5), foreign = reserve_run_id(other, 1, 6);
-  record.clear_uploads();
-  const uint64_t uploading = reserve_run_id(record, 1, 7);
-  const wire::RunIds ids = run_ids_of(record);
-  const uint64_t later = reserve_run_id(record, 1, 8);
-  EXPECT_TRUE(is_retired(ids, dropped));
-  for (const uint64_t id : {uploading, later, foreign}) EXPECT_FALSE(is_retired(ids, id)) << id;
 }
 
 TEST(Admission, ANodeThatWasAwayWhileManyRunsWereForgottenDeletesThemAll) {

@@ -177,5 +177,39 @@ TEST(Clients, ARequestIsGivenUpWhenNoNodeAnswers) {
   EXPECT_THAT(cluster.submit(gossips(1)).refusal.value().text, HasSubstr("no coordinator"));
 }
 
+TEST(Clients, SilentAddressesDoNotCostAWaitEach) {
+  SmallCluster cluster(8);
+  for (size_t node = 0; node < 6; ++node) cluster.machine(node).cut_power();
+  cluster.status();
+  EXPECT_LT(cluster.world.now(), 5s);
+}
+
+TEST(Clients, AWatchThatACoordinatorHoldsWhenItIsCutOffDoesNotHearItBlameTheOthers) {
+  SmallCluster cluster(3);
+  cluster.run_until_saved(gossips(1000), 10);
+  sim::Machine& coordinator = cluster.coordinator();
+  cluster.followers()[0]->faults.compute_slowdown = 1e9;
+  cluster.world.run_for(3s);
+  cluster.keeper(coordinator).report_waiting("declare the others gone");
+  cluster.world.run_for(20s);
+  EXPECT_THAT(cluster.reasons_to_wait, testing::Not(testing::Contains("declare the others gone")));
+}
+
+TEST(Clients, AResumeThatDoesNotKnowOfTheModelsEndingDoesNotPassIt) {
+  SmallCluster cluster(3);
+  RunDefinition definition;
+  definition.set_model_name("treatment");
+  definition.set_steps(400);
+  const uint64_t ending = cluster.run_until_saved(definition, 400).ending.value().saved_step();
+  ASSERT_LT(ending, 400);
+  for (const uint64_t known_ending : {uint64_t{0}, ending}) {
+    cluster.ask<RunStatus>(
+        [&](Client& client, auto done) { client.resume(0, ending + 5, done, known_ending); });
+    const Transcript& told = cluster.watch();
+    cluster.await([&] { return told.ending.has_value(); });
+    EXPECT_EQ(told.ending->saved_step(), known_ending == 0 ? ending : ending + 5);
+  }
+}
+
 }  // namespace
 }  // namespace halo

@@ -150,5 +150,25 @@ TEST(History, AnOutlineOfRegularSavesIsShort) {
   EXPECT_EQ(read_outline(chapter, 10).SerializeAsString(), content.SerializeAsString());
 }
 
+TEST(History, ARunWithManyHopelessGapsHoldsUpAnotherOnlyOnce) {
+  SmallCluster cluster(nodes);
+  RunDefinition hopeless = long_run(90);
+  hopeless.set_keep_every(3);
+  cluster.expect_right_ending(cluster.run_until_saved(hopeless, 90));
+  cluster.expect_right_ending(cluster.run_until_saved(long_run(9), 9));
+  const uint64_t first = cluster.status().runs(0).run();
+  for (size_t node = 0; node < nodes; ++node) {
+    sim::Machine& machine = cluster.machine(node);
+    machine.cut_power();
+    for (const Disk::Entry& file : machine.drive().list(std::string(vault_folder))) {
+      if (id_in_name(file.path)->run == first || !is_blob(file.path)) machine.drive().remove(file.path);
+    }
+    machine.start();
+  }
+  cluster.world.run_for(90s);
+  EXPECT_EQ(cluster.status().runs(0).copies(), 0);
+  EXPECT_GE(cluster.status().runs(1).copies(), 2);
+}
+
 }  // namespace
 }  // namespace halo

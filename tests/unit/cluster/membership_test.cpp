@@ -1,4 +1,5 @@
 // Machines that come and go in order, and machines that are too small.
+#include "exchange/frame.hpp"
 #include "small_cluster.hpp"
 
 namespace halo {
@@ -39,6 +40,27 @@ TEST(Joining, ANewNodeGetsWorkWithNoRollbackAndNoExtraSavedStep) {
   cluster.expect_right_ending(told);
   EXPECT_THAT(told.saved_steps(), ElementsAre(200, 400));
   EXPECT_THAT(told.rollbacks, IsEmpty());
+}
+
+TEST(Joining, ANewNodeThatFailsCostsNoneOfTheStepsBeforeItJoined) {
+  SmallCluster cluster(3);
+  RunDefinition definition = gossips(600);
+  definition.set_save_every(0);
+  cluster.submit(definition);
+  const Transcript& told = cluster.watch();
+  cluster.await([&] { return told.progress > 300; });
+  sim::Machine& newcomer = cluster.add_node();
+  uint64_t lowest_step = UINT64_MAX;
+  cluster.world.on_send = [&](sim::Machine& from, const Address& /*to*/, Lane lane, ByteView message) {
+    if (lane != Lane::halo) return;
+    const FrameHeader frame = peek_frame(message);
+    lowest_step = std::min(lowest_step, frame.step);
+    if (&from == &newcomer && frame.round == Round::step) cluster.world.after({}, [&] { newcomer.crash(); });
+  };
+  cluster.expect_right_ending(told);
+  EXPECT_GT(lowest_step, 300);
+  ASSERT_EQ(told.rollbacks.size(), 1);
+  EXPECT_EQ(told.rollbacks[0].from_step(), 0) << "clients know of no later step";
 }
 
 TEST(Joining, ASecondNodeOfTheSameNameIsRefused) {

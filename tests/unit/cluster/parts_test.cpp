@@ -53,6 +53,21 @@ TEST(Tree, AStepIsGivenOutOnlyWhenAllSourcesHaveReportedItInOrder) {
   EXPECT_EQ(complete[0].sum.agents(), 3);
 }
 
+TEST(Tree, EachStepIsAwaitedFromTheSourcesOfItsTime) {
+  StepMerger merger(world, 3, {7, 9});
+  merger.change_sources(4, {7, 11});
+  merger.add(11, step(4, 8));
+  merger.add(7, step(3, 1));
+  merger.add(7, step(4, 1));
+  EXPECT_EQ(merger.complete_steps(), 0);
+  merger.add(9, step(3, 2));
+  EXPECT_THROW(merger.add(9, step(4, 2)), Corrupt);
+  const std::vector<StepTotal> complete = merger.take_complete();
+  ASSERT_EQ(complete.size(), 2);
+  EXPECT_EQ(complete[0].sum.agents(), 3);
+  EXPECT_EQ(complete[1].sum.agents(), 9);
+}
+
 TEST(Costs, QuantilesSurviveMerging) {
   CostSums halves[2];
   for (int millisecond = 1; millisecond <= 1000; ++millisecond) {

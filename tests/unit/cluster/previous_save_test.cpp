@@ -49,10 +49,13 @@ TEST(PreviousSave, IsKeptUntilTheRunIsDoneIfThereIsRoom) {
     const std::vector all{&cluster.machine(0), &cluster.machine(1), &cluster.machine(2)};
     const Transcript& told = cluster.run_until_saved(rarely_saved(), 150);
     for (sim::Machine* machine : all) {
-      // Enough for two saves, but not for three.
+      uint64_t save_bytes = 0;
+      for (const Disk::Entry& file : machine->drive().list(std::string(vault_folder)))
+        save_bytes += file.bytes;
+      // Enough for two saves beside the run's entry, but not for three.
       if (!roomy)
         machine->drive().capacity_bytes =
-            VaultSettings().reserve_bytes + machine->drive().used_bytes() * 5 / 2;
+            VaultSettings().reserve_bytes + machine->drive().used_bytes() + save_bytes * 3 / 2;
     }
     cluster.await([&] { return told.saved.back().step() == 300; });
     for (sim::Machine* machine : all) machine->faults.compute_slowdown = 100;
@@ -64,6 +67,26 @@ TEST(PreviousSave, IsKeptUntilTheRunIsDoneIfThereIsRoom) {
     EXPECT_THAT(steps_on(all), ElementsAre(500));
     EXPECT_THAT(told.rollbacks, IsEmpty());
   }
+}
+
+TEST(PreviousSave, IsDeletedBeforeTheNextBeginsOnDisksThatHoldOnlyTwo) {
+  SmallCluster cluster(3);
+  RunDefinition definition = gossips(60);
+  (*definition.mutable_settings())["agents"] = "3000";
+  definition.set_save_every(2);
+  const Transcript& told = cluster.run_until_saved(definition, 2);
+  for (size_t node = 0; node < 3; ++node) {
+    sim::Drive& drive = cluster.machine(node).drive();
+    uint64_t of_saves = 0, of_first = 0;
+    for (const Disk::Entry& file : drive.list(std::string(vault_folder))) {
+      if (is_blob(file.path)) continue;
+      of_saves += file.bytes;
+      if (id_in_name(file.path).value().step == 2) of_first += file.bytes;
+    }
+    drive.capacity_bytes = VaultSettings().reserve_bytes + drive.used_bytes() - of_saves + of_first * 11 / 4;
+  }
+  cluster.expect_right_ending(told);
+  EXPECT_THAT(told.rollbacks, IsEmpty());
 }
 
 TEST(PreviousSave, MakesWayWhenTheDisksFillUp) {

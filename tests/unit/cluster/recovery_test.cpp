@@ -45,6 +45,20 @@ TEST(Recovery, ASilentMachineIsDroppedAndItsCopiesAreMadeAgain) {
   EXPECT_EQ(cluster.status().runs(0).machines(), 2);
 }
 
+TEST(Recovery, AMachineThatComesBackAfterAPowerCutEndsNoEpochByItsOldConnections) {
+  SmallCluster cluster(5);
+  cluster.world.conditions().link_timeout = 600s;
+  const Transcript& told = cluster.run_until_saved(gossips(600), 20);
+  sim::Machine& victim = *cluster.followers().back();
+  victim.cut_power();
+  time_to_recover(cluster, told);
+  victim.faults.lag[static_cast<size_t>(Lane::bulk)] = 100ms;  // so that the others are first to send
+  victim.faults.compute_slowdown = 3;
+  victim.start();
+  cluster.expect_right_ending(told);
+  EXPECT_THAT(told.rollbacks, SizeIs(1));
+}
+
 TEST(Recovery, AnotherNodeTakesOverFromALostCoordinator) {
   SmallCluster cluster(4);
   const Transcript& told = cluster.run_until_saved(gossips(100), 20);
@@ -202,6 +216,25 @@ TEST(Failures, OneCrashIsSurvivedButASecondBeforeTheNextSaveIsNot) {
   }
   EXPECT_EQ(told.ending.value().phase(), RUN_FAILED);
   EXPECT_THAT(told.ending->reason(), HasSubstr("in step"));
+}
+
+TEST(Recovery, AJoinerThatFailsCostsNoWorkFromBeforeItJoined) {
+  SmallCluster cluster(3);
+  RunDefinition definition = gossips(1000);
+  definition.set_save_every(500);
+  cluster.submit(definition);
+  const Transcript& told = cluster.watch();
+  cluster.await([&] { return told.progress >= 100; });
+  sim::Machine& joiner = cluster.add_node();
+  while (std::ranges::count(cluster.status().nodes(), NodeStatus::STEPPING, &NodeStatus::state) < 4)
+    cluster.world.run_for(100ms);
+  joiner.crash();
+  cluster.await([&] { return !told.rollbacks.empty(); });
+  EXPECT_EQ(told.rollbacks[0].from_step(), 0);
+  while (cluster.status().runs(0).step() == 0) cluster.world.run_for(100ms);
+  EXPECT_GE(cluster.status().runs(0).step(), 100);
+  cluster.expect_right_ending(told);
+  EXPECT_THAT(told.saved_steps(), testing::ElementsAre(500, 1000));
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
 #include "small_cluster.hpp"
 
-#include "keeper/fixed_keeper.hpp"
 #include "model/load.hpp"
 #include "reference/reference.hpp"
 
@@ -35,11 +34,12 @@ std::vector<uint64_t> Transcript::saved_steps() const {
 SmallCluster::SmallCluster(size_t nodes, NodeOptions node_options) : options(std::move(node_options)) {
   spdlog::set_level(std::getenv("HALO_LOG") ? spdlog::level::info : spdlog::level::off);
   world.conditions().compute = {5ms, 15ms};
-  options.modelled_seconds_per_agent = 1e-4;
+  if (options.modelled_seconds_per_agent == 0) options.modelled_seconds_per_agent = 1e-4;
   options.load_model = [](ByteView plugin, const Settings& settings) {
     return load_named(text_of(plugin), settings);
   };
   ClientOptions client_options;
+  client_options.waiting = [this](const std::string& reason) { reasons_to_wait.push_back(reason); };
   while (machines_.size() < nodes) client_options.nodes.push_back(add_node().address());
   sim::Process& process = world.add_client("client").process();
   client_ = &process.emplace<Client>(process.loop(), process.network(), client_options);
@@ -50,7 +50,8 @@ sim::Machine& SmallCluster::add_node() {
   machines_.push_back(&machine);
   machine.install([this](sim::Process& process) {
     options.incarnation = world.random().bits();
-    Keeper& keeper = process.emplace<FixedKeeper>(process.loop(), process.store());
+    auto& keeper = process.emplace<FixedKeeper>(process.loop(), process.store());
+    keepers_[process.machine().address()] = &keeper;
     nodes_[process.machine().address()] =
         &process.emplace<Node>(process.loop(), process.network(), process.disk(), keeper, options);
   });

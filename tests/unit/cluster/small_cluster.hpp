@@ -7,6 +7,7 @@
 #include "cluster/client/client.hpp"
 #include "cluster/node/node.hpp"
 #include "cluster/timing.hpp"
+#include "keeper/fixed_keeper.hpp"
 #include "platform/sim/world.hpp"
 
 namespace halo {
@@ -34,7 +35,9 @@ class SmallCluster {
   sim::Machine& add_node();
   sim::Machine& machine(size_t index) { return *machines_.at(index); }
   Node& node(const sim::Machine& machine) { return *nodes_.at(machine.address()); }
+  FixedKeeper& keeper(const sim::Machine& machine) { return *keepers_.at(machine.address()); }
   sim::Machine& coordinator();
+  Client& client() { return *client_; }
   /// The machines that are running and do not coordinate.
   std::vector<sim::Machine*> followers();
 
@@ -59,11 +62,13 @@ class SmallCluster {
   void await(const std::function<bool()>& goal);
 
   sim::World world{1};
-  NodeOptions options;  ///< of the nodes that start from now on
+  NodeOptions options;                       ///< of the nodes that start from now on
+  std::vector<std::string> reasons_to_wait;  ///< that the client has been given
 
  private:
   std::vector<sim::Machine*> machines_;
   std::map<Address, Node*> nodes_;
+  std::map<Address, FixedKeeper*> keepers_;
   Client* client_ = nullptr;
   std::deque<Transcript> transcripts_;
 };

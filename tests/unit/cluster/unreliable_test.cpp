@@ -45,6 +45,27 @@ TEST_P(Restarting, ANodeIsLeftOutForLongerEachTime) {
 
 INSTANTIATE_TEST_SUITE_P(Every, Restarting, testing::Values(10, 30));
 
+/// A model with one plot has only one place while it makes its first state.
+TEST(Kills, AreNotBlamedOnACallThatHasReturnedBefore) {
+  SmallCluster cluster(2);
+  RunDefinition definition = gossips(1000);
+  definition.set_save_every(0);
+  const uint64_t run = cluster.submit(definition).value.run();
+  const Transcript& told = cluster.watch();
+  for (size_t kills = 0; kills < 5; ++kills) {
+    cluster.await([&] { return told.ending || told.rollbacks.size() == kills; });
+    cluster.world.run_for(2s);
+    Death& death = cluster.options.last_death.emplace();
+    death.set_run(run);
+    death.set_epoch(cluster.status().runs(0).epoch());
+    death.set_step(0);
+    death.set_cause(Death::KILLED);
+    death.add_places("step 0: populate, in plot 0,");
+    cluster.followers()[0]->restart();
+  }
+  cluster.expect_right_ending(told);
+}
+
 TEST(Office, ALeaseThatLapsesCostsNoRollback) {
   SmallCluster cluster(4);
   const Transcript& told = cluster.run_until_saved(gossips(200), 20);

@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "step/ghost_forecast.hpp"
+
 namespace halo {
 namespace {
 
@@ -80,6 +82,28 @@ TEST_F(Delta, AWrapOrANewIdDoesNotWidenItsGroup) {
   EXPECT_LE(round_trip(32, before, after), usual + 8);
   std::ranges::copy(random_table(1, 32), &after[9 * 32]);
   EXPECT_LE(round_trip(32, before, after), usual + 8 + 36);
+}
+
+TEST_F(Delta, ASteadyDriftIsForecastAndNoiseIsNot) {
+  Bytes rows = random_table(256, 32), received = rows;
+  ForecastChoice choice;
+  GhostForecast sender, receiver;
+  ColumnSet columns = 0;
+  size_t bytes = 0;
+  for (uint32_t step = 0; step < 6; ++step) {
+    Bytes next = jiggled(rows);
+    for (uint32_t row = 0; row < 256; ++row) add(next, row * 32 + 28, row * 2654435761U + step);
+    std::ranges::copy(random_table(1, 32), &next[(100 + step) * 32]);
+    columns = choice.update(32, rows, next);
+    sender.extrapolate(32, columns, rows);
+    receiver.extrapolate(32, columns, received);
+    ASSERT_TRUE(rows == received);
+    bytes = round_trip(32, rows, next);
+    rows = received = next;
+  }
+  EXPECT_EQ(columns, 0b1000U);
+  EXPECT_LT(bytes, 6.3 * 256);
+  EXPECT_THROW(receiver.extrapolate(32, 0b10000, received), Corrupt);
 }
 
 TEST_F(Delta, IsBarelyOverRawWhenEverythingChanges) {

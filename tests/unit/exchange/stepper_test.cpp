@@ -131,8 +131,11 @@ class Nodes {
                   ghosts += report.ghosts_sent;
                 },
             .captured =
-                [this, &process, node](uint64_t step, Bytes parcel, std::function<void()> freed) {
-                  state_at(step).digest += digest_of(model_->world, unpack(model_->world, parcel));
+                [this, &process, node](uint64_t step, const CompressedParcel& captured,
+                                       std::function<void()> freed) {
+                  Bytes parcel = decompress_parcel(captured.bytes, captured.plain_bytes);
+                  EXPECT_EQ(captured.digest, digest_of(model_->world, unpack(model_->world, parcel)));
+                  state_at(step).digest += captured.digest;
                   most_unfreed = std::max(most_unfreed, unfreed[node] += parcel.size());
                   furthest[node] = std::max(furthest[node], step);
                   widest_spread = std::max(widest_spread, furthest[node] - reached[node]);
@@ -253,13 +256,13 @@ TEST(Stepper, RegionsWithAShellAndAnInteriorEqualTheReference) {
               {.nodes = 8, .settings = {.block_agents = 500}, .steps_per_layout = 5, .unevenness = 0.1});
 }
 
-/// A long, thin world, whose two halves have many shells.
+/// A long, thin world, whose two halves are many blocks deep.
 ModelPtr ribbon(Settings settings = {}) {
   settings.insert({{"x", "160"}, {"y", "4"}, {"z", "3"}, {"density", "1"}, {"wall_x", "periodic"}});
   return medley::Case{"", settings}.load();
 }
 
-TEST(Stepper, ShellsAtDifferentStepsEqualTheReference) {
+TEST(Stepper, BlocksAtDifferentStepsEqualTheReference) {
   for (const Settings& settings : {Settings{}, Settings{{"turnover", "0.4"}}, Settings{{"grids", "false"}},
                                    Settings{{"voxel", "1.3"}, {"fixed_point_bits", "20"}}}) {
     const ModelPtr model = ribbon(settings);
@@ -294,6 +297,15 @@ TEST(Stepper, BlocksWaitForTheirCapturesToBeFreed) {
   bounded.run(6);
   EXPECT_EQ(bounded.states[6].text(), unbounded.states[6].text());
   EXPECT_LT(4 * bounded.most_unfreed, unbounded.most_unfreed);
+}
+
+TEST(Stepper, TheSolversGridsAreCapturedAFewPartsAtATime) {
+  const ModelPtr model = load_model(HALO_BUILD_DIR "/lib/halo/test_models/oxygen.so", {{"side", "2000"}});
+  const size_t grid_bytes = size_t{100} * 100 * 100 * sizeof(double);
+  Nodes nodes(model, {.settings = {.capture_bytes = 1}});
+  nodes.run(1);
+  EXPECT_EQ(nodes.reached[0], 1);
+  EXPECT_LT(nodes.most_unfreed, grid_bytes / 2);
 }
 
 ModelPtr leapers(const Settings& settings) {

@@ -27,6 +27,7 @@ TEST(ClusterFile, ReadsWhatInitWrote) {
   EXPECT_EQ(file.keepers[1].etcd.client, 102);
   EXPECT_EQ(file.keepers[2].address, "[::1]:3");
   EXPECT_EQ(file.keepers[2].etcd.peer, 101);
+  EXPECT_THAT(file.other_nodes, testing::ElementsAre("d:4"));
 }
 
 TEST(ClusterFile, AFoundingIsNeverForgottenOrReplaced) {
@@ -65,6 +66,8 @@ TEST(ClusterFile, MistakesAreNamed) {
       {keeper, "`identity` is missing"},
       {"identity = 'x'\netcd_member = 3" + keeper, "`etcd_member` is not a setting"},
       {"identity = 'x'\netcd_members = 2" + keeper, "1, 3 or 5"},
+      {"identity = 'x'\nother_nodes = 'b:1'" + keeper, "a list of addresses"},
+      {"identity = 'x'\nother_nodes = ['b']" + keeper, "HOST:PORT"},
       {"identity = 'x'" + keeper + keeper, "named twice"},
       {"identity = 'x'" + keeper + "etcd_peer_port = 70000", "`etcd_peer_port`"},
       {"identity = 'x'\n[[keeper]]\naddress = 'a:70000'", "HOST:PORT"},

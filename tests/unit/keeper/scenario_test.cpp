@@ -3,7 +3,6 @@
 
 #include <optional>
 
-#include "keeper/recovery.hpp"
 #include "unit/keeper/simulated_cluster.hpp"
 
 namespace halo::keeping {
@@ -27,16 +26,6 @@ class Scenario : public testing::TestWithParam<int> {
   /// Each seed aims at another node, since any of them may be the steward.
   size_t node(size_t offset) const {
     return (GetParam() + offset) % std::min<size_t>(cluster_->nodes.size(), 3);
-  }
-
-  bool recover(std::vector<std::string> gone, size_t contact) {
-    auto done = std::make_shared<bool>(false);
-    cluster_->world.add_client("operator").install([=](sim::Process& process) {
-      process.emplace<Recovery>(process.loop(), process.network(),
-                                std::vector{SimulatedCluster::address(contact)}, gone,
-                                [=](const std::string& obstacle) { *done = obstacle.empty(); });
-    });
-    return cluster_->world.run_until([=] { return *done; }, 30s);
   }
 
   void TearDown() override { EXPECT_THAT(cluster_->violations, IsEmpty()); }
@@ -96,6 +85,26 @@ TEST_P(Scenario, WithoutAStreamTimeoutOnlyACrashedMemberIsReplacedAtOnce) {
   cluster.cut_all_power();
   for (size_t i = 3; i < 9; ++i) cluster[i].start();
   for (size_t i = 3; i < 9; ++i) EXPECT_TRUE(cluster.progresses(i));
+}
+
+TEST_P(Scenario, AVolunteerThatReachesTooFewMembersMakesWayForAnother) {
+  SimulatedCluster& cluster = begin(7, 5);
+  cluster.world.run_for(20s);
+  const std::vector<sim::Machine*> voters = cluster.etcd.voters();
+  ASSERT_THAT(voters, SizeIs(5));
+  size_t first_spare = 0;
+  while (std::ranges::count(voters, &cluster[first_spare]) != 0) ++first_spare;
+  std::vector<sim::Machine*> others = voters;
+  const Record record = cluster.saved(0).record();
+  const auto steward =
+      std::ranges::find(record.witnesses(), record.version().ballot().owner(), &Seat::incarnation);
+  if (steward != record.witnesses().end()) std::erase(others, cluster.world.find(steward->address()));
+  for (sim::Machine* voter : others) cluster.world.cut(cluster[first_spare], *voter);
+  others.back()->cut_power();
+  cluster.world.run_for(90s);
+  EXPECT_THAT(cluster.etcd.voters(), SizeIs(5));
+  EXPECT_THAT(cluster.etcd.voters(), Not(Contains(&cluster[first_spare])));
+  EXPECT_EQ(cluster.etcd.foundings(), 1U);
 }
 
 TEST_P(Scenario, LostQuorumOfEtcdIsFoundedAnew) {
@@ -161,7 +170,7 @@ TEST_P(Scenario, TwoEmptyDisksOfThreeWaitForTheOperator) {
   EXPECT_FALSE(cluster.progresses(node(2), 60s));
   EXPECT_THAT(cluster.nodes[node(2)].waiting, HasSubstr("an empty disk on"));
 
-  EXPECT_TRUE(recover({cluster.address(node(0)), cluster.address(node(1))}, node(0)));
+  EXPECT_TRUE(cluster.recover({cluster.address(node(0)), cluster.address(node(1))}, node(0)));
   for (size_t i = 0; i < 3; ++i) EXPECT_TRUE(cluster.progresses(i));
 }
 
@@ -172,7 +181,7 @@ TEST_P(Scenario, OperatorDeclaresAllOfEtcdGone) {
   EXPECT_FALSE(cluster.progresses(7, 60s));
   for (size_t i = 3; i < 8; ++i) EXPECT_THAT(cluster.nodes[i].waiting, HasSubstr("halo cluster recover"));
 
-  EXPECT_TRUE(recover({"n0", "n1", "n2:1"}, 7));
+  EXPECT_TRUE(cluster.recover({"n0", "n1", "n2:1"}, 7));
   EXPECT_TRUE(cluster.progresses(7));
 }
 
@@ -185,7 +194,7 @@ TEST_P(Scenario, EmptyReplacementsOfAllKeepersDoNotFoundASecondCluster) {
   cluster.world.run_for(5s);
   for (size_t i = 0; i < 3; ++i) cluster[i].start();
   EXPECT_FALSE(cluster.progresses(0, 60s));
-  EXPECT_TRUE(recover({"n0", "n1", "n2"}, 0));
+  EXPECT_TRUE(cluster.recover({"n0", "n1", "n2"}, 0));
   EXPECT_TRUE(cluster.progresses(0));
 }
 

@@ -109,9 +109,9 @@ class Schedule {
   Saved lost_;  ///< the most that it had known
 };
 
-TEST(Schedules, NoAnchorIsLostAndAllGoOnOnceTheFaultsEnd) {
+/// Runs `count` schedules, unless the environment names others. `prepare` sees each cluster first.
+void run_schedules(unsigned long count, const std::function<void(SimulatedCluster&)>& prepare) {
   unsigned long first = 0;
-  unsigned long count = 250;
   if (const char* seeds = std::getenv("HALO_KEEPER_SEEDS")) {
     ASSERT_EQ(std::sscanf(seeds, "%lu:%lu", &first, &count), 2);
   }
@@ -120,6 +120,7 @@ TEST(Schedules, NoAnchorIsLostAndAllGoOnOnceTheFaultsEnd) {
   size_t old_disks = 0;
   for (uint64_t seed = first; seed < first + count; ++seed) {
     Schedule schedule(seed);
+    prepare(schedule.cluster);
     schedule.run();
     SimulatedCluster& cluster = schedule.cluster;
     for (size_t node = 0; node < cluster.nodes.size(); ++node) {
@@ -134,6 +135,18 @@ TEST(Schedules, NoAnchorIsLostAndAllGoOnOnceTheFaultsEnd) {
   }
   std::printf("%lu schedules: %zu foundings, %zu promotions, %zu old or empty disks\n", count, foundings,
               promotions, old_disks);
+}
+
+TEST(Schedules, NoAnchorIsLostAndAllGoOnOnceTheFaultsEnd) {
+  run_schedules(250, [](SimulatedCluster&) {});
+}
+
+TEST(Schedules, TheSameHoldsWhenNodesShareMachines) {
+  run_schedules(50, [](SimulatedCluster& cluster) {
+    std::string machines(cluster.nodes.size(), ' ');
+    for (char& machine : machines) machine = "aaabbc"[cluster.world.random().below(6)];
+    cluster.share_machines(machines);
+  });
 }
 
 TEST(Schedules, ASeedReplaysExactly) {

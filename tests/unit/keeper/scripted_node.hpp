@@ -41,6 +41,13 @@ class ScriptedNode final : Network, Etcd {
     wait();
   }
 
+  void take_snapshot() { snapshot_ = machine_.drive().durable(); }
+  void start_from_snapshot() {
+    machine_.cut_power();
+    machine_.drive().restore(snapshot_);
+    start(/*wiped=*/false);
+  }
+
   /// By default, for just so long that its disk has done all that it was asked.
   void wait(Duration time = 20us) { world_.run_for(time); }
 
@@ -103,6 +110,7 @@ class ScriptedNode final : Network, Etcd {
   const ClusterFile file_;
   Mail& mail_;
   Say say_;
+  sim::Drive::Image snapshot_;
   uint64_t lives_ = 0;
   uint64_t generation_ = 0;
   Listener listener_;

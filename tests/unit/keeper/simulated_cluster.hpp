@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "keeper/protocol/record.hpp"
+#include "keeper/recovery.hpp"
 #include "keeper/simulated_etcd.hpp"
 
 namespace halo::keeping {
@@ -23,6 +24,9 @@ class SimulatedCluster {
     std::string waiting;
     size_t secured = 0;
     bool secures = true;
+    Keeper* keeper = nullptr;  ///< of its present process
+    KnownCluster known;        ///< what its next process finds beside the keys
+    std::string machine_name;  ///< of its next process
   };
 
   SimulatedCluster(uint64_t seed, size_t node_count, size_t keepers = 3, size_t etcd_members = 3)
@@ -50,6 +54,32 @@ class SimulatedCluster {
     for (Node& node : nodes) node.machine->cut_power();
   }
 
+  /// Puts each node on the machine that its letter names. Call it before the world runs.
+  void share_machines(std::string_view letters) {
+    for (size_t node = 0; node < nodes.size(); ++node) {
+      nodes[node].machine_name = std::string(1, letters[node]);
+      nodes[node].machine->cut_power();
+      nodes[node].machine->start();
+    }
+  }
+
+  /// As `halo drain`. True if the node is released within a minute.
+  bool drain(size_t node) {
+    auto released = std::make_shared<bool>(false);
+    nodes[node].keeper->leave([=] { *released = true; });
+    return world.run_until([=] { return *released; }, 1min);
+  }
+
+  /// As `halo cluster recover`, which is given the node `contact`. True if it succeeds within `limit`.
+  bool recover(const std::vector<std::string>& gone, size_t contact, Duration limit = 30s) {
+    auto done = std::make_shared<bool>(false);
+    world.add_client("operator").install([=](sim::Process& process) {
+      process.emplace<Recovery>(process.loop(), process.network(), std::vector{address(contact)}, gone,
+                                [=](const std::string& obstacle) { *done = obstacle.empty(); });
+    });
+    return world.run_until([=] { return *done; }, limit);
+  }
+
   /// What the node's disk holds; empty if nothing.
   Saved saved(size_t node) {
     const Bytes* bytes = nodes[node].machine->drive().find(saved_path);
@@ -71,7 +101,10 @@ class SimulatedCluster {
   void run(Node& node, sim::Process& process) {
     node.generation = 0;
     node.waiting.clear();
-    Life& life = process.emplace<Life>(Life{node, process, etcd.make_keeper(process, file_)});
+    ClusterFile file = file_;
+    file.known = node.known;
+    node.keeper = &etcd.make_keeper(process, file, node.machine_name);
+    Life& life = process.emplace<Life>(Life{node, process, *node.keeper});
     life.keeper.start({[this, &node](uint64_t generation, Store&, const Anchor& carried) {
                          if (generation <= node.generation) violations.emplace_back("a generation went back");
                          node.generation = generation;
@@ -95,10 +128,10 @@ class SimulatedCluster {
     });
   }
 
-  /// An anchor older than all others, as a coordinator sends to learn whether it has been fenced.
+  /// As a coordinator asks, to learn whether it has been fenced.
   void confirm(Life& life) {
     const bool fenced = carried_.rbegin()->first > life.node.generation;
-    life.keeper.secure({life.node.generation, 0, "0"}, [this, &life, fenced](bool done) {
+    life.keeper.check_generation(life.node.generation, [this, &life, fenced](bool done) {
       if (done && fenced) violations.emplace_back("a fenced generation was confirmed");
       secure_soon(life);
     });

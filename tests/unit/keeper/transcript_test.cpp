@@ -4,12 +4,17 @@
 // A node that no command names is paused, with its clock stopped, and what is sent to it waits.
 //
 //   keepers NODE...       the cluster file
-//   start NODE...         starts or restarts them, so that the last one stands first; `wipe` empties their
-//   disks too wait SECONDS NODE...  their clocks run, and they hear nothing run SECONDS NODE...   their
-//   clocks run, and they hear each other deliver FROM TO       all that is waiting, shown but for repeats and
-//   followers' messages lose FROM TO...       all that is waiting secure NODE VALUE     as a coordinator
-//   there would leave NODE...         as in a drain disks NODE...         shows what they hold. A version is
-//   ROUND.SERIAL
+//   start NODE...         starts or restarts them, so that the last one stands first
+//   wipe NODE...          restarts them with empty disks
+//   snapshot NODE...      copies their disks
+//   restore NODE...       restarts them with those copies
+//   wait SECONDS NODE...  their clocks run, and they hear nothing
+//   run SECONDS NODE...   their clocks run, and they hear each other
+//   deliver FROM TO       all that is waiting, shown but for repeats and followers' messages
+//   lose FROM TO...       all that is waiting
+//   secure NODE VALUE     as a coordinator there would
+//   leave NODE...         as in a drain
+//   disks NODE...         shows what they hold. A version is ROUND.SERIAL
 #include <fmt/ranges.h>
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
@@ -93,9 +98,11 @@ class Player {
     for (const std::string& name : words) {
       if (command == "keepers") {
         file_.keepers.push_back({name});
-      } else if (command == "start" || command == "wipe") {
+      } else if (command == "start" || command == "wipe" || command == "restore") {
         std::erase_if(mail_, [&](const auto& queue) { return queue.first.second == name; });
-        node(name).start(command == "wipe");
+        command == "restore" ? node(name).start_from_snapshot() : node(name).start(command == "wipe");
+      } else if (command == "snapshot") {
+        node(name).take_snapshot();
       } else if (command == "lose") {
         mail_.erase({words[0], name});
       } else if (command == "leave") {
@@ -160,7 +167,7 @@ TEST_P(Transcript, HappensAsWritten) {
 
 INSTANTIATE_TEST_SUITE_P(, Transcript,
                          testing::Values("commit", "deposed_steward", "early_votes", "two_empty_disks",
-                                         "wiped_after_a_drain", "founded_once"),
+                                         "wiped_after_a_drain", "founded_once", "old_disk_beside_a_sleeper"),
                          [](const auto& info) { return info.param; });
 
 }  // namespace

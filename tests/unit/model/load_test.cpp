@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <halo/detail/plugin.hpp>
+
 #include "model/files.hpp"
 
 namespace halo {
@@ -23,6 +25,12 @@ TEST(Load, InstancesKeepTheirOwnSettings) {
   EXPECT_EQ(large->domain.resolution(), 0);
 }
 
+TEST(Load, AKindIsUnseenIfNoRuleOrTermCanLookAtIt) {
+  EXPECT_THAT(load_model(HALO_BUILD_DIR "/lib/halo/models/cortex.so", {})->unseen_kinds,
+              testing::ElementsAre(2));
+  EXPECT_THAT(load_model(spheres, {})->unseen_kinds, testing::IsEmpty());
+}
+
 TEST(Load, NamesTheKeyOfABadSetting) {
   const auto refuses = [](const Settings& settings, const char* words) {
     EXPECT_THAT([&] { load_model(spheres, settings); }, ThrowsMessage<BadInput>(HasSubstr(words)));
@@ -34,6 +42,10 @@ TEST(Load, NamesTheKeyOfABadSetting) {
   refuses({{"noise", "0.1x"}}, "not '0.1x'");
   refuses({{"precision", "half"}}, "one of compact, double");
 }
+
+/// A save holds its plug-in. With another stamp, no earlier save or archive could be resumed, verified or
+/// exported.
+TEST(Load, PluginsOfEarlierSavesStillFit) { EXPECT_EQ(detail::abi_stamp, 0xe3b4a5f7U); }
 
 TEST(Load, RefusesWhatIsNoPlugin) {
   EXPECT_THROW(load_model(view_of("not a library"), {}), BadInput);

@@ -113,6 +113,12 @@ TEST_F(RealDiskTest, StaysInsideItsFolder) {
   EXPECT_EQ(write(folder / "escaped", 0, "x"), std::errc::invalid_argument);
 }
 
+TEST_F(RealDiskTest, OneEntryThatCannotBeLookedAtDoesNotHideTheOthers) {
+  EXPECT_FALSE(write("a/file", 0, "x"));
+  std::filesystem::create_symlink("loop", folder / "data/node/a/loop");
+  EXPECT_EQ(list("a"), "a/file=1 ");
+}
+
 TEST_F(RealDiskTest, SyncFailsAfterAFailedWriteUntilTheFileIsRemoved) {
   const auto sync = [&] { return change([&](auto done) { disk.sync("a/file", done); }); };
   EXPECT_FALSE(write("a/file", 0, "x"));

@@ -15,6 +15,24 @@ struct Simulator : testing::Test, SimRig {
   void send(const std::string& text) { network.send(other.address(), Lane::halo, bytes_of(text)); }
 };
 
+TEST_F(Simulator, AProcessorThatIsNoLongerSlowWorksOffItsQueueInOrder) {
+  world.conditions().compute = {1s, 1s};
+  machine.faults.compute_slowdown = 100;
+  std::string ran;
+  const auto compute = [&](char name) { loop().compute([] {}, [&, name] { ran += name; }); };
+  for (const char name : {'a', 'b', 'c'}) compute(name);
+  run_for(149500ms);
+  EXPECT_EQ(ran, "a");
+  machine.faults.compute_slowdown = 1;
+  compute('d');
+  run_for(1500ms);
+  EXPECT_EQ(ran, "ab");
+  run_for(2s);
+  EXPECT_EQ(ran, "abcd");
+  run_for(300s);
+  EXPECT_EQ(ran, "abcd");
+}
+
 TEST_F(Simulator, APauseDelaysCallbacksAndACrashEndsThem) {
   std::string ran;
   loop().after(2ms, [&] { ran += "b"; });
@@ -32,6 +50,32 @@ TEST_F(Simulator, APauseDelaysCallbacksAndACrashEndsThem) {
   run_for(5s);
   EXPECT_EQ(ran, "abc");
   EXPECT_TRUE(object.expired());
+}
+
+TEST_F(Simulator, APartOfATaskOrOfAGatheredWriteTakesItsShareOfTheTime) {
+  world.conditions() = {.compute = {8s, 8s}, .disk = {4s, 4s}, .per_byte = {}, .gathered_write_bytes = 4096};
+  const auto time_of = [&](const std::function<void(Loop::Task)>& begin) {
+    const Duration start = world.now();
+    bool done = false;
+    begin([&] { done = true; });
+    EXPECT_TRUE(world.run_until([&] { return done; }, 1min));
+    return world.now() - start;
+  };
+  const auto time_to_write = [&](size_t bytes) {
+    return time_of([&](const Loop::Task& done) {
+      machine.process().disk().write("file", 0,
+                                     std::make_shared<const Bytes>(bytes_of(std::string(bytes, 'x'))),
+                                     [done](std::error_code) { done(); });
+    });
+  };
+  EXPECT_EQ(time_of([&](const Loop::Task& done) {
+              loop().compute_share(
+                  0.25, [] {}, done);
+            }),
+            2s);
+  EXPECT_EQ(time_to_write(512), 1s);
+  EXPECT_EQ(time_to_write(4096), 8s);
+  EXPECT_EQ(time_to_write(8192), 8s);
 }
 
 TEST_F(Simulator, AShortCutStallsAConnectionAndALongOneBreaksIt) {

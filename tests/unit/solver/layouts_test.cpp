@@ -160,6 +160,7 @@ std::vector<AgentDeposit> random_deposits(const Model& model, uint64_t state, Di
     for (int left = dice.below(300); left > 0; --left) {
       const double size = std::ldexp(0.01, -dice.below(2) * dice.below(80));
       deposits.push_back({grid, dice.position(model.domain), size * dice.uniform(), size * dice.uniform()});
+      if (rule != nullptr && state >= 3 && left % 40 == 0) deposits.back().uptake *= 1e10;  // a strong sink
     }
   }
   return deposits;
@@ -199,11 +200,11 @@ void compare_with_reference(uint64_t seed) {
     plain.step(state, deposits);
     const std::shared_ptr<const Values> old_values = nodes->solvers[0].values();
     const Layout old_layout = nodes->layout;
-    const std::vector<Bytes> old_parcels = old_values->parcels(old_layout.region(0));
+    const std::vector<Bytes> old_parcels = parcels_of(*old_values, old_layout.region(0));
     nodes->step(deposits, dice.one_in(3) ? random_layout(model->domain, dice)
                                          : nudged(nodes->layout, dice.one_in(2) ? 0.02 : 0.5, dice));
     ASSERT_EQ(nodes->digest(), plain.digest());
-    ASSERT_TRUE(old_values->parcels(old_layout.region(0)) == old_parcels)
+    ASSERT_TRUE(parcels_of(*old_values, old_layout.region(0)) == old_parcels)
         << "values changed under their reader";
     if (state == 2) {
       const std::vector<Bytes> saved = nodes->parcels();
@@ -250,6 +251,32 @@ TEST(Solver, GridsLargeEnoughForStripsAndThreadsEqualTheReference) {
     nodes.generate();
     nodes.step(deposits);
     EXPECT_EQ(nodes.digest(), plain.digest());
+  }
+}
+
+TEST(Solver, ThreadsThatFollowEachOtherThroughAnExplicitGridGiveTheReferencesBits) {
+  // Cut into wide strips, into strips narrower than a pass is deep, into columns, and not at all.
+  for (const Voxel voxels : {Voxel{261, 53, 19}, Voxel{40, 30, 60}, Voxel{500, 70, 3}, Voxel{30, 2000, 1}}) {
+    for (const auto& [walls, sub_steps] :
+         {std::pair(Wall::closed, 75), std::pair(Wall::closed, 13), std::pair(Wall::periodic, 19)}) {
+      World world{.size = {1.0 * voxels[0], 1.0 * voxels[1], voxels[2] == 1 ? 0.0 : voxels[2]}};
+      world.walls = walls;
+      world.grid({.name = "heat",
+                  .voxels = {voxels[0], voxels[1], voxels[2]},
+                  .diffusion = 0.1 * sub_steps,
+                  .sub_steps = sub_steps,
+                  .initial = [](Vec3 at) { return std::fmod(7 * at.x + 3 * at.y + at.z, 11); }});
+      const ModelPtr model = model_of(world);
+      PlainGrids plain(*model);
+      plain.step(0, {});
+      for (const auto& [cuts, threads] : {std::pair(0, 1), std::pair(0, 7), std::pair(1, 4)}) {
+        Nodes nodes(model, halved(model->domain, cuts), threads);
+        nodes.generate();
+        nodes.step({});
+        EXPECT_EQ(nodes.digest(), plain.digest())
+            << voxels[0] << " wide, " << sub_steps << " sub-steps, " << threads << " threads";
+      }
+    }
   }
 }
 

@@ -2,6 +2,10 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <mutex>
+#include <set>
+
+#include "agents/model_call.hpp"
 #include "model/load.hpp"
 #include "reference/reference.hpp"
 #include "unit/solver/nodes.hpp"
@@ -68,6 +72,40 @@ void expect_failure(const World& world, const char* words) {
   };
   EXPECT_THAT(engine, ThrowsMessage<ModelFailure>(HasSubstr(words)));
   EXPECT_THAT([&] { PlainGrids(*model).step(0, {}); }, ThrowsMessage<ModelFailure>(HasSubstr(words)));
+}
+
+/// A run fails if its nodes are killed in the same place again and again.
+TEST(Substances, EachCallOfAModelsFunctionHasAPlaceOfItsOwn) {
+  std::map<std::string, std::set<std::string>> places;
+  std::mutex mutex;
+  const auto noting = [&](const char* function) {
+    return [&, function](auto...) {
+      const std::scoped_lock lock(mutex);
+      places[function].insert(ThreadCalls::own()->site().describe());
+      return 0.5;
+    };
+  };
+  World world{.size = {4, 4, 4}};
+  world.grid(
+      {.name = "g", .voxels = 4, .initial = noting("grid's initial"), .source = noting("grid's source")});
+  SubstanceSettings settings{.name = "a", .voxels = 4, .diffusion = 1, .time_step = 0.1};
+  settings.initial = noting("initial");
+  settings.source = noting("source");
+  settings.relative_diffusion = noting("relative_diffusion");
+  const Substance a = world.substance(settings);
+  world.reaction({.name = "r", .reactants = {a}, .law = noting("law")});
+  world.change_grid(at_step(0), a, {{}, world.size}, noting("change"));
+  const ModelPtr model = model_of(world);
+  PlainGrids plain(*model);
+  for (const uint64_t step : {0, 1}) plain.step(step, {});
+  EXPECT_EQ(places.size(), 7);
+  for (const auto& [function, own] : places) EXPECT_EQ(own.size(), function == "law" ? 128 : 64) << function;
+
+  const std::set<std::string> in_reference = std::exchange(places["law"], {});
+  Nodes nodes(model, halved(model->domain, 2));
+  nodes.generate();
+  for (int step = 0; step < 2; ++step) nodes.step();
+  EXPECT_EQ(places["law"], in_reference);
 }
 
 TEST(Substances, WhatOnlyARunCanShowFailsAlikeInTheEngineAndTheReference) {

@@ -24,6 +24,12 @@ inline ModelPtr model_of(const World& world) {
   return std::make_shared<const Model>(Model{.world = world, .domain = Domain(world)});
 }
 
+inline std::vector<Bytes> parcels_of(const Values& values, const Box& region) {
+  std::vector<Bytes> parcels;
+  for (const GridPart& part : values.parts_in(region)) parcels.push_back(values.parcel_of(part, region));
+  return parcels;
+}
+
 /// Cuts the world in halves, along one axis after another, `cuts` times.
 inline Layout halved(const Domain& domain, int cuts) {
   Layout layout{BoxTree(domain.box()), 1};
@@ -73,7 +79,7 @@ class Nodes {
     add_nodes(after.nodes);
     traffic = {};
     const Moment moment{state++};
-    std::vector<DepositTable> tables(solvers.size());
+    std::vector<StripedDeposits> tables(solvers.size());
     for (const auto& [grid, position, amount, uptake] : deposits)
       at(position).note(grid, position, amount, uptake, tables[layout.owner(position)]);
     const bool acts = solvers[0].acts_in(moment, layout, after);
@@ -88,7 +94,7 @@ class Nodes {
   std::vector<Bytes> parcels() const {
     std::vector<Bytes> all;
     for (NodeIndex node = 0; node < solvers.size(); ++node)
-      std::ranges::move(solvers[node].values()->parcels(layout.region(node)), std::back_inserter(all));
+      std::ranges::move(parcels_of(*solvers[node].values(), layout.region(node)), std::back_inserter(all));
     return all;
   }
 

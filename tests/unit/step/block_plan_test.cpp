@@ -58,24 +58,24 @@ class Blocks : public testing::Test {
   std::optional<StepRules> rules{std::in_place, model_with(0.8), 1, 0, 1, 0};
 };
 
-TEST_F(Blocks, ShellsGiveARegionOverTwoStepsOfSlack) {
+TEST_F(Blocks, CoverTheRegionAndAreNearlyCubes) {
   const auto blocks = plan(cube);
   EXPECT_TRUE(blocks->plan().covers(cube));
-  EXPECT_GT(slack(blocks, cube), 2);
-  EXPECT_LT(blocks->size(), 500U);
+  EXPECT_LT(blocks->size(), 300U);
+  for (const BlockSet::Entry& entry : *blocks) {
+    const Vec3 size = entry.block->box.size();
+    EXPECT_LT(std::max({size.x, size.y, size.z}), 2.5 * std::min({size.x, size.y, size.z}));
+  }
 }
 
-TEST_F(Blocks, AModelThatWaitsInEveryStepGetsNoShells) {
-  rules.emplace(model_with(INFINITY), 1, 0, 1, 0);
-  EXPECT_EQ(plan(cube)->plan().shell_thickness, 0);
-}
+TEST_F(Blocks, ThoseInsideGiveARegionSomeSlack) { EXPECT_GT(slack(plan(cube), cube), 0.3); }
 
 TEST_F(Blocks, StayWhileNothingChanges) {
   const auto blocks = plan(cube);
   EXPECT_TRUE(blocks->follows(plan(cube, blocks.get())->plan()));
 }
 
-TEST_F(Blocks, AFaceThatMovesChangesOnlyThoseBesideItAndKeepsMostOfTheSlack) {
+TEST_F(Blocks, AFaceThatMovesChangesOnlyThoseBesideIt) {
   for (const double pace : {-0.7, 0.7}) {
     Box region = cube;
     auto blocks = plan(region);
@@ -86,7 +86,7 @@ TEST_F(Blocks, AFaceThatMovesChangesOnlyThoseBesideItAndKeepsMostOfTheSlack) {
       ASSERT_LT(new_blocks(*blocks, *next), blocks->size() / 10);
       blocks = next;
     }
-    EXPECT_GT(slack(blocks, region), 1.4);
+    EXPECT_GT(slack(blocks, region), 0.3);
   }
 }
 
@@ -96,6 +96,15 @@ TEST_F(Blocks, AreCutWhereAgentsCrowdAndJoinedWhenTheyHaveGone) {
   EXPECT_GT(crowded->size(), even->size() + 16);
   EXPECT_LT(new_blocks(*even, *crowded), 80U);
   EXPECT_LT(plan(cube, crowded.get())->size(), even->size() + 8);
+}
+
+TEST_F(Blocks, AreCutForTheThreadsWhereFewAgentsTakeMuchTime) {
+  const Clump costly{{{170, 170, 170}, {180, 180, 180}}, 1000, 0.5};
+  rules.emplace(model_with(0.8), 1, 0, 8, 0);
+  const auto even = plan(cube), cut = plan(cube, even.get(), {costly});
+  for (const BlockSet::Entry& entry : *cut) EXPECT_LT(costly.share_in(entry.block->box), 1.0 / 16);
+  EXPECT_TRUE(cut->follows(plan(cube, cut.get(), {costly})->plan()));
+  EXPECT_LT(plan(cube, cut.get())->size(), even->size() + 8);
 }
 
 }  // namespace

@@ -73,7 +73,7 @@ class EveryLevel : public testing::TestWithParam<Simd> {
     points = scatter(scene.window, scene.count, scene.count);
     own = scene.count - scene.count / 4;
     ruler = {scene.window.period};
-    index.build(scene.window, points, own, CellIndex::cell_side(scene.window, scene.count, 1, kernels),
+    index.build(scene.window, points, own, 1, CellIndex::cell_side(scene.window, scene.count, 1, kernels),
                 kernels);
   }
 

@@ -23,8 +23,8 @@ class OneBlock : public testing::Test {
     std::uniform_real_distribution<double> inside(2, 5);
     const Bytes record(table.format.record_bytes, std::byte{});
     while (table.size() < agents) {
-      table.append(*model, 0, {random() & high_bits, random()},
-                   {inside(random), inside(random), inside(random)}, record.data());
+      table.append({random() & high_bits, random()}, {inside(random), inside(random), inside(random)},
+                   record.data());
     }
     surroundings.enter(block, {}, 0);
     lists.begin(0);
@@ -74,6 +74,44 @@ TEST_F(OneBlock, AgentsMayAskOftenOrSeldomAndForTheOrderOrNot) {
     const detail::NeighbourList unsorted = lists.of(agent, 0, 0.7, Order::any);
     if (phase % 2 == 1 || random() % 5 == 0) expect_right(lists.of(agent, 0, 0.7, Order::by_id), agent, 0.7);
     expect_right(unsorted, agent, 0.7, Order::any);
+  }
+}
+
+TEST(ColoniesAmongStrays, ASearchFindsEveryPairAndFewOthers) {
+  std::mt19937_64 random(4);
+  const auto in_cube = [&](Vec3 low, double side) {
+    std::uniform_real_distribution<double> along(0, side);
+    return Point{low.x + along(random), low.y + along(random), low.z + along(random)};
+  };
+  std::vector<Point> points;
+  for (const Vec3 corner : {Vec3{}, Vec3{7000, 31, 4444}, Vec3{9000, 9000, 12}}) {
+    for (int cell = 0; cell < 1000; ++cell) points.push_back(in_cube(corner, 9));
+  }
+  for (int stray = 0; stray < 100; ++stray) points.push_back(in_cube({}, 1e4));
+  const auto are_near = [&](size_t a, size_t b) {
+    return length(points[a].vector() - points[b].vector()) < 1;
+  };
+  size_t pairs = 0;
+  for (size_t a = 0; a < points.size(); ++a) {
+    for (size_t b = 0; b < a; ++b) pairs += are_near(a, b) ? 1 : 0;
+  }
+
+  const Window window{{5e3, 5e3, 5e3}, {5001, 5001, 5001}, {INFINITY, INFINITY, INFINITY}};
+  for (const Simd simd : {Simd::scalar, Simd::avx2, Simd::avx512}) {
+    const Kernels kernels = kernels_for(simd);
+    CellIndex index;
+    index.build(window, points, points.size(), 1, CellIndex::cell_side(window, points.size(), 1, kernels),
+                kernels);
+    std::vector<uint32_t> seekers(index.room_to_search(1000)), found(seekers.size());
+    size_t tested = 0, near = 0;
+    for (size_t next = 0; next < points.size();) {
+      Candidates candidates{seekers.data(), found.data()};
+      next = kernels.search_within(index.view(1), index.members(), next, 1000, candidates);
+      tested += candidates.count;
+      for (size_t i = 0; i < candidates.count; ++i) near += are_near(seekers[i], found[i]) ? 1 : 0;
+    }
+    EXPECT_EQ(near, pairs);
+    EXPECT_LT(tested, 6 * pairs);
   }
 }
 

@@ -1,5 +1,7 @@
 #include "cluster/coordinator/epochs/crew_chooser.hpp"
 
+#include "cluster/coordinator/epochs/clique.hpp"
+#include "cluster/coordinator/epochs/model_supply.hpp"
 #include "cluster/memory.hpp"
 
 namespace halo {
@@ -30,34 +32,115 @@ Cut cut_for(const Crew& crew, double room_needed) {
 
 double room_of(const Crew& crew) { return cut_for(crew, 0).room; }
 
+/// Enough places for the copies come first, and then the memory.
+Worth worth_of(const MemberSet& set, const std::vector<const Member*>& members, const Redundancy& wanted) {
+  std::set<std::string_view> places;
+  double budget = 0;
+  for (size_t index = set.find_first(); index != MemberSet::npos; index = set.find_next(index)) {
+    const Member& member = *members[index];
+    if (places.size() < wanted.copies)
+      places.insert(wanted.share_machines ? member.name() : member.status().machine());
+    budget += budget_of(&member);
+  }
+  return {places.size(), budget};
+}
+
 }  // namespace
 
-Crew CrewChooser::choose(const RunDefinition& definition) {
-  left_out_.clear();
-  Crew everyone = choose_crew(roster_, definition);
-  if (everyone_at_ == roster_.version() || !everyone.lack.empty()) return everyone;
-
-  for (const Member* member : everyone.nodes) {
-    const auto term = probation_.term_of(member->name(), member->joined, services_.loop.now());
-    if (!term) continue;
-    left_out_[member->name()] = fmt::format(
-        "it or its links keep failing; it gets work again once it has lasted {:.0f} s", seconds_of(*term));
+Crew CrewChooser::choose(const RunRecord& run) {
+  const RunDefinition& definition = run.definition();
+  if (std::exchange(roster_version_, roster_.version()) != roster_.version()) narrow();
+  Reasons unable;
+  for (const auto& [name, member] : roster_.members()) {
+    if (const std::string failure = load_failure(member, run.id()); !failure.empty())
+      unable[name] = "it " + failure;
   }
-  const auto is_left_out = [this](const std::string& node) { return left_out_.contains(node); };
-  const Crew sound = choose_crew(roster_, definition, is_left_out);
+  left_out_ = unable;
+  Crew able = without(unable, definition);
+  if (!able.lack.empty() && !unable.empty()) {
+    const std::string& name = unable.begin()->first;
+    able.lack += fmt::format("; node {} {}", name, load_failure(*roster_.find(name), run.id()));
+  }
+  if (!able.lack.empty() || kinds_taken_back_ > 1) return able;
+
+  Reasons unlinked = with_unlinked(unable, definition);
+  Crew linked = without(unlinked, definition);
+  if (!linked.lack.empty()) return able;
+  left_out_ = std::move(unlinked);
+  return kinds_taken_back_ > 0 ? linked : choose_among_linked(linked, std::move(unable), definition);
+}
+
+/// `linked` is the crew to fall back on, for which `left_out_` is set.
+Crew CrewChooser::choose_among_linked(const Crew& linked, Reasons unfit, const RunDefinition& definition) {
+  const size_t unable = unfit.size();
+  for (const auto& [name, member] : roster_.members()) {
+    const auto term = probation_.term_of(name, member.joined, services_.loop.now());
+    if (!term || member.leaving) continue;
+    unfit.try_emplace(
+        name, fmt::format("it or its links keep failing; it gets work again once it has lasted {:.0f} s",
+                          seconds_of(*term)));
+  }
+  unfit = unfit.size() == unable ? left_out_ : with_unlinked(std::move(unfit), definition);
+  const Crew sound = without(unfit, definition);
   Cut cut = cut_for(sound, room_needed_);
-  const Cut of_everyone = cut_for(everyone, room_needed_);
-  const bool sound_have_room = cut.room >= std::min(room_needed_, of_everyone.room);
-  if (!sound_have_room) cut = of_everyone;
-  if (!sound_have_room || sound.nodes.size() == everyone.nodes.size()) left_out_.clear();
-
-  for (const Member* member : everyone.nodes) {
-    if (budget_of(member) < cut.least_budget)
-      left_out_.try_emplace(member->name(), "it has too little memory for its share of this run");
+  const Cut of_linked = cut_for(linked, room_needed_);
+  if (!sound.lack.empty() || cut.room < std::min(room_needed_, of_linked.room)) {
+    cut = of_linked;
+    unfit = left_out_;
   }
-  Crew crew = choose_crew(roster_, definition, is_left_out);
-  if (crew.nodes.size() == everyone.nodes.size()) left_out_.clear();
+
+  for (const auto& [name, member] : roster_.members()) {
+    if (!member.leaving && budget_of(&member) < cut.least_budget)
+      unfit.try_emplace(name, "it has too little memory for its share of this run");
+  }
+  Crew crew = without(unfit, definition);
+  if (!crew.lack.empty()) return linked;
+  left_out_ = std::move(unfit);
   return crew;
+}
+
+Crew CrewChooser::without(const Reasons& left_out, const RunDefinition& definition) const {
+  return crew_without(roster_, definition, [&](const std::string& node) { return left_out.contains(node); });
+}
+
+/// Every node must reach the coordinator too, whether or not that one steps.
+CrewChooser::Reasons CrewChooser::with_unlinked(Reasons left_out, const RunDefinition& definition) {
+  const std::vector<MemberSet>& broken = links_.broken();
+  if (std::ranges::none_of(broken, &MemberSet::any)) return left_out;
+  std::vector<const Member*> members;
+  MemberSet candidates, coordinator;
+  for (const auto& [name, member] : roster_.members()) {
+    members.push_back(&member);
+    candidates.push_back(!member.leaving && !left_out.contains(name));
+    coordinator.push_back(name == services_.name);
+  }
+  const Redundancy wanted = redundancy_of(definition, candidates.count());
+  const MemberSet chosen =
+      best_clique(coordinator.any() ? candidates - broken[coordinator.find_first()] : candidates, broken,
+                  [&](const MemberSet& set) { return worth_of(set, members, wanted); });
+  for (size_t index = 0; index < members.size(); ++index) {
+    const size_t peer = (broken[index] & (chosen | coordinator)).find_first();
+    if (candidates[index] && peer != MemberSet::npos) {
+      left_out[members[index]->name()] =
+          fmt::format("it and node {} cannot reach each other, or lately could not", members[peer]->name());
+    }
+  }
+  return left_out;
+}
+
+bool CrewChooser::has_broken_link(const Crew& crew) {
+  const std::vector<MemberSet>& broken = links_.broken();
+  MemberSet nodes(broken.size());
+  for (const Member* member : crew.nodes) nodes.set(links_.index_of(*member));
+  if (const Member* self = roster_.find(services_.name)) nodes.set(links_.index_of(*self));
+  return std::ranges::any_of(
+      crew.nodes, [&](const Member* member) { return nodes.intersects(broken[links_.index_of(*member)]); });
+}
+
+bool CrewChooser::widen() {
+  if (left_out_.empty() || kinds_taken_back_ > 1) return false;
+  ++kinds_taken_back_;
+  return true;
 }
 
 std::string CrewChooser::why_left_out(const std::string& node) const {
@@ -76,15 +159,15 @@ void CrewChooser::note_launch(const Crew& crew) {
     probation_.note_work(member->name(), member->joined, services_.loop.now());
 }
 
-bool CrewChooser::note_shortage(const RunDefinition& definition) {
+bool CrewChooser::note_shortage(const RunRecord& run) {
   constexpr double least_gain = 1.1;
   room_needed_ = std::max(room_needed_, least_gain * room_launched_);
-  return room_of(choose(definition)) > room_launched_;
+  return room_of(choose(run)) > room_launched_;
 }
 
 void CrewChooser::forget_run() {
   room_needed_ = 0;
-  everyone_at_.reset();
+  narrow();
   left_out_.clear();
 }
 

@@ -1,44 +1,59 @@
 // Decides which members get a part in a run's epochs.
 //
-// It leaves out those on probation, and those too small for their share. Either kind is taken after all if
-// the rest are too few, or lack the memory. A crew's *room* is the size of the state that it could hold if
+// It leaves out, in this order:
+//   1. those that cannot load the model;
+//   2. as few as it takes for the rest to reach each other;
+//   3. those on probation, and those too small for their share.
+// If the rest are too few, or lack the memory, it takes the third kind after all, and then the second, since
+// nodes whose link is broken may not need it. A crew's *room* is the size of the state that it could hold if
 // every node had an equal share: its smallest node's memory times their number.
 #pragma once
 
 #include "cluster/coordinator/epochs/launch.hpp"
 #include "cluster/coordinator/epochs/probation.hpp"
+#include "cluster/coordinator/facts/link_graph.hpp"
 
 namespace halo {
 
 class CrewChooser {
  public:
-  CrewChooser(const Services& services, const Roster& roster, Probation& probation)
-      : services_(services), roster_(roster), probation_(probation) {}
+  CrewChooser(const Services& services, const Roster& roster, Probation& probation, LinkGraph& links)
+      : services_(services), roster_(roster), probation_(probation), links_(links) {}
 
-  Crew choose(const RunDefinition& definition);
+  Crew choose(const RunRecord& run);
+  bool has_broken_link(const Crew& crew);
   /// Why the last choice left the node out. Empty if it did not, or if the node is leaving.
   std::string why_left_out(const std::string& node) const;
-  bool leaves_any_out() const { return !left_out_.empty(); }
 
   /// Regions will be equal boxes, so the fullest of `old` tells how much room is needed.
   void expect_equal_boxes(const Ownership& old);
-  /// Until the members change, leaves nobody out.
-  void take_everyone() { everyone_at_ = roster_.version(); }
+  /// Takes back one more kind of node, until the members change or `narrow` is called. False if none is left.
+  bool widen();
+  void narrow() { kinds_taken_back_ = 0; }
   void note_launch(const Crew& crew);
   /// Some node of the last launch has run out of memory. Returns whether another crew has more room.
-  bool note_shortage(const RunDefinition& definition);
+  bool note_shortage(const RunRecord& run);
 
   Probation& probation() { return probation_; }
   void forget_run();
 
  private:
+  /// Why each node is left out, by name.
+  using Reasons = std::map<std::string, std::string>;
+
+  Crew without(const Reasons& left_out, const RunDefinition& definition) const;
+  Reasons with_unlinked(Reasons left_out, const RunDefinition& definition);
+  Crew choose_among_linked(const Crew& linked, Reasons unfit, const RunDefinition& definition);
+
   const Services& services_;
   const Roster& roster_;
   Probation& probation_;
+  LinkGraph& links_;
   double room_needed_ = 0;
   double room_launched_ = 0;
-  std::optional<uint64_t> everyone_at_;  ///< a version of the roster
-  std::map<std::string, std::string> left_out_;
+  int kinds_taken_back_ = 0;
+  uint64_t roster_version_ = 0;  ///< for which that holds
+  Reasons left_out_;
 };
 
 }  // namespace halo

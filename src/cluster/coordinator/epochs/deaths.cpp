@@ -65,11 +65,13 @@ bool is_news(const RunRecord& run, const Death& death) {
   return !is_kill(death) || std::ranges::count(known, death.epoch(), &Death::epoch) < most_kills_in_an_epoch;
 }
 
-std::optional<std::string> add_death(RunRecord& run, const Death& death) {
+std::optional<std::string> add_death(RunRecord& run, const Death& death,
+                                     std::optional<uint64_t> furthest_step) {
   auto& deaths = *run.mutable_deaths();
-  *deaths.Add() = death;
-  std::optional<std::string> verdict = judge(run, death);
-  auto& places = *deaths.rbegin()->mutable_places();
+  Death& added = *deaths.Add() = death;
+  if (death.has_step() && death.step() <= furthest_step) added.clear_places();
+  std::optional<std::string> verdict = judge(run, added);
+  auto& places = *added.mutable_places();
   if (places.size() > most_places) places.erase(places.begin() + most_places, places.end());
   if (deaths.size() > most_deaths) {
     const auto oldest = std::ranges::min_element(deaths, {}, &Death::epoch);

@@ -3,21 +3,24 @@
 namespace halo {
 namespace {
 
-wire::Begin begin_message(const Services& services, const RunRecord& run, uint64_t epoch,
-                          const Launch& launch) {
+wire::Begin common_begin(const Services& services, const RunRecord& run, uint64_t epoch) {
   wire::Begin begin;
   begin.set_run(run.id());
   begin.set_epoch(epoch);
   *begin.mutable_definition() = run.definition();
-  if (launch.send_plugin) begin.set_plugin(services.models.plugin());
   begin.set_coordinator(services.network.address());
+  const auto& announced = run.history().recent();
+  begin.set_trace_calls(!announced.empty() && announced.rbegin()->has_recovery());
+  return begin;
+}
+
+wire::Begin begin_message(wire::Begin begin, const Services& services, const Launch& launch) {
+  if (launch.send_plugin) begin.set_plugin(services.models.plugin());
   *begin.mutable_holders() = wire::encode(*launch.holders);
   begin.set_layout(string_of(launch.layout.serialise()));
   begin.set_copies(launch.redundancy.copies);
   begin.set_step(launch.opening.step);
   if (launch.source) begin.set_source(string_of(launch.source->serialise()));
-  const auto& announced = run.history().recent();
-  begin.set_trace_calls(!announced.empty() && announced.rbegin()->has_recovery());
   return begin;
 }
 
@@ -36,16 +39,21 @@ Epoch::Epoch(const Services& services, const RunRecord& run, uint64_t number, La
       run_(run.id()),
       number_(number),
       model_(services.models.model()),
+      shares_machines_(launch.redundancy.share_machines),
+      names_interval_(run.definition().has_save_every()),
+      membership_(std::make_shared<const Membership>(launch.opening.step, launch.layout.nodes, launch.holders,
+                                                     launch.redundancy.copies)),
       holders_(launch.holders),
-      redundancy_(launch.redundancy),
-      nodes_(launch.layout.nodes),
+      begin_(common_begin(services, run, number)),
       changed_(std::move(changed)),
-      merger_(model_->world, launch.opening.step, children_of(std::nullopt, nodes_)),
+      merger_(model_->world, launch.opening.step, membership_->children_of(std::nullopt)),
       ledger_(launch.opening),
-      lead_(nodes_),
+      lead_(membership_->size()),
+      save_cost_(launch.capacities, membership_->copies(), membership_->is_on_one_machine()),
       schedule_(run.definition(), launch.opening.announced_step, FaultRate::of(run)),
-      last_pairs_(pairs_in(launch.last_saved, *holders_)),
-      steering_(model_->domain, launch.capacities, run.definition(), launch.layout, launch.opening.step),
+      last_pieces_(std::move(launch.last_saved)),
+      steering_(model_->domain, membership_, launch.capacities, run.definition(), launch.layout,
+                std::move(launch.speeds)),
       may_end_after_(launch.may_end_after),
       planned_step_(launch.opening.step),
       final_step_(run.definition().steps()),
@@ -54,18 +62,16 @@ Epoch::Epoch(const Services& services, const RunRecord& run, uint64_t number, La
   for (const Capacity& node : launch.capacities) memory_budget_ += static_cast<double>(node.memory_bytes);
   if (!launch.source || model_->world.readings.empty())
     feedback_.emplace(model_->world, first_step_, std::span<const GlobalValue>());
-  wire::Begin begin = begin_message(services, run, number, launch);
+  wire::Begin begin = begin_message(begin_, services, launch);
   wire::Plan first;
   if (saves_first_state(run, launch)) plan_save(first, first_step_);
   *begin.mutable_plan() = next_plan();
   begin.mutable_plan()->mutable_captures()->MergeFrom(first.captures());
+  begin.mutable_plan()->mutable_last_resorts()->MergeFrom(first.last_resorts());
   begin.mutable_plan()->set_serial(plans_++);
-  send_down(wire::seal(std::move(begin)));
-}
-
-bool Epoch::sends_to(const Address& node) const {
-  return std::ranges::any_of(children_of(std::nullopt, nodes_),
-                             [&](NodeIndex child) { return (*holders_)[child].address == node; });
+  const Bytes message = wire::seal(std::move(begin));
+  for (const NodeIndex child : membership_->children_of(std::nullopt))
+    services_.network.send(membership_->holder_of(child).address, Lane::control, message);
 }
 
 void Epoch::receive(const wire::Report& report) {
@@ -84,23 +90,32 @@ void Epoch::receive(const wire::Report& report) {
 void Epoch::enter(const StepTotal& step) {
   if (trouble_) return;
   const wire::StepSum& sum = step.sum;
+  const uint32_t nodes = (sum.step() < membership_->first_step() ? earlier_ : membership_)->size();
+  ledger_.set_nodes(nodes);
+  lead_.set_nodes(nodes);
   if (const auto mistake = ledger_.enter(step)) return give_up(wire::Trouble::FATAL, *mistake);
   last_progress_ = last_step_time_ = services_.loop.now();
-  schedule_.reached(last_progress_, static_cast<double>(sum.memory_bytes()) / nodes_);
+  save_cost_.note(sum);
+  schedule_.reached(last_progress_, save_cost_.forecast_seconds());
   reached_step_ = sum.step();
-  memory_bytes_ = sum.memory_bytes();
-  lead_.note(sum, last_progress_);
-  ledger_.costs().set_rebalances(ledger_.costs().rebalances() + steering_.note(sum.step()));
+  lead_.note(sum, last_progress_, steering_.is_pressed());
+  ledger_.costs().set_rebalances(ledger_.costs().rebalances() +
+                                 steering_.note(sum.step(), sum.seconds().total() / nodes));
   check_memory(sum);
+  if (steering_.begins_resize(sum.step()))
+    services_.log("at step {} the cuts glide for nodes that join or leave", sum.step());
+  if (steering_.is_stuck() && !std::exchange(halting_, true))
+    services_.log(
+        "no gliding of the cuts fits in memory, so the run is saved and restored to let nodes leave");
   feed_back(step);
   if (save_ && save_->step == sum.step()) {
     save_->state.ends_run = end_step_ == sum.step();
     save_->reached = last_progress_;
     save_->state.agents = ledger_.agents();
-    save_->state.pages = ledger_.tear_off();
-    save_->state.ownership.set_layout(string_of(steering_.layout().serialise()));
+    save_->state.pages = save_->state.is_waypoint ? ledger_.pages() : ledger_.tear_off();
+    save_->state.ownership.set_layout(string_of(save_->membership->by_place(steering_.layout()).serialise()));
   }
-  if (sum.step() == first_step_ || (save_ && save_->step == sum.step())) changed_();
+  if (sum.step() == membership_->first_step() || (save_ && save_->step == sum.step())) changed_();
 }
 
 void Epoch::feed_back(const StepTotal& step) {
@@ -151,12 +166,13 @@ void Epoch::check_memory(const wire::StepSum& sum) {
 
 void Epoch::add_part(const wire::Report::SavePart& part) {
   const Manifest manifest = Manifest::parse(view_of(part.manifest()));
-  if (!save_ || save_->missing_parts == 0 || part.node() >= nodes_ ||
+  if (!save_ || save_->missing_parts == 0 || !save_->membership->has(part.node()) ||
       manifest.id != save_->state.manifest.id) {
     throw Corrupt("a node reported a save that was not planned");
   }
   save_->state.manifest.merge(manifest);
-  save_->state.ownership.set_memory_bytes(static_cast<int>(part.node()), part.memory_bytes());
+  save_->state.ownership.set_memory_bytes(static_cast<int>(save_->membership->place_of(part.node())),
+                                          part.memory_bytes());
   last_progress_ = services_.loop.now();
   if (--save_->missing_parts == 0) changed_();
 }
@@ -165,19 +181,17 @@ std::optional<StoredState> Epoch::take_stored() {
   if (trouble_ || !save_ || save_->missing_parts > 0 || !save_->reached || save_->seconds)
     return std::nullopt;
   StoredState& state = save_->state;
-  state.copies = count_copies(state.manifest.pieces, *holders_);
+  state.copies = count_copies(state.manifest.pieces, *holders());
   if (state.manifest.agents != state.agents) {
     give_up(wire::Trouble::FATAL, fmt::format("step {} has {} agents, but {} were saved", save_->step,
                                               state.agents, state.manifest.agents));
-  } else if (!state.copies.meets(redundancy_)) {
+  } else if (!state.copies.meets(redundancy())) {
     give_up(wire::Trouble::PASSING, fmt::format("step {} was stored with too few copies", save_->step));
   }
   if (trouble_) return std::nullopt;
   save_->seconds = seconds_of(services_.loop.now() - *save_->reached);
-  const double stepping_seconds = static_cast<double>(*reached_step_ - save_->step) * save_->step_seconds;
-  last_pairs_ = pairs_in(state.manifest.pieces, *holders_);
-  schedule_.ended(services_.loop.now(), *save_->seconds - stepping_seconds,
-                  static_cast<double>(state.manifest.bytes()) / nodes_);
+  if (!state.is_waypoint) last_pieces_ = state.manifest.pieces;
+  schedule_.ended(services_.loop.now(), save_cost_.end());
   CostSums& costs = state.pages.costs;
   costs.set_saves(costs.saves() + 1);
   costs.set_save_seconds(costs.save_seconds() + *save_->seconds);
@@ -185,8 +199,15 @@ std::optional<StoredState> Epoch::take_stored() {
   return std::move(state);
 }
 
-void Epoch::release() {
+void Epoch::release(const Roster& roster) {
+  std::vector<uint32_t> last_resorts;
+  for (uint32_t place = 0; place < holders_->size(); ++place) {
+    const Member* member = roster.find((*holders_)[place].name);
+    if (member != nullptr && member->as_holder().last_resort) last_resorts.push_back(place);
+  }
+  holders_ = with_last_resorts(holders_, last_resorts);
   last_progress_ = services_.loop.now();
+  if (save_) stored_step_ = save_->step;
   save_.reset();
   extend();
 }
@@ -218,14 +239,16 @@ Duration Epoch::time_of_planned_step() const {
 wire::Plan Epoch::next_plan() {
   wire::Plan plan;
   const uint64_t from_step = planned_step_;
-  if (halting_) final_step_ = std::min(final_step_, from_step + (save_ && save_->step == from_step ? 0 : 1));
+  const bool ends_with_save = save_ && save_->step == from_step && !save_->state.is_waypoint;
+  if (halting_) final_step_ = std::min(final_step_, from_step + (ends_with_save ? 0 : 1));
   const double seconds_left = static_cast<double>(final_step_ - from_step) * lead_.step_seconds();
   const bool save_now =
       halting_ || ledger_.is_full() || schedule_.is_due(time_of_planned_step(), seconds_left);
   const uint64_t wanted_step =
       look_ahead(halting_ ? final_step_ : lead_.through_step(reached_step_.value_or(first_step_), from_step));
   while (planned_step_ < wanted_step) {
-    const uint64_t next_save = save_now && !save_ ? planned_step_ + 1 : schedule_.next_after(planned_step_);
+    const uint64_t next_named = schedule_.next_after(planned_step_);
+    const uint64_t next_save = (save_now || needs_waypoint()) && !save_ ? planned_step_ + 1 : next_named;
     const uint64_t step = std::min(next_save, wanted_step);
     const bool saves = step == next_save || step == final_step_;
     if (saves && save_) {
@@ -233,7 +256,10 @@ wire::Plan Epoch::next_plan() {
       hurry_step_ = save_->step;
       break;
     }
-    if (saves) plan_save(plan, step);
+    if (saves) {
+      plan_save(plan, step);
+      save_->state.is_waypoint = !save_now && step != next_named && step != final_step_;
+    }
     planned_step_ = step;
   }
   if (planned_step_ == final_step_ || mistake_) hurry_step_ = planned_step_;
@@ -247,12 +273,16 @@ wire::Plan Epoch::next_plan() {
 
 void Epoch::plan_save(wire::Plan& plan, uint64_t step) {
   plan.add_captures(step);
-  wire::encode(last_pairs_, *plan.mutable_used_pairs());
+  for (const uint32_t place : last_resorts_in(*holders_)) plan.add_last_resorts(place);
+  wire::encode(pairs_in(last_pieces_, *holders_), *plan.mutable_used_pairs());
   plan.set_save_seconds(schedule_.begin(time_of_planned_step(), step, lead_.step_seconds()));
-  save_ = Save{.step = step, .missing_parts = nodes_, .step_seconds = lead_.step_seconds()};
+  const auto stays = [this](NodeIndex node) { return !steering_.leaving().contains(node); };
+  plan.set_globals_node(*std::ranges::find_if(membership_->nodes(), stays));
+  save_ = Save{step, membership_, holders_, plan.globals_node(), membership_->size()};
+  save_cost_.begin();
   save_->state.manifest.id = {run_, step, number_};
-  for (NodeIndex node = 0; node < nodes_; ++node) {
-    save_->state.ownership.add_nodes((*holders_)[node].name);
+  for (const std::string& name : node_names()) {
+    save_->state.ownership.add_nodes(name);
     save_->state.ownership.add_memory_bytes(0);
   }
 }
@@ -266,14 +296,13 @@ void Epoch::extend() {
   wire::Plan plan = next_plan();
   if (before == std::pair(planned_step_, hurry_step_) && plan.globals().empty() && plan.layouts().empty())
     return;
-  plan.set_serial(plans_++);
-  send_down(wire::seal(std::move(plan)));
+  send_down(std::move(plan), *membership_);
 }
 
-void Epoch::send_down(const Bytes& message) {
-  for (const NodeIndex child : children_of(std::nullopt, nodes_)) {
-    services_.network.send((*holders_)[child].address, Lane::control, message);
-  }
+void Epoch::send_down(wire::Plan plan, const Membership& tree, const Membership* next) {
+  plan.set_serial(plans_++);
+  plan.set_membership_version(tree.version());
+  pass_down(services_.network, plan, std::nullopt, tree, next);
 }
 
 void Epoch::give_up(wire::Trouble::Kind kind, const std::string& text) {

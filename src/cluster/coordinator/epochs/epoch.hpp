@@ -1,7 +1,8 @@
 // The coordinator's side of one epoch: reports in, plans out, and now and then a state that is on disk.
 //
 // At most one save is planned or under way at a time, which bounds every node's memory. Steps go on
-// beside it, up to the step before the next save.
+// beside it, up to the step before the next save. A save keeps the nodes and holders that it was planned
+// with.
 #pragma once
 
 #include <functional>
@@ -10,6 +11,7 @@
 #include "agents/feedback.hpp"
 #include "cluster/coordinator/epochs/launch.hpp"
 #include "cluster/coordinator/epochs/lead.hpp"
+#include "cluster/coordinator/epochs/save_cost.hpp"
 #include "cluster/coordinator/epochs/save_schedule.hpp"
 #include "cluster/coordinator/epochs/steering.hpp"
 
@@ -25,12 +27,16 @@ class Epoch {
   /// The last step that every node has reached; nothing until all have the first state.
   std::optional<uint64_t> reached_step() const { return reached_step_; }
   /// About what all copies of a save of that step would take.
-  uint64_t save_bytes() const { return memory_bytes_ * redundancy_.copies; }
+  uint64_t save_bytes() const { return static_cast<uint64_t>(save_cost_.bytes() * membership_->copies()); }
   Duration last_progress() const { return last_progress_; }
   /// Unlike that, it does not count the progress of saves.
   Duration last_step_time() const { return last_step_time_; }
-  const HoldersPtr& holders() const { return holders_; }
-  const Redundancy& redundancy() const { return redundancy_; }
+  /// These two are for the save that is under way, or else for the next.
+  const HoldersPtr& holders() const { return save_ ? save_->holders : holders_; }
+  Redundancy redundancy() const {
+    return {(save_ ? save_->membership : membership_)->copies(), shares_machines_};
+  }
+  void note_speeds(SpeedMemory& memory) const;
   bool sends_to(const Address& node) const;
 
   void receive(const wire::Report& report);
@@ -44,7 +50,8 @@ class Epoch {
 
   /// Gives out, once, a state whose every piece is synced. No other is planned until `release`.
   std::optional<StoredState> take_stored();
-  void release();
+  /// The next save avoids the members that have become last resorts.
+  void release(const Roster& roster);
 
   /// Saves as soon as it can, and goes no further.
   void halt();
@@ -52,11 +59,33 @@ class Epoch {
   /// Returns false if the nodes may already be past it.
   bool set_last_step(uint64_t step);
 
+  // Nodes join and leave by the rest, which is in epoch_nodes.cpp. See resizer.hpp.
+  const Membership& membership() const { return *membership_; }
+  /// By place.
+  std::vector<std::string> node_names() const;
+  /// Says whether any nodes are waiting to join. While some are, it works towards `can_add_nodes`.
+  void expect_newcomers(bool any);
+  bool can_add_nodes() const;
+  /// These nodes are to give up their space, and no others.
+  void vacate(const std::set<std::string>& names);
+  /// Whether that waits, because the others lack the memory.
+  bool lacks_room_to_vacate() const { return steering_.lacks_room(); }
+  bool has_resized() const { return steering_.has_resized(); }
+  /// Those that have given it up, if they can be removed now.
+  std::vector<std::string> vacated_nodes() const;
+  /// `team` has the present nodes and then new ones, or lacks some that are vacated.
+  void change_nodes(Team team);
+  /// Gives out, once, the removed nodes on which nothing depends any longer, and has the others hang up on
+  /// them.
+  std::vector<std::string> take_departed();
+
  private:
   struct Save {
     uint64_t step = 0;
+    MembershipPtr membership;
+    HoldersPtr holders;
+    NodeIndex globals_node = 0;
     uint32_t missing_parts = 0;
-    double step_seconds = 0;  ///< before it began
     std::optional<Duration> reached;
     std::optional<double> seconds;  ///< once it has been given out
     StoredState state;
@@ -70,26 +99,32 @@ class Epoch {
   void check_memory(const wire::StepSum& sum);
   Duration time_of_planned_step() const;
   wire::Plan next_plan();
+  wire::Plan plan_of_no_steps() const;
   void plan_save(wire::Plan& plan, uint64_t step);
   void extend();
-  void send_down(const Bytes& message);
+  void send_down(wire::Plan plan, const Membership& tree, const Membership* next = nullptr);
+  bool can_change_nodes() const;
+  bool needs_waypoint() const { return waypoint_from_ && stored_step_ < *waypoint_from_; }
   void give_up(wire::Trouble::Kind kind, const std::string& text);
 
   const Services& services_;
   const uint64_t run_;
   const uint64_t number_;
   const ModelPtr model_;
-  const HoldersPtr holders_;
-  const Redundancy redundancy_;
-  const uint32_t nodes_;
+  const bool shares_machines_, names_interval_;
+  MembershipPtr membership_;
+  MembershipPtr earlier_;     ///< the one before, until nothing can come up its tree
+  HoldersPtr holders_;        ///< those of membership_, with the latest news of last resorts
+  wire::Begin begin_;         ///< what is the same for every node that joins
   double memory_budget_ = 0;  ///< of all nodes
   std::function<void()> changed_;
 
   StepMerger merger_;
   Ledger ledger_;
   Lead lead_;
+  SaveCost save_cost_;
   SaveSchedule schedule_;
-  HolderPairs last_pairs_;  ///< that share a piece of the last save
+  std::vector<Piece> last_pieces_;  ///< of the last save
   Steering steering_;
 
   std::optional<Feedback> feedback_;  ///< once the first state's global values are known
@@ -103,11 +138,12 @@ class Epoch {
   uint64_t final_step_;  ///< the last step, or the one to halt at once that is planned
   uint64_t hurry_step_ = 0;
   std::optional<uint64_t> reached_step_;
-  uint64_t memory_bytes_ = 0;
   const uint64_t first_step_;
   Duration last_progress_;
   Duration last_step_time_ = last_progress_;
   std::optional<Save> save_;
+  uint64_t stored_step_ = first_step_;     ///< of the last save that was released
+  std::optional<uint64_t> waypoint_from_;  ///< newcomers are waiting for a save of this step or a later one
   bool halting_ = false;
   std::string shortage_;
   std::optional<wire::Trouble> mistake_;  ///< the earliest

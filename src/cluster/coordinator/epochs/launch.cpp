@@ -17,7 +17,8 @@ Box bounds_of(const Manifest& manifest, const Box& otherwise) {
   return bounds;
 }
 
-Succession inherit(const Ownership& old, const Crew& crew, const std::vector<Capacity>& capacities) {
+Succession inherit(const Ownership& old, const Crew& crew, const std::vector<Capacity>& capacities,
+                   const Box& populated) {
   std::map<std::string_view, NodeIndex> places;
   for (const std::string& name : old.nodes()) places.emplace(name, static_cast<NodeIndex>(places.size()));
   std::vector<Successor> successors;
@@ -26,7 +27,15 @@ Succession inherit(const Ownership& old, const Crew& crew, const std::vector<Cap
     if (const auto place = places.find(member->name()); place != places.end()) successor.was = place->second;
   }
   const std::vector<uint64_t> bytes(old.memory_bytes().begin(), old.memory_bytes().end());
-  return succeed(Layout::parse(view_of(old.layout())), bytes, successors);
+  return succeed(Layout::parse(view_of(old.layout())), bytes, successors, populated);
+}
+
+/// The pieces are compressed, so the agents tell more, unless most of the state is grids.
+double least_memory_bytes(const World& world, const Manifest& state) {
+  const auto smallest = std::ranges::min_element(world.kinds, {}, &Schema::bytes);
+  const uint64_t agent_bytes =
+      smallest == world.kinds.end() ? 0 : sizeof(Id) + sizeof(Vec3) + smallest->bytes;
+  return static_cast<double>(std::max(state.bytes(), state.agents * agent_bytes));
 }
 
 void lay_out(Launch& launch, const Model& model, const RunDefinition& definition, const Ownership& old,
@@ -39,10 +48,11 @@ void lay_out(Launch& launch, const Model& model, const RunDefinition& definition
         launch.source ? bounds_of(*launch.source, model.world.populated) : model.world.populated;
     launch.layout =
         first_layout(model.domain, intersection(populated, model.domain.box()), launch.capacities);
-    if (launch.source) needed = static_cast<double>(launch.source->bytes());
+    if (launch.source) needed = least_memory_bytes(model.world, *launch.source);
     if (needed <= budget) needed = 0;
   } else {
-    Succession succession = inherit(old, crew, launch.capacities);
+    Succession succession = inherit(old, crew, launch.capacities,
+                                    launch.source ? bounds_of(*launch.source, everywhere) : everywhere);
     launch.layout = std::move(succession.layout);
     needed = static_cast<double>(succession.bytes_needed);
   }
@@ -53,10 +63,15 @@ void lay_out(Launch& launch, const Model& model, const RunDefinition& definition
   }
 }
 
+Capacity capacity_of(const Member& member) {
+  return {.threads = std::max(1u, member.status().threads()),
+          .memory_bytes = memory_budget(member.status().memory_limit_bytes())};
+}
+
 }  // namespace
 
-Crew choose_crew(const Roster& roster, const RunDefinition& definition,
-                 const std::function<bool(const std::string&)>& set_aside) {
+Crew crew_without(const Roster& roster, const RunDefinition& definition,
+                  const std::function<bool(const std::string&)>& set_aside) {
   Crew crew;
   Holders holders, others;
   std::set<std::string_view> machines;
@@ -72,44 +87,74 @@ Crew choose_crew(const Roster& roster, const RunDefinition& definition,
   crew.redundancy = redundancy_of(definition, crew.nodes.size());
   const size_t places = crew.redundancy.share_machines ? crew.nodes.size() : machines.size();
   if (places >= crew.redundancy.copies) return crew;
-  if (set_aside) return choose_crew(roster, definition);
   crew.lack = fmt::format("waiting for machines: a saved step must be on {}, and there {} {}",
                           crew.redundancy.copies, places == 1 ? "is" : "are", places);
   return crew;
 }
 
-Source choose_source(Custodian& custodian, const RunRecord& run, const StoredState* waypoint) {
+Crew choose_crew(const Roster& roster, const RunDefinition& definition,
+                 const std::function<bool(const std::string&)>& set_aside) {
+  Crew crew = crew_without(roster, definition, set_aside);
+  return crew.lack.empty() || !set_aside ? crew : crew_without(roster, definition, {});
+}
+
+Source choose_source(Custodian& custodian, const RunRecord& run, const StoredState* waypoint,
+                     const std::function<bool(Manifest&)>& is_usable) {
+  const auto can_be_had = [&](Manifest& state) {
+    return custodian.locate(state) && (!is_usable || is_usable(state));
+  };
   RunFiles files = RunFiles::of(run);
   Source source{.step = run.definition().first_step()};
   if (files.previous && !files.saves.empty()) files.saves.insert(files.saves.end() - 1, *files.previous);
   for (auto save = files.saves.rbegin(); save != files.saves.rend() && !source.manifest; ++save) {
-    if (custodian.locate(*save)) source = {save->id.step, std::move(*save)};
+    if (can_be_had(*save)) source = {save->id.step, std::move(*save)};
   }
   if (source.manifest) source.last_saved = source.manifest->pieces;
   if (waypoint && waypoint->manifest.id.step > source.step) {
     Manifest manifest = waypoint->manifest;
-    if (custodian.locate(manifest))
+    if (can_be_had(manifest))
       source = {manifest.id.step, std::move(manifest), true, std::move(source.last_saved)};
   }
   if (source.manifest || !files.imported) return source;
-  if (!custodian.locate(*files.imported))
-    source.lack = "waiting for the machines that hold the imported state";
+  if (!can_be_had(*files.imported)) source.lack = awaiting_import;
   source.manifest = std::move(files.imported);
   return source;
 }
 
+Team team_of(const std::vector<std::string>& names, const Roster& roster, const RunDefinition& definition,
+             const SpeedMemory& speeds) {
+  Team team{.redundancy = redundancy_of(definition, names.size()), .speeds = speeds.recall(names)};
+  const std::vector<double> reliable_speeds = team.speeds.reliable_speeds();
+  Holders holders;
+  for (size_t place = 0; place < names.size(); ++place) {
+    const Member& member = *roster.find(names[place]);
+    holders.emplace_back(member.as_holder()).leaving = false;
+    team.capacities.emplace_back(capacity_of(member)).speed = reliable_speeds[place];
+  }
+  const std::set<std::string_view> listed(names.begin(), names.end());
+  for (const auto& [name, member] : roster.members()) {
+    if (!listed.contains(name)) holders.emplace_back(member.as_holder()).leaving = true;
+  }
+  team.holders = std::make_shared<const Holders>(std::move(holders));
+  return team;
+}
+
 Launch prepare_launch(const Model& model, const RunRecord& run, const Crew& crew, Source source,
-                      const StoredState* waypoint) {
+                      const StoredState* waypoint, const SpeedMemory& speeds) {
   Launch launch;
   launch.holders = crew.holders;
   launch.redundancy = crew.redundancy;
   launch.source = std::move(source.manifest);
   launch.last_saved = std::move(source.last_saved);
+  std::vector<std::string> names;
   for (const Member* member : crew.nodes) {
-    launch.capacities.push_back({.threads = std::max(1u, member->status().threads()),
-                                 .memory_bytes = memory_budget(member->status().memory_limit_bytes())});
+    names.push_back(member->name());
+    launch.capacities.push_back(capacity_of(*member));
     launch.send_plugin |= member->latest.loaded_run() != run.id();
   }
+  launch.speeds = speeds.recall(names);
+  for (size_t node = 0; const double speed : launch.speeds->reliable_speeds())
+    launch.capacities[node++].speed = speed;
   launch.opening = {.step = source.step,
                     .announced_step = last_saved_step(run).value_or(run.definition().first_step()),
                     .nodes = static_cast<uint32_t>(crew.nodes.size())};
@@ -121,8 +166,8 @@ Launch prepare_launch(const Model& model, const RunRecord& run, const Crew& crew
 
 std::string memory_shortfall(double needed_bytes, double budget_bytes) {
   return fmt::format(
-      "the state needs room for {:.1f} MiB, and the nodes have room for {:.1f} MiB beside a save's "
-      "copy, so {:.2f} times their memory is needed",
+      "the state needs room for {:.1f} MiB, and the nodes have room for {:.1f} MiB, so {:.2f} times their "
+      "memory is needed",
       mebibytes(needed_bytes), mebibytes(budget_bytes), needed_bytes / budget_bytes);
 }
 

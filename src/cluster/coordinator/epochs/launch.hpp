@@ -10,14 +10,17 @@
 
 namespace halo {
 
+inline constexpr const char* awaiting_import = "waiting for the machines that hold the imported state";
+
 /// A state whose every piece is synced with the run's redundancy.
 struct StoredState {
   Manifest manifest;
   uint64_t agents = 0;  ///< by the ledger
   CopyCount copies;
   Ownership ownership;
-  Pages pages;            ///< of the steps since the last saved step
-  bool ends_run = false;  ///< the model has chosen it as the last
+  Pages pages;               ///< of the steps since the last saved step
+  bool ends_run = false;     ///< the model has chosen it as the last
+  bool is_waypoint = false;  ///< it was stored only because nodes are to join, and the next has its pages too
 };
 
 /// The members, and which of them are to step.
@@ -28,7 +31,10 @@ struct Crew {
   std::string lack;  ///< why a state could not be saved on them, if that is so
 };
 
-/// Leaves out nodes that are leaving, and those that are `set_aside` unless they are needed.
+/// Leaves out nodes that are leaving, and those that are `set_aside`.
+Crew crew_without(const Roster& roster, const RunDefinition& definition,
+                  const std::function<bool(const std::string&)>& set_aside);
+/// The same, but takes those that are `set_aside` if they are needed.
 Crew choose_crew(const Roster& roster, const RunDefinition& definition,
                  const std::function<bool(const std::string&)>& set_aside = {});
 
@@ -41,13 +47,28 @@ struct Source {
   std::string lack;               ///< why there is none at all, if that is so
 };
 
-/// `waypoint` is a state that is not in the record, or null.
-Source choose_source(Custodian& custodian, const RunRecord& run, const StoredState* waypoint);
+/// `waypoint` is a state that is not in the record, or null. `is_usable` may refuse a state whose pieces all
+/// have holders.
+Source choose_source(Custodian& custodian, const RunRecord& run, const StoredState* waypoint,
+                     const std::function<bool(Manifest&)>& is_usable = {});
+
+/// The nodes that a running epoch is to go on with.
+struct Team {
+  HoldersPtr holders;  ///< first those nodes, then the other members, as leaving
+  Redundancy redundancy;
+  std::vector<Capacity> capacities;
+  MachineSpeeds speeds;
+};
+
+/// All `names` must be members. They keep their order.
+Team team_of(const std::vector<std::string>& names, const Roster& roster, const RunDefinition& definition,
+             const SpeedMemory& speeds);
 
 struct Launch {
   HoldersPtr holders;
   Redundancy redundancy;
   std::vector<Capacity> capacities;
+  std::optional<MachineSpeeds> speeds;
   bool send_plugin = false;
   std::optional<Manifest> source;
   std::vector<Piece> last_saved;  ///< see Source
@@ -58,7 +79,7 @@ struct Launch {
 };
 
 Launch prepare_launch(const Model& model, const RunRecord& run, const Crew& crew, Source source,
-                      const StoredState* waypoint);
+                      const StoredState* waypoint, const SpeedMemory& speeds);
 
 /// Words for the operator. Both are sums of memory_budget().
 std::string memory_shortfall(double needed_bytes, double budget_bytes);

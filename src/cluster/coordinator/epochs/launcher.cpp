@@ -13,12 +13,14 @@ constexpr Duration time_for_disks = 5min;
 constexpr Duration time_between_tries_of_full_disks = 100s;
 constexpr Duration time_for_old_coordinator = 1s;
 constexpr Duration longest_back_off = 8s;
+constexpr Duration longest_lack_of_nodes = 20s;
 constexpr size_t most_nodes_named = 4;
 
-std::string words_for_loss(std::vector<std::string> lost) {
-  if (lost.size() == 1) return fmt::format("node {} was lost", lost.front());
-  if (lost.size() > most_nodes_named) return fmt::format("{} nodes were lost", lost.size());
-  return fmt::format("nodes {} were lost", fmt::join(lost, ", "));
+/// Such as "node a was" or "nodes a, b were".
+std::string subject_for(const std::vector<std::string>& nodes, const char* singular, const char* plural) {
+  if (nodes.size() == 1) return fmt::format("node {} {}", nodes.front(), singular);
+  if (nodes.size() > most_nodes_named) return fmt::format("{} nodes {}", nodes.size(), plural);
+  return fmt::format("nodes {} {}", fmt::join(nodes, ", "), plural);
 }
 
 uint64_t usable_disk_bytes(const Member& member) {
@@ -37,10 +39,14 @@ std::vector<std::string> lost_of(const Enrolments& nodes, const Roster& roster) 
   return lost;
 }
 
-void begin_epoch(Record& record, const Enrolments& nodes) {
-  record.set_epoch(record.epoch() + 1);
+void list_members(Record& record, const Enrolments& nodes) {
   record.clear_members();
   for (const auto& [name, enrolment] : nodes) record.add_members(name);
+}
+
+void begin_epoch(Record& record, const Enrolments& nodes) {
+  record.set_epoch(std::max(record.epoch() + 1, record.first_epoch()));
+  list_members(record, nodes);
 }
 
 wire::Trouble passing_trouble(const std::string& text) {
@@ -57,13 +63,15 @@ wire::Trouble broken_link_to(const Address& peer) {
 }
 
 Launcher::Launcher(const Services& services, const Registry& registry, Roster& roster, Custodian& custodian,
-                   Probation& probation, std::function<void()> changed)
+                   Probation& probation, LinkGraph& links, const std::function<void()>& changed)
     : services_(services),
       registry_(registry),
       roster_(roster),
       custodian_(custodian),
-      changed_(std::move(changed)),
-      chooser_(services, roster, probation) {}
+      links_(links),
+      chooser_(services, roster, probation, links),
+      models_(services, roster, custodian, changed),
+      relay_(services, roster, custodian, links, changed) {}
 
 void Launcher::note_fault(Enrolments nodes, const std::string& reporter, const wire::Trouble& trouble) {
   fault_ = {std::move(nodes), reporter, trouble};
@@ -83,13 +91,15 @@ void Launcher::note_failed_save(uint64_t bytes) {
       mebibytes(bytes), mebibytes(free_bytes));
 }
 
-bool Launcher::note_shortage(const RunDefinition& definition, const std::string& text) {
+bool Launcher::note_shortage(const RunRecord& run, const std::string& text) {
   shortage_ = text;
-  return chooser_.note_shortage(definition);
+  return chooser_.note_shortage(run);
 }
 
 void Launcher::note_progress(const Enrolments& nodes) {
   for (const auto& [name, enrolment] : nodes) chooser_.probation().note_save(name, services_.loop.now());
+  links_.note_save();
+  note_lack_of_nodes(false);
   unsaved_since_.reset();
   try_full_disks_at_ = {};
   disks_too_small_.clear();
@@ -100,8 +110,34 @@ void Launcher::note_progress(const Enrolments& nodes) {
 void Launcher::forget_run() {
   note_progress({});
   chooser_.forget_run();
+  models_.forget_run();
+  relay_.reset();
   fault_.reset();
+  link_fault_.reset();
+  may_be_left_out_.clear();
   shortage_.clear();
+}
+
+Crew Launcher::crew(const RunRecord& run) {
+  models_.retry_members(run);
+  return chooser_.choose(run);
+}
+
+void Launcher::supply_model(const RunRecord& run, const Enrolments& newcomers) {
+  std::vector<const Member*> members;
+  for (const auto& [name, enrolment] : newcomers) members.push_back(roster_.find(name));
+  models_.supply(run, members);
+}
+
+void Launcher::expect_equal_boxes(const Enrolments& nodes) {
+  Ownership present;
+  for (const auto& [name, enrolment] : nodes)
+    present.add_memory_bytes(roster_.find(name)->status().memory_bytes());
+  chooser_.expect_equal_boxes(present);
+}
+
+void Launcher::note_work(const Member& member) {
+  chooser_.probation().note_work(member.name(), member.joined, services_.loop.now());
 }
 
 Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* waypoint, bool orderly) {
@@ -109,27 +145,40 @@ Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* wa
   verdict.fatal = disks_too_small_;
   if (!verdict.fatal.empty() || !roster_.roll_answered()) return verdict;
   if (fault_) judge(*std::exchange(fault_, std::nullopt));
+  if (link_fault_ && links_.is_testing()) return verdict;
+  if (link_fault_) blame_link(*std::exchange(link_fault_, std::nullopt));
   if (!gathered(run, verdict)) return verdict;
   Source source = choose_source(custodian_, run, waypoint);
   verdict.done = last_saved_step(run) == run.definition().steps() &&
                  source.step == run.definition().steps() && source.manifest && source.manifest->id.epoch != 0;
   if (run.definition().balance_off())
     chooser_.expect_equal_boxes(source.is_waypoint ? waypoint->ownership : run.ownership());
-  const Crew chosen = crew(run.definition());
+  const Crew chosen = crew(run);
+  tell_of_left_out(std::exchange(may_be_left_out_, {}));
   verdict.waiting = chosen.lack.empty() ? source.lack : chosen.lack;
-  if (verdict.done || !verdict.waiting.empty()) return verdict;
-  if (!has_room(chosen, verdict) || !has_model(run, verdict) || !may_fall_back(run, source, verdict))
+  if (verdict.done) return verdict;
+  if (!verdict.waiting.empty()) {
+    note_lack_of_nodes(true);
+    // Without the model, this node could not ask those that failed to load it to try again.
+    const auto has_failed = [&](const auto& entry) { return !load_failure(entry.second, run.id()).empty(); };
+    if (std::ranges::any_of(roster_.members(), has_failed)) models_.load(run, verdict.waiting, verdict.fatal);
+    return verdict;
+  }
+  if (!has_room(chosen, verdict) || !models_.load(run, verdict.waiting, verdict.fatal)) {
+    if (!verdict.waiting.empty()) note_lack_of_nodes(true);
+    return verdict;
+  }
+  if (!bring_within_reach(run, waypoint, chosen, source, verdict) || !may_fall_back(run, source, verdict))
     return verdict;
 
   const bool hands_on = orderly && (source.is_waypoint || !waypoint);
   if (verdict.rollback.empty() && run.stepping() && !hands_on) {
     verdict.rollback = cause_.empty() ? "the coordinator was lost" : cause_;
   }
-  Launch launch = prepare_launch(*services_.models.model(), run, chosen, std::move(source), waypoint);
-  if (!launch.lack.empty() && chooser_.leaves_any_out()) {
-    chooser_.take_everyone();
-    return consider(run, waypoint, orderly);
-  }
+  Launch launch =
+      prepare_launch(*services_.models.model(), run, chosen, std::move(source), waypoint, roster_.speeds());
+  if (!launch.lack.empty() && chooser_.widen()) return consider(run, waypoint, orderly);
+  note_lack_of_nodes(!launch.lack.empty() || chooser_.has_broken_link(chosen));
   if (!launch.lack.empty()) {
     verdict.fatal = shortage_;
     if (run.stepping()) verdict.waiting = "waiting for machines: " + launch.lack;
@@ -139,6 +188,7 @@ Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* wa
   for (const Member* member : chosen.nodes) verdict.nodes[member->name()] = member->enrolment;
   verdict.launch = std::move(launch);
   has_launched_ = true;
+  relay_.reset();
   shortage_.clear();
   chooser_.note_launch(chosen);
   return verdict;
@@ -147,20 +197,59 @@ Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* wa
 void Launcher::judge(const Fault& fault) {
   const std::vector<std::string> lost = lost_of(fault.nodes, roster_);
   const wire::Trouble& trouble = fault.trouble;
-  cause_ = lost.empty() || trouble.kind() == wire::Trouble::CRASH ? trouble.text() : words_for_loss(lost);
+  cause_ = lost.empty() || trouble.kind() == wire::Trouble::CRASH
+               ? trouble.text()
+               : subject_for(lost, "was", "were") + " lost";
   const Duration now = services_.loop.now();
   Probation& probation = chooser_.probation();
   for (const std::string& node : lost) set_aside(probation.note_loss(node, now), lost.size() == 1);
   if (!lost.empty()) return;
-  if (const Member* accused = roster_.at(trouble.peer())) {
-    const bool certainly = trouble.kind() == wire::Trouble::UNREACHABLE;
-    set_aside(probation.note_broken_link(fault.reporter, accused->name(), certainly, services_.name, now),
-              true);
+  if (trouble.kind() == wire::Trouble::CANNOT_LOAD) {
+    // A node forgets that it failed when it restarts.
+    set_aside(probation.note_loss(fault.reporter, now), false);
+    may_be_left_out_ = fault.nodes;
+    return;
   }
+  link_fault_ = fault;
+  const Member* accused = roster_.at(trouble.peer());
+  links_.begin_test({fault.reporter, accused ? accused->name() : fault.reporter});
   if (++unexplained_faults_ > 2) {
     not_before_ = now + std::min<Duration>(tick_period * (1 << std::min(unexplained_faults_ - 2, 8u)),
                                            longest_back_off);
   }
+}
+
+/// A connection that breaks once is forgiven. If a test shows nothing, the fault may be of either node.
+void Launcher::blame_link(const Fault& fault) {
+  chooser_.narrow();
+  may_be_left_out_ = fault.nodes;
+  const Member* accused = roster_.at(fault.trouble.peer());
+  if (!accused) return;
+  const bool is_shown = links_.fails_test(fault.reporter, accused->name());
+  std::optional<Probation::Sentence> sentence;
+  if (!is_shown) {
+    sentence = chooser_.probation().note_broken_link(fault.reporter, accused->name(), services_.name,
+                                                     services_.loop.now());
+  }
+  set_aside(sentence, false);
+  if (is_shown || sentence || fault.trouble.kind() == wire::Trouble::UNREACHABLE)
+    links_.distrust(fault.reporter, accused->name());
+}
+
+void Launcher::tell_of_left_out(const Enrolments& nodes) {
+  std::vector<std::string> left_out;
+  for (const auto& [name, enrolment] : nodes) {
+    if (why_left_out(name).empty()) continue;
+    services_.log("node {} is set aside, because {}", name, why_left_out(name));
+    left_out.push_back(name);
+  }
+  if (!left_out.empty()) cause_ += fmt::format(", so {} set aside", subject_for(left_out, "is", "are"));
+}
+
+void Launcher::note_lack_of_nodes(bool lacks) {
+  const Duration now = services_.loop.now();
+  lacking_nodes_since_ = lacks ? std::optional(lacking_nodes_since_.value_or(now)) : std::nullopt;
+  lacks_nodes_ = now - lacking_nodes_since_.value_or(now) > longest_lack_of_nodes;
 }
 
 void Launcher::set_aside(const std::optional<Probation::Sentence>& sentence, bool tell_clients) {
@@ -198,32 +287,21 @@ bool Launcher::has_room(const Crew& chosen, Verdict& verdict) const {
   return false;
 }
 
-bool Launcher::has_model(const RunRecord& run, Verdict& verdict) {
-  if (fetched_model_ && fetched_model_->first == run.id()) {
-    try {
-      services_.models.load(run.id(), text_of(fetched_model_->second), run.definition());
-    } catch (const std::exception& error) {
-      verdict.fatal = fmt::format("node {} cannot load the model: {}", services_.name, error.what());
-    }
+/// If that has long failed, the newest state that is within reach takes the place of `source`.
+bool Launcher::bring_within_reach(const RunRecord& run, const StoredState* waypoint, const Crew& crew,
+                                  Source& source, Verdict& verdict) {
+  if (!source.manifest || chooser_.has_broken_link(crew)) return true;
+  const Manifest newest = *source.manifest;
+  const auto is_within_reach = [&](Manifest& state) { return relay_.narrow(state, crew); };
+  if (is_within_reach(*source.manifest)) return true;
+  relay_.copy_some(newest, crew);
+  if (relay_.is_hopeless()) {
+    source = choose_source(custodian_, run, waypoint, is_within_reach);
+    if (source.lack.empty()) return true;
+    note_lack_of_nodes(true);
   }
-  fetched_model_.reset();
-  if (services_.models.run() == run.id()) return true;
-  if (fetching_model_ || !verdict.fatal.empty()) return false;
-  Piece blob = parse_piece(view_of(run.model()));
-  if (!custodian_.locate(blob)) {
-    verdict.waiting =
-        "waiting for the machines that hold the model, or for `halo submit` to be given it again";
-    return false;
-  }
-  fetching_model_ =
-      services_.vault.fetch_blob(std::move(blob), custodian_.holders(),
-                                 [this, id = run.id()](const RestoreResult& result, Bytes plugin) {
-                                   if (result.failure.empty()) {
-                                     fetched_model_.emplace(id, std::move(plugin));
-                                     changed_();
-                                   }
-                                   fetching_model_.reset();
-                                 });
+  verdict.waiting =
+      fmt::format("copying step {} from nodes that not all the others can reach", newest.id.step);
   return false;
 }
 

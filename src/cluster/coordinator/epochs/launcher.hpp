@@ -2,12 +2,15 @@
 //
 // It begins once every member has answered a roll call, so has left the last epoch, and there are enough
 // machines, the model, a state and the memory for it. If the last saved step cannot be had, its holders
-// get some time to come back, and then it is recomputed from an older state.
+// get some time to come back, and then it is recomputed from an older state. If no lost node explains
+// the last fault, the members first test their links.
 #pragma once
 
 #include <optional>
 
 #include "cluster/coordinator/epochs/crew_chooser.hpp"
+#include "cluster/coordinator/epochs/model_supply.hpp"
+#include "cluster/coordinator/epochs/relay.hpp"
 
 namespace halo {
 
@@ -16,6 +19,8 @@ using Enrolments = std::map<std::string, uint64_t>;
 
 /// Those of `nodes` that have left the roster, or have enrolled again.
 std::vector<std::string> lost_of(const Enrolments& nodes, const Roster& roster);
+/// An edit of the record, which tells a new coordinator whom to wait for.
+void list_members(Record& record, const Enrolments& nodes);
 /// An edit of the record, which fences every earlier epoch.
 void begin_epoch(Record& record, const Enrolments& nodes);
 /// One that the next epoch may well not have.
@@ -25,14 +30,14 @@ wire::Trouble broken_link_to(const Address& peer);
 class Launcher {
  public:
   Launcher(const Services& services, const Registry& registry, Roster& roster, Custodian& custodian,
-           Probation& probation, std::function<void()> changed);
+           Probation& probation, LinkGraph& links, const std::function<void()>& changed);
 
   /// An epoch on `nodes` has ended by a fault, which `reporter` may have seen.
   void note_fault(Enrolments nodes, const std::string& reporter, const wire::Trouble& trouble);
   /// The fault was that a save of about this many bytes, all copies together, could not be stored.
   void note_failed_save(uint64_t bytes);
   /// Some node has run out of memory, as `text` says. Returns whether other nodes may do better.
-  bool note_shortage(const RunDefinition& definition, const std::string& text);
+  bool note_shortage(const RunRecord& run, const std::string& text);
   /// These nodes have saved a step.
   void note_progress(const Enrolments& nodes);
   void forget_run();
@@ -45,12 +50,25 @@ class Launcher {
     std::string fatal;     ///< why there will never be one
     bool done = false;     ///< the last step is saved and can be had
   };
-  /// `orderly` is whether the last epoch handed its state on to the next.
+  /// `orderly` is whether the last epoch ended by storing its state, and not by a fault.
   Verdict consider(const RunRecord& run, const StoredState* waypoint, bool orderly);
 
-  /// The nodes that an epoch would have now.
-  Crew crew(const RunDefinition& definition) { return chooser_.choose(definition); }
+  /// The nodes that an epoch would have now. Those that could not load the model are asked again when due.
+  Crew crew(const RunRecord& run);
+  /// Has these members load the model, so that they can join the running epoch.
+  void supply_model(const RunRecord& run, const Enrolments& newcomers);
+  /// The running epoch on `nodes` is not balanced, so a newcomer needs the memory for a share like theirs.
+  void expect_equal_boxes(const Enrolments& nodes);
+  /// The member has joined the running epoch.
+  void note_work(const Member& member);
   std::string why_left_out(const std::string& node) const { return chooser_.why_left_out(node); }
+
+  /// Whether the members have long been too few, too small or too badly linked for the run, or lack its
+  /// files.
+  bool lacks_nodes() const { return lacks_nodes_; }
+  /// Whether part of the last saved step is on no member.
+  bool lacks_saved_step() const { return missing_since_.has_value(); }
+  bool needs_other_coordinator() const { return models_.needs_other_coordinator(); }
 
  private:
   struct Fault {
@@ -60,21 +78,29 @@ class Launcher {
   };
 
   void judge(const Fault& fault);
+  void blame_link(const Fault& fault);
+  void tell_of_left_out(const Enrolments& nodes);
+  void note_lack_of_nodes(bool lacks);
+  bool bring_within_reach(const RunRecord& run, const StoredState* waypoint, const Crew& crew, Source& source,
+                          Verdict& verdict);
   void set_aside(const std::optional<Probation::Sentence>& sentence, bool tell_clients);
   bool gathered(const RunRecord& run, Verdict& verdict);
   bool has_room(const Crew& chosen, Verdict& verdict) const;
-  bool has_model(const RunRecord& run, Verdict& verdict);
   bool may_fall_back(const RunRecord& run, const Source& source, Verdict& verdict);
 
   const Services& services_;
   const Registry& registry_;
   Roster& roster_;
   Custodian& custodian_;
-  std::function<void()> changed_;
+  LinkGraph& links_;
 
   CrewChooser chooser_;
-  std::string shortage_;        ///< until the next launch
-  std::optional<Fault> fault_;  ///< until the roll call tells whose it was
+  ModelSupply models_;
+  Relay relay_;
+  std::string shortage_;             ///< until the next launch
+  std::optional<Fault> fault_;       ///< until the roll call tells whose it was
+  std::optional<Fault> link_fault_;  ///< from then until the links have been tested
+  Enrolments may_be_left_out_;       ///< for the last fault, which clients are yet to be told
   std::string cause_;
   bool has_launched_ = false;
   uint32_t unexplained_faults_ = 0;  ///< since the last save, with no node lost
@@ -85,8 +111,8 @@ class Launcher {
   Duration try_full_disks_at_{};
   std::string disks_too_small_;
 
-  Vault::JobPtr fetching_model_;
-  std::optional<std::pair<uint64_t, Bytes>> fetched_model_;  ///< and its run
+  std::optional<Duration> lacking_nodes_since_;
+  bool lacks_nodes_ = false;
 };
 
 }  // namespace halo

@@ -31,10 +31,14 @@ class Ledger {
   /// Takes the whole cluster's account of the next step. Returns what is wrong with it, if anything.
   std::optional<std::string> enter(const StepTotal& step);
 
+  /// Later accounts are of so many nodes.
+  void set_nodes(uint32_t nodes) { opening_.nodes = nodes; }
+
   uint64_t agents() const { return agents_; }
   CostSums& costs() { return pages_.costs; }
   /// Whether a save is needed to keep the rows small enough for one message.
   bool is_full() const;
+  const Pages& pages() const { return pages_; }
   Pages tear_off();
 
  private:

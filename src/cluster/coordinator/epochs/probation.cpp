@@ -28,12 +28,12 @@ std::optional<Probation::Sentence> Probation::note_loss(const std::string& node,
 }
 
 std::optional<Probation::Sentence> Probation::note_broken_link(const std::string& accuser,
-                                                               const std::string& accused, bool certainly,
+                                                               const std::string& accused,
                                                                const std::string& coordinator, Duration now) {
   if (accuser == accused) return std::nullopt;
   const uint32_t of_accuser = count_failure(accuser, now);
   const uint32_t of_accused = count_failure(accused, now);
-  if (!certainly && std::max(of_accuser, of_accused) < 2) return std::nullopt;
+  if (std::max(of_accuser, of_accused) < 2) return std::nullopt;
   const bool accuser_goes = accused == coordinator || (accuser != coordinator && of_accuser > of_accused);
   return sentence(accuser_goes ? accuser : accused);
 }

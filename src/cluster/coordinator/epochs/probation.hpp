@@ -23,10 +23,10 @@ class Probation {
 
   /// The node was lost while it had a part in an epoch.
   std::optional<Sentence> note_loss(const std::string& node, Duration now);
-  /// An epoch ended because `accuser` lost its link to `accused`, and both are still members. Unless the link
-  /// is `certainly` down, that is one failure of each. Never sentences `coordinator`.
+  /// An epoch ended because `accuser` lost its link to `accused`, which no test shows to be broken. That is
+  /// one failure of each. Never sentences `coordinator`.
   std::optional<Sentence> note_broken_link(const std::string& accuser, const std::string& accused,
-                                           bool certainly, const std::string& coordinator, Duration now);
+                                           const std::string& coordinator, Duration now);
 
   /// The node has been given a part in an epoch, perhaps only because it was needed.
   void note_work(const std::string& node, Duration joined, Duration now);

@@ -6,8 +6,9 @@
 namespace halo {
 namespace {
 
-/// Spends 4% of the time on saves while nothing fails.
-constexpr double costs_per_interval = 25;
+/// While nothing fails.
+constexpr double costs_per_interval = 40;
+constexpr double costs_until_first_save = 25;
 constexpr double shortest_calm_interval_seconds = 10;
 /// However often things fail, saves take a quarter of the time at most.
 constexpr double least_costs_per_interval = 4;
@@ -21,8 +22,11 @@ constexpr double share_for_saving = 0.4;
 constexpr double costs_for_saving_under_faults = 1.5;
 /// So that a run which has begun to fail after a long calm is soon treated as one that fails.
 constexpr int faults_remembered = 4;
-/// No save is taken to cost less than at this rate, since the measured cost is noisy.
-constexpr double bytes_per_second = 100e6;
+/// No save is taken to cost less than this share of its forecast, since the measured cost is noisy.
+constexpr double least_share_of_forecast = 0.5;
+/// The last step is saved anyway, so a save that is due is left out if that comes within this share of an
+/// interval.
+constexpr double share_left_to_end = 0.5;
 
 uint64_t next_multiple(uint64_t step, uint64_t every) {
   return every == 0 ? std::numeric_limits<uint64_t>::max() : (step / every + 1) * every;
@@ -56,8 +60,8 @@ uint64_t SaveSchedule::next_after(uint64_t step) const {
   return announced_step_ > step ? std::min(next, announced_step_) : next;
 }
 
-void SaveSchedule::reached(Duration now, double memory_bytes) {
-  memory_bytes_ = memory_bytes;
+void SaveSchedule::reached(Duration now, double forecast_seconds) {
+  forecast_seconds_ = forecast_seconds;
   if (!started_) started_ = last_begin_ = last_end_ = now;
 }
 
@@ -69,26 +73,27 @@ double SaveSchedule::begin(Duration now, uint64_t step, double step_seconds) {
     seconds = std::min(seconds, costs_for_saving_under_faults * cost_seconds());
   last_begin_ = now;
   saved_cost_seconds_ = cost_seconds();
-  saved_memory_bytes_ = memory_bytes_;
+  saved_forecast_seconds_ = forecast_seconds_;
   return seconds;
 }
 
-void SaveSchedule::ended(Duration now, double cost_seconds, double bytes_per_node) {
+void SaveSchedule::ended(Duration now, double cost_seconds) {
   last_end_ = now;
   faults_.is_fresh = false;
-  saved_cost_seconds_ = std::max(cost_seconds, bytes_per_node / bytes_per_second);
+  saved_cost_seconds_ = std::max(cost_seconds, least_share_of_forecast * saved_forecast_seconds_);
+  has_saved_ = true;
 }
 
 /// Of a save that would begin now.
 double SaveSchedule::cost_seconds() const {
-  return saved_cost_seconds_ + std::max(0.0, memory_bytes_ - saved_memory_bytes_) / bytes_per_second;
+  return saved_cost_seconds_ + std::max(0.0, forecast_seconds_ - saved_forecast_seconds_);
 }
 
 /// From the beginning of one save to that of the next, while nothing fails.
 double SaveSchedule::calm_interval_seconds() const {
   const double cost = cost_seconds();
-  return std::clamp(costs_per_interval * cost, shortest_calm_interval_seconds,
-                    std::max(longest_gap_seconds, 2 * cost));
+  return std::clamp((has_saved_ ? costs_per_interval : costs_until_first_save) * cost,
+                    shortest_calm_interval_seconds, std::max(longest_gap_seconds, 2 * cost));
 }
 
 double SaveSchedule::interval_seconds(Duration now) const {
@@ -101,14 +106,20 @@ double SaveSchedule::interval_seconds(Duration now) const {
                   std::max({best, least_costs_per_interval * cost, shortest_interval_seconds}));
 }
 
-bool SaveSchedule::is_due(Duration now, double seconds_left) const {
+bool SaveSchedule::can_wait_for_end(Duration now, double seconds_left) const {
+  const double cost = cost_seconds();
   // So near the end, a save would cost more than the work that it keeps safe is worth.
-  if (definition_.has_save_every() || !started_ || seconds_left < 4 * cost_seconds()) return false;
+  if (seconds_left < 2 * cost) return true;
+  return seconds_left < std::max(4 * cost, share_left_to_end * interval_seconds(now)) &&
+         seconds_of(now - last_end_) + seconds_left + cost < longest_gap_seconds;
+}
+
+bool SaveSchedule::is_due(Duration now, double seconds_left) const {
+  if (definition_.has_save_every() || !started_ || can_wait_for_end(now, seconds_left)) return false;
   const double interval = interval_seconds(now), since_begin = seconds_of(now - last_begin_);
   if (since_begin >= interval) return true;
   // A save is of use only once it has ended. It will take a little longer than the last, or all that it may.
-  const double takes =
-      last_end_ > last_begin_ ? 1.1 * seconds_of(last_end_ - last_begin_) : share_for_saving * interval;
+  const double takes = std::max(1.1 * seconds_of(last_end_ - last_begin_), share_for_saving * interval);
   return since_begin >= 2 * cost_seconds() && seconds_of(now - last_end_) + takes >= longest_gap_seconds;
 }
 

@@ -1,8 +1,8 @@
 // Which steps to save: those that the run names and, if it names no interval, others as their cost allows.
 //
-// While nothing fails, saves take 4% of the time. After faults the interval is the one that wastes the least
-// on saves and repeated steps together (Young and Daly), if that is shorter. journal/save-interval.md has
-// why.
+// While nothing fails, saves take 2.5% of the time, and the first comes sooner, since it shows what they
+// cost. After faults the interval is the one that wastes the least on saves and repeated steps together
+// (Young and Daly), if that is shorter. journal/save-interval.md has why.
 #pragma once
 
 #include <optional>
@@ -35,12 +35,12 @@ class SaveSchedule {
   /// The first step after `step` that must be saved. At most the last step.
   uint64_t next_after(uint64_t step) const;
 
-  /// All nodes have reached a step, whose state takes this much memory on the mean node.
-  void reached(Duration now, double memory_bytes);
+  /// All nodes have reached a step, whose save is forecast to cost so much.
+  void reached(Duration now, double forecast_seconds);
   /// A save of `step` is being planned. Returns how many seconds it may take, so that no step is slowed much.
   double begin(Duration now, uint64_t step, double step_seconds);
   /// The save is on the disks. It has held the steps up by `cost_seconds` in all.
-  void ended(Duration now, double cost_seconds, double bytes_per_node);
+  void ended(Duration now, double cost_seconds);
   /// Whether it is time for a save that the run does not name.
   bool is_due(Duration now, double seconds_left) const;
 
@@ -48,6 +48,7 @@ class SaveSchedule {
   double cost_seconds() const;
   double calm_interval_seconds() const;
   double interval_seconds(Duration now) const;
+  bool can_wait_for_end(Duration now, double seconds_left) const;
 
   RunDefinition definition_;
   uint64_t announced_step_;
@@ -55,8 +56,9 @@ class SaveSchedule {
   std::optional<Duration> started_;  ///< the epoch's stepping
   Duration last_begin_{};            ///< of a save, or of the epoch
   Duration last_end_{};
-  double memory_bytes_ = 0;
-  double saved_memory_bytes_ = 0;  ///< when the last save began
+  bool has_saved_ = false;
+  double forecast_seconds_ = 0;
+  double saved_forecast_seconds_ = 0;  ///< when the last save began
   double saved_cost_seconds_ = 0;
 };
 

@@ -8,44 +8,75 @@
 
 namespace halo {
 
-Steering::Steering(const Domain& domain, std::vector<Capacity> nodes, const RunDefinition& definition,
-                   Layout layout, uint64_t first_step)
+Steering::Steering(const Domain& domain, MembershipPtr membership, std::vector<Capacity> nodes,
+                   const RunDefinition& definition, Layout layout, std::optional<MachineSpeeds> speeds)
     : domain_(domain),
       random_every_(definition.random_layout_every()),
       seed_(definition.seed()),
-      may_move_(!definition.balance_off()),
-      balancer_(std::move(nodes)),
-      path_(first_step, std::make_shared<const Layout>(std::move(layout))),
-      noted_(path_.at(first_step)),
-      surveyed_step_(first_step) {}
+      membership_(std::move(membership)),
+      nodes_(std::move(nodes)),
+      settings_{domain.radius(), !definition.balance_off(),
+                membership_->is_on_one_machine() ? MovePrice::over_loopback : MovePrice::over_network},
+      balancer_(nodes_, settings_, std::move(speeds)),
+      path_(membership_->first_step(), std::make_shared<const Layout>(std::move(layout))),
+      noted_(path_.at(membership_->first_step())),
+      surveyed_step_(membership_->first_step()) {}
+
+void Steering::change_nodes(MembershipPtr membership, std::vector<Capacity> nodes, MachineSpeeds speeds) {
+  const bool grows = membership->indices() != membership_->indices();
+  const bool spreads_out = membership_->is_on_one_machine() && !membership->is_on_one_machine();
+  membership_ = std::move(membership);
+  nodes_ = std::move(nodes);
+  settings_.seconds_per_byte = spreads_out ? MovePrice::over_network : balancer_.seconds_per_byte();
+  balancer_ = Balancer(nodes_, settings_, std::move(speeds));
+  surveys_.clear();
+  has_resized_ = true;
+  std::erase_if(leaving_, [this](NodeIndex node) { return !membership_->has(node); });
+  const bool goes_on = grows || (resize_ && !resize_->is_done());
+  resize_.reset();
+  if (goes_on) resize_.emplace(std::vector<bool>(nodes_.size()));
+  if (!grows) return;
+  Layout layout = path_.last();
+  layout.nodes = membership_->indices();
+  change({membership_->first_step(), 1, std::make_shared<const Layout>(std::move(layout))});
+}
 
 /// Every 8 steps, but fewer if they take over a second, and more if surveys would keep the coordinator busy.
+/// Up to four times as often while the balancer is pressed.
 uint64_t Steering::steps_between_surveys(double step_seconds) const {
   if (step_seconds <= 0) return 4;
-  const double least_seconds = std::max(0.1, 1e-3 * layout().nodes);
+  const double haste = is_pressed() ? 4 : 1;
+  const double least_seconds = std::max(0.1 / haste, 2e-3 * membership_->size());
   return static_cast<uint64_t>(
-      std::max(std::clamp(1 / step_seconds, 2.0, 8.0), std::min(least_seconds / step_seconds, 64.0)));
+      std::max(std::clamp(1 / step_seconds, 2.0, 8 / haste), std::min(least_seconds / step_seconds, 64.0)));
+}
+
+void Steering::add_random_layouts(uint64_t from_step, uint64_t through_step) {
+  for (uint64_t step = std::max(from_step, path_.last_step()) + 1; step <= through_step; ++step) {
+    if (step % random_every_ != 0) continue;
+    const bool jumps = step / random_every_ % 3 != 2;
+    Layout next = jumps ? membership_->by_index(random_layout(domain_, membership_->size(), seed_ + step))
+                        : randomly_shifted(path_.last(), seed_ + step);
+    change({step, jumps ? 1 : random_every_, std::make_shared<const Layout>(std::move(next))});
+  }
 }
 
 void Steering::add_to(wire::Plan& plan, uint64_t from_step, uint64_t final_step, double step_seconds) {
   const uint64_t through_step = plan.through_step();
-  for (uint64_t step = from_step + 1; random_every_ != 0 && step <= through_step; ++step) {
-    if (step % random_every_ != 0) continue;
-    const bool jumps = step / random_every_ % 3 != 2;
-    Layout next = jumps ? random_layout(domain_, path_.last().nodes, seed_ + step)
-                        : randomly_shifted(path_.last(), seed_ + step);
-    change({step, jumps ? 1 : random_every_, std::make_shared<const Layout>(std::move(next))});
-  }
+  if (random_every_ != 0 && !held_ && !is_resizing()) add_random_layouts(from_step, through_step);
   for (const LayoutChange& change : std::exchange(unsent_, {})) {
     wire::Plan::LayoutChange& sent = *plan.add_layouts();
     sent.set_step(change.first_step);
     sent.set_steps(change.steps);
     sent.set_layout(string_of(change.layout->serialise()));
   }
-  while (random_every_ == 0) {
+  while (random_every_ == 0 || is_resizing()) {
     const uint64_t step = std::max(surveyed_step_ + steps_between_surveys(step_seconds), from_step + 1);
     if (step > through_step || step >= final_step) break;
-    surveys_[step] = {{.steps = step - std::exchange(surveyed_step_, step)}, path_.last().nodes};
+    surveys_[step] = {{.step = step,
+                       .steps = step - std::exchange(surveyed_step_, step),
+                       .summaries = std::vector<LoadSummary>(membership_->size())},
+                      membership_->size()};
     plan.add_surveys(step);
   }
 }
@@ -56,24 +87,61 @@ void Steering::change(LayoutChange change) {
 }
 
 void Steering::take(const wire::Report::Survey& part, uint64_t last_step, uint64_t planned_step) {
+  if (part.step() < membership_->first_step()) return;
   const auto open = surveys_.find(part.step());
-  if (open == surveys_.end()) throw Corrupt("a survey was not asked for");
-  std::ranges::copy(LoadSummary::parse(view_of(part.summary())).patches,
-                    std::back_inserter(open->second.survey.loads));
+  if (open == surveys_.end() || !membership_->has(part.node())) throw Corrupt("a survey was not asked for");
+  open->second.survey.summaries[membership_->place_of(part.node())] =
+      LoadSummary::parse(view_of(part.summary()));
   if (--open->second.missing_parts > 0) return;
   Survey survey = std::move(surveys_.extract(open).mapped().survey);
 
   const uint64_t first_step = std::max(planned_step, path_.last_step()) + 1;
   survey.lead_steps = first_step - part.step();
   survey.steps_left = last_step - std::min(last_step, first_step);
-  const bool may_move = may_move_ && first_step <= planned_step + survey.steps;
-  Advice advice = balancer_.advise(path_.last(), survey, may_move);
+  review_resize(survey);
+  const bool was_gliding = resize_ && resize_->glides();
+  Advice advice = advise(survey, planned_step);
+  if (!was_gliding && resize_ && resize_->glides()) first_leg_step_ = first_step;
   bytes_needed_ = advice.bytes_needed;
-  if (advice.layout)
-    change({first_step, advice.steps, std::make_shared<const Layout>(std::move(*advice.layout))});
+  if (!advice.move) return;
+  const auto shared = [this](Layout& layout) {
+    return std::make_shared<const Layout>(membership_->by_index(std::move(layout)));
+  };
+  Move& move = *advice.move;
+  change({first_step, move.steps, shared(move.layout)});
+  if (move.then) change({first_step + move.steps, 1, shared(*move.then)});
 }
 
-uint64_t Steering::note(uint64_t step) {
+/// Begins a resize if other nodes are to leave than before, or ends it.
+void Steering::review_resize(const Survey& survey) {
+  double bytes = 0, room = 0;
+  std::vector<bool> leaving(nodes_.size());
+  for (size_t place = 0; place < nodes_.size(); ++place) {
+    leaving[place] = leaving_.contains(membership_->nodes()[place]);
+    for (const LoadPatch& patch : survey.summaries[place].patches) bytes += patch.bytes;
+    if (!leaving[place]) room += static_cast<double>(nodes_[place].memory_bytes);
+  }
+  const bool has_begun = resize_ && resize_->leaving() == leaving;
+  lacks_room_ = !leaving_.empty() && bytes > (has_begun ? 1 : comfortable_fill) * room;
+  if (lacks_room_) leaving.assign(leaving.size(), false);
+
+  const bool some_leave = std::ranges::count(leaving, true) != 0;
+  if (resize_ ? resize_->leaving() != leaving : some_leave) resize_.emplace(std::move(leaving));
+  if (resize_ && resize_->is_done() && !some_leave && survey.step >= path_.last_step() + survey.steps)
+    resize_.reset();
+}
+
+Advice Steering::advise(const Survey& survey, uint64_t planned_step) {
+  const Layout planned = membership_->by_place(path_.last());
+  if (!resize_ && !held_ && random_every_ == 0) return balancer_.advise(planned, survey);
+  has_resized_ |= resize_.has_value();
+  // A leg is planned only if the next survey would come too late for it to follow on from the last.
+  const bool is_due = resize_ && !held_ && path_.last_step() < planned_step + survey.steps;
+  return balancer_.advise_resize(planned, survey, is_due ? &*resize_ : nullptr);
+}
+
+uint64_t Steering::note(uint64_t step, double seconds) {
+  balancer_.note_step(step, seconds);
   const uint64_t before = path_.changes_begun();
   noted_ = path_.at(step);
   return path_.changes_begun() - before;

@@ -9,6 +9,13 @@ constexpr Duration credit_time = 8s;
 
 std::string key_for(const std::string& name, uint32_t seal) { return fmt::format("{} {}", name, seal); }
 
+/// A node whose disk hangs says that it has no room and no copy, and may have any.
+bool hides_its_copies(const Member& member) { return member.status().free_disk_bytes() == 0; }
+
+bool cannot_read(const Member& member, const Piece& piece) {
+  return std::ranges::count(member.inventory.unreadable(), piece.name) > 0;
+}
+
 }  // namespace
 
 Custodian::Custodian(const Services& services, const Registry& registry, const Roster& roster)
@@ -94,26 +101,54 @@ CopyCount Custodian::room() const {
   return count(everywhere);
 }
 
+bool Custodian::may_have(const Member& member, const Piece& piece) {
+  return hides_its_copies(member) || std::ranges::count(piece.holders, member.name()) > 0 ||
+         cannot_read(member, piece);
+}
+
 bool Custodian::can_spare(const std::string& node) {
   const uint32_t nodes = room().copies;
-  // A node whose disk hangs says that it has no room and no copy, and may have any.
-  const bool may_hold_any = roster_.find(node)->status().free_disk_bytes() == 0;
+  const Member& member = *roster_.find(node);
   for (const RunRecord& run : registry_.record().runs()) {
     RunFiles files = files_of(run);
     for (const Piece* piece : files.pieces()) {
+      if (piece->holders.empty() && !hides_its_copies(member)) continue;
       const bool enough = count(*piece).meets(redundancy_of(run.definition(), nodes));
-      if (!enough && (may_hold_any || std::ranges::count(piece->holders, node) > 0)) return false;
+      if (!enough && may_have(member, *piece)) return false;
     }
   }
-  return true;
+  return unreadable_last_copy(member).empty();
+}
+
+std::string Custodian::unreadable_last_copy(const Member& member) {
+  if (member.inventory.unreadable().empty()) return "";
+  for (const RunRecord& run : registry_.record().runs()) {
+    const RunFiles files = files_of(run);
+    if (!files.imported) continue;
+    for (const Piece& piece : files.imported->pieces) {
+      if (piece.holders.empty() && cannot_read(member, piece)) return piece.name;
+    }
+  }
+  return "";
 }
 
 /// The nodes of one machine may share a disk.
-bool Custodian::has_room_for(uint64_t bytes, const Redundancy& redundancy) const {
+bool Custodian::has_room_for(uint64_t bytes, const Redundancy& redundancy,
+                             std::span<const Piece> just_written) {
+  std::map<std::string, uint64_t> unreported;
+  for (Piece piece : just_written) {
+    locate(piece);
+    const auto listed = copies_.find(key_of(piece));
+    for (const std::string& holder : piece.holders) {
+      if (listed == copies_.end() || std::ranges::count(listed->second, holder) == 0)
+        unreported[holder] += piece.bytes;
+    }
+  }
   std::map<std::string_view, uint64_t> machines;
   for (const auto& [name, member] : roster_.members()) {
     uint64_t& free_bytes = machines[member.status().machine()];
-    if (!member.leaving) free_bytes = std::max(free_bytes, member.status().free_disk_bytes());
+    const uint64_t reported = member.status().free_disk_bytes();
+    if (!member.leaving) free_bytes = std::max(free_bytes, reported - std::min(reported, unreported[name]));
   }
   uint64_t room = 0;
   for (const auto& [machine, free_bytes] : machines) {
@@ -134,6 +169,21 @@ bool Custodian::previous_saves_are_in_the_way(const RunRecord& active) {
   if (active.saves().empty()) return true;
   Manifest last = Manifest::parse(view_of(*active.saves().rbegin()));
   return locate(last) && !has_room_for(last.bytes() * 3 / 2, redundancy);
+}
+
+bool Custodian::awaits_deletions(const RunRecord& run) const {
+  const RunFiles files = RunFiles::of(run);
+  std::set<SaveId> kept;
+  for (const Manifest& save : files.saves) kept.insert(save.id);
+  if (files.previous) kept.insert(files.previous->id);
+  const auto is_obsolete = [&](const wire::Heartbeat::Copy& copy) {
+    const std::optional<SaveId> id = id_in_name(copy.name());
+    return id && id->run == run.id() && id->epoch != 0 && id->step < run.last_saved().step() &&
+           !is_blob(copy.name()) && !kept.contains(*id);
+  };
+  return std::ranges::any_of(roster_.members(), [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.inventory.copies(), is_obsolete);
+  });
 }
 
 std::string Custodian::irreplaceable_loss(const RunRecord& run) {

@@ -28,14 +28,22 @@ class Custodian {
   CopyCount count(const Piece& piece) const;
   /// The most copies that a piece could have.
   CopyCount room() const;
-  /// Whether every piece that the node holds has enough copies elsewhere.
+  /// Whether the member has a copy of the located piece, readable or not, or cannot tell.
+  static bool may_have(const Member& member, const Piece& piece);
+  /// Whether every piece that the node may have has enough copies elsewhere, by the inventories. A piece that
+  /// has no readable copy anywhere is given up, unless it is part of an import, which cannot be recomputed.
   bool can_spare(const std::string& node);
+  /// The name of a piece of an import that has no copy but one which the member cannot read, or "".
+  std::string unreadable_last_copy(const Member& member);
 
   /// Whether the disks could take a save of which one copy is so large.
-  bool has_room_for(uint64_t bytes, const Redundancy& redundancy) const;
+  /// The holders of `just_written` may not have told of the room that it takes.
+  bool has_room_for(uint64_t bytes, const Redundancy& redundancy, std::span<const Piece> just_written = {});
   /// Whether the active run's next save may not fit, and some run's previous save could make way for it.
   /// Not while the run might have to fall back.
   bool previous_saves_are_in_the_way(const RunRecord& active);
+  /// Whether some member still lists a piece of an older save that the run no longer keeps.
+  bool awaits_deletions(const RunRecord& run) const;
 
   /// Words for the operator if no member has the run's model, or some piece of its imported state.
   std::string irreplaceable_loss(const RunRecord& run);

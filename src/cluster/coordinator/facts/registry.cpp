@@ -1,11 +1,16 @@
 #include "cluster/coordinator/facts/registry.hpp"
 
+#include "cluster/branch.hpp"
 #include "cluster/timing.hpp"
 
 namespace halo {
 
-Registry::Registry(const Services& services, Office office, std::function<void()> changed)
-    : services_(services), office_(std::move(office)), changed_(std::move(changed)) {
+Registry::Registry(const Services& services, Office office, std::function<void()> changed,
+                   Replicate replicate)
+    : services_(services),
+      office_(std::move(office)),
+      changed_(std::move(changed)),
+      replicate_(std::move(replicate)) {
   read();
 }
 
@@ -46,27 +51,38 @@ void Registry::read() {
 void Registry::go_on_from(Record found) {
   const uint64_t version = found.version();
   std::function<void()> done;
+  bool has_unsecured_edit = false;
   if (ready_) {
     const std::string bytes = canonical_bytes(found);
     superseded_ =
         bytes != canonical_bytes(record_) && (!change_ || bytes != canonical_bytes(change_->record));
     if (superseded_) return;
+    has_unsecured_edit =
+        change_ && bytes == canonical_bytes(record_) && change_->record.branch() == record_.branch();
     if (change_) found = change_->record, done = change_->done;
   }
   has_read_ = true;
   if (looks_wanted_ > looks_ended_) look_at_office();
   found.set_version(version);
+  if (!ready_) {
+    const bool is_new_cluster = version == 0 && services_.known.founded == 0;
+    may_be_stale_ = log_.empty() ? !is_new_cluster : found.first_epoch() > found.epoch();
+  }
   if (found.ByteSizeLong() == 0) {
     ready_ = true;
     return changed_();
   }
+  if (log_.empty()) begin_branch(found, services_.random);
+  if (log_.empty() && has_unsecured_edit) count_on_new_branch(record_, found);
   change_ = prepare([&](Record& record) { record = std::move(found); }, std::move(done));
   commit();
 }
 
 Registry::Change Registry::prepare(const Edit& edit, std::function<void()> done) const {
   Change change{record_, std::move(done)};
+  if (change.record.branch() == 0) begin_branch(change.record, services_.random);
   edit(change.record);
+  count_changes(record_, change.record);
   change.record.set_version(change.record.version() + 1);
   change.record.set_author(office_->term.revision());
   change.plain = canonical_bytes(change.record);
@@ -123,12 +139,16 @@ void Registry::secure() {
   office_->keeper.secure({office_->term.generation(), log_.revision(), change_->value},
                          lifetime_.guard([this](bool secured) {
                            if (!secured) return retry(&Registry::secure);
-                           Change change = *std::exchange(change_, std::nullopt);
-                           record_ = std::move(change.record);
-                           ready_ = true;
-                           if (change.done) change.done();
-                           changed_();
+                           replicate_(change_->record, lifetime_.guard([this] { show_change(); }));
                          }));
+}
+
+void Registry::show_change() {
+  Change change = *std::exchange(change_, std::nullopt);
+  record_ = std::move(change.record);
+  ready_ = true;
+  if (change.done) change.done();
+  changed_();
 }
 
 uint64_t Registry::confirm_office() {
@@ -146,9 +166,9 @@ void Registry::look_at_office() {
     if (!listing) return retry(&Registry::look_at_office);
     if (listing->entries.empty() || listing->entries.front().revision != office_->term.revision())
       return note_refusal();
-    // The store itself may have been replaced. An anchor older than any other changes nothing.
-    office_->keeper.secure({.generation = office_->term.generation()}, lifetime_.guard([this](bool secured) {
-      if (!secured) return retry(&Registry::look_at_office);
+    // The store itself may have been replaced.
+    office_->keeper.check_generation(office_->term.generation(), lifetime_.guard([this](bool is_latest) {
+      if (!is_latest) return retry(&Registry::look_at_office);
       if (++looks_ended_ < looks_wanted_) look_at_office();
       changed_();
     }));

@@ -1,8 +1,9 @@
 // The coordinator's hold on the record.
 //
 // A change is one compare-and-swap in the store, conditional on this coordinator's term and on the last
-// change, and is then secured by the keepers. Only after both does `record` show it. So whatever is told
-// to a client or a node outlives the store, and what was committed but never secured was told to no one.
+// change. It is then secured by the keepers, and then the nodes sync the entries of the runs that it changed.
+// Only after all three does `record` show it. So whatever is told to a client or a node outlives the store,
+// and what was committed but never secured was told to no one.
 //
 // If the coordinator wins the role again, in this store or a new one, and the record there is still its own,
 // then no other coordinator has acted meanwhile: each begins by securing a change. So it can simply go on.
@@ -31,9 +32,13 @@ struct Office {
 class Registry {
  public:
   using Edit = std::function<void(Record&)>;
+  /// Is given each record once it is secured, and calls `done` when the nodes have its entries.
+  using Replicate = std::function<void(const Record& record, std::function<void()> done)>;
 
   /// Reads the record and secures it. `changed` is called when it becomes idle or confirms a ticket.
-  Registry(const Services& services, Office office, std::function<void()> changed);
+  Registry(
+      const Services& services, Office office, std::function<void()> changed,
+      Replicate replicate = [](const Record&, const std::function<void()>& done) { done(); });
 
   bool ready() const { return ready_; }
   bool idle() const { return ready_ && !change_; }
@@ -41,6 +46,9 @@ class Registry {
   bool deposed() const { return deposed_; }
   /// Another coordinator has changed the record, or it cannot be read. They wait for ever.
   bool superseded() const { return superseded_; }
+
+  /// Whether the record that this coordinator found was carried over by the keepers, with no epoch since.
+  bool may_be_stale() const { return may_be_stale_; }
 
   /// The store is about to be destroyed. They wait for `move_to`.
   void leave_store();
@@ -78,6 +86,7 @@ class Registry {
   void find_out();
   void give_up(const Corrupt& error);
   void secure();
+  void show_change();
   void look_at_office();
   void retry(void (Registry::*attempt)());
 
@@ -86,6 +95,8 @@ class Registry {
   bool has_read_ = false;  ///< the record, in this office
   bool superseded_ = false;
   std::function<void()> changed_;
+  Replicate replicate_;
+  bool may_be_stale_ = false;
   Record record_;
   RecordLog log_;
   std::optional<Change> change_;

@@ -16,7 +16,7 @@ class Announcer {
 
   uint64_t step() const { return state_.manifest.id.step; }
   bool ends_run() const { return state_.ends_run; }
-  uint64_t bytes() const { return state_.manifest.bytes(); }
+  const Manifest& manifest() const { return state_.manifest; }
   bool ready() const { return !storing_; }
   /// Once ready: why the step cannot be announced, if that is so.
   const std::string& failure() const { return failure_; }

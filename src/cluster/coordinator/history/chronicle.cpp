@@ -1,5 +1,8 @@
 #include "cluster/coordinator/history/chronicle.hpp"
 
+#include "cluster/coordinator/history/outline.hpp"
+#include "cluster/entry.hpp"
+
 namespace halo {
 namespace {
 
@@ -23,6 +26,31 @@ void copy_entries(const Entries& entries, uint64_t end, const wire::Request::Wat
   response.set_next_announcement(std::max(end, watch.next_announcement()));
 }
 
+/// The last saved step among the first `count` announcements plus one, or 0 if there is none.
+uint64_t progress_after(const RunRecord& run, uint64_t count) {
+  const History& history = run.history();
+  const auto listed = std::ranges::upper_bound(history.chapters(), count, {}, &History::Chapter::end);
+  const auto index = static_cast<int>(listed - history.chapters().begin());
+  const uint64_t step_before = step_before_chapter(run, index);
+  const Announcements outline =
+      index < history.chapters_size() ? read_outline(*listed, step_before) : Announcements();
+  uint64_t number = index == 0 ? 0 : history.chapters(index - 1).end();
+  uint64_t progress = index == 0 ? 0 : step_before + 1;
+  for (const Announcement& entry : index < history.chapters_size() ? outline.entries() : history.recent()) {
+    if (number++ < count && entry.has_saved()) progress = entry.saved().step() + 1;
+  }
+  return progress;
+}
+
+void drop_rows_before(uint64_t step, wire::Response& response) {
+  for (Announcement& entry : *response.mutable_announcements()) {
+    if (!entry.has_saved()) continue;
+    auto& ledger = *entry.mutable_saved()->mutable_ledger();
+    ledger.erase(ledger.cbegin(),
+                 std::ranges::lower_bound(std::as_const(ledger), step, {}, &LedgerRow::step));
+  }
+}
+
 }  // namespace
 
 Chronicle::Chronicle(const Services& services, Custodian& custodian, std::function<void()> changed)
@@ -30,6 +58,29 @@ Chronicle::Chronicle(const Services& services, Custodian& custodian, std::functi
 
 Chronicle::Reading Chronicle::read(const RunRecord& run, const wire::Request::Watch& watch,
                                    wire::Response& response) {
+  const uint64_t total = announcements_in(run.history());
+  const uint64_t heard = watch.cursor_progress();
+  const bool fits = !watch.has_cursor_progress() || (watch.next_announcement() <= total &&
+                                                     progress_after(run, watch.next_announcement()) == heard);
+  if (!fits && progress_of(run) <= heard) {
+    response.set_next_announcement(watch.next_announcement());
+    response.set_cursor_progress(heard);
+    return {.done = true, .has_all = true};
+  }
+  wire::Request::Watch place = watch;
+  if (!fits) {
+    place.set_next_announcement(0);
+    place.set_from_step(std::max(watch.from_step(), heard));
+  }
+  Reading reading = read_from(run, place, response);
+  if (!fits) drop_rows_before(heard, response);
+  reading.has_all = response.next_announcement() >= total;
+  response.set_cursor_progress(progress_after(run, response.next_announcement()));
+  return reading;
+}
+
+Chronicle::Reading Chronicle::read_from(const RunRecord& run, const wire::Request::Watch& watch,
+                                        wire::Response& response) {
   const Duration now = services_.loop.now();
   std::erase_if(chapters_, [&](const auto& entry) { return now - entry.second.used > time_in_cache; });
   const History& history = run.history();

@@ -10,6 +10,8 @@ struct Gap {
   std::string listing;         ///< the chapter's blob or the save's manifest, as the record has it
   std::optional<int> chapter;  ///< nothing for a save
   uint64_t step = 0;           ///< the save's, or the chapter's last
+  /// Whether no member has a state to recompute it from: neither an earlier save, nor the run's import.
+  bool lacks_source = false;
 };
 
 class Draft {

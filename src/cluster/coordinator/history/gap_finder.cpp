@@ -37,6 +37,15 @@ const std::vector<Gap>& GapFinder::gaps_in(const RunRecord& run) {
     const Listed& listed = look_up(run.saves(save), true);
     if (!is_whole(listed)) known.gaps.push_back({run.saves(save), std::nullopt, listed.step});
   }
+  if (!known.gaps.empty() && !run.imported().empty() && !is_whole(look_up(run.imported(), true))) {
+    uint64_t earliest = UINT64_MAX;
+    const auto consider = [&](const Listed& save) {
+      if (is_whole(save)) earliest = std::min(earliest, save.step);
+    };
+    for (const std::string& save : run.saves()) consider(look_up(save, true));
+    if (!run.previous_save().empty()) consider(look_up(run.previous_save(), true));
+    for (Gap& gap : known.gaps) gap.lacks_source = !Draft(run, gap).can_follow(earliest);
+  }
   std::erase_if(known.parsed, [&](const auto& entry) { return entry.second.seen_in != record.version(); });
   std::erase_if(runs_, [&](const auto& entry) { return find_run(record, entry.first) == nullptr; });
   return known.gaps;

@@ -11,6 +11,8 @@ constexpr Duration time_of_urgency = 20s;
 /// For an epoch to begin. It outlasts the pauses between attempts.
 constexpr Duration longest_wait = 10s;
 constexpr Duration pause_after_obstacle = 30s;
+constexpr int growth_of_pause = 4;
+constexpr Duration longest_pause = 10min;
 constexpr const char* impure = "the model does not give the same results again";
 
 std::string words_for(const Gap& gap) {
@@ -29,11 +31,12 @@ Historian::Prospect Historian::ask_for(const RunRecord& run, const Gap& gap) {
   asked_[run.id()] = services_.loop.now();
   Prospect prospect{words_for(gap) + " is on no machine that is here"};
   const auto loss = losses_.find(gap.listing);
-  if (loss == losses_.end() || loss->second.obstacle.empty()) {
+  if (loss == losses_.end() || (loss->second.obstacle.empty() && loss->second.lack.empty())) {
     prospect.text += ", and is being recomputed";
   } else {
-    prospect.text += ", and cannot be recomputed: " + loss->second.obstacle;
-    prospect.hopeless = loss->second.hopeless;
+    const Loss& known = loss->second;
+    prospect.text += ", and cannot be recomputed: " + (known.lack.empty() ? known.obstacle : known.lack);
+    prospect.hopeless = known.hopeless;
   }
   return prospect;
 }
@@ -50,6 +53,35 @@ bool Historian::may_work_on(uint64_t run) const {
          (asked != asked_.end() && services_.loop.now() - asked->second < time_of_urgency);
 }
 
+/// A run that is at its last step was resumed only to make it whole.
+bool Historian::would_interrupt() const {
+  const RunRecord* active = registry_.active_run();
+  return active && last_saved_step(*active) != active->definition().steps();
+}
+
+/// Clients wait only for chapters. A node that has joined since a failure may have what was missing, so then
+/// the pause is the shortest.
+bool Historian::may_interrupt_for(uint64_t run, const Gap& gap) const {
+  if (!gap.chapter) return false;
+  const auto failure = failures_.find(run);
+  if (failure == failures_.end()) return true;
+  const Duration since = services_.loop.now() - failure->second.time;
+  return since >= (roster_.since_last_arrival() < since ? pause_after_obstacle : failure->second.pause);
+}
+
+/// What any replay of the run would wait for, as far as is known without trying.
+std::string Historian::lack_of(const RunRecord& run) {
+  const Crew crew = crew_without(roster_, run.definition(), {});
+  if (!crew.lack.empty()) return crew.lack;
+  Piece model = parse_piece(view_of(run.model()));
+  return services_.models.run() == run.id() || custodian_.locate(model) ? "" : awaiting_model;
+}
+
+bool Historian::follows_waypoint(const Draft& draft) const {
+  return waypoint_ && waypoint_->manifest.id.run == draft.run() &&
+         draft.can_follow(waypoint_->manifest.id.step);
+}
+
 void Historian::review() {
   if (draft_) {
     const RunRecord* run = find_run(registry_.record(), draft_->run());
@@ -62,21 +94,36 @@ void Historian::review() {
   if (!draft_) set_waypoint(std::nullopt);
 }
 
+/// The gap that has been due longest goes first, so those that keep being put off starve no other.
 void Historian::look_for_losses() {
+  struct Candidate {
+    const RunRecord* run;
+    Gap gap;
+    Duration due;
+  };
+  std::optional<Candidate> next;
   const Duration now = services_.loop.now();
   auto known = std::exchange(losses_, {});
   for (const RunRecord& run : registry_.record().runs()) {
-    for (const Gap& gap : gap_finder_.gaps_in(run)) {
+    const std::vector<Gap>& gaps = gap_finder_.gaps_in(run);
+    const std::string lack = gaps.empty() ? "" : lack_of(run);
+    for (const Gap& gap : gaps) {
       const Duration due = now + (gap.chapter ? time_for_holders_of_chapters : time_for_holders_of_saves);
-      const Loss& loss = losses_[gap.listing] = known.try_emplace(gap.listing, Loss{due}).first->second;
-      if (draft_ || loss.hopeless || now < loss.due || !may_work_on(run.id())) continue;
-      draft_.emplace(run, gap);
-      unhindered_ = now;
-      const bool leads_there = waypoint_ && waypoint_->manifest.id.run == run.id() &&
-                               draft_->can_follow(waypoint_->manifest.id.step);
-      if (!leads_there) set_waypoint(std::nullopt);
+      Loss& loss = losses_[gap.listing] = known.try_emplace(gap.listing, Loss{due}).first->second;
+      if (loss.hopeless || now < loss.due) continue;
+      const bool lacks_source = gap.lacks_source && !(waypoint_ && follows_waypoint(Draft(run, gap)));
+      const std::string before =
+          std::exchange(loss.lack, lack.empty() && lacks_source ? awaiting_import : lack);
+      if (!loss.lack.empty() && loss.lack != before) log_obstacle(run.id(), gap, loss.lack);
+      if (draft_ || !loss.lack.empty() || !may_work_on(run.id())) continue;
+      if (would_interrupt() && !may_interrupt_for(run.id(), gap)) continue;
+      if (!next || loss.due < next->due) next = {&run, gap, loss.due};
     }
   }
+  if (!next) return;
+  draft_.emplace(*next->run, next->gap);
+  unhindered_ = now;
+  if (!follows_waypoint(*draft_)) set_waypoint(std::nullopt);
 }
 
 bool Historian::prepare() {
@@ -124,7 +171,7 @@ void Historian::take(Epoch& epoch, StoredState state) {
     return control_.end_epoch();
   }
   if (draft_->can_follow(state.manifest.id.step)) set_waypoint(std::move(state));
-  epoch.release();
+  epoch.release(roster_);
 }
 
 /// The blob is named after `ending_`, which is later than the waypoint, so no housekeeping deletes it.
@@ -133,7 +180,7 @@ void Historian::store_chapter(const RunRecord& run) {
   if (!storing_) {
     std::optional<Bytes> bytes = draft_->bytes();
     if (!bytes || !ending_) return put_off(impure, true);
-    const Crew crew = launcher_.crew(run.definition());
+    const Crew crew = launcher_.crew(run);
     if (!crew.lack.empty()) return put_off(crew.lack, false);
     storing_ = services_.vault.store_blob(ending_->manifest.id, std::move(*bytes), crew.holders,
                                           crew.redundancy, [this](SaveResult result) {
@@ -165,6 +212,7 @@ void Historian::commit(const std::function<void(RunRecord&)>& mend) {
       },
       [this] {
         services_.log("{} is recomputed", words_for(draft_->gap()));
+        failures_.erase(draft_->run());
         set_waypoint(std::move(ending_));
         drop_draft();
         next_look_ = {};
@@ -184,10 +232,38 @@ void Historian::note_fault(const Epoch& epoch, const std::string& reporter, cons
 
 void Historian::epoch_ends(const Epoch& /*epoch*/) { unhindered_ = services_.loop.now(); }
 
+void Historian::start_afresh() {
+  drop_draft();
+  set_waypoint(std::nullopt);
+  losses_.clear();
+  failures_.clear();
+}
+
+void Historian::log_obstacle(uint64_t run, const Gap& gap, const std::string& obstacle) const {
+  services_.log("cannot recompute {} of run {}: {}", words_for(gap), run, obstacle);
+}
+
 /// The active run, if there is one, has the nodes meanwhile.
 void Historian::put_off(const std::string& obstacle, bool hopeless) {
-  services_.log("cannot recompute {} of run {}: {}", words_for(draft_->gap()), draft_->run(), obstacle);
-  losses_[draft_->gap().listing] = {services_.loop.now() + pause_after_obstacle, obstacle, hopeless};
+  log_obstacle(draft_->run(), draft_->gap(), obstacle);
+  const Duration now = services_.loop.now();
+  if (would_interrupt()) {
+    Failure& failure = failures_[draft_->run()];
+    failure = {now, std::clamp(growth_of_pause * failure.pause, pause_after_obstacle, longest_pause)};
+  }
+  // The run's other gaps are likely to meet the same obstacle, so those of other runs go first. They keep
+  // their order, or the run's first few would take every turn.
+  if (const RunRecord* run = find_run(registry_.record(), draft_->run())) {
+    std::vector<Duration*> dues;
+    for (const Gap& gap : gap_finder_.gaps_in(*run)) {
+      const auto loss = losses_.find(gap.listing);
+      if (loss != losses_.end()) dues.push_back(&loss->second.due);
+    }
+    std::ranges::stable_sort(dues, {}, [](const Duration* due) { return *due; });
+    for (Duration earliest = now; Duration * due : dues)
+      earliest = (*due = std::max(*due, earliest)) + Duration(1);
+  }
+  losses_[draft_->gap().listing] = {now + pause_after_obstacle, obstacle, hopeless};
   drop_draft();
 }
 

@@ -6,6 +6,10 @@
 // A run needs neither to go on, so this waits for an idle cluster unless a client is waiting for it.
 // (The step from which an active run must go on is RunJob's.) If the copies turn up, the work is
 // dropped.
+//
+// It does not ask for the nodes while the inventories show that a gap lacks a state to start from, the
+// model, or enough machines. Other obstacles show only in an attempt. After such a failure, all of that
+// run's gaps leave the active run alone for a time that grows with each failure.
 #pragma once
 
 #include <map>
@@ -37,6 +41,12 @@ class Historian final : public Job {
     Duration due{};  ///< when to recompute it
     std::string obstacle;
     bool hopeless = false;
+    std::string lack;  ///< why no attempt can be made now; `obstacle` is why the last one failed
+  };
+  /// The last attempt at any gap of a run that interrupted the active run, and failed.
+  struct Failure {
+    Duration time{};
+    Duration pause{};  ///< before it may be interrupted again
   };
 
   bool prepare() override;
@@ -47,21 +57,28 @@ class Historian final : public Job {
   void take(Epoch& epoch, StoredState state) override;
   void note_fault(const Epoch& epoch, const std::string& reporter, const wire::Trouble& trouble) override;
   void epoch_ends(const Epoch& epoch) override;
+  void start_afresh() override;
 
   Prospect ask_for(const RunRecord& run, const Gap& gap);
   bool may_work_on(uint64_t run) const;
+  bool would_interrupt() const;
+  bool may_interrupt_for(uint64_t run, const Gap& gap) const;
+  std::string lack_of(const RunRecord& run);
+  bool follows_waypoint(const Draft& draft) const;
   void review();
   void look_for_losses();
   void store_chapter(const RunRecord& run);
   void replace_save(const RunRecord& run);
   void commit(const std::function<void(RunRecord&)>& mend);
   void set_waypoint(std::optional<StoredState> state);
+  void log_obstacle(uint64_t run, const Gap& gap, const std::string& obstacle) const;
   void put_off(const std::string& obstacle, bool hopeless);
   void drop_draft();
 
   GapFinder gap_finder_;
-  std::map<std::string, Loss> losses_;  ///< by listing
-  std::map<uint64_t, Duration> asked_;  ///< when, by run
+  std::map<std::string, Loss> losses_;    ///< by listing
+  std::map<uint64_t, Duration> asked_;    ///< when, by run
+  std::map<uint64_t, Failure> failures_;  ///< by run, until one of its gaps is recomputed
   Duration next_look_{};
 
   std::optional<Draft> draft_;

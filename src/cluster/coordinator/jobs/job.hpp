@@ -13,12 +13,16 @@ namespace halo {
 
 class Job;
 
+inline constexpr const char* repaired_record =
+    "the record was out of date, and was repaired from the nodes' entries";
+
 /// What a job may ask of the Director.
 class EpochControl {
  public:
   /// Null unless an epoch of that job is running. The rest are only for that job.
   virtual Epoch* epoch_of(const Job& job) = 0;
-  virtual const Enrolments& nodes() const = 0;
+  /// Those whose loss ends the epoch. A job that changes the nodes of its epoch changes these too.
+  virtual Enrolments& nodes() = 0;
   virtual void end_epoch() = 0;
   /// Ends it too, and gives up what it has not stored.
   virtual void fault(const std::string& text) = 0;
@@ -32,9 +36,11 @@ struct JobContext {
   Registry& registry;
   Roster& roster;
   Custodian& custodian;
+  const EntryReplicator& replicator;
   Repairer& repairer;
   GarbageCollector& collector;
   Probation& probation;
+  LinkGraph& links;
   EpochControl& control;
   std::function<void()> changed;
 };
@@ -64,6 +70,10 @@ class Job {
   /// The epoch is about to end, of trouble that `reporter` has seen.
   virtual void note_fault(const Epoch& epoch, const std::string& reporter, const wire::Trouble& trouble);
   virtual void epoch_ends(const Epoch& epoch) = 0;
+  /// Between epochs: any run of the record is about to be replaced.
+  virtual void start_afresh() = 0;
+
+  const Launcher& launcher() const { return launcher_; }
 
  protected:
   explicit Job(const JobContext& context);
@@ -71,8 +81,9 @@ class Job {
 
   Epoch* epoch() const { return control_.epoch_of(*this); }
   const StoredState* waypoint() const { return waypoint_ ? &*waypoint_ : nullptr; }
-  /// Some node has run out of memory. That is fatal, unless other nodes have more room.
-  void note_shortage(const std::string& text);
+  /// Some node has run out of memory. That is fatal, unless other nodes have more room, or the handing over
+  /// of space in a join or a drain may have caused it.
+  void note_shortage(const Epoch& epoch, const std::string& text);
 
   const Services& services_;
   Registry& registry_;

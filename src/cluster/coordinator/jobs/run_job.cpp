@@ -1,18 +1,23 @@
 #include "cluster/coordinator/jobs/run_job.hpp"
 
+#include "cluster/branch.hpp"
 #include "cluster/coordinator/epochs/deaths.hpp"
 #include "cluster/costs.hpp"
 
 namespace halo {
 namespace {
 
-constexpr Duration crew_period = 1s;
+constexpr Duration role_period = 1s;
+constexpr Duration time_for_deletions = 10s;
 constexpr const char* mending_history = "a client is waiting for lost history, which is being recomputed";
 
-void set_phase(RunRecord& run, RunPhase phase, const std::string& reason) {
+void end_latest_run(Record& record, RunPhase phase, const std::string& reason) {
+  RunRecord& run = latest_run(record);
+  close_epochs(run, record.first_epoch());
   run.set_phase(phase);
   run.set_reason(fit_for_record(reason));
   run.set_stepping(false);
+  if (phase == RUN_STOPPED) note_command(record, run);
   if (phase == RUN_DONE) run.clear_previous_save();
 }
 
@@ -23,7 +28,12 @@ void drop_previous_saves(Record& record) {
 }  // namespace
 
 RunJob::RunJob(const JobContext& context, Historian& historian)
-    : Job(context), historian_(historian), repairer_(context.repairer), probation_(context.probation) {}
+    : Job(context),
+      historian_(historian),
+      replicator_(context.replicator),
+      repairer_(context.repairer),
+      probation_(context.probation),
+      links_(context.links) {}
 
 bool RunJob::prepare() {
   if (!registry_.active_run()) return false;
@@ -56,6 +66,10 @@ Launcher::Verdict RunJob::consider_launch() {
   if (waypoint_ && waypoint_->manifest.id.step >= run.definition().steps()) set_waypoint(std::nullopt);
 
   Launcher::Verdict verdict = launcher_.consider(run, waypoint(), orderly_);
+  if (verdict.launch && !replicator_.guards_submitted_files(run, /*absent_too=*/false)) {
+    verdict.launch.reset();
+    verdict.waiting = awaiting_entry;
+  }
   if (!verdict.waiting.empty() && verdict.waiting != waiting_) services_.log("{}", verdict.waiting);
   if (roster_.roll_answered()) waiting_ = verdict.waiting;
   if (verdict.done) {
@@ -76,10 +90,18 @@ Launcher::Verdict RunJob::consider_launch() {
 }
 
 void RunJob::record_launch(Record& record, uint64_t step, const std::string& rollback) {
-  latest_run(record).set_stepping(true);
+  // The room may be taken by saves that a power cut interrupted.
+  if (std::exchange(save_failed_, false)) {
+    for (RunRecord& run : *record.mutable_runs()) close_epochs(run, 0);
+  }
+  RunRecord& run = latest_run(record);
+  open_epoch(record, run);
+  run.set_stepping(true);
   if (rollback.empty()) return;
-  announce_rollback(latest_run(record), step, rollback);
-  halo::note_fault(latest_run(record));
+  // Clients know of no waypoint, so they are told the step that is safe.
+  const uint64_t safe_step = last_saved_step(run).value_or(run.definition().first_step());
+  announce_rollback(run, std::min(step, safe_step), rollback);
+  halo::note_fault(run);
 }
 
 std::string RunJob::describe_launch(const Launch& launch) {
@@ -99,19 +121,20 @@ bool RunJob::gives_way_to_history() {
 
 void RunJob::watch_members(Epoch& epoch) {
   const RunRecord& run = this->run();
-  const Duration now = services_.loop.now();
-  if (now < next_look_at_crew_ || !epoch.reached_step()) return;
-  next_look_at_crew_ = now + crew_period;
-  const Crew crew = launcher_.crew(run.definition());
-  const auto name_of = [](const Member* member) -> const std::string& { return member->name(); };
-  const auto key_of = [](const auto& entry) -> const std::string& { return entry.first; };
-  const bool same = std::ranges::equal(crew.nodes, control_.nodes(), {}, name_of, key_of);
-  const bool hands_over_role = is_leaving() && epoch.reached_step() >= last_saved_step(run);
-  if ((!same || hands_over_role) && crew.lack.empty() && roster_.settled()) epoch.halt();
+  if (is_leaving() && epoch.reached_step() >= last_saved_step(run) && epoch.reached_step()) {
+    const Duration now = services_.loop.now();
+    if (now < next_look_at_role_) return;
+    next_look_at_role_ = now + role_period;
+    if (launcher_.crew(run).lack.empty() && roster_.settled()) return epoch.halt();
+  }
+  if (!resizer_) resizer_.emplace(services_, roster_, launcher_);
+  members_changed_ |= resizer_->advance(run, epoch, control_.nodes());
 }
 
 void RunJob::steer(Epoch& epoch) {
+  furthest_step_ = std::max(furthest_step_, epoch.reached_step());
   if (!epoch.set_last_step(run().definition().steps())) return control_.fault("the last step was changed");
+  release_after_deletions(epoch);
   if (idle_since_ && epoch.reached_step()) {
     const double seconds = seconds_of(services_.loop.now() - *std::exchange(idle_since_, std::nullopt));
     if (std::exchange(recovering_, false)) {
@@ -124,6 +147,8 @@ void RunJob::steer(Epoch& epoch) {
     if (!epoch.reached_step() && !waypoint_) return finish(RUN_STOPPED, "");
     epoch.halt();
   }
+  if (std::exchange(members_changed_, false))
+    registry_.change([this](Record& record) { list_members(record, control_.nodes()); });
 }
 
 void RunJob::take(Epoch& epoch, StoredState state) {
@@ -132,10 +157,8 @@ void RunJob::take(Epoch& epoch, StoredState state) {
   const RunDefinition& definition = run.definition();
   const bool recomputed = run.has_last_saved() && step <= run.last_saved().step();
   if (recomputed && (step == run.last_saved().step() || keeps(definition, step))) return replace_save(state);
-  const bool named = state.ends_run || SaveSchedule(definition, 0).next_after(step - 1) == step;
-  const bool only_hands_on = epoch.halts_at(step) && !named && definition.has_save_every() &&
-                             !stop_requested_ && epoch.shortage().empty() && !is_leaving();
-  if (recomputed || only_hands_on) {
+  if (recomputed || state.is_waypoint) {
+    if (!recomputed) services_.log("step {} is stored, in case a node fails after joining", step);
     set_waypoint(std::move(state));
     return after_save(step);
   }
@@ -172,9 +195,15 @@ void RunJob::replace_save(const StoredState& state) {
 
 bool RunJob::commit_taken(Epoch& epoch) {
   if (!announcer_ || !announcer_->ready()) return announcer_.has_value();
-  const bool safe = repairer_.insist_on_blobs(run());
-  waiting_ = safe ? "" : "copying the model and the history to another disk, before a step counts as saved";
-  if (safe) commit_announcement(epoch);
+  if (!repairer_.insist_on_blobs(run())) {
+    waiting_ = "copying the model and the history to another disk, before a step counts as saved";
+  } else if (!replicator_.is_durable(run())) {
+    // Until then nothing is deleted, so further saves would fill the disks.
+    waiting_ = awaiting_entry;
+  } else {
+    waiting_.clear();
+    commit_announcement(epoch);
+  }
   return true;
 }
 
@@ -184,20 +213,21 @@ void RunJob::commit_announcement(Epoch& epoch) {
   const uint64_t step = announcer_->step();
   const bool halted = epoch.halts_at(step);
   // The next save must fit too, even if the state has doubled by then.
-  bool has_room = custodian_.has_room_for(2 * announcer_->bytes(), epoch.redundancy());
+  const Manifest& save = announcer_->manifest();
+  bool has_room = custodian_.has_room_for(2 * save.bytes(), epoch.redundancy(), save.pieces);
   const auto edit = [&](Record& record) {
     if (!has_room) drop_previous_saves(record);
     RunRecord& run = latest_run(record);
     announcer_->apply(run, has_room);
-    if (announcer_->ends_run()) run.mutable_definition()->set_steps(step);
-    if (step == run.definition().steps()) return set_phase(run, RUN_DONE, "");
+    if (announcer_->ends_run()) end_at(*run.mutable_definition(), step);
+    if (step == run.definition().steps()) return end_latest_run(record, RUN_DONE, "");
     if (halted && is_leaving()) run.set_stepping(false);
   };
-  const auto saved = [this, step] {
+  const auto saved = [this, step, is_cramped = !has_room] {
     services_.log("step {} is saved", step);
     launcher_.note_progress(control_.nodes());
     set_waypoint(std::nullopt);
-    registry_.active_run() ? after_save(step) : forget_run();
+    registry_.active_run() ? after_save(step, is_cramped) : forget_run();
   };
   bool fits = registry_.grow(edit, saved);
   if (!fits && std::exchange(has_room, false)) fits = registry_.grow(edit, saved);
@@ -207,14 +237,28 @@ void RunJob::commit_announcement(Epoch& epoch) {
     finish(RUN_FAILED, "too many saves are kept to be listed: forget earlier runs, or keep fewer steps");
 }
 
-void RunJob::after_save(uint64_t step) {
+void RunJob::after_save(uint64_t step, bool is_cramped) {
   Epoch* const epoch = this->epoch();
   if (!epoch) return;
-  if (!epoch->halts_at(step) && step < run().definition().steps())
-    return historian_.has_work() ? control_.fault(mending_history) : epoch->release();
-  if (!epoch->shortage().empty()) note_shortage(epoch->shortage());
+  if (!epoch->halts_at(step) && step < run().definition().steps()) {
+    if (historian_.has_work()) return control_.fault(mending_history);
+    if (!is_cramped) return epoch->release(roster_);
+    deletion_wait_ = {.until = services_.loop.now() + time_for_deletions};
+    return;
+  }
+  if (!epoch->shortage().empty()) note_shortage(*epoch, epoch->shortage());
   orderly_ = true;
   control_.end_epoch();
+}
+
+/// On disks that hold only two saves, the next must not begin until the one before the last is gone.
+void RunJob::release_after_deletions(Epoch& epoch) {
+  const Duration now = services_.loop.now();
+  if (!deletion_wait_ || now < deletion_wait_->next_look) return;
+  deletion_wait_->next_look = now + tick_period / 2;
+  if (now < deletion_wait_->until && custodian_.awaits_deletions(run())) return;
+  deletion_wait_.reset();
+  epoch.release(roster_);
 }
 
 void RunJob::request_stop(bool at_once) {
@@ -232,7 +276,7 @@ void RunJob::judge_deaths() {
   RunRecord judged = run();
   std::optional<std::string> verdict;
   for (const auto& [node, death] : std::exchange(deaths_, {})) {
-    if (!verdict && is_news(judged, death)) verdict = add_death(judged, death);
+    if (!verdict && is_news(judged, death)) verdict = add_death(judged, death, furthest_step_);
   }
   if (verdict) {
     finish(RUN_FAILED, *verdict);
@@ -243,14 +287,28 @@ void RunJob::judge_deaths() {
 
 void RunJob::note_fault(const Epoch& epoch, const std::string& reporter, const wire::Trouble& trouble) {
   Job::note_fault(epoch, reporter, trouble);
-  // A recovery goes back to a step that clients know of, unless that one is being recomputed.
-  if (waypoint_ && waypoint_->manifest.id.step > last_saved_step(run()).value_or(0))
-    set_waypoint(std::nullopt);
+  save_failed_ |= trouble.kind() == wire::Trouble::NOT_SAVED;
+  if (!waypoint_ || waypoint_->manifest.id.step <= last_saved_step(run()).value_or(0)) return;
+  // A node that fails just after it has been taken in must not cost all the work since the last saved step.
+  // Any other fault, such as full disks, gives up a waypoint that is ahead of that step.
+  const bool has_lost_node =
+      trouble.kind() == wire::Trouble::BROKEN_LINK || !lost_of(control_.nodes(), roster_).empty();
+  // Nobody repairs a waypoint's copies, so one that cannot be restored gives way to the last saved step.
+  if (!epoch.reached_step()) ++failed_waypoint_restores_;
+  if (!has_lost_node || stop_requested_ || failed_waypoint_restores_ > 1) set_waypoint(std::nullopt);
 }
 
 void RunJob::epoch_ends(const Epoch& epoch) {
   if (!idle_since_) idle_since_ = epoch.last_step_time();
   announcer_.reset();
+  resizer_.reset();
+  members_changed_ = false;
+  deletion_wait_.reset();
+}
+
+void RunJob::start_afresh() {
+  forget_run();
+  launcher_.note_fault({}, services_.name, passing_trouble(repaired_record));
 }
 
 void RunJob::finish(RunPhase phase, const std::string& reason) {
@@ -258,7 +316,7 @@ void RunJob::finish(RunPhase phase, const std::string& reason) {
   services_.log("the run has ended as {}{}{}", RunPhase_Name(phase), reason.empty() ? "" : ": ", reason);
   registry_.change(
       [&](Record& record) {
-        set_phase(latest_run(record), phase, reason);
+        end_latest_run(record, phase, reason);
         excuse_deaths(latest_run(record), record.epoch());
       },
       [this] { forget_run(); });
@@ -269,16 +327,19 @@ void RunJob::forget_run() {
   set_waypoint(std::nullopt);
   launcher_.forget_run();
   probation_ = {};
+  links_.forgive_all();
   stop_requested_ = orderly_ = recovering_ = false;
   waiting_.clear();
   fatal_.clear();
   deaths_.clear();
+  furthest_step_.reset();
   idle_since_.reset();
   delays_.Clear();
 }
 
 void RunJob::set_waypoint(std::optional<StoredState> state) {
   waypoint_ = std::move(state);
+  failed_waypoint_restores_ = 0;
   collector_.hold(waypoint_ ? std::optional(waypoint_->manifest.id) : std::nullopt);
 }
 

@@ -1,11 +1,14 @@
 // The job of stepping the active run, and of announcing the steps that it saves.
 //
-// After a fault the next epoch starts from the last saved step. When nodes join or leave in order, the epoch
-// first stores the state that it has reached. If the run names its save interval, that state is only a
-// *waypoint*: it is not announced, and lives in this coordinator's memory. So are the states stored while a
-// lost saved step is being recomputed.
+// After a fault the next epoch starts from the last saved step, or from a later *waypoint*: a stored state
+// that is not announced, and lives in this coordinator's memory. Those are stored while a lost saved step is
+// being recomputed, and before nodes join a run that names its save interval.
+//
+// Nodes join and leave while the epoch runs (epochs/resizer.hpp). Only a coordinator that is drained saves
+// and ends the epoch, since its successor must begin a new one.
 #pragma once
 
+#include "cluster/coordinator/epochs/resizer.hpp"
 #include "cluster/coordinator/history/announcer.hpp"
 #include "cluster/coordinator/jobs/historian.hpp"
 
@@ -26,11 +29,17 @@ class RunJob final : public Job {
   std::string why_left_out(const std::string& node) const { return launcher_.why_left_out(node); }
   /// Whether the node has a region, or may be restored from although no saved step needs it.
   bool needs(const std::string& node) const;
+  /// Whether leaving nodes keep their regions, because the others lack the memory.
+  bool lacks_room_for_leavers() const { return epoch() && epoch()->lacks_room_to_vacate(); }
   Repairer::Pace pace_of_repairs() const;
   /// Whether another coordinator could take over with no work lost.
   bool is_at_rest() const;
 
  private:
+  struct DeletionWait {
+    Duration until{}, next_look{};
+  };
+
   bool prepare() override;
   Launcher::Verdict consider_launch() override;
   void record_launch(Record& record, uint64_t step, const std::string& rollback) override;
@@ -42,28 +51,38 @@ class RunJob final : public Job {
   bool commit_taken(Epoch& epoch) override;
   void note_fault(const Epoch& epoch, const std::string& reporter, const wire::Trouble& trouble) override;
   void epoch_ends(const Epoch& epoch) override;
+  void start_afresh() override;
 
   void judge_deaths();
   bool makes_room();
   bool gives_way_to_history();
   void replace_save(const StoredState& state);
   void commit_announcement(Epoch& epoch);
-  void after_save(uint64_t step);
+  void after_save(uint64_t step, bool is_cramped = false);
+  void release_after_deletions(Epoch& epoch);
   void finish(RunPhase phase, const std::string& reason);
   void forget_run();
   void set_waypoint(std::optional<StoredState> state);
   bool is_leaving() const;
 
   Historian& historian_;
+  const EntryReplicator& replicator_;
   Repairer& repairer_;
   Probation& probation_;
+  LinkGraph& links_;
 
-  Duration next_look_at_crew_{};
+  std::optional<Resizer> resizer_;  ///< of the running epoch
+  bool members_changed_ = false;    ///< since the record listed them
+  Duration next_look_at_role_{};
   std::optional<Announcer> announcer_;
+  std::optional<DeletionWait> deletion_wait_;
+  int failed_waypoint_restores_ = 0;
   bool stop_requested_ = false;
   bool orderly_ = false;
+  bool save_failed_ = false;  ///< since the last launch
   std::string waiting_;
-  std::map<std::string, Death> deaths_;  ///< that the record lacks, by node
+  std::map<std::string, Death> deaths_;    ///< that the record lacks, by node
+  std::optional<uint64_t> furthest_step_;  ///< that any of this coordinator's epochs has reached
 
   std::optional<Duration> idle_since_;  ///< until an epoch has its first state
   CostSums delays_;                     ///< that no saved step has counted yet

@@ -12,8 +12,9 @@ constexpr uint64_t every_step = std::numeric_limits<uint64_t>::max();
 
 }  // namespace
 
-GarbageCollector::GarbageCollector(const Services& services, const Registry& registry, Roster& roster)
-    : services_(services), registry_(registry), roster_(roster) {}
+GarbageCollector::GarbageCollector(const Services& services, const Registry& registry, Roster& roster,
+                                   const EntryReplicator& replicator)
+    : services_(services), registry_(registry), roster_(roster), replicator_(replicator) {}
 
 void GarbageCollector::pin(const SaveId& save) { pins_[save] = services_.loop.now() + pin_time; }
 
@@ -23,9 +24,32 @@ void GarbageCollector::hold_for_replay(uint64_t run, std::optional<SaveId> save)
   replayed_ = save;
 }
 
-/// Whatever was begun before the moment of an order, and is not in a record secured since, is of no use
-/// to this coordinator or to any later one.
+std::set<uint64_t> GarbageCollector::unknown_runs() const {
+  std::set<uint64_t> runs;
+  for (const auto& [name, member] : roster_.members()) {
+    for (const auto& copy : member.inventory.copies()) {
+      if (const std::optional<SaveId> id = id_in_name(copy.name())) runs.insert(id->run);
+    }
+  }
+  const Record& record = registry_.record();
+  std::erase_if(runs, [&](uint64_t run) { return is_known(record, run); });
+  return runs;
+}
+
+void GarbageCollector::report_unknown_runs() {
+  if (services_.loop.now() < report_at_ || !roster_.settled()) return;
+  report_at_ = services_.loop.now() + tidying_period;
+  for (const uint64_t run : unknown_runs()) {
+    if (!reported_.insert(run).second) continue;
+    services_.log(
+        "there are files of run {0}, but no record or entry of it: `halo forget --run {0}` deletes them",
+        run);
+  }
+}
+
+/// An order carries an epoch and a step, and spares all that is begun after those. So a late order is safe.
 void GarbageCollector::keep_house() {
+  report_unknown_runs();
   const Record& record = registry_.record();
   const Duration now = services_.loop.now();
   if (now < tidied_at_ + tick_period) return;
@@ -34,9 +58,15 @@ void GarbageCollector::keep_house() {
   if (!changed && !unpinned && now < tidied_at_ + tidying_period) return;
   tidied_at_ = now;
   wire::Housekeeping housekeeping;
-  *housekeeping.mutable_run_ids() = run_ids_of(record);
+  housekeeping.set_branch(record.branch());
+  *housekeeping.mutable_forgotten() = record.forgotten();
+  *housekeeping.mutable_abandoned_uploads() = record.abandoned_uploads();
   for (const RunRecord& run : record.runs()) {
     if (record.epoch() == 0) break;
+    if (!replicator_.is_durable(run)) {
+      tidied_version_.reset();
+      continue;
+    }
     const RunFiles files = RunFiles::of(run);
     SaveId moment{run.id(), every_step, record.epoch()};
     if (run.phase() == RUN_ACTIVE || run.id() == replayed_run_) {
@@ -46,6 +76,9 @@ void GarbageCollector::keep_house() {
       if (run.id() == replayed_run_ && replayed_ && replayed_->epoch == record.epoch()) moment = *replayed_;
     }
     wire::Housekeeping::Keep& keep = *housekeeping.add_keep();
+    *keep.mutable_versions() = run.versions();
+    keep.set_progress(progress_of(run));
+    *keep.mutable_closed_epochs() = run.closed_epochs();
     *keep.mutable_moment() = wire::encode(moment);
     for (const Manifest& save : files.saves) *keep.add_saves() = wire::encode(save.id);
     if (files.previous) *keep.add_saves() = wire::encode(files.previous->id);

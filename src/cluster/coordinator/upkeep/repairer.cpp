@@ -48,6 +48,20 @@ void Repairer::advance(Pace pace) {
   }
 }
 
+/// The pieces of an import that lie on disks which take no entries, and the most such copies of one. Those
+/// count for nothing: the run may not begin on them, and would not come back with them.
+std::pair<std::vector<Piece*>, unsigned> Repairer::without_entries(RunFiles& files) const {
+  std::pair<std::vector<Piece*>, unsigned> found;
+  if (!files.imported) return found;
+  for (Piece& piece : files.imported->pieces) {
+    const auto copies = static_cast<unsigned>(std::ranges::count_if(
+        piece.holders, [&](const std::string& name) { return roster_.find(name)->as_holder().last_resort; }));
+    if (copies != 0) found.first.push_back(&piece);
+    found.second = std::max(found.second, copies);
+  }
+  return found;
+}
+
 /// The model and the history are small, and the dearest to lose, so they go first and get one copy more.
 /// After a failure another shortfall has its turn.
 std::optional<Repairer::Shortfall> Repairer::find_shortfall() {
@@ -58,7 +72,8 @@ std::optional<Repairer::Shortfall> Repairer::find_shortfall() {
     RunFiles files = custodian_.files_of(*run);
     std::vector<Piece*> blobs{&files.model};
     for (Piece& chapter : files.chapters) blobs.push_back(&chapter);
-    for (const auto& [pieces, extra] : {std::pair(blobs, 1u), std::pair(files.pieces(), 0u)}) {
+    for (const auto& [pieces, extra] :
+         {std::pair(blobs, 1u), std::pair(files.pieces(), 0u), without_entries(files)}) {
       Shortfall shortfall{{}, redundancy_of(run->definition(), most.copies)};
       Redundancy& wanted = shortfall.redundancy;
       wanted.copies = std::min(wanted.copies + extra, wanted.share_machines ? most.copies : most.machines);

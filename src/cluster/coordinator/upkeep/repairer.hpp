@@ -24,6 +24,7 @@ class Repairer {
     std::vector<Piece> previous;  ///< the run's previous save, whose holders are to be avoided
   };
 
+  std::pair<std::vector<Piece*>, unsigned> without_entries(RunFiles& files) const;
   std::optional<Shortfall> find_shortfall();
   void repair(Shortfall shortfall);
   void credit_new_copies(const std::vector<Piece>& before, std::vector<Piece>& after);

@@ -1,0 +1,73 @@
+#include "base/arenas.hpp"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <cstdint>
+
+namespace halo {
+namespace {
+
+/// Frames come and go in each step, so their pages are not returned each time.
+constexpr size_t most_idle_bytes = size_t{16} << 20;
+
+}  // namespace
+
+auto Arenas::Arena::with_heap(const auto& change) {
+  const std::scoped_lock lock(mutex);
+  const auto result = change(heap);
+  if (const size_t pages = heap.gap_bytes() / page_bytes; pages != gap_pages) gap_pages = pages;
+  return result;
+}
+
+void Arenas::Arena::return_idle_pages() {
+  if (most_taken - heap.taken_bytes() <= std::max(most_idle_bytes, most_taken / 16)) return;
+  most_taken = 0;
+  for (const auto& [start, bytes] : heap.holes()) {
+    const size_t skipped = -reinterpret_cast<uintptr_t>(start) % page_bytes;
+    if (bytes >= skipped + page_bytes)
+      madvise(start + skipped, (bytes - skipped) / page_bytes * page_bytes, MADV_DONTNEED);
+  }
+}
+
+Arenas::Arenas(std::span<std::byte> range, size_t count)
+    : range_(range), arena_bytes_(range.size() / count / page_bytes * page_bytes) {
+  for (size_t index = 0; index < count; ++index)
+    arenas_.emplace_back(range.subspan(index * arena_bytes_, arena_bytes_));
+}
+
+void* Arenas::take(size_t preferred, size_t bytes) {
+  const auto from_gap = [&](Heap& heap) { return heap.take_from_gap(bytes); };
+  Arena& own = arenas_[preferred % arenas_.size()];
+  void* start = own.with_heap(from_gap);
+  if (start == nullptr) {
+    Arena& emptiest =
+        *std::ranges::max_element(arenas_, {}, [](const Arena& arena) -> size_t { return arena.gap_pages; });
+    if (emptiest.gap_pages > own.gap_pages + tolerated_gap_bytes / page_bytes)
+      start = emptiest.with_heap(from_gap);
+  }
+  for (size_t turn = 0; start == nullptr && turn < arenas_.size(); ++turn)
+    start =
+        arenas_[(preferred + turn) % arenas_.size()].with_heap([&](Heap& heap) { return heap.take(bytes); });
+  return start;
+}
+
+bool Arenas::resize(void* start, size_t bytes, size_t new_bytes) {
+  auto* const first = static_cast<std::byte*>(start);
+  if (new_bytes < bytes) give_back(first + new_bytes, bytes - new_bytes);
+  return new_bytes <= bytes || arenas_[arena_of(start)].with_heap([&](Heap& heap) {
+    return heap.take_at(first + bytes, new_bytes - bytes);
+  });
+}
+
+void Arenas::give_back(void* start, size_t bytes) {
+  Arena& arena = arenas_[arena_of(start)];
+  arena.with_heap([&](Heap& heap) {
+    arena.most_taken = std::max(arena.most_taken, heap.taken_bytes());
+    heap.give_back(static_cast<std::byte*>(start), bytes);
+    arena.return_idle_pages();
+    return true;
+  });
+}
+
+}  // namespace halo

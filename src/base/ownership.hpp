@@ -1,0 +1,13 @@
+// Keeps root from writing where another user decides what a name leads to.
+#pragma once
+
+#include <filesystem>
+
+namespace halo {
+
+/// Throws BadInput if this process is root's, and `path` itself belongs to another user. That
+/// user could plant links there, and have root overwrite or give away any file. A path that is missing
+/// passes. A link of root's own is not followed.
+void refuse_root_if_foreign(const std::filesystem::path& path);
+
+}  // namespace halo

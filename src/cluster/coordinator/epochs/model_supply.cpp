@@ -1,0 +1,134 @@
+#include "cluster/coordinator/epochs/model_supply.hpp"
+
+namespace halo {
+namespace {
+
+constexpr Duration first_pause = 5s;
+/// For the nodes that hear no coordinator to find this one.
+constexpr Duration time_for_others_to_join = 15s;
+/// Each carries the plug-in.
+constexpr ptrdiff_t most_trials_under_way = 32;
+
+bool can_load(const Member& member, uint64_t run) {
+  const wire::LoadResult& result = member.latest.load_result();
+  return member.latest.loaded_run() == run || (result.run() == run && !result.has_failure());
+}
+
+}  // namespace
+
+std::string load_failure(const Member& member, uint64_t run) {
+  const wire::LoadResult& result = member.latest.load_result();
+  return result.run() == run && result.has_failure() ? "cannot load the model: " + result.failure() : "";
+}
+
+bool ModelSupply::load(const RunRecord& run, std::string& waiting, std::string& fatal) {
+  ModelCache& models = services_.models;
+  needs_other_coordinator_ = false;
+  if (fetched_run_ == run.id() && (!has_failed_ || !models.result().has_failure()))
+    has_failed_ = !models.load(run.id(), fetched_plugin_, run.definition());
+  if (models.run() == run.id()) {
+    fetched_run_ = 0;
+    fetched_plugin_ = {};
+    return true;
+  }
+  if (fetched_run_ != run.id()) {
+    fetch(run, waiting);
+    return false;
+  }
+
+  send_trials(run, fetched_plugin_, /*also_to_untried=*/true);
+  bool all_have_failed = roster_.settled() && roster_.since_last_arrival() > time_for_others_to_join;
+  for (const auto& [name, member] : roster_.members()) {
+    needs_other_coordinator_ |= name != services_.name && !member.leaving && can_load(member, run.id());
+    all_have_failed &= has_answered(member) && !can_load(member, run.id());
+  }
+  const std::string text =
+      fmt::format("node {} cannot load the model: {}", services_.name, models.result().failure());
+  waiting = "waiting for machines: " + text;
+  // The machines that were stepping the run may come back, unless it has only this one.
+  if (all_have_failed && (!run.stepping() || run.definition().share_machines())) fatal = text;
+  return false;
+}
+
+void ModelSupply::fetch(const RunRecord& run, std::string& waiting) {
+  if (fetching_) return;
+  Piece blob = parse_piece(view_of(run.model()));
+  if (!custodian_.locate(blob)) {
+    waiting = awaiting_model;
+    return;
+  }
+  fetching_ =
+      services_.vault.fetch_blob(std::move(blob), custodian_.holders(),
+                                 [this, id = run.id()](const RestoreResult& result, const Bytes& plugin) {
+                                   if (result.failure.empty()) {
+                                     fetched_run_ = id;
+                                     fetched_plugin_ = string_of(plugin);
+                                     has_failed_ = false;
+                                     changed_();
+                                   }
+                                   fetching_.reset();
+                                 });
+}
+
+void ModelSupply::retry_members(const RunRecord& run) {
+  if (services_.models.run() == run.id())
+    send_trials(run, services_.models.plugin(), /*also_to_untried=*/false);
+}
+
+void ModelSupply::supply(const RunRecord& run, const std::vector<const Member*>& members) {
+  if (services_.models.run() != run.id() || members.empty()) return;
+  ptrdiff_t under_way = trials_under_way();
+  for (const Member* member : members) {
+    if (under_way < most_trials_under_way && member->latest.loaded_run() != run.id())
+      under_way += send_trial(run, services_.models.plugin(), *member, /*keep=*/true) ? 1 : 0;
+  }
+}
+
+void ModelSupply::send_trials(const RunRecord& run, const std::string& plugin, bool also_to_untried) {
+  ptrdiff_t under_way = trials_under_way();
+  for (const auto& [name, member] : roster_.members()) {
+    if (under_way >= most_trials_under_way) return;
+    if (also_to_untried ? can_load(member, run.id()) : load_failure(member, run.id()).empty()) continue;
+    under_way += send_trial(run, plugin, member, /*keep=*/false) ? 1 : 0;
+  }
+}
+
+bool ModelSupply::send_trial(const RunRecord& run, const std::string& plugin, const Member& member,
+                             bool keep) {
+  const Duration now = services_.loop.now();
+  Trial& trial = trials_[member.name()];
+  if (trial.enrolment != member.enrolment) trial = {member.enrolment};
+  const bool follows_success = keep && !trial.keep;
+  if (now < trial.sent + trial.pause && !follows_success) return false;
+  trial = {member.enrolment, static_cast<uint64_t>(now.count()), now,
+           std::max(first_pause, (follows_success ? 1 : 2) * trial.pause), keep};
+  wire::LoadTrial message;
+  message.set_serial(trial.serial);
+  message.set_run(run.id());
+  *message.mutable_definition() = run.definition();
+  message.set_plugin(plugin);
+  message.set_keep(keep);
+  wire::send(services_.network, member.address(), std::move(message));
+  return true;
+}
+
+ptrdiff_t ModelSupply::trials_under_way() const {
+  return std::ranges::count_if(trials_, [now = services_.loop.now(), this](const auto& entry) {
+    const Member* member = roster_.find(entry.first);
+    return member != nullptr && !has_answered(*member) && now < entry.second.sent + first_pause;
+  });
+}
+
+bool ModelSupply::has_answered(const Member& member) const {
+  const auto trial = trials_.find(member.name());
+  return trial != trials_.end() && trial->second.serial == member.latest.load_result().trial();
+}
+
+void ModelSupply::forget_run() {
+  fetched_run_ = 0;
+  fetched_plugin_ = {};
+  needs_other_coordinator_ = false;
+  trials_.clear();
+}
+
+}  // namespace halo

@@ -1,0 +1,64 @@
+// Gets the coordinator a run's model, and finds out which members can load it.
+//
+// That one node cannot load a model says little of the model: the machine may lack a library, or memory. So
+// such a node is only left out, and is asked to try again, less often each time. If it is the coordinator,
+// it has all the others try, and makes way for any that can. Only if none can is the model at fault.
+#pragma once
+
+#include "cluster/coordinator/facts/custodian.hpp"
+
+namespace halo {
+
+inline constexpr const char* awaiting_model =
+    "waiting for the machines that hold the model, or for `halo submit` to be given it again";
+
+/// Words for the operator if the member has tried to load the run's model and failed. Otherwise empty.
+std::string load_failure(const Member& member, uint64_t run);
+
+class ModelSupply {
+ public:
+  ModelSupply(const Services& services, const Roster& roster, Custodian& custodian,
+              std::function<void()> changed)
+      : services_(services), roster_(roster), custodian_(custodian), changed_(std::move(changed)) {}
+
+  /// Returns whether this node has the model loaded. If not, works towards that, and may set one of the
+  /// texts.
+  bool load(const RunRecord& run, std::string& waiting, std::string& fatal);
+  /// Has those members try again that have failed, and are due.
+  void retry_members(const RunRecord& run);
+  /// Has members that are to join a running epoch load the model, unless they have been asked lately.
+  void supply(const RunRecord& run, const std::vector<const Member*>& members);
+  /// Whether this node cannot load the model, and another member can.
+  bool needs_other_coordinator() const { return needs_other_coordinator_; }
+  void forget_run();
+
+ private:
+  struct Trial {
+    uint64_t enrolment = 0;
+    uint64_t serial = 0;
+    Duration sent{};
+    Duration pause{};
+    bool keep = false;
+  };
+
+  void fetch(const RunRecord& run, std::string& waiting);
+  void send_trials(const RunRecord& run, const std::string& plugin, bool also_to_untried);
+  /// Returns false if it is too early for another.
+  bool send_trial(const RunRecord& run, const std::string& plugin, const Member& member, bool keep);
+  ptrdiff_t trials_under_way() const;
+  bool has_answered(const Member& member) const;
+
+  const Services& services_;
+  const Roster& roster_;
+  Custodian& custodian_;
+  std::function<void()> changed_;
+
+  Vault::JobPtr fetching_;
+  uint64_t fetched_run_ = 0;
+  std::string fetched_plugin_;  ///< until it is loaded
+  bool has_failed_ = false;     ///< to load that
+  bool needs_other_coordinator_ = false;
+  std::map<std::string, Trial> trials_;  ///< the latest of each member
+};
+
+}  // namespace halo

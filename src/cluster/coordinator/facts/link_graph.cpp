@@ -1,0 +1,101 @@
+#include "cluster/coordinator/facts/link_graph.hpp"
+
+namespace halo {
+namespace {
+
+/// If all test, there is a connection for each pair.
+constexpr size_t most_nodes_that_all_test = 64;
+constexpr Duration first_term = 20s;
+/// Beyond the end of the term, and as long again as that.
+constexpr Duration time_to_forgive = 60s;
+
+}  // namespace
+
+void LinkGraph::begin_test(const std::vector<std::string>& suspects) {
+  testers_.clear();
+  for (const auto& [name, member] : roster_.members()) {
+    if (roster_.members().size() <= most_nodes_that_all_test || std::ranges::count(suspects, name) != 0)
+      ask_to_test(name);
+  }
+}
+
+void LinkGraph::ask_to_test(const std::string& name) {
+  if (testers_.insert(name).second) roster_.ask_to_test_links(name);
+}
+
+bool LinkGraph::is_testing() {
+  const auto is_busy = [this](const std::string& name) { return roster_.owes_link_test(name); };
+  if (testers_.empty() || std::ranges::any_of(testers_, is_busy)) return !testers_.empty();
+  const size_t asked = testers_.size();
+  for (const auto& [name, member] : roster_.members()) {
+    if (broken()[index_of(member)].any()) ask_to_test(name);
+  }
+  if (testers_.size() == asked) testers_.clear();
+  return !testers_.empty();
+}
+
+/// The terms of the other links begin anew, or the first would be tried again before the last was found.
+void LinkGraph::distrust(const std::string& one, const std::string& other) {
+  if (one == other) return;
+  const Duration now = services_.loop.now();
+  for (auto& [link, distrust] : distrusted_) {
+    if (now < distrust.until) distrust.until = now + distrust.term;
+  }
+  Distrust& distrust = distrusted_[std::minmax(one, other)];
+  if (now < distrust.until) return;
+  distrust.term = std::max(first_term, 2 * distrust.term);
+  distrust.until = now + distrust.term;
+}
+
+void LinkGraph::note_save() {
+  std::erase_if(distrusted_, [now = services_.loop.now()](const auto& entry) {
+    return now > entry.second.until + entry.second.term + time_to_forgive;
+  });
+}
+
+bool LinkGraph::fails_test(const std::string& one, const std::string& other) const {
+  const auto misses = [](const Member& tester, const Member& peer) {
+    return std::ranges::count(tester.latest.unreached(), peer.address()) != 0;
+  };
+  const Member *first = roster_.find(one), *second = roster_.find(other);
+  return first != nullptr && second != nullptr && (misses(*first, *second) || misses(*second, *first));
+}
+
+const std::vector<MemberSet>& LinkGraph::broken() {
+  refresh();
+  return broken_;
+}
+
+size_t LinkGraph::index_of(const Member& member) {
+  if (roster_version_ != roster_.links_version()) refresh();
+  return indices_.at(member.address());
+}
+
+void LinkGraph::refresh() {
+  const Duration now = services_.loop.now();
+  std::vector<Link> in_term;
+  for (auto& [link, distrust] : distrusted_) {
+    if (now >= distrust.until) continue;
+    if (fails_test(link.first, link.second)) distrust.until = now + distrust.term;
+    if (roster_.find(link.first) && roster_.find(link.second)) in_term.push_back(link);
+  }
+  if (roster_version_ == roster_.links_version() && in_term == in_term_) return;
+  roster_version_ = roster_.links_version();
+  in_term_ = std::move(in_term);
+
+  indices_.clear();
+  for (const auto& [name, member] : roster_.members()) indices_.emplace(member.address(), indices_.size());
+  broken_.assign(indices_.size(), MemberSet(indices_.size()));
+  const auto add = [this](const Address& one, const Address& other) {
+    if (one == other || !indices_.contains(other)) return;
+    const size_t first = indices_.at(one), second = indices_.at(other);
+    broken_[first].set(second);
+    broken_[second].set(first);
+  };
+  for (const auto& [name, member] : roster_.members()) {
+    for (const Address& peer : member.latest.unreached()) add(member.address(), peer);
+  }
+  for (const auto& [one, other] : in_term_) add(roster_.find(one)->address(), roster_.find(other)->address());
+}
+
+}  // namespace halo

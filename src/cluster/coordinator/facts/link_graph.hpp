@@ -1,0 +1,63 @@
+// Which members cannot reach each other. A link that fails in one direction counts as broken.
+//
+// There are two sources. Members test their links when asked, and list the peers that still do not answer in
+// every heartbeat (node/link_tester.hpp). And a link that has ended an epoch is *distrusted*, whatever the
+// tests say, until it has been sound for a term that doubles each time. That covers links that come and go,
+// and faults that a probe does not meet.
+#pragma once
+
+#include <boost/dynamic_bitset.hpp>
+#include <map>
+#include <set>
+#include <unordered_map>
+
+#include "cluster/coordinator/facts/roster.hpp"
+
+namespace halo {
+
+/// Bit k stands for the roster's k-th member.
+using MemberSet = boost::dynamic_bitset<>;
+
+class LinkGraph {
+ public:
+  LinkGraph(const Services& services, Roster& roster) : services_(services), roster_(roster) {}
+
+  /// Has members test their links: all in a small cluster. In a large one `suspects` begin, and whoever is
+  /// found at an end of a broken link follows.
+  void begin_test(const std::vector<std::string>& suspects);
+  /// Takes the test further. Returns false once it is over.
+  bool is_testing();
+
+  void distrust(const std::string& one, const std::string& other);
+  /// A step has been saved, so links that have long been sound are forgiven.
+  void note_save();
+  void forgive_all() { distrusted_.clear(); }
+
+  /// For each member, those to which its link is broken or distrusted. Valid until the roster changes.
+  const std::vector<MemberSet>& broken();
+  /// Whether a test has found the link between these members broken, and it still is.
+  bool fails_test(const std::string& one, const std::string& other) const;
+  size_t index_of(const Member& member);
+
+ private:
+  using Link = std::pair<std::string, std::string>;
+  struct Distrust {
+    Duration term{};
+    Duration until{};
+  };
+
+  void refresh();
+  void ask_to_test(const std::string& name);
+
+  const Services& services_;
+  Roster& roster_;
+  std::set<std::string> testers_;  ///< of the test that is under way
+  std::map<Link, Distrust> distrusted_;
+
+  std::optional<uint64_t> roster_version_;  ///< of the rest
+  std::vector<Link> in_term_;
+  std::unordered_map<Address, size_t> indices_;
+  std::vector<MemberSet> broken_;
+};
+
+}  // namespace halo

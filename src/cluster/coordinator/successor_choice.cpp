@@ -1,0 +1,75 @@
+#include "cluster/coordinator/successor_choice.hpp"
+
+namespace halo {
+namespace {
+
+constexpr size_t most_testers = 64;
+constexpr Duration test_period = 60s;
+/// For the successor to take the role, before anyone else can.
+constexpr Duration head_start = 1s;
+/// An absentee that returns may answer another node's probe before the coordinator's.
+constexpr Duration time_to_rejoin = 5s;
+
+}  // namespace
+
+SuccessorChoice::Outcome SuccessorChoice::advance(const std::vector<Address>& complainants,
+                                                  const std::vector<Address>& absentees) {
+  const Duration now = services_.loop.now();
+  if (nominated_at_) return now - *nominated_at_ < head_start ? Outcome::pending : Outcome::passed_on;
+  if (!tested_at_ || now - *tested_at_ > test_period) begin_test(complainants, absentees);
+  if (std::ranges::any_of(testers_, [this](const std::string& name) { return roster_.owes_link_test(name); }))
+    return Outcome::pending;
+  const Member* successor = best_tester();
+  found_at_ = successor ? std::optional(found_at_.value_or(now)) : std::nullopt;
+  if (successor == nullptr) return Outcome::none;
+  if (outsiders_ != complainants_ && now - *found_at_ < time_to_rejoin) return Outcome::pending;
+  services_.log("passes its role to node {}, which reaches more nodes", successor->name());
+  roster_.nominate(successor->name());
+  nominated_at_ = now;
+  return Outcome::pending;
+}
+
+void SuccessorChoice::begin_test(const std::vector<Address>& complainants,
+                                 const std::vector<Address>& absentees) {
+  tested_at_ = services_.loop.now();
+  found_at_.reset();
+  outsiders_ = complainants_ = complainants;
+  for (const Address& node : absentees) {
+    if (std::ranges::count(complainants, node) == 0) outsiders_.push_back(node);
+  }
+  roster_.set_outsiders(outsiders_);
+  testers_.clear();
+  for (const auto& [name, member] : roster_.members()) {
+    const bool tests = name == services_.name ? outsiders_ != complainants_ : testers_.size() < most_testers;
+    if (!tests) continue;
+    testers_.push_back(name);
+    roster_.ask_to_test_links(name);
+  }
+}
+
+bool SuccessorChoice::is_unheard(const Address& outsider) const {
+  if (roster_.at(outsider) != nullptr) return false;
+  const Member* self = roster_.find(services_.name);
+  return std::ranges::count(complainants_, outsider) != 0 ||
+         (self != nullptr && std::ranges::count(self->latest.unreached(), outsider) != 0);
+}
+
+const Member* SuccessorChoice::best_tester() const {
+  const Member* best = nullptr;
+  auto fewest_unreached =
+      std::ranges::count_if(outsiders_, [this](const Address& node) { return is_unheard(node); });
+  for (const std::string& name : testers_) {
+    const Member* member = name == services_.name ? nullptr : roster_.find(name);
+    if (!member || member->link_test == 0 || member->leaving || member->latest.load_result().has_failure())
+      continue;
+    const auto& unreached = member->latest.unreached();
+    if (unreached.size() >= fewest_unreached) continue;
+    if (std::ranges::any_of(unreached, [this](const Address& peer) { return roster_.at(peer) != nullptr; }))
+      continue;
+    best = member;
+    fewest_unreached = unreached.size();
+  }
+  return best;
+}
+
+}  // namespace halo

@@ -1,0 +1,110 @@
+#include "keeper/protocol/record_search.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <iterator>
+
+#include "keeper/protocol/directory.hpp"
+
+namespace halo::keeping {
+namespace {
+
+/// A call may first wait 15 s in a connection that was made before this node started.
+constexpr Duration listening_time = 18s + past_witness_period;
+/// How long the nodes that need not answer are waited for. Some are gone for good.
+constexpr Duration straggler_patience = 60s;
+/// What was heard before a longer break in the search says nothing of the present.
+constexpr Duration longest_break = 10s;
+
+}  // namespace
+
+bool is_among(const Address& address, const std::set<std::string>& gone) {
+  return gone.contains(address) || gone.contains(address.substr(0, address.rfind(':')));
+}
+
+void RecordSearch::restart() {
+  heard_.clear();
+  listened_ = idle_ = {};
+}
+
+void RecordSearch::tick(Doubt doubt) {
+  if (doubt == Doubt::none) {
+    idle_ += tick_interval;
+    if (idle_ > longest_break) restart();
+  } else {
+    idle_ = {};
+    listened_ += tick_interval;
+  }
+  obstacle_ = find_obstacle(doubt);
+}
+
+bool RecordSearch::is_over(Doubt doubt) const {
+  return doubt == Doubt::none || (listened_ >= listening_time && find_obstacle(doubt).empty());
+}
+
+std::set<Address> RecordSearch::known_nodes() const {
+  std::set<Address> nodes = witnesses_of(record_);
+  nodes.insert(record_.nodes().begin(), record_.nodes().end());
+  for (const Address& witness : follower_.reported_witnesses()) nodes.insert(witness);
+  nodes.insert(context_.file.other_nodes.begin(), context_.file.other_nodes.end());
+  for (const auto& keeper : context_.file.keepers) nodes.insert(keeper.address);
+  return nodes;
+}
+
+std::vector<Address> RecordSearch::unheard() const {
+  std::vector<Address> silent;
+  std::ranges::copy_if(known_nodes(), std::back_inserter(silent), [&](const Address& address) {
+    return !heard_.contains(address) && !is_among(address, gone_);
+  });
+  return silent;
+}
+
+/// An operator can name whatever is gone, so with one every node must answer. Without one, only a witness
+/// that the record does not list must, since it shows that there is a newer record.
+bool RecordSearch::must_answer(const Address& address, Doubt doubt) const {
+  if (std::ranges::count(record_.departed(), address) > 0) return false;
+  if (doubt == Doubt::witnesses_declared_gone) return true;
+  return std::ranges::count(follower_.reported_witnesses(), address) > 0 &&
+         std::ranges::count(record_.nodes(), address) == 0 &&
+         std::ranges::count(context_.file.keepers, address, &ClusterFile::Keeper::address) == 0;
+}
+
+std::string RecordSearch::find_obstacle(Doubt doubt) const {
+  if (doubt == Doubt::none) return "";
+  const std::set<Address> witnesses = witnesses_of(record_);
+  std::vector<Address> needed;
+  std::vector<Address> stragglers;
+  for (const Address& address : unheard()) {
+    // A quorum allows for a silent witness, unless an operator has made it smaller.
+    if (witnesses.contains(address)) {
+      if (doubt == Doubt::witnesses_declared_gone) needed.push_back(address);
+    } else {
+      (must_answer(address, doubt) ? needed : stragglers).push_back(address);
+    }
+  }
+  if (!needed.empty()) {
+    return fmt::format(
+        "no answer from {}, which may hold a newer record. Bring them back, or, if their disks are lost for "
+        "good, name them to `halo cluster recover`",
+        fmt::join(needed, ", "));
+  }
+  if (doubt == Doubt::empty_disk && !stragglers.empty() && listened_ < straggler_patience) {
+    return fmt::format(
+        "a keeper's disk is empty, so up to a minute is given to {}, which may hold a newer record",
+        fmt::join(stragglers, ", "));
+  }
+  if (listened_ >= listening_time) return "";
+  return fmt::format(
+      "the keepers listen for {:.0f} s, since a node that they do not know may hold a newer record",
+      seconds_of(listening_time));
+}
+
+void RecordSearch::list_departed(Record& won) const {
+  for (const Address& address : known_nodes()) {
+    if (is_among(address, gone_)) add_departed(won, address);
+  }
+}
+
+}  // namespace halo::keeping

@@ -1,0 +1,60 @@
+// A candidate's search for a record that is newer than the one for which it has a quorum.
+//
+// A real quorum leads to the newest record. Two kinds may not: one from which an operator has struck
+// witnesses, and one that rests on an empty disk, which may be that of a former witness beside an old disk. A
+// candidate with such a quorum asks every node that it knows of, and listens for calls from those that it
+// does not. journal/stale-records.md has the reasons for each wait.
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "keeper/protocol/follower.hpp"
+
+namespace halo::keeping {
+
+/// Whether `gone` has the address or its host.
+bool is_among(const Address& address, const std::set<std::string>& gone);
+
+/// Why a quorum may not lead to the newest record.
+enum class Doubt : uint8_t { none, empty_disk, witnesses_declared_gone };
+
+class RecordSearch {
+ public:
+  /// `record` is the newest that the candidate has seen. Nobody waits for the nodes in `gone`.
+  RecordSearch(const Context& context, const Follower& follower, const Record& record,
+               const std::set<std::string>& gone)
+      : context_(context), follower_(follower), record_(record), gone_(gone) {}
+
+  /// Call it when the record has been replaced.
+  void restart();
+  /// Time is counted in ticks, so a pause of this process does not count as listening.
+  void tick(Doubt doubt);
+  /// The node holds no newer record, and hears from no steward.
+  void heard(const Address& from) { heard_.insert(from); }
+
+  /// The nodes to ask.
+  std::vector<Address> unheard() const;
+  /// Whether the candidate may go on.
+  bool is_over(Doubt doubt) const;
+  /// Why it could not at the last tick, in words for the operator. Empty if it could.
+  const std::string& obstacle() const { return obstacle_; }
+  /// Lists in `won` the known nodes that are gone, so that no later search waits for them without limit.
+  void list_departed(Record& won) const;
+
+ private:
+  std::set<Address> known_nodes() const;
+  bool must_answer(const Address& address, Doubt doubt) const;
+  std::string find_obstacle(Doubt doubt) const;
+
+  const Context& context_;
+  const Follower& follower_;
+  const Record& record_;
+  const std::set<std::string>& gone_;
+  std::set<Address> heard_;
+  std::string obstacle_;
+  Duration listened_{};
+  Duration idle_{};  ///< since the last tick with a doubt
+};
+
+}  // namespace halo::keeping

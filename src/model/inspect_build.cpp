@@ -1,0 +1,91 @@
+#include "model/inspect_build.hpp"
+
+#include <fmt/format.h>
+
+#include <optional>
+#include <sstream>
+
+#include "base/error.hpp"
+#include "model/files.hpp"
+#include "model/run_compiler.hpp"
+
+namespace halo {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// How the names of instructions begin.
+using Prefixes = std::initializer_list<std::string_view>;
+
+#ifdef __x86_64__
+// Not fldcw: compilers use it to convert a long double to an integer.
+const Prefixes mode_instructions = {"ldmxcsr", "vldmxcsr", "stmxcsr", "vstmxcsr", "fxrstor", "xrstor"};
+const Prefixes approximations = {"rcp", "vrcp", "rsqrt", "vrsqrt"};
+const Prefixes x87_arithmetic = {"fadd", "fsub", "fmul", "fdiv", "fiadd", "fisub", "fimul", "fidiv", "fsqrt"};
+#else
+const Prefixes mode_instructions = {}, approximations = {}, x87_arithmetic = {};
+#endif
+
+/// Compilers indent each instruction by a tab, and do not indent labels.
+std::optional<std::string> find_instruction(std::string_view assembly, Prefixes prefixes) {
+  for (const std::string_view prefix : prefixes) {
+    const size_t at = assembly.find(fmt::format("\n\t{}", prefix));
+    if (at == std::string_view::npos) continue;
+    const std::string_view line = assembly.substr(at + 2);
+    return std::string(line.substr(0, line.find_first_of(" \t\n")));
+  }
+  return std::nullopt;
+}
+
+void refuse_instructions(std::string_view assembly) {
+  if (const auto name = find_instruction(assembly, mode_instructions)) {
+    throw BadInput(
+        fmt::format("it sets or reads the processor's floating-point mode, with the instruction {}: "
+                    "remove _mm_setcsr, _MM_SET_ROUNDING_MODE and the like",
+                    *name));
+  }
+  if (const auto name = find_instruction(assembly, approximations)) {
+    throw BadInput(fmt::format(
+        "it has the instruction {}, whose result differs between processors: use 1 / x or 1 / std::sqrt(x)",
+        *name));
+  }
+}
+
+/// A long double of 128 bits is computed in software, so what is then left to the x87 is of another type.
+void refuse_x87_doubles(const std::string& compile, const fs::path& assembly) {
+  run_compiler(compile, fmt::format("-mlong-double-128 -S -o {}", for_shell(assembly)));
+  if (!find_instruction(text_of(read_file(assembly)), x87_arithmetic)) return;
+  throw BadInput(
+      "it computes doubles or floats with the x87, which rounds them differently: "
+      "remove fpmath=387, no-sse2 and the like from its target attributes, pragmas and flags");
+}
+
+/// In g++'s dump, a function's attributes are on the line before its name. A pragma is shown as one too.
+void refuse_remaining_settings(std::string_view dump) {
+  std::istringstream lines{std::string(dump)};
+  for (std::string line; std::getline(lines, line);) {
+    if (!line.starts_with("__attribute__((")) continue;
+    if (line.find("(optimize (") == std::string::npos && line.find(" optimize (") == std::string::npos)
+      continue;
+    std::getline(lines, line);
+    throw BadInput(fmt::format(
+        "halo cannot leave an optimize attribute or pragma out of its plain build: remove it from {}", line));
+  }
+}
+
+}  // namespace
+
+void compile_and_inspect(const std::string& compile, const fs::path& assembly) {
+  const bool is_clang = run_compiler(compile, "--version").find("clang") != std::string::npos;
+  const fs::path dump = fs::path(assembly).replace_extension(".gimple");
+  write_file(dump, {});  // g++ writes none for a file without functions
+  run_compiler(compile, fmt::format("-S -o {} {}", for_shell(assembly),
+                                    is_clang ? "" : "-fdump-tree-gimple=" + for_shell(dump)));
+  refuse_remaining_settings(text_of(read_file(dump)));
+  const Bytes code = read_file(assembly);
+  refuse_instructions(text_of(code));
+  if (find_instruction(text_of(code), x87_arithmetic))
+    refuse_x87_doubles(compile, fs::path(assembly).replace_extension(".128.s"));
+}
+
+}  // namespace halo

@@ -1,0 +1,16 @@
+// The pragmas and attributes by which a source overrides the compiler's flags: they may loosen arithmetic, or
+// make promises about loops.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace halo {
+
+/// Preprocessed text without them. Lines keep their numbers.
+std::string without_optimiser_settings(std::string_view text);
+
+/// Throws BadInput if one of them, in preprocessed text, is known to change the results of arithmetic.
+void refuse_loose_arithmetic(std::string_view text);
+
+}  // namespace halo

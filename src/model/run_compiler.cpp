@@ -1,0 +1,48 @@
+#include "model/run_compiler.hpp"
+
+#include <fmt/format.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <cstdio>
+#include <system_error>
+
+#include "base/error.hpp"
+#include "model/hints.hpp"
+
+namespace halo {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Hints are found in English messages. The working folder goes into the line tables, under the name in PWD,
+/// and must not make two plug-ins of one source differ.
+constexpr std::string_view compiler_environment = "LC_ALL=C PWD=/proc/self/cwd";
+constexpr int command_not_found = 127;
+
+}  // namespace
+
+std::string for_shell(const fs::path& path) {
+  std::string text = "'";
+  for (const char letter : path.string()) text += letter == '\'' ? "'\\''" : std::string(1, letter);
+  return text + "'";
+}
+
+std::string run_compiler(const std::string& compiler, const std::string& arguments, const fs::path& source) {
+  FILE* pipe = popen(fmt::format("{} {} {} 2>&1", compiler_environment, compiler, arguments).c_str(), "re");
+  if (pipe == nullptr) throw std::system_error(errno, std::generic_category(), "cannot start the compiler");
+  std::string output;
+  std::array<char, 4096> buffer;
+  while (const size_t count = std::fread(buffer.data(), 1, buffer.size(), pipe)) {
+    output.append(buffer.data(), count);
+  }
+  const int status = pclose(pipe);
+  if (status == 0) return output;
+  if (!WIFEXITED(status)) throw std::runtime_error("the compiler was interrupted");
+  if (WEXITSTATUS(status) == command_not_found) {
+    throw BadInput(fmt::format("there is no compiler '{}': install g++, or set CXX", compiler));
+  }
+  throw BadInput("it does not compile:\n" + (source.empty() ? output : with_hints(output, source)));
+}
+
+}  // namespace halo

@@ -1,0 +1,17 @@
+// Runs a compiler through the shell.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+namespace halo {
+
+/// The path as one word of a command.
+std::string for_shell(const std::filesystem::path& path);
+
+/// Returns what the compiler printed. As in make, `compiler` may be several words. Throws BadInput if it
+/// fails. With a `source`, halo's hints about it come before the compiler's errors.
+std::string run_compiler(const std::string& compiler, const std::string& arguments,
+                         const std::filesystem::path& source = {});
+
+}  // namespace halo

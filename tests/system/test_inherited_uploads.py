@@ -1,0 +1,177 @@
+"""Uploads that outlive their store: the operator frees their files, and no other side may delete them."""
+
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import test_record_attacks
+from confirmed_data import eventually
+from harness import processes_using, wait_until
+from networks import needs_root
+from record_attack import RecordAttack
+from test_abandoned_uploads import TIME_FOR_COPIES_S, TIME_FOR_DELETIONS_S, copies_on, entries_on
+from test_holder_attacks import pause_client_after_upload, refuse_entries, take_entries
+from test_record_attacks import finish_a_run, grow, reach
+
+pytestmark = [needs_root, pytest.mark.long]
+begin = test_record_attacks.begin
+
+TIME_TO_PROMOTE_LEARNERS_S = 5
+TIME_TO_NAME_AN_UPLOAD_S = 420  # five minutes for the client, one for the next report, and one to spare
+
+
+def files_of(nodes, run_id):
+    files = [file for node in nodes for file in node.data.rglob("*")]
+    return [file for file in files if f"{run_id:016x}" in str(file) and file.is_file()]
+
+
+@pytest.mark.parametrize("then", ["another run", "nothing"])
+def test_forget_frees_an_upload_that_a_power_cut_interrupted(begin, then):
+    attack, clients, nodes = begin(2)
+    first = finish_a_run(clients)
+    with ThreadPoolExecutor() as pool:
+        _, client = pause_client_after_upload(attack, pool, nodes)
+        attack.kill(nodes)
+        os.kill(client, signal.SIGKILL)
+    (upload,) = {int(folder.name, 16) for folder in nodes[0].data.glob("vault/" + "?" * 16)} - {first.id}
+    attack.start(nodes)
+    assert attack.gather(nodes)
+    if then == "another run":
+        finish_a_run(clients)
+    began = time.monotonic()
+    advice = f"`halo forget --run {upload}`"
+    assert eventually(lambda: attack.cluster.logged(advice), TIME_TO_NAME_AN_UPLOAD_S)
+    print(f"the log named it after {time.monotonic() - began:.0f} s")
+    assert files_of(nodes, upload)
+
+    attack.kill(nodes[1:])  # The id must outlive another store.
+    attack.start(nodes[1:])
+    assert clients.call("forget", "--run", upload, timeout_s=120).code == 0
+    wait_until(lambda: not files_of(nodes, upload), "its files to be deleted")
+    attack.finish()
+
+
+class Split:
+    """The two `holders` and the `third` are cut off with a paused client, and are told to go on alone.
+
+    With five etcd members, the `majority` keeps the store in which the upload began, and so may abandon it.
+    With one, which is on a holder, it founds another.
+    """
+
+    def __init__(self, cluster, pool, etcd_members):
+        text = cluster.file.read_text()
+        cluster.file.write_text(text.replace("etcd_members = 1", f"etcd_members = {etcd_members}"))
+        attack = self.attack = RecordAttack(cluster)
+        clients = self.clients = attack.clients
+        self.holders = cluster.nodes[:]
+        attack.start(self.holders)
+        attack.await_witnesses(self.holders)
+        finish_a_run(clients)
+        self.submission, self._client = self._pause_client_on_a_holder(pool)
+        self.majority = grow(attack, 3)
+        attack.await_witnesses(self.holders + self.majority)
+        wait_until(lambda: len(self._etcd_processes()) == etcd_members, "etcd to grow")
+        time.sleep(TIME_TO_PROMOTE_LEARNERS_S)
+        (self.third,) = grow(attack, 1)
+        self.side = [*self.holders, self.third]
+        attack.cluster.partition(self.side)
+        assert attack.recover(self.majority, at=self.holders[0], timeout_s=120)
+        assert eventually(lambda: attack.members(at=self.third) == {node.name for node in self.side})
+        finish_a_run(clients, at=self.majority[0])
+        is_founded_anew = any("founding generation" in node.log.read_text() for node in self.majority)
+        assert is_founded_anew == (etcd_members == 1)
+
+    def _etcd_processes(self):
+        processes = processes_using(self.attack.cluster.folder).values()
+        return [words for words in processes if words.split()[0].endswith("etcd")]
+
+    def _pause_client_on_a_holder(self, pool):
+        first, second = self.holders
+        earlier = set(first.pieces(0))
+        with second.at_each_sync("delay_exit=1s"):
+            submission = pool.submit(self.clients.submit, 20, imported=True, at=first, timeout_s=300)
+            wait_until(lambda: set(first.pieces(0)) - earlier, "the upload")
+            processes = processes_using(self.attack.cluster.folder)
+            (client,) = [pid for pid, words in processes.items() if "--import" in words]
+            os.kill(client, signal.SIGSTOP)
+        return submission, client
+
+    def hand_in(self):
+        os.kill(self._client, signal.SIGCONT)
+
+    def reunite(self, run):
+        """The side must be down. The third, which has the entry, is the last to come back."""
+        attack = self.attack
+        assert run.confirmed
+        assert copies_on(self.side, run), "the faults must leave a copy"
+        print("copies after the faults:", copies_on(self.side, run))
+        attack.cluster.network.heal()
+        for node in self.side:
+            attack.put_back_record(node)
+        attack.start(self.holders)
+        assert attack.gather(self.majority + self.holders)
+        time.sleep(TIME_FOR_DELETIONS_S)
+        attack.start([self.third])
+        assert attack.gather(self.majority + self.side)
+        shown = self.clients.status()["runs"][run.name]
+        assert copies_on(attack.cluster.nodes, run), f"the nodes have deleted the imported state of {shown}"
+        attack.finish()
+
+
+@pytest.fixture(params=[1, 5], ids=["new store", "same store"])
+def split(make_cluster, request):
+    with ThreadPoolExecutor() as pool:
+        yield Split(make_cluster(2), pool, etcd_members=request.param)
+
+
+@pytest.mark.parametrize("disks", ["stay", "go back"])
+def test_the_side_where_an_upload_began_does_not_delete_what_the_other_confirmed(split, disks):
+    snapshots = split.attack.snapshot(split.holders)
+    split.hand_in()
+    run = split.submission.result()
+    reach(split.clients, run, 20, at=split.third)
+    split.attack.kill(split.side)
+    if disks == "go back":
+        split.attack.put_back_disks(snapshots)
+    split.reunite(run)
+
+
+@pytest.mark.parametrize("fault", ["killed", "refuses the entry"])
+def test_an_import_that_was_confirmed_in_a_partition_outlives_one_disk(split, fault):
+    """One holder misses the entry, and the other's disk is lost. No record is put back."""
+    attack, (with_entry, without_entry) = split.attack, split.holders
+    if fault == "killed":
+        with without_entry.at_each_sync("delay_enter=4s"):
+            split.hand_in()
+            wait_until(lambda: len(entries_on(split.third)) == 2, "the entry")
+            attack.kill([without_entry])
+        run = split.submission.result()
+    else:
+        refuse_entries(without_entry)
+        split.hand_in()
+        run = split.submission.result()
+        time.sleep(TIME_FOR_COPIES_S)
+    attack.kill(split.side)
+    assert len(entries_on(without_entry)) == 1
+    if fault == "refuses the entry":
+        take_entries(without_entry)
+    attack.put_back_disks({with_entry: None})
+    attack.give_files(with_entry)
+    split.reunite(run)
+
+
+def test_disks_that_take_no_entries_do_not_multiply_an_import(begin):
+    """Two copies on the two sound disks are all that can help, beside the two that were there."""
+    attack, clients, holders = begin(2)
+    run = finish_a_run(clients, imported=True)
+    others = grow(attack, 5)
+    for node in holders + others[2:]:
+        refuse_entries(node)
+    finish_a_run(clients)
+    time.sleep(TIME_FOR_COPIES_S)
+    print("copies:", copies_on(attack.cluster.nodes, run))
+    assert copies_on(others, run) == [node.name for node in others[:2]]
+    attack.finish()

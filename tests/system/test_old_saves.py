@@ -1,0 +1,75 @@
+"""What an earlier version saved is still read, and goes on with that version's plug-ins and bits.
+
+A failure here means that a format or the plug-ins' interface has changed. Do not make the files anew to pass.
+"""
+
+import platform
+import shutil
+import subprocess
+
+import pytest
+
+from harness import halo
+from networks import needs_root
+from old_saves import BUNDLE, KEPT_STEP, LATER_STEP, NODES, SAVED_STEP
+
+pytestmark = pytest.mark.skipif(platform.machine() != "x86_64", reason="the plug-ins are for x86-64")
+
+# From that version's `halo reference`.
+CORTEX_DIGESTS = {
+    KEPT_STEP: "97b73e8e389f7b0398593f56dbad7368",
+    SAVED_STEP: "2ee5c4316fbdbc888d3d4b8df03bdcd8",
+    LATER_STEP: "e50b3e44e63ceb0c1e347f6bb21840b3",
+}
+FORAGERS_DIGESTS = {20: "5e3680fd6d6c967ba627119d895d7d31", 40: "6bb69cddf58d2fa5b68486649e6a7418"}
+
+
+@pytest.fixture
+def old(run_dir):
+    subprocess.run(["tar", "--extract", "--no-same-owner", "-f", BUNDLE, "-C", run_dir.parent], check=True)
+    return run_dir.parent
+
+
+def verified(outcome):
+    return {event["step"]: event["digest"] for event in outcome.events("verified")}
+
+
+def cortex_at(*steps):
+    return {step: CORTEX_DIGESTS[step] for step in steps}
+
+
+def test_the_folder_of_a_run_is_read_and_resumed(old):
+    assert verified(halo("verify", old / "folder", "--json")) == cortex_at(KEPT_STEP, SAVED_STEP)
+    resumed = halo("resume", old / "folder", "--steps", LATER_STEP, "--nodes", 3, "--json")
+    assert resumed.done["digest"] == CORTEX_DIGESTS[LATER_STEP]
+    assert resumed.events("recovery") == []
+
+
+@pytest.mark.parametrize("simd", ["scalar", "avx512"])
+def test_an_archive_is_read_and_continued(old, simd):
+    assert verified(halo("verify", old / "archive", "--json")) == {20: FORAGERS_DIGESTS[20]}
+    options = ["--steps", 40, "--nodes", 2, "--threads", 1, "--simd", simd, "--dir", old / "new", "--json"]
+    assert halo("run", "--from", old / "archive", *options).done["digest"] == FORAGERS_DIGESTS[40]
+
+
+@needs_root
+def test_a_cluster_goes_on_from_its_data_folders_and_then_outlives_its_record(old, make_cluster):
+    cluster = make_cluster(NODES)
+    shutil.copy(old / "cluster" / "cluster.toml", cluster.file)
+    for node in cluster.nodes:
+        shutil.copytree(old / "cluster" / node.name, node.data)
+        node.start()
+    assert verified(cluster.ask("verify", "--json")) == cortex_at(KEPT_STEP, SAVED_STEP)
+    cluster.ask("resume", "--steps", LATER_STEP)
+    history = cluster.ask("watch", "--json")
+    assert {event["step"]: event["digest"] for event in history.events("saved")} == CORTEX_DIGESTS
+    assert history.events("recovery") == []
+
+    for node in cluster.nodes:
+        node.kill()
+    for node in cluster.nodes:
+        shutil.rmtree(node.data / "keeper")
+        node.start()
+    cluster.ask("cluster", "recover")
+    assert cluster.ask("watch", "--json").events("saved") == history.events("saved")
+    assert verified(cluster.ask("verify", "--json")) == cortex_at(KEPT_STEP, LATER_STEP)

@@ -1,0 +1,72 @@
+"""Copies of an import that are on a disk and cannot be read, which must not count."""
+
+import os
+
+import pytest
+
+from harness import Scenario, halo, run, wait_until
+
+# Without these rights root too is bound by a file's mode.
+BOUND_BY_MODES = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.geteuid() == 0 else []
+
+
+@pytest.fixture
+def cluster(make_cluster, tmp_path):
+    """Four nodes, and a finished run with an imported first state."""
+    run(Scenario("spheres", 1, "side=12"), tmp_path / "origin")
+    halo("archive", tmp_path / "origin", "--out", tmp_path / "archive")
+    cluster = make_cluster(4)
+    for node in cluster.nodes:
+        node.wrapper = BOUND_BY_MODES
+        node.start()
+    cluster.ask("submit", "--from", tmp_path / "archive", "--steps=3", "--nodes=4")
+    cluster.ask("watch")
+    return cluster
+
+
+def copies(cluster):
+    return {node: file for node in cluster.nodes for file in node.data.glob("vault/*/1-0-0-0.piece")}
+
+
+def sound_copies(cluster, content):
+    files = copies(cluster).values()
+    return [file for file in files if file.stat().st_mode & 0o400 and file.read_bytes() == content]
+
+
+def test_a_copy_that_may_not_be_read_is_made_again(cluster):
+    file, _ = copies(cluster).values()
+    content = file.read_bytes()
+    file.chmod(0)
+    wait_until(lambda: len(sound_copies(cluster, content)) == 2, "another copy")
+    cluster.ask("verify")
+
+
+def test_a_drain_leaves_two_sound_copies_although_one_rotted_while_its_node_was_down(cluster):
+    (leaver, _), (other, file) = copies(cluster).items()
+    content = file.read_bytes()
+    other.kill()
+    wait_until(lambda: len(copies(cluster)) == 3, "a third copy")
+    file.write_bytes(bytes([content[0] ^ 1]) + content[1:])
+    other.start()
+    wait_until(lambda: other.name in {node["name"] for node in cluster.status()["nodes"]}, "its return")
+    cluster.ask("drain", leaver.name)
+    leaver.kill()
+    leaver.swap_disk()
+    assert len(sound_copies(cluster, content)) >= 2
+
+
+def test_a_node_is_not_drained_while_it_may_have_the_last_copy_of_an_import(cluster):
+    (leaver, last), (_, lost) = copies(cluster).items()
+    content = last.read_bytes()
+    last.chmod(0)
+    lost.unlink()
+    with cluster.command("verify") as verify:
+        verify.finish(code=None)
+    with cluster.command("drain", leaver.name) as drain:
+        wait_until(lambda: "cannot read" in drain.errors or drain.popen.poll() is not None, "the reason")
+        assert drain.popen.poll() is None
+        last.chmod(0o600)
+        drain.finish()
+    leaver.kill()
+    leaver.swap_disk()
+    assert len(sound_copies(cluster, content)) >= 2

@@ -1,0 +1,151 @@
+#include <gtest/gtest.h>
+
+#include "agents/compression/compressed_parcel.hpp"
+#include "agents/compression/lz4.hpp"
+#include "agents/compression/tile_residuals.hpp"
+#include "base/checksum.hpp"
+#include "support/family_state.hpp"
+
+namespace halo {
+namespace {
+
+using namespace compression;
+
+CompressedParcel compressed(const World& world, const Bytes& parcel) {
+  return compress_parcel(world, unpack(world, parcel));
+}
+
+constexpr std::array<uint32_t, 14> awkward_words = {
+    0,          1,          2,          0x3fffffff, 0x40000000, 0x7fffffff, 0x80000000,
+    0x80000001, 0xffffffff, 0x7f800000, 0x7fc00001, 0x3f800000, 0xbf800001, 0x00800000};
+
+TEST(Compression, EveryWordComesBackFromEveryPrediction) {
+  for (const uint32_t word : awkward_words) {
+    for (const uint32_t predicted : awkward_words) {
+      const Residual residual = Residual::of(word, predicted);
+      EXPECT_EQ(residual.word(predicted), word);
+      EXPECT_EQ(residual.bits >> Residual::bit_count(residual.symbol), 0);
+    }
+  }
+}
+
+TEST(Compression, EightColumnsAtOnceGiveTheResidualsOfOne) {
+  constexpr size_t rows = TileResiduals::most_rows, columns = 15;
+  std::mt19937 random(1);
+  for (size_t round = 0; round < 100; ++round) {
+    WordTable table(rows, columns);
+    std::generate(table.row(0), table.row(rows), [&]() -> uint32_t {
+      return random() % 2 == 0 ? awkward_words[random() % awkward_words.size()] : random() >> random() % 8;
+    });
+    std::vector<uint32_t> to_relatives;
+    for (size_t row = 0; row < rows; ++row) to_relatives.push_back((1 + random() % (row + 1)) * columns);
+    const uint32_t base = awkward_words[round % awkward_words.size()];
+    const auto predictor_of = [&](size_t column) { return static_cast<Predictor>(1 + (column + round) % 6); };
+    TileResiduals tile(columns);
+    for (size_t column = 1; column < columns; ++column)
+      tile.set_predictor(column, predictor_of(column), base);
+    tile.compute(table, to_relatives.data(), 0, rows);
+
+    for (size_t column = 1; column < columns; ++column) {
+      with_predictor(predictor_of(column), base, [&](const auto& predict) {
+        for (uint32_t row = 0; row < rows; ++row) {
+          const uint32_t* word = table.row(row) + column;
+          const Residual expected =
+              Residual::of(*word, predict(Place{word, row, columns, to_relatives[row]}));
+          ASSERT_EQ(tile.symbols_of(column)[row * TileResiduals::lanes], expected.symbol);
+          ASSERT_EQ(tile.bits_of(column)[row * TileResiduals::lanes], expected.bits);
+        }
+      });
+    }
+  }
+}
+
+TEST(Compression, TablesOfAnyShapeAndContentComeBack) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    std::mt19937_64 random(seed);
+    WordTable table(1 + random() % 700, 1 + random() % 9);
+    std::optional<GroupColumn> group;
+    if (seed % 2 == 0) group = GroupColumn{random() % table.columns(), 1 + random() % 30};
+    for (size_t column = 0; column < table.columns(); ++column) {
+      const uint64_t style = random() % 5, shift = 32 + random() % 32;
+      for (size_t row = 0; row < table.rows(); ++row) {
+        const std::array<uint64_t, 5> usual = {0, row, column == 0 ? 9 : table.row(row)[column - 1],
+                                               awkward_words[random() % awkward_words.size()], 0xbf800000};
+        uint32_t& word = table.row(row)[column];
+        word = static_cast<uint32_t>(random() % 200 == 0 ? random() : usual[style] + (random() >> shift));
+        if (group && column == group->index) word %= group->groups;
+      }
+    }
+    Bytes bytes;
+    compress(table, group, bytes);
+    WordTable back(table.rows(), table.columns());
+    Reader in(bytes);
+    decompress(in, group, back);
+    ASSERT_EQ(in.left(), 0) << seed;
+    ASSERT_TRUE(std::equal(table.row(0), table.row(table.rows()), back.row(0))) << seed;
+  }
+}
+
+TEST(Compression, ParcelsComeBackByteForByte) {
+  const World world = sample::family_world();
+  for (const size_t count : {0, 1, 2, 9, 127, 128, 129, 3000}) {
+    const Bytes parcel = sample::family_parcel(world, count, count);
+    const CompressedParcel small = compressed(world, parcel);
+    EXPECT_EQ(small.plain_bytes, parcel.size());
+    EXPECT_LE(small.bytes.size(), parcel.size());
+    EXPECT_EQ(decompress_parcel(small.bytes, parcel.size()), parcel) << count;
+  }
+}
+
+TEST(Compression, KeepsLettersVoxelsAndPositionsThatAreNotFixedPoint) {
+  World world = sample::model()->world;
+  world.fixed_point_bits = 4;
+  const Bytes parcel = sample::parcel(world, {{}, world.size}, 500, 1);
+  const CompressedParcel small = compressed(world, parcel);
+  EXPECT_LT(small.bytes.size(), parcel.size() / 2);
+  EXPECT_EQ(small.agents, 1000);
+  EXPECT_EQ(small.digest, sample::digest(world, {parcel}));
+  EXPECT_EQ(sample::digest(world, {decompress_parcel(small.bytes, parcel.size())}), small.digest);
+}
+
+/// Two ids, two positions of 48 bits, one level, one mood and a family leave about 52 bytes.
+TEST(Compression, FindsLinksFamiliesAndProportions) {
+  const World world = sample::family_world();
+  EXPECT_LT(compressed(world, sample::family_parcel(world, 4000, 1)).bytes.size(), 4000 * 60);
+}
+
+TEST(Compression, PaddingDoesNotMatter) {
+  const World world = sample::family_world();
+  Bytes parcel = sample::family_parcel(world, 500, 1);
+  const Bytes expected = compressed(world, parcel).bytes;
+  parcel[unpack(world, parcel).kinds[1].records - parcel.data() + 3] = std::byte{99};
+  EXPECT_EQ(compressed(world, parcel).bytes, expected);
+}
+
+/// A change here may have made old saves unreadable. If only the choices of the writer have changed, it is
+/// safe.
+TEST(Compression, TheFormatStaysAsItIs) {
+  const World world = sample::family_world();
+  EXPECT_EQ(checksum(compressed(world, sample::family_parcel(world, 1000, 1)).bytes), 0x9a2d76bc8717e559U);
+}
+
+TEST(Compression, ReadsTheLz4BlocksOfOlderSaves) {
+  const World world = sample::family_world();
+  const Bytes parcel = sample::family_parcel(world, 1000, 1);
+  Bytes block;
+  append_lz4_or_plain(parcel, block);
+  ASSERT_LT(block.size(), parcel.size());
+  EXPECT_EQ(decompress_parcel(block, parcel.size()), parcel);
+}
+
+TEST(Compression, RefusesWhatIsCutShortOrHasAnotherLength) {
+  const World world = sample::family_world();
+  const CompressedParcel small = compressed(world, sample::family_parcel(world, 60, 1));
+  for (size_t size = 0; size < small.bytes.size(); ++size)
+    EXPECT_THROW(decompress_parcel(Bytes(ByteView(small.bytes).first(size)), small.plain_bytes), Corrupt);
+  for (const size_t plain_bytes : {small.plain_bytes - 8, small.plain_bytes + 8})
+    EXPECT_THROW(decompress_parcel(small.bytes, plain_bytes), Corrupt);
+}
+
+}  // namespace
+}  // namespace halo

@@ -1,0 +1,94 @@
+// When a drain returns, the copies that stand in for the drained node's can really be read.
+#include "cluster/record.hpp"
+#include "small_cluster.hpp"
+
+namespace halo {
+namespace {
+
+/// A finished run, and a piece of its last step, whose first holder is to be drained.
+class DrainedCopies : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster.expect_right_ending(cluster.run_until_saved(gossips(10), 10));
+    const auto catalogue =
+        cluster.ask<RunCatalogue>([](Client& client, auto done) { client.catalogue(0, done); });
+    piece = RunFiles::of(catalogue.value.run).saves.back().pieces.at(0);
+    sound = *holder(0).drive().find(piece.name);
+  }
+
+  sim::Machine& holder(size_t copy) { return *cluster.world.find(piece.holders.at(copy)); }
+
+  void rot(sim::Machine& machine) {
+    Bytes bytes = sound;
+    bytes[0] ^= std::byte{1};
+    ASSERT_FALSE(machine.drive().replace(piece.name, std::move(bytes)));
+  }
+
+  Answer<ClusterStatus> drain(const sim::Machine& machine) {
+    return cluster.ask<ClusterStatus>(
+        [&](Client& client, auto done) { client.drain(machine.address(), done); });
+  }
+
+  void expect_two_sound_copies_after_the_drain() {
+    ASSERT_FALSE(drain(holder(0)).refusal);
+    holder(0).drive().remove(piece.name);
+    const auto has_it = [&](sim::Machine& machine) {
+      return !machine.drive().read_error(piece.name) &&
+             std::ranges::equal(*machine.drive().find(piece.name), sound);
+    };
+    EXPECT_GE(std::ranges::count_if(cluster.world.machines(), has_it), 2);
+  }
+
+  /// A third holder gets a copy while the second is away.
+  void make_a_third_copy() {
+    holder(1).crash();
+    cluster.world.run_for(30s);
+    holder(1).start();
+    cluster.world.run_for(5s);
+  }
+
+  SmallCluster cluster{4, {.vault = {.scrub_rest = 1h}}};  // so only the drain can find the damage
+  Piece piece;
+  Bytes sound;
+};
+
+TEST_F(DrainedCopies, ARottenCopyThatNobodyHasReadDoesNotCount) {
+  make_a_third_copy();
+  rot(holder(1));
+  expect_two_sound_copies_after_the_drain();
+}
+
+TEST_F(DrainedCopies, ACopyThatMayNotBeReadDoesNotCount) {
+  holder(1).drive().refuse_reads(piece.name, make_error_code(std::errc::permission_denied));
+  expect_two_sound_copies_after_the_drain();
+}
+
+TEST_F(DrainedCopies, ACopyThatRottedWhileItsNodeWasDownDoesNotCount) {
+  make_a_third_copy();
+  holder(1).cut_power();
+  rot(holder(1));
+  holder(1).start();
+  cluster.world.run_for(5s);
+  expect_two_sound_copies_after_the_drain();
+}
+
+TEST_F(DrainedCopies, TheDrainedNodesOwnDamagedCopyIsReplacedFirst) {
+  rot(holder(0));
+  cluster.ask<bool>([&](Client& client, auto done) {
+    auto holders = std::make_shared<Holders>(Holders{{piece.holders[0], piece.holders[0]}});
+    auto job = std::make_shared<Vault::JobPtr>();
+    *job = client.vault().verify({piece}, nullptr, holders, [job, done](const CheckResult&) {
+      done({});
+      job->reset();
+    });
+  });
+  for (sim::Machine& machine : cluster.world.machines()) {
+    if (&machine == &holder(0) || &machine == &holder(1)) continue;
+    machine.faults.disk_fails = [](const std::string&) { return true; };
+    cluster.world.after(1min, [&machine] { machine.faults.disk_fails = nullptr; });
+  }
+  expect_two_sound_copies_after_the_drain();
+}
+
+}  // namespace
+}  // namespace halo

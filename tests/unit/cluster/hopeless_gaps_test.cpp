@@ -1,0 +1,230 @@
+// Saves and histories that cannot be recomputed hold up nothing else. Either their run has lost its import,
+// which the coordinator can see, or no node can load its model, which only an attempt shows.
+#include <spdlog/sinks/ringbuffer_sink.h>
+
+#include "model/load.hpp"
+#include "reference/reference.hpp"
+#include "small_cluster.hpp"
+
+namespace halo {
+namespace {
+
+class HopelessGaps : public testing::Test {
+ protected:
+  static constexpr size_t nodes = 4;
+  /// How long one attempt at a hopeless gap may take.
+  static constexpr Duration turn = 12s;
+
+  HopelessGaps() {
+    cluster.options.load_model = [this, load = cluster.options.load_model](ByteView plugin,
+                                                                           const Settings& settings) {
+      if (settings.contains("bins") && settings.at("bins") == unloadable_bins) throw BadInput("no libm");
+      return load(plugin, settings);
+    };
+  }
+
+  /// Keeps every step, and returns the run's id.
+  uint64_t finish_imported_run(uint64_t steps, const std::string& bins = "1") {
+    // The plug-in has other bytes than that of later runs, whose submission would otherwise supply it.
+    Submission submission{gossips(steps), bytes_of("./gossips")};
+    RunDefinition& definition = submission.definition;
+    definition.set_name(std::to_string(++runs_));
+    definition.set_keep_every(1);
+    definition.set_import_hash("the reference's first state");
+    (*definition.mutable_settings())["bins"] = bins;
+    submission.model = load_model(HALO_BUILD_DIR "/lib/halo/test_models/gossips.so", settings_of(definition));
+    Reference reference(submission.model, definition.seed());
+    reference.generate();
+    submission.next_parcel = [parcel = pack(submission.model->world, reference.state())]() mutable {
+      return std::exchange(parcel, {});
+    };
+    const auto answer =
+        cluster.ask<RunStatus>([&](Client& client, auto done) { client.submit(submission, done); });
+    const Transcript& told = cluster.watch();
+    cluster.expect_right_ending(told);
+    return answer.value.run();
+  }
+
+  /// In a power cut, every copy goes of the pieces and blobs that are chosen.
+  void lose(const std::function<bool(const SaveId&, bool is_blob)>& is_chosen) {
+    for (size_t node = 0; node < nodes; ++node) {
+      sim::Machine& machine = cluster.machine(node);
+      machine.cut_power();
+      for (const Disk::Entry& file : machine.drive().list(std::string(vault_folder))) {
+        if (is_chosen(*id_in_name(file.path), is_blob(file.path))) machine.drive().remove(file.path);
+      }
+      machine.start();
+    }
+  }
+
+  bool is_on_a_disk(uint64_t run, uint64_t step) {
+    for (size_t node = 0; node < nodes; ++node) {
+      for (const Disk::Entry& file : cluster.machine(node).drive().list(std::string(vault_folder))) {
+        const std::optional<SaveId> id = id_in_name(file.path);
+        if (id && id->run == run && id->step == step && !is_blob(file.path)) return true;
+      }
+    }
+    return false;
+  }
+
+  /// Starts a run that lasts for hours, and has a client wait for the history of `old_run` meanwhile.
+  const Transcript& wait_for_history_during_a_run(uint64_t old_run) {
+    cluster.world.run_for(60s);
+    cluster.world.conditions().compute = {100ms, 300ms};
+    const Transcript& told = cluster.run_until_saved(gossips(100'000), 10);
+    cluster.ask<bool>([&](Client& client, auto done) {
+      client.watch({.run = old_run,
+                    .saved = [this](const SavedStep&) { has_history = true; },
+                    .recovery = [](const Rollback&) {},
+                    .progress = [](uint64_t) {},
+                    .ended = [](const Answer<RunStatus>&) {}});
+      done({});
+    });
+    return told;
+  }
+
+  /// Nodes that have restarted cannot load a model with this setting.
+  std::string unloadable_bins;
+  bool has_history = false;
+  SmallCluster cluster{nodes};
+
+ private:
+  int runs_ = 0;
+};
+
+TEST_F(HopelessGaps, EachHasOneTurnBeforeALaterGapOfItsRun) {
+  for (const uint64_t hopeless : {1, 3, 4, 5, 20}) {
+    const uint64_t run = finish_imported_run(hopeless + 3);
+    lose(
+        [&](const SaveId& id, bool is_blob) { return id.run == run && !is_blob && id.step != hopeless + 1; });
+    cluster.world.run_for(60s + hopeless * turn);
+    EXPECT_FALSE(is_on_a_disk(run, hopeless));
+    EXPECT_TRUE(is_on_a_disk(run, hopeless + 2) && is_on_a_disk(run, hopeless + 3)) << hopeless;
+    cluster.ask<ClusterStatus>([&](Client& client, auto done) { client.forget(run, done); });
+  }
+}
+
+TEST_F(HopelessGaps, ThoseWithoutAnImportTakeNoTurn) {
+  const std::vector<uint64_t> hopeless{30, 6, 0, 2};
+  std::map<uint64_t, uint64_t> whole_steps;  // by run
+  for (const uint64_t gaps : hopeless) whole_steps[finish_imported_run(gaps + 2)] = gaps + 1;
+  lose([&](const SaveId& id, bool is_blob) { return !is_blob && id.step != whole_steps.at(id.run); });
+  cluster.world.run_for(60s);
+  for (const auto& [run, step] : whole_steps) EXPECT_TRUE(is_on_a_disk(run, step + 1)) << step;
+}
+
+/// An attempt that fails at once still takes a second.
+TEST_F(HopelessGaps, RunsTakeTurns) {
+  finish_imported_run(100, "2");
+  const uint64_t sound_run = finish_imported_run(3);
+  unloadable_bins = "2";
+  lose([](const SaveId& id, bool is_blob) { return !is_blob && id.step != 0; });
+  cluster.world.run_for(60s);
+  for (const uint64_t step : {1, 2, 3}) EXPECT_TRUE(is_on_a_disk(sound_run, step)) << step;
+}
+
+/// There are so many that the first is due again before the last has been tried.
+TEST_F(HopelessGaps, EachIsTriedBeforeAnyIsTriedAgain) {
+  constexpr size_t gaps = 60;
+  finish_imported_run(gaps, "2");
+  unloadable_bins = "2";
+  lose([](const SaveId& id, bool is_blob) { return !is_blob && id.step != 0; });
+  const auto log = std::make_shared<spdlog::sinks::ringbuffer_sink_st>(10'000);
+  const auto usual_logger = spdlog::default_logger();
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("", log));
+  cluster.world.run_for(60s + gaps * turn);
+  spdlog::set_default_logger(usual_logger);
+
+  std::vector<std::string> attempts;
+  for (const std::string& line : log->last_formatted()) {
+    const size_t start = line.find("cannot recompute");
+    if (start != std::string::npos) attempts.push_back(line.substr(start, line.find(':', start) - start));
+  }
+  ASSERT_GT(attempts.size(), gaps);
+  EXPECT_EQ(std::set(attempts.begin(), attempts.begin() + gaps).size(), gaps);
+}
+
+TEST_F(HopelessGaps, ANodeCanBeDrained) {
+  finish_imported_run(20);
+  lose([](const SaveId& id, bool is_blob) { return !is_blob && id.step != 20; });
+  cluster.world.run_for(60s);
+  const Address leaver = cluster.followers()[0]->address();
+  const auto answer =
+      cluster.ask<ClusterStatus>([&](Client& client, auto done) { client.drain(leaver, done); });
+  EXPECT_FALSE(answer.refusal) << answer.refusal->text;
+}
+
+TEST_F(HopelessGaps, AClientThatWaitsForThemLeavesTheActiveRunMostOfTheTime) {
+  const uint64_t old_run = finish_imported_run(40, "1000");  // its history has several chapters
+  lose([](const SaveId& id, bool is_blob) { return !is_blob || id.step != 0; });
+  cluster.world.run_for(60s);
+  const auto seconds_of_a_run = [&](const std::string& name, const std::function<void()>& meanwhile) {
+    RunDefinition definition = gossips(2000);
+    definition.set_name(name);
+    const Duration began = cluster.world.now();
+    const Transcript& told = cluster.run_until_saved(definition, 10);
+    meanwhile();
+    EXPECT_TRUE(cluster.world.run_until([&] { return told.ending.has_value(); }, 60min));
+    return seconds_of(cluster.world.now() - began);
+  };
+  const auto wait_for_history = [&](Client& client, auto done) {
+    client.watch({.run = old_run,
+                  .saved = [](const SavedStep&) {},
+                  .recovery = [](const Rollback&) {},
+                  .progress = [](uint64_t) {},
+                  .ended = [](const Answer<RunStatus>&) {}});
+    done({});
+  };
+  const double alone = seconds_of_a_run("alone", [] {});
+  EXPECT_LT(seconds_of_a_run("disturbed", [&] { cluster.ask<bool>(wait_for_history); }), 2 * alone);
+}
+
+/// The parameter is whether the model is away, or else the import.
+class GapsOfAbsentFiles : public HopelessGaps, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, GapsOfAbsentFiles, testing::Bool());
+
+TEST_P(GapsOfAbsentFiles, CostTheActiveRunNothingAndAreRecomputedWhenThoseAreBack) {
+  const uint64_t old_run = finish_imported_run(40, "1000");
+  const auto is_away = [](const SaveId& id, bool is_blob) { return id.step == 0 && is_blob == GetParam(); };
+  std::map<std::string, Bytes> away;
+  for (size_t node = 0; node < nodes; ++node) {
+    sim::Drive& drive = cluster.machine(node).drive();
+    for (const Disk::Entry& file : drive.list(std::string(vault_folder))) {
+      if (is_away(*id_in_name(file.path), is_blob(file.path))) away[file.path] = *drive.find(file.path);
+    }
+  }
+  lose([&](const SaveId& id, bool is_blob) { return id.step != 0 || is_away(id, is_blob); });
+  const Transcript& told = wait_for_history_during_a_run(old_run);
+  cluster.world.run_for(5min);
+  EXPECT_THAT(told.rollbacks, testing::IsEmpty());
+  ASSERT_FALSE(has_history);
+
+  sim::Drive& drive = cluster.add_node().drive();
+  for (const auto& [path, bytes] : away) ASSERT_FALSE(drive.replace(path, bytes));
+  EXPECT_TRUE(cluster.world.run_until([&] { return has_history; }, 30s));
+}
+
+TEST_F(HopelessGaps, FailedAttemptsInterruptTheActiveRunEverLessOften) {
+  const uint64_t old_run = finish_imported_run(40, "1000");
+  unloadable_bins = "1000";
+  lose([](const SaveId& id, bool) { return id.step != 0; });
+  const Transcript& told = wait_for_history_during_a_run(old_run);
+  cluster.world.run_for(15min);
+  EXPECT_THAT(told.rollbacks, testing::SizeIs(4));  // with pauses of 0.5, 2 and 8 minutes
+  unloadable_bins.clear();
+  EXPECT_TRUE(cluster.world.run_until([&] { return has_history; }, 10min));
+}
+
+TEST_F(HopelessGaps, ANodeThatJoinsEndsThePause) {
+  const uint64_t old_run = finish_imported_run(40, "1000");
+  unloadable_bins = "1000";
+  lose([](const SaveId& id, bool) { return id.step != 0; });
+  wait_for_history_during_a_run(old_run);
+  cluster.world.run_for(5min);
+  unloadable_bins.clear();
+  cluster.add_node();
+  EXPECT_TRUE(cluster.world.run_until([&] { return has_history; }, 1min));
+}
+
+}  // namespace
+}  // namespace halo

@@ -1,0 +1,376 @@
+// Branches of the record, and what becomes of a run when they meet.
+#include "cluster/record_merge.hpp"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "cluster/branch.hpp"
+#include "cluster/coordinator/epochs/launcher.hpp"
+#include "cluster/id_set.hpp"
+#include "cluster/run_ids.hpp"
+#include "keeper/protocol/record.hpp"
+#include "model/files.hpp"
+
+namespace halo {
+namespace {
+
+using testing::ElementsAre;
+
+std::mt19937_64& chance() {
+  static std::mt19937_64 random(1);
+  return random;
+}
+
+/// A line of commits, as a coordinator makes them.
+struct Line {
+  Line() { begin_branch(record, chance()); }
+
+  /// The line that a store begins from this one's present record.
+  Line fork() const {
+    Line stale = *this;
+    begin_branch(stale.record, chance());
+    return stale;
+  }
+
+  void commit(const std::function<void(RunRecord&)>& edit) {
+    const Record before = record;
+    edit(latest_run(record));
+    count_changes(before, record);
+  }
+
+  uint64_t submit() {
+    const Record before = record;
+    RunRecord run;
+    run.set_id(reserve_run_id(record, chance()()));
+    run.mutable_definition()->set_steps(100);
+    RunFiles{.model = {blob_name({run.id()}, view_of("model"))}}.write_to(run);
+    activate_run(record, run);
+    count_changes(before, record);
+    return run.id();
+  }
+
+  void save(uint64_t step) {
+    begin_epoch(record, {});
+    commit([&](RunRecord& run) {
+      run.clear_saves();
+      run.add_saves(string_of(Manifest{{run.id(), step, record.epoch()}}.serialise()));
+      run.mutable_last_saved()->set_step(step);
+    });
+  }
+
+  void end(RunPhase phase) {
+    commit([&](RunRecord& run) {
+      run.set_phase(phase);
+      if (phase == RUN_STOPPED) note_command(record, run);
+    });
+  }
+
+  void resume(uint64_t steps) {
+    commit([&](RunRecord& run) {
+      run.mutable_definition()->set_steps(steps);
+      activate_run(record, run);
+    });
+  }
+
+  void repair_from(
+      const Line& other, const IsReadable& is_readable = [](const Manifest&) { return true; }) {
+    std::vector<Entry> entries{entry_of_forgotten(other.record, 1)};
+    for (const RunRecord& run : other.record.runs())
+      entries.push_back(decode_entry(encode_entry(entry_of_run(other.record, run, 1))));
+    merge_entries(record, entries, is_readable, chance());
+    for (const RunRecord& run : other.record.runs()) {
+      const RunRecord* merged = find_run(record, run.id());
+      EXPECT_TRUE(merged ? covers(merged->versions(), run.versions())
+                         : contains(record.forgotten(), run.id()));
+    }
+  }
+
+  RunStatus status(uint64_t id) const { return status_of(*find_run(record, id)); }
+
+  Record record;
+};
+
+TEST(IdSet, IsASetAndKeepsNeighboursAsOneRange) {
+  IdSet ids;
+  std::set<uint64_t> same;
+  for (int round = 0; round < 2000; ++round) {
+    const uint64_t id = chance()() % 40;
+    const IdSet before = ids;
+    if (chance()() % 3 == 0) {
+      erase(ids, id);
+      ASSERT_EQ(contains(ids, before), same.erase(id) == 0);
+    } else {
+      insert(ids, id);
+      ASSERT_EQ(contains(before, ids), !same.insert(id).second);
+    }
+    for (uint64_t other = 0; other <= 40; ++other) ASSERT_EQ(contains(ids, other), same.contains(other));
+    ASSERT_EQ(ids.ranges_size(),
+              std::ranges::count_if(same, [&](uint64_t one) { return !same.contains(one + 1); }));
+  }
+}
+
+TEST(Branches, ShareNoRunIdAndNoEpoch) {
+  Line common;
+  common.submit();
+  common.save(10);
+  std::vector<Line> lines(100, common);
+  for (size_t index = 1; index < lines.size(); ++index) lines[index] = common.fork();
+  std::set<uint64_t> ids, epochs;
+  for (Line& line : lines) {
+    for (int run = 0; run < 10; ++run) {
+      EXPECT_TRUE(ids.insert(line.submit()).second);
+      line.save(10);
+      EXPECT_TRUE(epochs.insert(line.record.epoch()).second);
+    }
+  }
+}
+
+TEST(Branches, ForgottenRunsAreListedForEverInLittleRoom) {
+  Line line;
+  const uint64_t first = line.submit();
+  forget_run(line.record, first);
+  for (int run = 0; run < 10'000; ++run) forget_run(line.record, line.submit());
+  EXPECT_TRUE(contains(line.record.forgotten(), first));
+  EXPECT_LT(line.record.ByteSizeLong(), 100);
+}
+
+TEST(Branches, AnEpochThatMayHaveGoneOnElsewhereIsNotClosed) {
+  Line line;
+  line.submit();
+  const auto launch = [](Line& on) {
+    begin_epoch(on.record, {});
+    open_epoch(on.record, latest_run(on.record));
+    return on.record.epoch();
+  };
+  const uint64_t ended = launch(line), inherited = launch(line);
+  Line stale = line.fork();
+  const uint64_t own = launch(stale), running = launch(stale);
+  const IdSet& closed = latest_run(stale.record).closed_epochs();
+  EXPECT_TRUE(contains(closed, ended) && contains(closed, own));
+  EXPECT_FALSE(contains(closed, inherited) || contains(closed, running));
+}
+
+TEST(Branches, AnEditThatIsCarriedOverDoesNotPassForASuccessorsEdit) {
+  Line successor;
+  successor.submit();
+  const Line before = successor;
+  Line paused = successor;
+  paused.end(RUN_STOPPED);
+  successor.save(10);
+  Line carried = paused.fork();
+  count_on_new_branch(before.record, carried.record);
+  const RunRecord &one = latest_run(carried.record), &other = latest_run(successor.record);
+  EXPECT_FALSE(covers(one.versions(), other.versions()) || covers(other.versions(), one.versions()));
+  EXPECT_FALSE(covers(other.versions(), one.commanded_at()));
+}
+
+TEST(RecordMerge, AnOlderEntryChangesNothing) {
+  Line line;
+  const uint64_t id = line.submit();
+  line.save(10);
+  line.end(RUN_STOPPED);
+  const Line old = line;
+  line.resume(100);
+  line.save(20);
+  line.repair_from(old);
+  EXPECT_EQ(line.status(id).phase(), RUN_ACTIVE);
+  EXPECT_THAT(line.status(id).kept_steps(), ElementsAre(20));
+}
+
+TEST(RecordMerge, AForgottenRunStaysSoWhicheverSideForgotIt) {
+  Line line;
+  const uint64_t id = line.submit();
+  Line stale = line.fork();
+  stale.save(50);
+  forget_run(line.record, id);
+  const Line unaware = stale;
+  stale.repair_from(line);
+  EXPECT_TRUE(stale.record.runs().empty());
+  line.repair_from(unaware);
+  EXPECT_TRUE(line.record.runs().empty());
+}
+
+TEST(RecordMerge, AnUploadThatAStaleRecordAbandonedWasARunAfterAll) {
+  Line line, stale;
+  const uint64_t id = line.submit();
+  stale.record.add_uploads(id);
+  abandon_upload(stale.record, id);
+  stale.repair_from(line);
+  EXPECT_EQ(stale.status(id).phase(), RUN_ACTIVE);
+  EXPECT_FALSE(contains(stale.record.abandoned_uploads(), id));
+}
+
+TEST(RecordMerge, ARunThatWentOnPastItsStopIsStoppedAndKeepsThatStep) {
+  Line line;
+  const uint64_t id = line.submit();
+  line.save(10);
+  Line stale = line.fork();
+  line.save(17);
+  line.end(RUN_STOPPED);
+  stale.save(40);
+  stale.repair_from(line);
+  EXPECT_EQ(stale.status(id).phase(), RUN_STOPPED);
+  EXPECT_THAT(stale.status(id).kept_steps(), ElementsAre(17, 40));
+}
+
+TEST(RecordMerge, TheFurtherHistoryIsTakenWithTheLaterResume) {
+  Line line;
+  const uint64_t id = line.submit();
+  line.save(10);
+  Line stale = line.fork();
+  line.save(50);
+  line.end(RUN_STOPPED);
+  stale.resume(200);
+  stale.save(20);
+  stale.repair_from(line);
+  EXPECT_EQ(stale.status(id).phase(), RUN_ACTIVE);
+  EXPECT_EQ(stale.status(id).definition().steps(), 200);
+  EXPECT_THAT(stale.status(id).kept_steps(), ElementsAre(50));
+  EXPECT_TRUE(keeps(stale.status(id).definition(), 50));
+}
+
+TEST(RecordMerge, AStopStandsAgainstALostResumeThatNeverSawIt) {
+  for (const uint64_t lost_step : {20, 60}) {
+    Line line;
+    const uint64_t id = line.submit();
+    line.save(10);
+    Line stale = line.fork();
+    line.end(RUN_STOPPED);
+    line.resume(100);
+    line.save(lost_step);
+    stale.save(40);
+    stale.end(RUN_STOPPED);
+    stale.repair_from(line);
+    EXPECT_EQ(stale.status(id).phase(), RUN_STOPPED);
+    EXPECT_THAT(stale.status(id).kept_steps(), testing::Contains(40));
+  }
+}
+
+TEST(RecordMerge, ALostResumeUndoesTheStopThatItSaw) {
+  Line line;
+  const uint64_t id = line.submit();
+  line.save(10);
+  line.end(RUN_STOPPED);
+  Line stale = line.fork();
+  line.resume(100);
+  stale.save(10);  // recomputed
+  stale.repair_from(line);
+  EXPECT_EQ(stale.status(id).phase(), RUN_ACTIVE);
+}
+
+TEST(RecordMerge, TheResultsOfThreeHistoriesAreAllKept) {
+  Line common;
+  const uint64_t id = common.submit();
+  std::vector<Line> lines;
+  for (const uint64_t step : {48, 128, 228}) {
+    lines.push_back(common.fork());
+    lines.back().save(step);
+    lines.back().end(RUN_DONE);
+  }
+  lines[1].repair_from(lines[0]);
+  lines[1].repair_from(lines[2]);
+  EXPECT_THAT(lines[1].status(id).kept_steps(), ElementsAre(48, 128, 228));
+}
+
+TEST(RecordMerge, AResumeThatNeverSawTheModelsEndingDoesNotPassIt) {
+  Line line;
+  const uint64_t id = line.submit();
+  line.save(10);
+  Line stale = line.fork();
+  line.save(50);
+  line.commit([](RunRecord& run) { end_at(*run.mutable_definition(), 50); });
+  line.resume(50);  // as to make lost files again
+  stale.resume(150);
+  stale.resume(200);
+  stale.repair_from(line);
+  EXPECT_EQ(stale.status(id).definition().steps(), 50);
+}
+
+TEST(RecordMerge, ASaveThatCanBeReadIsNotGivenUpForOneThatCannot) {
+  for (const uint64_t own_step : {40, 50}) {
+    Line line;
+    line.submit();
+    Line stale = line.fork();
+    line.save(50);
+    line.end(RUN_DONE);
+    stale.save(own_step);
+    const SaveId own = RunFiles::of(latest_run(stale.record)).saves.back().id;
+    stale.repair_from(line, [&](const Manifest& save) { return save.id == own; });
+    const RunFiles files = RunFiles::of(latest_run(stale.record));
+    EXPECT_EQ(files.saves.back().id.step, 50);
+    EXPECT_EQ(files.previous.value_or(files.saves.back()).id, own);
+  }
+}
+
+TEST(RecordMerge, ARecomputedSaveIsTakenBeforeItsHoldersHaveJoined) {
+  for (const bool is_own : {false, true}) {
+    Line line;
+    line.submit();
+    line.save(50);
+    Line recomputed = line.fork();
+    line.end(RUN_DONE);
+    recomputed.save(50);
+    const SaveId later = RunFiles::of(latest_run(recomputed.record)).saves.back().id;
+    Line& own = is_own ? recomputed : line;
+    own.repair_from(is_own ? line : recomputed, [](const Manifest&) { return false; });
+    EXPECT_EQ(RunFiles::of(latest_run(own.record)).saves.back().id, later);
+  }
+}
+
+TEST(RecordMerge, OfTwoActiveRunsTheOneThatAUserBeganLastGoesOn) {
+  Line line;
+  const uint64_t first = line.submit();
+  const Line old = line;
+  for (int run = 0; run < 3; ++run) {
+    line.end(RUN_DONE);
+    line.submit();
+  }
+  const uint64_t returning = latest_run(line.record).id();
+  Line untouched = old.fork(), used = old.fork();
+  untouched.save(90);
+  untouched.repair_from(line);
+  EXPECT_EQ(untouched.status(first).phase(), RUN_STOPPED);
+  EXPECT_EQ(untouched.status(0).run(), returning);
+  EXPECT_EQ(untouched.status(0).phase(), RUN_ACTIVE);
+
+  used.end(RUN_DONE);
+  const uint64_t newer = used.submit();
+  used.repair_from(old);
+  used.repair_from(line);
+  EXPECT_EQ(used.status(returning).phase(), RUN_STOPPED);
+  EXPECT_EQ(used.status(0).run(), newer);
+  EXPECT_EQ(used.status(0).phase(), RUN_ACTIVE);
+}
+
+/// The file is a witness's, from commit 1c83617. One run had been forgotten, and another had finished.
+TEST(RecordMerge, ARecordFromBeforeEntriesGoesOnAndIsRepairedLikeAnyOther) {
+  constexpr uint64_t forgotten = 1647444, finished = 2647852;
+  const Bytes file = read_file(HALO_TESTS_DIR "/unit/cluster/keeper_state_before_entries");
+  Line earlier;
+  earlier.record = decode_record(keeping::decode_saved(file).record().anchor().value());
+  Line upgraded = earlier.fork(), stale = earlier.fork();
+  EXPECT_TRUE(contains(upgraded.record.forgotten(), forgotten));
+  EXPECT_TRUE(upgraded.record.abandoned_uploads().ranges().empty());
+  EXPECT_THAT(upgraded.status(finished).kept_steps(), ElementsAre(10, 20));
+
+  upgraded.resume(100);
+  upgraded.save(30);
+  stale.repair_from(upgraded);
+  EXPECT_THAT(stale.status(finished).kept_steps(), ElementsAre(30));
+}
+
+TEST(Entry, AnyDamageIsNoticed) {
+  Line line;
+  line.submit();
+  const Bytes sound = encode_entry(entry_of_run(line.record, latest_run(line.record), 1));
+  for (size_t at = 0; at < sound.size(); ++at) {
+    Bytes flipped{ByteView(sound)};
+    flipped[at] ^= std::byte{1};
+    EXPECT_THROW(decode_entry(flipped), Corrupt);
+    EXPECT_THROW(decode_entry(ByteView(sound).first(at)), Corrupt);
+  }
+}
+
+}  // namespace
+}  // namespace halo

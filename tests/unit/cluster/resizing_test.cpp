@@ -1,0 +1,340 @@
+// Nodes that join and leave an epoch while it runs. All times are simulated.
+#include "cluster/wire.hpp"
+#include "exchange/frame.hpp"
+#include "small_cluster.hpp"
+
+namespace halo {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+/// With no save but the last, unless the run chooses to make one.
+RunDefinition long_run(uint64_t steps, const std::string& jump = "1") {
+  RunDefinition definition = gossips(steps);
+  definition.clear_save_every();
+  (*definition.mutable_settings())["jump"] = jump;
+  return definition;
+}
+
+/// 16,000 agents of 256 bytes.
+RunDefinition tissue(uint64_t steps) {
+  RunDefinition definition = long_run(steps);
+  definition.set_model_name("tumour");
+  *definition.mutable_settings() = {};
+  definition.mutable_settings()->insert({{"side", "24"}, {"tumour_side", "12"}, {"grow_steps", "100000"}});
+  return definition;
+}
+
+class Resizing : public testing::Test {
+ protected:
+  void begin(size_t nodes, const RunDefinition& definition, NodeOptions options = {}) {
+    options.modelled_seconds_per_agent = seconds_per_agent;
+    cluster.emplace(nodes, options);
+    cluster->submit(definition);
+    told = &cluster->watch();
+    cluster->await([&] { return told->progress > 10; });
+    first_epoch = epoch();
+  }
+
+  uint64_t epoch() { return cluster->status().runs(0).epoch(); }
+
+  uint64_t agents_on(const sim::Machine& machine) {
+    const ClusterStatus status = cluster->status();
+    const auto node = std::ranges::find(status.nodes(), machine.address(), &NodeStatus::address);
+    return node == status.nodes().end() ? 0 : node->agents();
+  }
+
+  void await_agents(const sim::Machine& machine, uint64_t agents) {
+    while (agents_on(machine) < agents) {
+      ASSERT_FALSE(told->ending) << machine.address() << " was not given its share";
+      cluster->world.run_for(200ms);
+    }
+  }
+
+  /// Each machine's power is cut as soon as it has been drained.
+  void start_draining(const std::vector<sim::Machine*>& machines) {
+    draining += machines.size();
+    for (sim::Machine* machine : machines) {
+      cluster->client().drain(machine->address(), [this, machine](const Answer<ClusterStatus>& answer) {
+        EXPECT_FALSE(answer.refusal);
+        cluster->world.after({}, [machine] { machine->cut_power(); });
+        --draining;
+      });
+    }
+  }
+
+  void drain(const std::vector<sim::Machine*>& machines) {
+    start_draining(machines);
+    cluster->await([&] { return draining == 0; });
+  }
+
+  /// Also for a while after a drained machine has gone.
+  void expect_undisturbed_ending() {
+    ASSERT_FALSE(told->ending) << "the run was too short to show anything";
+    uint64_t last_epoch = first_epoch;
+    for (; !told->ending; cluster->world.run_for(500ms)) last_epoch = std::max(last_epoch, epoch());
+    EXPECT_EQ(last_epoch, first_epoch);
+    cluster->expect_right_ending(*told);
+    EXPECT_THAT(told->rollbacks, IsEmpty());
+  }
+
+  double seconds_per_agent = 0;
+  std::optional<SmallCluster> cluster;
+  const Transcript* told = nullptr;
+  uint64_t first_epoch = 0;
+  size_t draining = 0;
+};
+
+TEST_F(Resizing, SeveralNodesJoinAndOthersLeaveInOneEpoch) {
+  begin(4, long_run(900, "5"));
+  const std::vector<sim::Machine*> old = cluster->followers();
+  const std::vector newcomers{&cluster->add_node(), &cluster->add_node(), &cluster->add_node()};
+  drain({old[0], old[1]});
+  for (const sim::Machine* newcomer : newcomers) await_agents(*newcomer, 30);
+  expect_undisturbed_ending();
+}
+
+/// The simulator's steps vary by themselves, so the measure is the longest of a calm stretch.
+TEST_F(Resizing, NoOtherNodeWaitsLongerThanItDoesAnyway) {
+  begin(4, long_run(1200));
+  sim::Machine& leaver = *cluster->followers()[0];
+  std::map<Address, std::pair<uint64_t, Duration>> latest;  // the step of its frames, and since when
+  Duration longest{};
+  std::optional<uint64_t> newcomers_first_step;
+  cluster->world.on_send = [&](sim::Machine& from, const Address& /*to*/, Lane lane, ByteView message) {
+    if (lane != Lane::halo || &from == &leaver) return;
+    const auto now = std::pair(peek_frame(message).step, cluster->world.now());
+    if (from.address() == "m4:1") {
+      // With no space it runs ahead, so it sends the frames of its first step with space long before the
+      // others.
+      if (!newcomers_first_step) newcomers_first_step = now.first;
+      if (now.first == newcomers_first_step) return;
+    }
+    auto& last = latest.try_emplace(from.address(), now).first->second;
+    if (now.first != last.first) longest = std::max(longest, now.second - std::exchange(last, now).second);
+  };
+  cluster->await([&] { return told->progress > 400; });
+  const Duration calm = std::exchange(longest, {});
+  await_agents(cluster->add_node(), 40);
+  drain({&leaver});
+  EXPECT_LT(longest, 2 * calm);
+  expect_undisturbed_ending();
+}
+
+TEST_F(Resizing, ADrainedNodeThatRestartsJoinsTheSameEpochAgain) {
+  begin(4, long_run(900));
+  sim::Machine& node = *cluster->followers()[0];
+  drain({&node});
+  cluster->world.run_for(6s);
+  node.start();
+  await_agents(node, 40);
+  expect_undisturbed_ending();
+}
+
+/// Every save needs every machine, so a copy that is sent on a connection to its last life has nowhere else
+/// to go.
+class ResizingAfterAReturn : public Resizing {
+ protected:
+  /// Drains the first of the followers, which it returns, and starts that machine again.
+  std::vector<sim::Machine*> drain_and_bring_back() {
+    RunDefinition definition = gossips(900);
+    definition.set_copies(3);
+    begin(4, definition);
+    cluster->world.conditions().link_timeout = 600s;
+    std::vector<sim::Machine*> nodes = cluster->followers();
+    drain({nodes[0]});
+    cluster->world.run_for(6s);
+    nodes[0]->faults.lag[static_cast<size_t>(Lane::bulk)] = 100ms;  // so that the others are first to send
+    nodes[0]->start();
+    return nodes;
+  }
+};
+
+TEST_F(ResizingAfterAReturn, AMachineThatIsDrainedAndComesBackEndsNoEpochByItsOldConnections) {
+  const std::vector<sim::Machine*> nodes = drain_and_bring_back();
+  while (cluster->status().nodes_size() < 4) cluster->world.run_for(10ms);
+  start_draining({nodes[1]});
+  await_agents(*nodes[0], 40);
+  cluster->await([&] { return draining == 0; });
+  expect_undisturbed_ending();
+}
+
+TEST_F(ResizingAfterAReturn, ADrainedMachineThatComesBackAsAnotherIsLostAddsNoRollback) {
+  const std::vector<sim::Machine*> nodes = drain_and_bring_back();
+  nodes[1]->cut_power();
+  cluster->expect_right_ending(*told);
+  EXPECT_THAT(told->rollbacks, SizeIs(1));
+}
+
+/// The run needs four machines, and the newcomer can neither complain nor look up who leads.
+TEST_F(Resizing, TheNextCoordinatorInvitesANodeThatJoinedWithinTheEpoch) {
+  RunDefinition definition = gossips(600);
+  definition.set_copies(4);
+  begin(4, definition);
+  sim::Machine& newcomer = cluster->add_node();
+  await_agents(newcomer, 1);
+  ASSERT_EQ(epoch(), first_epoch);
+  cluster->world.store().serves = [&](const sim::Machine& one) { return &one != &newcomer; };
+  cluster->coordinator().crash();
+  cluster->expect_right_ending(*told);
+}
+
+TEST_F(Resizing, ALateOrderToLeaveDoesNotDrainANodeThatHasRestarted) {
+  begin(4, long_run(900));
+  sim::Machine &node = *cluster->followers()[0], &coordinator = cluster->coordinator();
+  Bytes order;
+  cluster->world.on_send = [&](sim::Machine& /*from*/, const Address& /*to*/, Lane lane, ByteView message) {
+    if (lane == Lane::control && wire::open(message).pulse().leave()) order = Bytes(message);
+  };
+  drain({&node});
+  cluster->world.run_for(6s);
+  node.start();
+  cluster->world.run_for(1s);
+  coordinator.process().network().send(node.address(), Lane::control, Bytes(order));
+  await_agents(node, 40);
+  expect_undisturbed_ending();
+}
+
+TEST_F(Resizing, ARunThatIsNotBalancedGivesANewcomerItsVolume) {
+  RunDefinition definition = long_run(500);
+  definition.set_balance_off(true);
+  begin(3, definition);
+  await_agents(cluster->add_node(), 50);
+  expect_undisturbed_ending();
+}
+
+TEST_F(Resizing, TheNodeThatSavesTheGlobalValuesLeavesARunWithASolver) {
+  RunDefinition definition = gossips(600);
+  definition.set_model_name("foragers");
+  *definition.mutable_settings() = {};
+  definition.mutable_settings()->insert({{"length", "128"}});
+  definition.set_save_every(3);
+  begin(4, definition);
+  ASSERT_NE(&cluster->coordinator(), &cluster->machine(0)) << "the first node by name saves them";
+  const std::vector<sim::Machine*> followers = cluster->followers();
+  drain({followers[0], followers[1]});
+  expect_undisturbed_ending();
+}
+
+/// Delays by two seconds the plans with an epoch's first change of nodes that one machine sends or gets.
+struct SlowChange {
+  void on_send(const sim::Machine& from, const Address& to, Lane lane, ByteView message) {
+    world.conditions().per_byte = usual_per_byte;
+    if (lane != Lane::control) return;
+    const wire::Envelope envelope = wire::open(message);
+    if (envelope.plan().next_membership().version() == 1 && (&from == sender || to == receiver)) {
+      world.conditions().per_byte = Duration(2s) / std::ssize(message);
+      due[to] = world.now() + 2s;
+    }
+    if (!due.contains(to) || world.now() + 100ms > due[to]) return;
+    plans_ahead += envelope.plan().membership_version() == 1 ? 1 : 0;
+    reports_ahead += envelope.report().membership_version() == 1 ? 1 : 0;
+  }
+
+  sim::World& world;
+  const sim::Machine* sender = nullptr;
+  Address receiver;
+  const Duration usual_per_byte = world.conditions().per_byte;
+  std::map<Address, Duration> due;
+  int plans_ahead = 0, reports_ahead = 0;  ///< on the new tree, which have overtaken those plans
+};
+
+/// The first node by name has children, and the last takes its place. One of the two is paused, and the plan
+/// that says so is slow from the first or to the last.
+class InnerNode : public Resizing, public testing::WithParamInterface<std::string> {};
+
+TEST_P(InnerNode, LeavesTheTreeWhileOthersJoinBelowIt) {
+  // Plans run over a hundred quick steps ahead, and a join takes several times that.
+  seconds_per_agent = 0.02;
+  RunDefinition definition = long_run(300);
+  // In a smaller cube, most of the time would go on frames between nodes that are not side by side.
+  (*definition.mutable_settings())["side"] = "36";
+  begin(66, definition);
+  sim::Machine& leaver = cluster->machine(&cluster->coordinator() == &cluster->machine(0) ? 1 : 0);
+  sim::Machine& last = cluster->add_node();
+  sim::Machine& late = GetParam() == "leaver" ? leaver : *cluster->world.find("m9:1");
+  SlowChange slow{cluster->world};
+  if (&late == &leaver) slow.sender = &late;
+  if (&late != &leaver) slow.receiver = late.address();
+  cluster->world.on_send = [&](sim::Machine& from, const Address& to, Lane lane, ByteView message) {
+    slow.on_send(from, to, lane, message);
+    if (lane != Lane::control || to != late.address() || !wire::open(message).plan().has_next_membership())
+      return;
+    cluster->world.after({}, [&] { late.pause(); });
+    cluster->world.after(700ms, [&] { late.resume(); });
+  };
+  drain({&leaver});
+  await_agents(last, 1);
+  expect_undisturbed_ending();
+  EXPECT_GT(slow.plans_ahead, 0);
+  EXPECT_TRUE(&late == &leaver || slow.reports_ahead > 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Late, InnerNode, testing::Values("leaver", "other"));
+
+TEST_F(Resizing, ADrainWaitsUntilTheOthersHaveTheMemory) {
+  begin(3, tissue(400), {.memory_limit_bytes = 8 << 20});
+  sim::Machine& leaver = *cluster->followers()[0];
+  start_draining({&leaver});
+  const uint64_t step = told->progress;
+  cluster->await([&] { return told->progress > step + 80; });
+  EXPECT_EQ(draining, 1);
+  EXPECT_GT(agents_on(leaver), 3000);
+  cluster->add_node();
+  cluster->await([&] { return draining == 0; });
+  expect_undisturbed_ending();
+}
+
+TEST_F(Resizing, ANodeThatDiesWhileItLoadsTheModelCostsNothing) {
+  begin(3, long_run(500));
+  sim::Machine& newcomer = cluster->add_node();
+  cluster->world.on_send = [&](sim::Machine& /*from*/, const Address& /*to*/, Lane lane, ByteView message) {
+    if (lane == Lane::control && wire::open(message).has_load_trial())
+      cluster->world.after({}, [&] { newcomer.cut_power(); });
+  };
+  cluster->await([&] { return !newcomer.running(); });
+  expect_undisturbed_ending();
+}
+
+enum class Victim : uint8_t { mover, bystander, coordinator };
+/// The fault comes with the plan that changes the nodes, or with so many frames that hand space over.
+using Fault = std::tuple<bool, Victim, int>;
+
+class FaultWhileResizing : public Resizing, public testing::WithParamInterface<Fault> {};
+
+TEST_P(FaultWhileResizing, CostsOneRollback) {
+  const bool joins = std::get<bool>(GetParam());
+  const Victim who = std::get<Victim>(GetParam());
+  const int frames = std::get<int>(GetParam());
+  RunDefinition definition = long_run(700, "5");
+  definition.set_save_every(40);
+  begin(5, definition);
+  const std::vector<sim::Machine*> followers = cluster->followers();
+  sim::Machine& coordinator = cluster->coordinator();
+  sim::Machine& mover = joins ? cluster->add_node() : *followers[0];
+  sim::Machine& victim = who == Victim::mover       ? mover
+                         : who == Victim::bystander ? *followers[1]
+                                                    : coordinator;
+  int left = frames;
+  cluster->world.on_send = [&](sim::Machine& from, const Address& /*to*/, Lane lane, ByteView message) {
+    const bool counts =
+        frames == 0 ? lane == Lane::control && wire::open(message).plan().has_next_membership()
+                    : lane == Lane::halo && &from == &mover && peek_frame(message).round == Round::hand_over;
+    if (counts && --left == (frames == 0 ? -1 : 0)) cluster->world.after({}, [&] { victim.cut_power(); });
+  };
+  if (!joins && who == Victim::mover) cluster->client().drain(mover.address(), [](const auto&) {});
+  if (!joins && who != Victim::mover) start_draining({&mover});
+  cluster->expect_right_ending(*told);
+  EXPECT_FALSE(victim.running());
+  EXPECT_THAT(told->rollbacks, SizeIs(1));
+  cluster->await([&] { return draining == 0; });
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Anywhere, FaultWhileResizing,
+    testing::Combine(testing::Bool(), testing::Values(Victim::mover, Victim::bystander, Victim::coordinator),
+                     testing::Values(0, 12)));
+
+}  // namespace
+}  // namespace halo

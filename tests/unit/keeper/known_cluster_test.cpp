@@ -1,0 +1,67 @@
+#include "keeper/known_cluster.hpp"
+
+#include <gtest/gtest.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <thread>
+
+#include "base/scratch_folder.hpp"
+#include "platform/real/keys.hpp"
+
+namespace halo {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::tuple<uid_t, gid_t, mode_t> access_to(const fs::path& path) {
+  struct stat status {};
+  EXPECT_EQ(stat(path.c_str(), &status), 0);
+  return {status.st_uid, status.st_gid, status.st_mode};
+}
+
+/// Keys that a group may read. Where the test may do so, it gives them to another user.
+fs::path shared_keys(const fs::path& folder) {
+  const fs::path key = generate_keys(folder).private_key;
+  fs::permissions(key, fs::perms::group_read, fs::perm_options::add);
+  std::ignore = chown(key.c_str(), 65534, 65534);
+  return key;
+}
+
+TEST(KnownCluster, GetsTheOwnerAndModeOfTheKey) {
+  const ScratchFolder scratch;
+  const fs::path key = shared_keys(scratch / "keys");
+  const KnownCluster known{7, {"a:1"}};
+  EXPECT_EQ(update_known_cluster(scratch / "keys", "x", known), "");
+  EXPECT_EQ(read_known_cluster(scratch / "keys", "x"), known);
+  EXPECT_EQ(access_to(scratch / "keys/known.toml"), access_to(key));
+}
+
+TEST(KnownCluster, GivesNoOtherFileAwayWhileTheFoldersOwnerSwapsInLinks) {
+  const ScratchFolder scratch;
+  const fs::path keys = scratch / "keys", secret = scratch / "secret";
+  shared_keys(keys);
+  std::ofstream(secret) << "secret";
+  fs::permissions(secret, fs::perms::owner_read | fs::perms::owner_write);
+  const auto before = access_to(secret);
+
+  const std::jthread owner([&](const std::stop_token& stop) {
+    std::error_code ignored;
+    while (!stop.stop_requested()) {
+      for (const fs::path& file : fs::directory_iterator(keys)) {
+        if (file.stem() == "cluster" || file.extension() == ".replacing") continue;
+        fs::create_symlink(secret, scratch / "link", ignored);
+        fs::rename(scratch / "link", file, ignored);
+      }
+    }
+  });
+  for (int port = 1; port <= 300; ++port) {
+    update_known_cluster(keys, "x", {7, {"a:" + std::to_string(port)}});
+    ASSERT_EQ(access_to(secret), before);
+    ASSERT_EQ(fs::file_size(secret), 6);
+  }
+}
+
+}  // namespace
+}  // namespace halo
