@@ -1,0 +1,134 @@
+// `halo cluster recover` names machines that are alive, or that return with their records.
+#include <gmock/gmock.h>
+
+#include "unit/keeper/simulated_cluster.hpp"
+
+namespace halo::keeping {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+/// Five witnesses, of which the operator names the first three.
+class LivingMachines : public testing::TestWithParam<int> {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(cluster.progresses(0));
+    cluster.world.run_for(15s);
+    ASSERT_EQ(cluster.saved(4).record().witnesses_size(), 5);
+  }
+
+  void cut(sim::Machine& one, sim::Machine& other) {
+    cluster.world.cut(one, other);
+    cluster.world.cut(other, one);
+  }
+
+  void cut_named_from(sim::Machine& other) {
+    for (const size_t node : named) cut(cluster[node], other);
+  }
+
+  /// Returns that one of the named, which is not their steward.
+  sim::Machine& mend_links_of_one() {
+    const Record record = cluster.saved(0).record();
+    const auto steward =
+        std::ranges::find(record.witnesses(), record.version().ballot().owner(), &Seat::incarnation);
+    sim::Machine& one = cluster[steward->address() == SimulatedCluster::address(0) ? 1 : 0];
+    for (const size_t other : {3, 4}) {
+      cluster.world.mend(one, cluster[other]);
+      cluster.world.mend(cluster[other], one);
+    }
+    return one;
+  }
+
+  /// The command runs until it succeeds.
+  void recover() {
+    sim::Process& process = terminal.restart();
+    process.emplace<Recovery>(process.loop(), process.network(), std::vector{SimulatedCluster::address(3)},
+                              std::vector<std::string>{"n0", "n1", "n2"},
+                              [this](const std::string& obstacle) { told.push_back(obstacle); });
+  }
+
+  bool succeeds() {
+    return cluster.world.run_until([&] { return !told.empty() && told.back().empty(); }, 2min);
+  }
+
+  uint64_t store_of(size_t node) { return cluster.saved(node).record().store_id(); }
+
+  static constexpr std::array<size_t, 3> named{0, 1, 2};
+  SimulatedCluster cluster{static_cast<uint64_t>(GetParam()), 5};
+  sim::Machine& terminal = cluster.world.add_client("operator");
+  std::vector<std::string> told;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LivingMachines, testing::Range(0, 12));
+
+TEST_P(LivingMachines, RecoverThatIsGivenAtOnceSucceedsOnlyWhenTheOthersGoOn) {
+  for (const size_t node : named) cluster[node].pause();
+  recover();
+  ASSERT_TRUE(succeeds());
+  terminal.crash();
+  EXPECT_TRUE(cluster.progresses(3));
+  EXPECT_THAT(cluster.violations, IsEmpty());
+}
+
+TEST_P(LivingMachines, RecoverWaitsWhileItHearsThatTheyAreAtWork) {
+  for (const size_t other : {3, 4}) cut_named_from(cluster[other]);
+  cluster.world.run_for(GetParam() * 1s);
+  recover();
+  ASSERT_FALSE(succeeds());
+  EXPECT_THAT(told, Contains(HasSubstr("still at work")));
+  EXPECT_FALSE(cluster.progresses(3));
+  EXPECT_THAT(cluster.violations, IsEmpty());
+
+  for (const size_t node : named) cluster[node].cut_power();
+  ASSERT_TRUE(succeeds());
+  EXPECT_TRUE(cluster.progresses(3));
+}
+
+TEST_P(LivingMachines, RecoverSucceedsWhenTheLinkToThemIsMended) {
+  for (const size_t other : {3, 4}) cut_named_from(cluster[other]);
+  recover();
+  cluster.world.run_for(40s);
+  cluster.world.heal();
+  ASSERT_TRUE(succeeds());
+  EXPECT_TRUE(cluster.progresses(3));
+  EXPECT_THAT(cluster.violations, IsEmpty());
+}
+
+TEST_P(LivingMachines, NoSecondClusterIsMadeByNodesThatReachOneOfThem) {
+  for (sim::Machine* other : {&cluster[3], &cluster[4], &terminal}) cut_named_from(*other);
+  cluster.world.run_for(20s);
+  mend_links_of_one();
+  const uint64_t store = store_of(0);
+  recover();
+  EXPECT_FALSE(succeeds());
+  EXPECT_THAT(told, Contains(HasSubstr("still at work")));
+  for (size_t node = 0; node < 5; ++node) EXPECT_EQ(store_of(node), store) << node;
+  EXPECT_THAT(cluster.violations, IsEmpty());
+}
+
+/// Their own side has confirmed nothing, so every anchor that was secured must stay.
+TEST_P(LivingMachines, ThoseThatReturnTakeTheNewerRecord) {
+  for (const size_t node : named) cluster.nodes[node].secures = false;
+  for (sim::Machine* other : {&cluster[3], &cluster[4], &terminal}) cut_named_from(*other);
+  recover();
+  ASSERT_TRUE(succeeds() && cluster.progresses(3));
+  const uint64_t generation = cluster.saved(3).record().generation();
+
+  // Its refusal deposes their steward at once, while its vote, which has the newer record, waits for the
+  // disk.
+  mend_links_of_one().faults.disk_slowdown = 1000;
+  cluster.world.run_for(GetParam() * 1s);
+  cluster.world.heal();
+  cluster.world.run_for(1min);
+  for (size_t node = 0; node < 5; ++node) {
+    EXPECT_GE(cluster.saved(node).record().generation(), generation) << node;
+    cluster.nodes[node].secures = true;
+    EXPECT_TRUE(cluster.progresses(node)) << node;
+  }
+  EXPECT_THAT(cluster.violations, IsEmpty());
+}
+
+}  // namespace
+}  // namespace halo::keeping
