@@ -37,6 +37,9 @@ struct Submission {
   ModelPtr model;
   std::function<Bytes()> next_parcel;
   bool forget_earlier_runs = false;  ///< deletes their saved steps
+  /// Gives a new source of the same first state, or throws as a source does. Without it, an import is refused
+  /// if it has to be stored a second time.
+  std::function<std::function<Bytes()>()> read_again;
 };
 
 struct WatchOrder {

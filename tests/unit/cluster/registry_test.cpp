@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/run_ids.hpp"
 #include "cluster/timing.hpp"
 #include "keeper/fixed_keeper.hpp"
 #include "platform/sim/store_service.hpp"
@@ -37,6 +38,39 @@ TEST(Registry, ACoordinatorThatHasNotHeardOfItsSuccessorChangesNothing) {
   ASSERT_TRUE(begin_epoch(2));
   EXPECT_TRUE(registry.deposed());
   EXPECT_EQ(decode_record(store.list(record_key).entries.at(0).value).epoch(), 1);
+}
+
+/// The store that it has left may be going on elsewhere, and may decide the other way.
+TEST(Registry, WhatBecomesOfAnUploadIsNotCarriedIntoANewBranch) {
+  for (const bool makes_run : {true, false}) {
+    sim::World world(1);
+    sim::Process& process = world.add_client("coordinator").process();
+    StoreState& store = world.newest_store().state();
+    wire::Term term;
+    term.set_revision(store.commit({.puts = {{coordinator_key, "somebody"}}}).revision);
+    Vault vault(process.loop(), process.network(), nullptr, {});
+    ModelCache models(nullptr);
+    const std::string no_trouble;
+    const Services services{"coordinator", process.loop(), process.network(), vault, models, no_trouble};
+    FixedKeeper keeper(process.loop(), process.store());
+    Registry registry(services, {process.store(), keeper, term, ""}, [] {});
+    const auto is_settled = [&] { return registry.idle() || registry.superseded(); };
+    ASSERT_TRUE(world.run_until(is_settled, 10s));
+    RunRecord run;
+    registry.change([&](Record& record) { run.set_id(reserve_run_id(record, 0)); });
+    ASSERT_TRUE(world.run_until(is_settled, 10s));
+
+    registry.leave_store();
+    registry.change(
+        [&](Record& record) { makes_run ? activate_run(record, run) : abandon_upload(record, run.id()); });
+    Store::Transaction emptying;
+    for (const Store::Entry& entry : store.list(record_key).entries) emptying.removals.push_back(entry.key);
+    store.commit(emptying);
+    registry.move_to({process.store(), keeper, term, encode_record(registry.record())});
+    ASSERT_TRUE(world.run_until(is_settled, 10s));
+    EXPECT_EQ(registry.record().runs_size(), 0);
+    EXPECT_EQ(registry.record().abandoned_uploads().ranges_size(), 0);
+  }
 }
 
 TEST(RecordLog, ALargeRecordChangesBySmallWritesAndIsReadBackAtAnyTime) {
