@@ -11,12 +11,12 @@ constexpr Duration time_to_notice = 2 * keeping::steward_silence + std::chrono::
 }  // namespace
 
 Recovery::Recovery(Loop& loop, Network& network, const std::vector<Address>& contacts,
-                   std::vector<std::string> gone, std::function<void(const std::string&)> progress,
+                   const std::vector<std::string>& gone, std::function<void(const std::string&)> progress,
                    KnownCluster known)
     : loop_(loop),
       network_(network),
       contacts_(contacts.begin(), contacts.end()),
-      gone_(std::move(gone)),
+      gone_(gone.begin(), gone.end()),
       progress_(std::move(progress)),
       known_(std::move(known)),
       began_at_(loop.now()) {
@@ -29,25 +29,42 @@ Recovery::Recovery(Loop& loop, Network& network, const std::vector<Address>& con
 void Recovery::declare() {
   keeping::Envelope envelope;
   envelope.set_founded(known_.founded);
-  envelope.mutable_declare()->mutable_gone()->Assign(gone_.begin(), gone_.end());
   envelope.mutable_declare()->mutable_referrals()->Assign(known_.witnesses.begin(), known_.witnesses.end());
-  for (const Address& node : stand_ins()) envelope.mutable_declare()->add_stand_ins(node);
+  if (!is_held_back()) {
+    envelope.mutable_declare()->mutable_gone()->Assign(gone_.begin(), gone_.end());
+    for (const Address& node : stand_ins()) envelope.mutable_declare()->add_stand_ins(node);
+  }
   for (const Address& contact : contacts_) {
     network_.send(contact, Lane::keeper, bytes_of(envelope.SerializeAsString()));
   }
   loop_.after(std::chrono::milliseconds(500), lifetime_.guard([this] { declare(); }));
 }
 
+bool Recovery::is_fresh(const Answer& answer) const {
+  return loop_.now() - answer.at <= keeping::node_silence;
+}
+
+bool Recovery::is_held_back() const {
+  return std::ranges::any_of(answers_,
+                             [this](const auto& one) { return one.second.works && is_fresh(one.second); });
+}
+
+/// Whether a node that was not named is waiting for the cluster.
+bool Recovery::is_awaited() const {
+  return std::ranges::any_of(answers_, [this](const auto& one) {
+    return one.second.waits && is_fresh(one.second) && !keeping::is_among(one.first, gone_);
+  });
+}
+
 /// They are chosen here, in one place, so that all candidates need a quorum of the same nodes. A node that is
 /// declared gone may be running with an empty disk, and is taken if there are too few others.
 std::vector<Address> Recovery::stand_ins() const {
   std::vector<Address> nodes;
-  for (const auto& [address, time] : answered_at_) {
-    if (loop_.now() - time <= keeping::node_silence) nodes.push_back(address);
+  for (const auto& [address, answer] : answers_) {
+    if (is_fresh(answer)) nodes.push_back(address);
   }
-  const std::set<std::string> gone(gone_.begin(), gone_.end());
   std::stable_partition(nodes.begin(), nodes.end(),
-                        [&](const Address& node) { return !keeping::is_among(node, gone); });
+                        [&](const Address& node) { return !keeping::is_among(node, gone_); });
   nodes.resize(std::min(nodes.size(), keeping::max_witnesses));
   return nodes;
 }
@@ -58,16 +75,18 @@ void Recovery::heard(const Address& from, ByteView message) {
   // Once one node has told of the founding, a store that was formed without it is no success.
   if (known_.founded == 0) known_.founded = envelope.founded();
   if (envelope.founded() != known_.founded) return;
-  answered_at_[from] = loop_.now();
   const keeping::View& view = envelope.view();
   contacts_.insert(view.witnesses().begin(), view.witnesses().end());
-  if (view.generation() != 0) {
-    if (loop_.now() - began_at_ < time_to_notice) return;
-    lifetime_.cancel();
-    progress_("");
-  } else if (!view.waiting().empty() && reported_.insert(view.waiting()).second) {
-    progress_(view.waiting());
-  }
+  const bool works = view.generation() != 0 && loop_.now() - began_at_ >= time_to_notice;
+  answers_[from] = {.at = loop_.now(), .works = works, .waits = !view.has_store()};
+  if (!works) return is_held_back() ? void() : report(view.waiting());
+  if (keeping::is_among(from, gone_) && is_awaited()) return report(keeping::still_at_work(from));
+  lifetime_.cancel();
+  progress_("");
+}
+
+void Recovery::report(const std::string& obstacle) {
+  if (!obstacle.empty() && reported_.insert(obstacle).second) progress_(obstacle);
 }
 
 }  // namespace halo

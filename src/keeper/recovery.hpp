@@ -3,6 +3,9 @@
 // The keepers that are left then go on from the newest record on any other node, once all of those have
 // answered. If there is no record, or none of its witnesses is left, some of the nodes that answer here
 // *stand in* as the witnesses. The cluster layer repairs a record that is then stale or empty.
+//
+// If the only cluster that works is one of the machines that were named, and other nodes wait, going on would
+// make a second. The word is then held back until those machines fall silent, or the others reach them.
 #pragma once
 
 #include <functional>
@@ -22,22 +25,33 @@ class Recovery {
   /// Tells `contacts`, and the witnesses that they know of, until the store works again. `gone` has
   /// addresses or hosts. `progress` hears each new obstacle, and at last an empty one. `known` is from the
   /// operator's files.
-  Recovery(Loop& loop, Network& network, const std::vector<Address>& contacts, std::vector<std::string> gone,
-           std::function<void(const std::string& obstacle)> progress, KnownCluster known = {});
+  Recovery(Loop& loop, Network& network, const std::vector<Address>& contacts,
+           const std::vector<std::string>& gone, std::function<void(const std::string& obstacle)> progress,
+           KnownCluster known = {});
 
  private:
+  struct Answer {
+    Duration at{};
+    bool works = false;
+    bool waits = false;
+  };
+
   void declare();
+  bool is_fresh(const Answer& answer) const;
+  bool is_held_back() const;
+  bool is_awaited() const;
   std::vector<Address> stand_ins() const;
+  void report(const std::string& obstacle);
   void heard(const Address& from, ByteView message);
 
   Loop& loop_;
   Network& network_;
   std::set<Address> contacts_;
-  std::vector<std::string> gone_;
+  std::set<std::string> gone_;
   std::function<void(const std::string&)> progress_;
   KnownCluster known_;
   Duration began_at_;
-  std::map<Address, Duration> answered_at_;
+  std::map<Address, Answer> answers_;
   std::set<std::string> reported_;
   Lifetime lifetime_;
 };

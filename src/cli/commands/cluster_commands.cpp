@@ -57,8 +57,7 @@ void recover(const RecoverOptions& options) {
   loop.after(std::chrono::seconds(options.cluster.timeout_s), [&] { loop.stop(); });
   loop.run();
   if (!obstacle.empty()) throw std::runtime_error("the cluster is still waiting: " + obstacle);
-  fmt::print(
-      "The cluster is working. Before a machine named here returns, delete `keeper` in its data folder.\n");
+  fmt::print("The cluster is working. A machine that was named may return as it is, and will catch up.\n");
 }
 
 void add_init_command(CLI::App& cluster) {
@@ -85,7 +84,7 @@ void add_recover_command(CLI::App& cluster) {
       add_command(cluster, "recover", "Go on without machines that are gone for good, or without the record",
                   "halo cluster recover --cluster cluster.toml --gone host1 host2", recover);
   options.cluster.add_to(command);
-  command.add_option("--gone", options.gone, "Be sure: if only they held a saved step, it is lost")
+  command.add_option("--gone", options.gone, "What only they hold is missing until they return")
       ->type_name("HOST[:PORT]");
 }
 

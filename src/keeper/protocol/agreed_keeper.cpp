@@ -239,7 +239,7 @@ class AgreedKeeper final : public Keeper {
   }
 
   void written(const Address& from, const Write& write) {
-    if (!witness_.promise(write.ballot())) return send_status(from);
+    if (!witness_.promise(write.ballot())) return refuse(from, write.ballot());
     if (write.last()) return leader_.reset();
     call_ = write.call();
     // Before the first generation there is nothing that an empty disk could have lost.
@@ -255,6 +255,14 @@ class AgreedKeeper final : public Keeper {
     const bool behind = witness_.synced() != witness_.record().version();
     if (!accepted) send_status(from);
     if (behind) witness_.sync([this] { report_to_steward(); });
+  }
+
+  /// After `recover`, the refused steward's witnesses may be a quorum without this one. If it heard only of
+  /// the promise, it would stand again with a higher ballot, and write its old record over the newer one.
+  void refuse(const Address& steward, const Ballot& ballot) {
+    if (ballot < witness_.record().version().ballot())
+      answer_other_steward(context_, steward, ballot, witness_.record());
+    send_status(steward);
   }
 
   /// Taking another steward's record is as safe as if that steward had written it here.
@@ -307,7 +315,7 @@ class AgreedKeeper final : public Keeper {
     declared_at_ = context_.loop.now();
     if (!informed()) follower_->refer(declare.referrals());
     if (!informed() && gone != gone_) {
-      spdlog::warn("an operator has declared {} gone", fmt::join(gone, ", "));
+      if (!gone.empty()) spdlog::warn("an operator has declared {} gone", fmt::join(gone, ", "));
       gone_ = std::move(gone);
       campaign_.reset();
     }
@@ -317,6 +325,7 @@ class AgreedKeeper final : public Keeper {
     }
     View view = present_view();
     for (const Address& contact : follower_->contacts()) view.add_witnesses(contact);
+    view.set_has_store(follower_->has_store());
     context_.send(from, &Envelope::mutable_view, std::move(view));
   }
 

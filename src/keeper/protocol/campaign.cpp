@@ -82,6 +82,9 @@ void Campaign::canvass() {
   if (doubt() != Doubt::none) {
     for (const Address& address : search_.unheard()) asked.insert(address);
   }
+  if (overruled_ && !ballot_) {
+    for (const Address& address : search_.declared_gone()) asked.insert(address);
+  }
   for (const Address& address : asked) ask(address);
 }
 
@@ -143,6 +146,7 @@ std::optional<Record> Campaign::count(const Address& from, const Vote& vote) {
     canvass();
   }
   if (vote.led()) {
+    if (vote.current()) search_.heard_at_work(from);
     voters_.erase(from);
     return std::nullopt;
   }

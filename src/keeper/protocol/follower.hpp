@@ -33,6 +33,7 @@ class Follower {
   void note_founding();
 
   uint64_t generation() const { return generation_; }
+  bool has_store() const { return generation_ != 0 && context_.since(usable_at_) <= steward_silence; }
   uint64_t lineage() const { return lineage_; }
   const auto& witnesses() const { return hints_.witnesses(); }
   /// The witnesses last heard of, then those that other nodes and the cluster's files name.

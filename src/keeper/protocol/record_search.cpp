@@ -24,12 +24,27 @@ bool is_among(const Address& address, const std::set<std::string>& gone) {
   return gone.contains(address) || gone.contains(address.substr(0, address.rfind(':')));
 }
 
+std::string still_at_work(const Address& address) {
+  return fmt::format(
+      "{} was named as gone, but is still at work, in a cluster that some nodes do not reach. Mend the "
+      "network, or switch the named machines off",
+      address);
+}
+
+void RecordSearch::heard_at_work(const Address& from) {
+  if (!is_among(from, gone_)) return;
+  at_work_ = from;
+  since_at_work_ = {};
+}
+
 void RecordSearch::restart() {
   heard_.clear();
   listened_ = idle_ = {};
 }
 
 void RecordSearch::tick(Doubt doubt) {
+  since_at_work_ += tick_interval;
+  if (since_at_work_ > node_silence) at_work_.clear();
   if (doubt == Doubt::none) {
     idle_ += tick_interval;
     if (idle_ > longest_break) restart();
@@ -61,6 +76,13 @@ std::vector<Address> RecordSearch::unheard() const {
   return silent;
 }
 
+std::vector<Address> RecordSearch::declared_gone() const {
+  std::vector<Address> nodes;
+  std::ranges::copy_if(known_nodes(), std::back_inserter(nodes),
+                       [&](const Address& address) { return is_among(address, gone_); });
+  return nodes;
+}
+
 /// An operator can name whatever is gone, so with one every node must answer. Without one, only a witness
 /// that the record does not list must, since it shows that there is a newer record.
 bool RecordSearch::must_answer(const Address& address, Doubt doubt) const {
@@ -73,6 +95,7 @@ bool RecordSearch::must_answer(const Address& address, Doubt doubt) const {
 
 std::string RecordSearch::find_obstacle(Doubt doubt) const {
   if (doubt == Doubt::none) return "";
+  if (!at_work_.empty()) return still_at_work(at_work_);
   const std::set<Address> witnesses = witnesses_of(record_);
   std::vector<Address> needed;
   std::vector<Address> stragglers;
@@ -102,9 +125,7 @@ std::string RecordSearch::find_obstacle(Doubt doubt) const {
 }
 
 void RecordSearch::list_departed(Record& won) const {
-  for (const Address& address : known_nodes()) {
-    if (is_among(address, gone_)) add_departed(won, address);
-  }
+  for (const Address& address : declared_gone()) add_departed(won, address);
 }
 
 }  // namespace halo::keeping

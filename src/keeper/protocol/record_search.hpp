@@ -3,7 +3,8 @@
 // A real quorum leads to the newest record. Two kinds may not: one from which an operator has struck
 // witnesses, and one that rests on an empty disk, which may be that of a former witness beside an old disk. A
 // candidate with such a quorum asks every node that it knows of, and listens for calls from those that it
-// does not. journal/stale-records.md has the reasons for each wait.
+// does not. An operator may be wrong, so it does not go on while a node that was declared gone answers that
+// it is part of a working cluster. journal/stale-records.md has the reasons for each wait.
 #pragma once
 
 #include <set>
@@ -15,6 +16,9 @@ namespace halo::keeping {
 
 /// Whether `gone` has the address or its host.
 bool is_among(const Address& address, const std::set<std::string>& gone);
+
+/// The obstacle that such a node is to `halo cluster recover`.
+std::string still_at_work(const Address& address);
 
 /// Why a quorum may not lead to the newest record.
 enum class Doubt : uint8_t { none, empty_disk, witnesses_declared_gone };
@@ -33,8 +37,13 @@ class RecordSearch {
   /// The node holds no newer record, and hears from no steward.
   void heard(const Address& from) { heard_.insert(from); }
 
+  /// The node follows a steward that is in office.
+  void heard_at_work(const Address& from);
+
   /// The nodes to ask.
   std::vector<Address> unheard() const;
+  /// Those are asked too, but never waited for.
+  std::vector<Address> declared_gone() const;
   /// Whether the candidate may go on.
   bool is_over(Doubt doubt) const;
   /// Why it could not at the last tick, in words for the operator. Empty if it could.
@@ -53,6 +62,8 @@ class RecordSearch {
   const std::set<std::string>& gone_;
   std::set<Address> heard_;
   std::string obstacle_;
+  Address at_work_;  ///< a node that was declared gone, and has lately followed a steward
+  Duration since_at_work_{};
   Duration listened_{};
   Duration idle_{};  ///< since the last tick with a doubt
 };

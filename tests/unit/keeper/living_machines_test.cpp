@@ -111,6 +111,7 @@ TEST_P(LivingMachines, NoSecondClusterIsMadeByNodesThatReachOneOfThem) {
 /// Their own side has confirmed nothing, so every anchor that was secured must stay.
 TEST_P(LivingMachines, ThoseThatReturnTakeTheNewerRecord) {
   for (const size_t node : named) cluster.nodes[node].secures = false;
+  cluster.world.run_for(2s);
   for (sim::Machine* other : {&cluster[3], &cluster[4], &terminal}) cut_named_from(*other);
   recover();
   ASSERT_TRUE(succeeds() && cluster.progresses(3));
