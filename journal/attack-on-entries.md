@@ -267,3 +267,5 @@ Nor had it abandoned anything before the holders returned. The attacks now play 
 - Each copy of an import on a disk that takes no entries raises the number wanted by one, even if the new copy can only go to another such disk. If all disks refuse entries, the import spreads to every machine, and nothing takes those copies back.
 - A client whose inherited upload was dropped is told that its files "are deleted". They stay.
 - The log advises `halo forget` for an upload that another side may have confirmed. That forgets the run there too when the sides meet, and the advice does not say so.
+
+The first remedy has since been built, and the last two of these are mended: see [L4](l4-recover-beside-living-machines.md).

@@ -35,9 +35,19 @@ uint64_t reserve_run_id(Record& record, uint64_t random) {
   return id;
 }
 
+bool is_own_upload(const Record& record, uint64_t id) {
+  return std::ranges::count(record.uploads(), id) > 0 && !contains(record.inherited_uploads(), id);
+}
+
 void abandon_upload(Record& record, uint64_t id) {
   remove_id(record, id);
   if (!contains(record.inherited_uploads(), id)) insert(*record.mutable_abandoned_uploads(), id);
+}
+
+void withdraw_upload(Record& record, uint64_t id) {
+  if (find_run(record, id) != nullptr) return;
+  erase(*record.mutable_inherited_uploads(), id);
+  abandon_upload(record, id);
 }
 
 void activate_run(Record& record, RunRecord run) {

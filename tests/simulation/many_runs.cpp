@@ -110,6 +110,7 @@ class ManyRuns {
       submission.next_parcel = [this, next = size_t{0}]() mutable {
         return next < truth_.first_parcels.size() ? truth_.first_parcels[next++] : Bytes();
       };
+      submission.read_again = [unread = submission.next_parcel] { return unread; };
     }
     submission.forget_earlier_runs = random_.chance(0.15);
     for (auto& [id, promise] : promises_) promise.may_be_forgotten |= submission.forget_earlier_runs;

@@ -11,14 +11,13 @@ import pytest
 import test_record_attacks
 from harness import wait_until
 from networks import needs_root
-from test_holder_attacks import pause_client_after_upload, refuse_entries, take_entries
+from test_holder_attacks import TIME_FOR_DELETIONS_S, pause_client_after_upload, refuse_entries, take_entries
 from test_record_attacks import finish_a_run, grow, reach
 
 pytestmark = [needs_root, pytest.mark.long]
 begin = test_record_attacks.begin
 
 TIME_FOR_COPIES_S = 20
-TIME_FOR_DELETIONS_S = 10
 
 
 class Upload:

@@ -5,7 +5,7 @@ import os
 import signal
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -18,6 +18,9 @@ from test_record_attacks import finish_a_run, grow, reach
 
 pytestmark = [needs_root, pytest.mark.long]
 begin = test_record_attacks.begin
+
+TIME_TO_CONFIRM_S = 20
+TIME_FOR_DELETIONS_S = 10
 
 
 def refuse_entries(node):
@@ -63,6 +66,17 @@ def pause_client_after_upload(attack, pool, holders):
     return submission, client
 
 
+def end_unconfirmed(submission, client, holder):
+    """The import's holders are dead and lack the entry, so the client must wait. Returns its run."""
+    wait([submission], TIME_TO_CONFIRM_S)
+    assert not submission.done(), "the client has not waited for a holder with the entry"
+    os.kill(client, signal.SIGKILL)
+    run = submission.result()
+    (piece,) = holder.data.glob("vault/*/0-0-*.piece")
+    run.id = int(piece.parent.name, 16)
+    return run
+
+
 @pytest.mark.parametrize("fault", ["none", "killed", "refuse the entry"])
 def test_holders_that_miss_the_entry_do_not_delete_a_confirmed_import(begin, fault):
     """Their record lists the run as an upload, and the next submission abandons that. No disk is lost."""
@@ -82,9 +96,10 @@ def test_holders_that_miss_the_entry_do_not_delete_a_confirmed_import(begin, fau
         if fault == "killed":
             wait_until(lambda: len(list(others[0].data.glob("entries/" + "?" * 16))) == 2, "the entry")
             attack.kill(holders)
-        run = submission.result()
-    if not run.confirmed:
-        return  # Nothing is owed.
+            run = end_unconfirmed(submission, client, holders[0])
+        else:
+            run = submission.result()
+            assert run.confirmed
     imported = {file.name for node in holders for file in node.data.glob(f"vault/{run.id:016x}/0-0-*.piece")}
     assert imported
 
@@ -99,6 +114,7 @@ def test_holders_that_miss_the_entry_do_not_delete_a_confirmed_import(begin, fau
     if fault == "none":
         reach(clients, run, 20, at=holders[0])
     finish_a_run(clients, at=holders[0])
+    time.sleep(TIME_FOR_DELETIONS_S)
     for node in others:
         attack.put_back_record(node)
     attack.start(others)
@@ -223,13 +239,12 @@ def test_recover_on_the_side_of_an_imports_holders_does_not_delete_it(begin):
             os.kill(client, signal.SIGCONT)
             wait_until(lambda: len(list(others[0].data.glob("entries/" + "?" * 16))) == 2, "the entry")
             attack.kill(holders)
-        run = submission.result()
-    if not run.confirmed:
-        return  # Nothing is owed.
+        run = end_unconfirmed(submission, client, holders[0])
     attack.cluster.partition(holders)
     attack.start(holders)
     assert attack.recover(others, at=holders[0], timeout_s=120)
     finish_a_run(clients, at=holders[0])
+    time.sleep(TIME_FOR_DELETIONS_S)
     attack.cluster.network.heal()
     assert attack.gather(holders + others)
     copies = [

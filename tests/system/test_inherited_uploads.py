@@ -1,6 +1,7 @@
 """Uploads that outlive their store: the operator frees their files, and no other side may delete them."""
 
 import os
+import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -12,8 +13,8 @@ from confirmed_data import eventually
 from harness import processes_using, wait_until
 from networks import needs_root
 from record_attack import RecordAttack
-from test_abandoned_uploads import TIME_FOR_COPIES_S, TIME_FOR_DELETIONS_S, copies_on, entries_on
-from test_holder_attacks import pause_client_after_upload, refuse_entries, take_entries
+from test_abandoned_uploads import TIME_FOR_COPIES_S, copies_on, entries_on
+from test_holder_attacks import TIME_FOR_DELETIONS_S, pause_client_after_upload, refuse_entries, take_entries
 from test_record_attacks import finish_a_run, grow, reach
 
 pytestmark = [needs_root, pytest.mark.long]
@@ -45,6 +46,7 @@ def test_forget_frees_an_upload_that_a_power_cut_interrupted(begin, then):
     advice = f"`halo forget --run {upload}`"
     assert eventually(lambda: attack.cluster.logged(advice), TIME_TO_NAME_AN_UPLOAD_S)
     print(f"the log named it after {time.monotonic() - began:.0f} s")
+    assert attack.cluster.logged("only when no machine is away")
     assert files_of(nodes, upload)
 
     attack.kill(nodes[1:])  # The id must outlive another store.
@@ -135,6 +137,12 @@ def test_the_side_where_an_upload_began_does_not_delete_what_the_other_confirmed
     reach(split.clients, run, 20, at=split.third)
     split.attack.kill(split.side)
     if disks == "go back":
+        # To the upload of the run that was confirmed, which the client may have stored after the snapshot.
+        for node, snapshot in snapshots.items():
+            folder = snapshot / "data" / "vault" / f"{run.id:016x}"
+            folder.mkdir(exist_ok=True)
+            for file in node.data.glob(f"vault/{run.id:016x}/0-0-*"):
+                shutil.copy(file, folder)
         split.attack.put_back_disks(snapshots)
     split.reunite(run)
 

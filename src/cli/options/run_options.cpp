@@ -46,13 +46,19 @@ Submission with_model(const ModelOptions& options, SavedRun* origin, ScenarioOpt
   return submission;
 }
 
-void start_from(Import import, uint64_t step, Submission& submission) {
+void start_from(const std::function<Import()>& open, uint64_t step, Submission& submission) {
+  Import import = open();
   if (submission.definition.steps() < step) {
     throw BadInput(fmt::format("--steps is the last step, counted from 0, so it must be at least {}", step));
   }
   submission.definition.set_import_hash(import.hash);
   submission.definition.set_first_step(step);
   submission.next_parcel = std::move(import.next_parcel);
+  submission.read_again = [open, hash = import.hash] {
+    Import again = open();
+    if (again.hash != hash) throw BadInput("the imported file has changed while it was being submitted");
+    return again.next_parcel;
+  };
 }
 
 std::vector<GlobalValue> globals_of(SavedRun& run, const Manifest& state) {
@@ -132,9 +138,10 @@ Submission ScenarioOptions::prepare(Reporter& reporter, Purpose purpose) const {
   definition.set_engine_version(HALO_VERSION);
   if (origin) {
     const Manifest& state = origin->state(from_step);
-    start_from(import_state(submission.model, origin, state), state.id.step, submission);
+    start_from(std::bind_front(import_state, submission.model, origin, state), state.id.step, submission);
   } else if (!import_path.empty()) {
-    start_from(import_file(submission.model, import_path), from_step.value_or(0), submission);
+    start_from(std::bind_front(import_file, submission.model, import_path), from_step.value_or(0),
+               submission);
   }
   heed_ending(submission, origin.get(), reporter);
   return submission;

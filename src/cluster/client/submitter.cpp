@@ -45,10 +45,12 @@ void Submitter::ask_for_places(std::function<void()> next) {
   *request.mutable_prepare()->mutable_definition() = run_.definition();
   request.mutable_prepare()->set_fingerprint(run_.fingerprint());
   request.mutable_prepare()->mutable_supplied()->Add(supplied_.begin(), supplied_.end());
+  request.mutable_prepare()->set_withdrawn(withdrawn_);
   caller_.call(std::move(request),
                lifetime_.guard([this, next = std::move(next)](const Answer<wire::Response>& answer) {
                  const wire::Response& response = answer.value;
                  if (response.lacks_model()) return restore_model(response);
+                 if (response.needs_new_id()) return start_again();
                  if (answer.refusal || response.has_run_status())
                    return end({answer.refusal, response.run_status()});
                  take_places(response);
@@ -60,6 +62,26 @@ void Submitter::take_places(const wire::Response& response) {
   run_.set_id(response.run());
   holders_ = wire::decode(response.holders());
   redundancy_ = {response.copies(), run_.definition().share_machines()};
+}
+
+/// Files that were handed in may be those of a run on another branch, so only others are withdrawn.
+void Submitter::start_again() {
+  const std::string cause = "the cluster's record was restored or repaired meanwhile";
+  if (files_.imported) {
+    if (!submission_.read_again)
+      return end({Refusal{false, "the run was not admitted, since " + cause + ": submit again"}});
+    submission_.next_parcel = nullptr;
+  }
+  lifetime_.cancel();
+  job_.reset();
+  renewing_.reset();
+  withdrawn_ = handed_in_ ? 0 : run_.id();
+  run_.clear_id();
+  files_ = {};
+  parcels_.clear();
+  parts_ = 0;
+  source_ended_ = handed_in_ = awaits_renewal_ = false;
+  try_again(cause);
 }
 
 void Submitter::show_life() {
@@ -114,6 +136,7 @@ void Submitter::store_import() {
 }
 
 std::vector<Bytes> Submitter::next_parcels() {
+  if (!submission_.next_parcel) submission_.next_parcel = submission_.read_again();
   std::vector<Bytes> parcels;
   for (size_t bytes = 0; bytes < import_part_bytes && !source_ended_;) {
     Bytes parcel = submission_.next_parcel();
@@ -133,6 +156,7 @@ void Submitter::try_again(const std::string& failure) {
 }
 
 void Submitter::hand_in() {
+  handed_in_ = true;
   files_.write_to(run_);
   wire::Request request;
   *request.mutable_submit()->mutable_run() = run_;
@@ -140,6 +164,7 @@ void Submitter::hand_in() {
   caller_.call(std::move(request), lifetime_.guard([this](const Answer<wire::Response>& answer) {
     const wire::Response& response = answer.value;
     if (answer.refusal || response.has_run_status()) return end({answer.refusal, response.run_status()});
+    if (response.needs_new_id()) return start_again();
     take_places(response);
     add_copies(RunFiles::of(response.run_record()));
   }));

@@ -15,6 +15,7 @@ class Submitter {
   void prepare();
   void ask_for_places(std::function<void()> next);
   void take_places(const wire::Response& response);
+  void start_again();
   void show_life();
   void restore_model(const wire::Response& response);
   void store_model();
@@ -37,6 +38,8 @@ class Submitter {
   Redundancy redundancy_;
   std::vector<Bytes> parcels_;  ///< of the part that is being stored
   bool source_ended_ = false;
+  bool handed_in_ = false;  ///< under the present id
+  uint64_t withdrawn_ = 0;  ///< as in Request::Prepare
   uint32_t parts_ = 0;
   uint32_t failures_ = 0;
   std::vector<uint64_t> supplied_;  ///< the runs whose model has been stored again

@@ -1,6 +1,7 @@
 #include "cluster/coordinator/admission.hpp"
 
 #include "cluster/coordinator/epochs/launch.hpp"
+#include "cluster/id_set.hpp"
 #include "cluster/run_ids.hpp"
 
 namespace halo {
@@ -21,7 +22,12 @@ uint64_t kept_saves(const RunDefinition& run) {
          (run.keep_every() == 0 ? 0 : (run.steps() - run.first_step()) / run.keep_every());
 }
 
-Response::Outcome refuse_abandoned(Response& response) {
+/// For an id of which this branch makes no run.
+Response::Outcome turn_away(const Record& record, uint64_t id, Response& response) {
+  if (!contains(record.abandoned_uploads(), id)) {
+    response.set_needs_new_id(true);
+    return Response::GRANTED;
+  }
   return say(response, Response::REFUSED,
              "another run was submitted meanwhile, or this client was out of touch for too long, and the "
              "files that it had stored are deleted: submit again");
@@ -75,7 +81,7 @@ bool Admission::ask_for_model(const Request::Prepare& request, Response& respons
 Response::Outcome Admission::prepare(const Address& client, uint64_t id, const Request::Prepare& request,
                                      Response& response) {
   if (const RunRecord* active = registry_.active_run()) return refuse_for(*active, response);
-  if (id != 0 && !renew(client, id)) return refuse_abandoned(response);
+  if (id != 0 && !renew(client, id)) return turn_away(registry_.record(), id, response);
   const size_t wanted = request.definition().wait_for_nodes();
   if (roster_.members().size() < wanted) {
     return say(response, Response::NOT_YET,
@@ -90,12 +96,12 @@ Response::Outcome Admission::prepare(const Address& client, uint64_t id, const R
         fmt::format("on these nodes at most {} saved steps can be kept: keep fewer, and archive others",
                     most));
   }
-  const std::optional<uint64_t> own_id = id != 0 ? id : reserve(client);
+  const std::optional<uint64_t> own_id = id != 0 ? id : reserve(client, request.withdrawn());
   return own_id ? offer_places(crew, *own_id, response) : Response::NOT_YET;
 }
 
 /// An id is told once, when it is secured. If that answer is lost, the client gets another id.
-std::optional<uint64_t> Admission::reserve(const Address& client) {
+std::optional<uint64_t> Admission::reserve(const Address& client, uint64_t withdrawn) {
   for (auto& [id, upload] : uploads_) {
     if (!upload.untold || upload.client != client || !renew(client, id)) continue;
     upload.untold = false;
@@ -103,15 +109,18 @@ std::optional<uint64_t> Admission::reserve(const Address& client) {
   }
   if (!registry_.idle()) return std::nullopt;
   const auto id = std::make_shared<uint64_t>();
-  registry_.change([&](Record& record) { *id = reserve_run_id(record, services_.random()); },
-                   [this, id, client] {
-                     uploads_[*id] = {.client = client, .heard = services_.loop.now(), .untold = true};
-                   });
+  const auto edit = [&](Record& record) {
+    if (withdrawn != 0) withdraw_upload(record, withdrawn);
+    *id = reserve_run_id(record, services_.random());
+  };
+  registry_.change(edit, [this, id, client] {
+    uploads_[*id] = {.client = client, .heard = services_.loop.now(), .untold = true};
+  });
   return std::nullopt;
 }
 
 Admission::Upload* Admission::renew(const Address& client, uint64_t id) {
-  if (std::ranges::count(registry_.record().uploads(), id) == 0) return nullptr;
+  if (!is_own_upload(registry_.record(), id)) return nullptr;
   Upload& upload = uploads_[id];
   upload.client = client;
   upload.heard = services_.loop.now();
@@ -124,7 +133,7 @@ Response::Outcome Admission::submit(const Address& client, const Request::Submit
   if (const RunRecord* active = registry_.active_run()) return refuse_for(*active, response);
   RunRecord run = request.run();
   Upload* upload = renew(client, run.id());
-  if (!upload) return refuse_abandoned(response);
+  if (!upload) return turn_away(registry_.record(), run.id(), response);
   if (!std::exchange(upload->roll_called, true)) roster_.call_roll();
   if (!roster_.roll_answered() || !registry_.idle()) return Response::NOT_YET;
   const Crew crew = choose_crew(roster_, run.definition());

@@ -6,6 +6,8 @@
 //    so that the nodes delete its files.
 // 3. The client *submits*. The run enters the record only if the nodes, asked anew, list enough copies of
 //    every file. Otherwise the client is told which copies there are, and makes more.
+//
+// If the record begins a new branch meanwhile, the client starts again with a new id (run_ids.hpp says why).
 #pragma once
 
 #include <map>
@@ -47,9 +49,9 @@ class Admission {
     bool roll_called = false;
   };
 
-  /// Null if the record does not list the upload.
+  /// Null unless this branch may make a run of the upload.
   Upload* renew(const Address& client, uint64_t id);
-  std::optional<uint64_t> reserve(const Address& client);
+  std::optional<uint64_t> reserve(const Address& client, uint64_t withdrawn);
 
   const Services& services_;
   Registry& registry_;

@@ -59,6 +59,12 @@ void Registry::go_on_from(Record found) {
     if (superseded_) return;
     has_unsecured_edit =
         change_ && bytes == canonical_bytes(record_) && change_->record.branch() == record_.branch();
+    // Only the branch that gave an id out decides what becomes of it, and that one may be going on elsewhere.
+    superseded_ =
+        log_.empty() && has_unsecured_edit && !std::ranges::all_of(record_.uploads(), [&](uint64_t id) {
+          return std::ranges::count(change_->record.uploads(), id) > 0;
+        });
+    if (superseded_) return;
     if (change_) found = change_->record, done = change_->done;
   }
   has_read_ = true;

@@ -44,7 +44,8 @@ class Registry {
   bool idle() const { return ready_ && !change_; }
   /// The store has said that the term is over. Changes and tickets wait for `move_to`.
   bool deposed() const { return deposed_; }
-  /// Another coordinator has changed the record, or it cannot be read. They wait for ever.
+  /// Another coordinator has changed the record, it cannot be read, or the change that is under way may not
+  /// be made in the new store. They wait for ever.
   bool superseded() const { return superseded_; }
 
   /// Whether the record that this coordinator found was carried over by the keepers, with no epoch since.

@@ -42,7 +42,8 @@ void GarbageCollector::report_unknown_runs() {
   for (const uint64_t run : unknown_runs()) {
     if (!reported_.insert(run).second) continue;
     services_.log(
-        "there are files of run {0}, but no record or entry of it: `halo forget --run {0}` deletes them",
+        "there are files of run {0}, but no record or entry of it: `halo forget --run {0}` deletes them. "
+        "Give that only when no machine is away: one that is may have confirmed the run, which would be lost",
         run);
   }
 }
