@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "base/error.hpp"
+#include "platform/real/name_lookups.hpp"
 
 namespace halo {
 
@@ -55,12 +56,12 @@ void connect_socket(Tcp::socket& socket, const Address& to, std::function<void(S
   // Held open only so that closing it during the look-up can be noticed.
   SocketError ignored;
   socket.open(Tcp::v4(), ignored);
-  const auto resolver = std::make_shared<Tcp::resolver>(socket.get_executor());
-  resolver->async_resolve(Tcp::v4(), parts->host, std::to_string(parts->port),
-                          [&socket, resolver, connect, done](SocketError error, const auto& endpoints) {
-                            if (!socket.is_open()) error = asio::error::operation_aborted;
-                            error ? done(error) : connect(*endpoints.begin());
-                          });
+  const auto found = [&socket, connect, done, port = parts->port](SocketError error, const auto& address) {
+    if (!socket.is_open()) error = asio::error::operation_aborted;
+    error ? done(error) : connect({address, port});
+  };
+  asio::use_service<NameLookups>(asio::query(socket.get_executor(), asio::execution::context))
+      .look_up(socket.get_executor(), parts->host, found);
 }
 
 void tune_socket(Tcp::socket& socket, Duration link_timeout) {
