@@ -166,6 +166,7 @@ class AgreedKeeper final : public Keeper {
       case Envelope::kSecured:
         return pass_back(from, envelope.secured());
       case Envelope::kAsk:
+        if (campaign_) campaign_->note_move(from, envelope.ask().former_address());
         publish();
         return audience_.asked(from, envelope.ask(), witness_.record().carried());
       case Envelope::kView:

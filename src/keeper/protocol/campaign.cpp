@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "keeper/protocol/directory.hpp"
+
 namespace halo::keeping {
 namespace {
 
@@ -30,7 +32,8 @@ Campaign::Campaign(Context& context, Witness& witness, const Follower& follower,
       gone_(std::move(gone)),
       stand_ins_(stand_ins),
       highest_round_(highest_round),
-      search_(context, follower, newest_, gone_) {
+      search_(context, follower, newest_, gone_),
+      created_at_(context.loop.now()) {
   adopt(witness.record());
   begin_round(std::nullopt);
 }
@@ -95,6 +98,26 @@ void Campaign::ask(const Address& address) {
   *canvass.mutable_known() = newest_.version();
   if (ballot_) *canvass.mutable_ballot() = *ballot_;
   context_.send(address, &Envelope::mutable_canvass, std::move(canvass));
+}
+
+void Campaign::note_move(const Address& node, Address former) {
+  if (former.empty()) return;
+  former_addresses_[node] = former;
+  const std::set<Address> witnesses = witnesses_of(newest_);
+  // A witness is given time to answer from its own address, since the other disk may be only a copy.
+  if (ballot_ || witnesses.contains(node) || context_.since(created_at_) < steward_silence) return;
+  // Its address may have gone to another witness, which then answers for that seat and leaves its own.
+  for (size_t step = 0; step < witnesses.size(); ++step) {
+    if (witnesses.contains(former) && voters_.contains(former) && former_addresses_.contains(former))
+      former = former_addresses_.at(former);
+  }
+  if (!witnesses.contains(former) || voters_.contains(former)) return;
+  for (Seats* seats : {newest_.mutable_witnesses(), newest_.mutable_outgoing()}) {
+    for (Seat& seat : *seats) {
+      if (seat.address() == former) seat.set_address(node);
+    }
+  }
+  add_departed(newest_, former);
 }
 
 /// A cluster that was founded has had a generation, so a record without one is not its newest.

@@ -29,6 +29,9 @@ class Campaign {
   void tick();
   /// Asks a node that may be no witness of the newest record seen, but knows a newer one.
   void ask(const Address& address);
+  /// The node's disk was at the `former` address, unless that is empty. It is given a silent witness's seat
+  /// if that was its own. It has restarted, so it counts only as a disk, of which one may be old.
+  void note_move(const Address& node, Address former);
   bool knows(const Version& version) const { return version <= newest_.version(); }
 
   /// Once the ballot has won: the record to go on from, with the ballot as its version.
@@ -65,6 +68,8 @@ class Campaign {
   uint64_t highest_round_;
   std::set<uint64_t> blank_incarnations_;
   RecordSearch search_;
+  std::map<Address, Address> former_addresses_;
+  const Duration created_at_;
 
   uint64_t id_ = 0;
   std::optional<Ballot> ballot_;  ///< none while only asking

@@ -82,7 +82,8 @@ class Context {
 
  public:
   Seat seat;
-  uint64_t founded = 0;  ///< as in Saved; only the Witness sets it
+  uint64_t founded = 0;    ///< as in Saved; only the Witness sets it
+  Address former_address;  ///< as in Ask; only the Witness sets it
   bool leaving = false;
 };
 

@@ -75,6 +75,7 @@ void Follower::ask() {
   ask.set_generation(generation_);
   ask.set_machine(context_.seat.machine());
   ask.set_leaving(context_.leaving);
+  ask.set_former_address(context_.former_address);
   context_.send(contact_, &Envelope::mutable_ask, std::move(ask));
 }
 

@@ -19,6 +19,12 @@ void Witness::clear_record() {
   }
 }
 
+/// A node that has moved is known by its former address for as long as that has a seat.
+void Witness::note_address() {
+  if (blank() || !witnesses_of(record()).contains(saved_.address())) saved_.set_address(context_.address());
+  context_.former_address = saved_.address() == context_.address() ? "" : saved_.address();
+}
+
 Bytes Witness::encoded() const {
   if (!blank()) return encode_saved(saved_);
   Saved without_record = saved_;
@@ -40,6 +46,7 @@ void Witness::load(std::function<void(const std::string&)> done) {
       if (!blank() && record().lineage() == 0) saved_.mutable_record()->set_lineage(1);
       if (!record().anchor().value().empty()) saved_.set_founded(record().lineage());
       context_.founded = saved_.founded();
+      note_address();
       dirty_ = true;  // What a killed process left behind may be readable without being durable.
     } catch (const Corrupt& damage) {
       spdlog::warn("{}; this node will catch up as if its disk were empty", damage.what());
@@ -60,6 +67,8 @@ bool Witness::promise(const Ballot& ballot) {
 bool Witness::accept(const Record& offered) {
   if (offered.version() <= record().version() || !promise(offered.version().ballot())) return false;
   *saved_.mutable_record() = offered;
+  if (witnesses_of(offered).contains(context_.address())) saved_.clear_address();
+  note_address();
   dirty_ = true;
   if (context_.founded == 0 && !offered.anchor().value().empty()) commit_to(offered.lineage());
   return true;

@@ -37,6 +37,7 @@ class Witness {
 
  private:
   void clear_record();
+  void note_address();
   Bytes encoded() const;
   void write();
   void probe_disk_later();
