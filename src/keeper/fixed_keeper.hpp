@@ -13,7 +13,8 @@ class FixedKeeper final : public Keeper {
 
   void start(Listener listener) override {
     waiting_ = std::move(listener.waiting);
-    loop_.after({}, lifetime_.guard([this, ready = std::move(listener.ready)] { ready(1, store_, {}); }));
+    ready_ = std::move(listener.ready);
+    loop_.after({}, lifetime_.guard([this] { offer_store(); }));
   }
 
   void secure(Anchor, std::function<void(bool)> done) override { check_generation(1, std::move(done)); }
@@ -24,11 +25,14 @@ class FixedKeeper final : public Keeper {
 
   /// As a keeper does that is cut off from the others.
   void report_waiting(const std::string& reason) { waiting_(reason); }
+  /// Hands the node its store, which makes it look up who leads.
+  void offer_store() { ready_(1, store_, {}); }
 
  private:
   Loop& loop_;
   Store& store_;
   std::function<void(const std::string&)> waiting_;
+  decltype(Listener::ready) ready_;
   Lifetime lifetime_;
 };
 

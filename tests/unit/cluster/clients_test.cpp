@@ -195,6 +195,34 @@ TEST(Clients, AWatchThatACoordinatorHoldsWhenItIsCutOffDoesNotHearItBlameTheOthe
   EXPECT_THAT(cluster.reasons_to_wait, testing::Not(testing::Contains("declare the others gone")));
 }
 
+TEST(Clients, TheFirstNodeAskedIsNotBelievedBeforeTheOthersHaveAnswered) {
+  SmallCluster cluster(3);
+  cluster.world.run_for(10s);
+  cluster.keeper(cluster.machine(0)).report_waiting("declare the others gone");
+  cluster.machine(1).pause();
+  EXPECT_GE(cluster.status().nodes_size(), 1);
+  EXPECT_THAT(cluster.reasons_to_wait, testing::Not(testing::Contains("declare the others gone")));
+}
+
+TEST(Clients, ANodeThatBlamesTheOthersIsNotBelievedWhileMostOfThemWaitForSomethingElse) {
+  SmallCluster cluster(3);
+  cluster.world.run_for(10s);
+  for (size_t node = 0; node < 3; ++node)
+    cluster.keeper(cluster.machine(node)).report_waiting(node == 2 ? "declare the others gone" : "starting");
+  EXPECT_THAT(cluster.submit(gossips(1)).refusal.value().text, testing::EndsWith("starting"));
+  EXPECT_THAT(cluster.reasons_to_wait, testing::ElementsAre("starting"));
+}
+
+TEST(Clients, TheOnlyNodeThatAnswersIsBelieved) {
+  SmallCluster cluster(3);
+  cluster.world.run_for(10s);
+  cluster.keeper(cluster.machine(0)).report_waiting("declare the others gone");
+  cluster.machine(1).cut_power();
+  cluster.machine(2).crash();
+  EXPECT_THAT(cluster.submit(gossips(1)).refusal.value().text, HasSubstr("declare the others gone"));
+  EXPECT_THAT(cluster.reasons_to_wait, testing::ElementsAre("declare the others gone"));
+}
+
 TEST(Clients, AResumeThatDoesNotKnowOfTheModelsEndingDoesNotPassIt) {
   SmallCluster cluster(3);
   RunDefinition definition;

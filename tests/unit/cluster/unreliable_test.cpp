@@ -1,5 +1,6 @@
 // Nodes that answer, and yet would keep a run from saving. All times are simulated.
 #include "cluster/coordinator/epochs/probation.hpp"
+#include "cluster/coordinator/facts/record_log.hpp"
 #include "small_cluster.hpp"
 
 namespace halo {
@@ -73,6 +74,76 @@ TEST(Office, ALeaseThatLapsesCostsNoRollback) {
   store.revoke(store.leases().at(0));
   cluster.expect_right_ending(told);
   EXPECT_THAT(told.rollbacks, IsEmpty());
+}
+
+/// Has the first follower win the office while the others still trust the coordinator, which is returned.
+sim::Machine& depose_unnoticed(SmallCluster& cluster) {
+  sim::Machine& coordinator = cluster.coordinator();
+  const sim::Machine& successor = *cluster.followers()[0];
+  coordinator.faults.cut_from_store = true;
+  cluster.world.cut(coordinator, successor);
+  StoreState& store = cluster.world.store().state();
+  cluster.world.run_for(2500ms);
+  store.revoke(store.leases().at(0));
+  cluster.await([&] { return cluster.node(successor).is_coordinator(); });
+  return coordinator;
+}
+
+/// How many nodes the successor has when it begins its first epoch.
+int nodes_at_recovery(SmallCluster& cluster, const sim::Machine& successor) {
+  const auto record = [&] {
+    Record present;
+    present.ParseFromString(RecordLog(cluster.world.store().state().list(record_key)).plain());
+    return present;
+  };
+  cluster.await([&] { return cluster.node(successor).is_coordinator(); });
+  const uint64_t epoch = record().epoch();
+  cluster.await([&] { return record().epoch() != epoch; });
+  return record().members_size();
+}
+
+TEST(Office, ASuccessorBeginsWithTheNodesThatTrustedADeposedCoordinator) {
+  for (const size_t nodes : {3, 5}) {
+    for (size_t phase = 0; phase < 4; ++phase) {
+      SmallCluster cluster(nodes);
+      cluster.run_until_saved(gossips(2000), 20);
+      cluster.world.run_for(phase * 250ms);
+      const sim::Machine& successor = *cluster.followers()[0];
+      const sim::Machine& deposed = depose_unnoticed(cluster);
+      cluster.world.heal();
+      cluster.keeper(deposed).offer_store();
+      EXPECT_EQ(nodes_at_recovery(cluster, successor), nodes) << phase;
+    }
+  }
+}
+
+TEST(Office, ASuccessorBeginsWithTheNodesThatTrustedACoordinatorWhichFellSilentJustThen) {
+  for (size_t phase = 0; phase < 4; ++phase) {
+    SmallCluster cluster(5);
+    RunDefinition unsaved = gossips(2000);  // or the successor would wait for the holders
+    unsaved.set_save_every(0);
+    cluster.submit(unsaved);
+    cluster.world.run_for(2s + phase * 250ms);
+    const sim::Machine& successor = *cluster.followers()[0];
+    sim::Machine& companion = *cluster.followers()[1];  // with which the successor could begin
+    cluster.world.cut(cluster.coordinator(), companion);
+    companion.faults.cut_from_store = true;
+    sim::Machine& deposed = depose_unnoticed(cluster);
+    companion.faults.cut_from_store = false;
+    cluster.world.run_for(1500ms);
+    deposed.pause();
+    EXPECT_EQ(nodes_at_recovery(cluster, successor), 4) << phase;
+  }
+}
+
+TEST(Office, TheFirstRunWaitsForTheNodesThatAreExpectedButNotForEver) {
+  for (const Duration lateness : {10s, 100s}) {
+    SmallCluster cluster(4, {.expected_nodes = 4});
+    cluster.machine(3).cut_power();
+    cluster.world.after(lateness, [&] { cluster.machine(3).start(); });
+    EXPECT_FALSE(cluster.submit(gossips(10)).refusal);
+    EXPECT_EQ(cluster.status().nodes_size(), lateness == 10s ? 4 : 3);
+  }
 }
 
 TEST(Office, AClientHearsOfTheSuccessorOfAPausedCoordinatorAtOnce) {

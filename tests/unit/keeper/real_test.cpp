@@ -3,11 +3,13 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <boost/asio/ip/tcp.hpp>
 #include <fstream>
 
 #include "base/scratch_folder.hpp"
 #include "keeper/keepers.hpp"
 #include "keeper/protocol/record.hpp"
+#include "keeper/real_etcd.hpp"
 #include "platform/real/etcd_store.hpp"
 #include "platform/real/real_disk.hpp"
 #include "platform/real/tcp_network.hpp"
@@ -126,6 +128,20 @@ class RealKeepers : public testing::Test {
   std::vector<fs::path> folders_;
   std::map<size_t, Node> nodes_;
 };
+
+TEST_F(RealKeepers, ThePortsThatAreOfferedForEtcdAreGivenToNobodyElse) {
+  namespace ip = boost::asio::ip;
+  choose_addresses(3);
+  init_cluster({.nodes = addresses_}, file_path());
+  keeping::RealEtcd etcd(loop_, addresses_[0], read_cluster_file(file_path()), {folders_[0]});
+  const keeping::Urls urls = etcd.offer();
+  for (const std::string& url : {urls.client(), urls.peer()}) {
+    const auto port = static_cast<uint16_t>(std::stoul(url.substr(url.rfind(':') + 1)));
+    boost::system::error_code error;
+    ip::tcp::socket(loop_.context(), ip::tcp::v4()).bind({ip::address_v4::loopback(), port}, error);
+    EXPECT_EQ(error, boost::asio::error::address_in_use) << url;
+  }
+}
 
 TEST_F(RealKeepers, MembersAreReplacedWithoutANewGeneration) {
   begin(4);

@@ -1,0 +1,127 @@
+"""What job.sbatch does with results. Scripts stand in for Slurm; test_launchers.py has the real one."""
+
+import contextlib
+import dataclasses
+import itertools
+import os
+import signal
+
+import pytest
+
+from harness import HALO, ROOT, Process, Scenario, halo, reference, wait_until
+from networks import Namespace, needs_root
+
+pytestmark = needs_root
+
+JOB = ROOT / "share" / "halo" / "cluster" / "job.sbatch"
+SHORT = Scenario("jumpers", 10, "side=12 jump=5")
+STAND_INS = {
+    "scontrol": "printf '127.0.0.%s\\n' 2 3 4",
+    "srun": 'for n in 0 1 2; do SLURM_PROCID=$n "${@: -2}" --threads=1 $NODE_OPTION & echo $! >>tasks; done\n'
+    "wait",
+    "scancel": "kill $(cat tasks); rm tasks",
+}
+
+
+class Queue:
+    def __init__(self, folder, namespace):
+        self.folder, self.results = folder, folder / "results"
+        self._namespace, self._ids = namespace, itertools.count(1)
+        (folder / "tools").mkdir(parents=True)
+        for name, text in STAND_INS.items():
+            self.add_tool(name, text)
+
+    def add_tool(self, name, text):
+        (tool := self.folder / "tools" / name).write_text(f"#!/bin/bash\n{text}\n")
+        tool.chmod(0o755)
+
+    @contextlib.contextmanager
+    def start(self, scenario, *options, node_option=""):
+        env = {
+            "PATH": f"{self.folder}/tools:{HALO.parent}:{os.environ['PATH']}",
+            "HALO_SCRATCH": str(self.folder),
+            "SLURM_JOB_ID": str(next(self._ids)),
+            "NODE_OPTION": node_option,
+        }
+        prefix = (*self._namespace.prefix, f"--wd={self.folder}")
+        words = (JOB, self.results, *scenario.arguments(), *options)
+        with Process(*words, program="bash", prefix=prefix, env=env) as job:
+            try:
+                yield job
+            finally:
+                with contextlib.suppress(ProcessLookupError):
+                    os.killpg(job.popen.pid, signal.SIGKILL)
+
+    def run(self, scenario, *options, code=0, **keywords):
+        with self.start(scenario, *options, **keywords) as job:
+            return job.finish(code)
+
+    def held_by(self, name):
+        (verdict,) = halo("verify", self.results / name, "--json").events("verified")
+        return verdict["step"], verdict["digest"]
+
+    def archives(self):
+        return sorted(path.name for path in self.results.glob("step-*"))
+
+
+@pytest.fixture
+def queue(run_dir):
+    with contextlib.closing(Namespace()) as namespace:
+        yield Queue(run_dir, namespace)
+
+
+def result_of(scenario):
+    return scenario.steps, reference(scenario).done["digest"]
+
+
+def test_another_run_that_ends_at_the_same_step_keeps_its_own_result(queue):
+    other = dataclasses.replace(SHORT, seed=SHORT.seed + 1)
+    queue.run(SHORT)
+    (queue.results / "latest").unlink()
+    queue.run(other)
+    assert queue.held_by("latest") == result_of(other)
+    assert queue.held_by("step-10") == result_of(SHORT)
+
+
+def test_a_job_that_saves_nothing_new_changes_nothing(queue):
+    queue.run(SHORT)
+    queue.run(dataclasses.replace(SHORT, steps=20), node_option="--memory-limit=1KiB", code=1)
+    queue.run(SHORT)
+    assert queue.archives() == [(queue.results / "latest").readlink().name] == ["step-10"]
+
+
+def test_a_job_with_watch_archives_at_the_signal_and_leaves_a_later_step_the_latest(queue):
+    with queue.start(dataclasses.replace(SHORT, steps=10**9), "--save-every=20", "--watch") as job:
+        wait_until(
+            lambda: any("is saved" in log.read_text() for log in queue.results.glob("*/*.log")), "a save"
+        )
+        (queue.results / "latest").symlink_to("step-999999999")  # as a job of another name might
+        job.popen.send_signal(signal.SIGUSR1)
+        job.finish()
+    (archive,) = queue.archives()
+    step, digest = queue.held_by(archive)
+    assert (step, digest) == result_of(dataclasses.replace(SHORT, steps=step))
+    assert (queue.results / "latest").readlink().name == "step-999999999"
+
+
+def test_a_job_with_an_import_can_be_repeated(queue):
+    halo("run", *SHORT.arguments(), "--threads=1", "--dir", queue.folder / "origin")
+    halo("export", queue.folder / "origin", "--format=hdf5", "--out", queue.folder / "agents.h5")
+    for steps in (20, 30):
+        queue.run(dataclasses.replace(SHORT, steps=steps), "--import", "agents.h5", "--from-step=10")
+    assert queue.held_by("latest") == result_of(dataclasses.replace(SHORT, steps=30))
+
+
+def test_an_archive_that_fails_is_tried_again(queue):
+    queue.add_tool("halo", f'[[ $1 == archive ]] && mkdir failed 2>/dev/null && exit 1\nexec {HALO} "$@"')
+    (queue.folder / "share").symlink_to(HALO.parents[1] / "share")
+    queue.run(SHORT)
+    assert (queue.folder / "failed").exists()
+    assert queue.held_by("latest") == result_of(SHORT)
+
+
+def test_a_latest_that_leads_nowhere_is_not_taken_for_a_first_start(queue):
+    queue.results.mkdir()
+    (queue.results / "latest").symlink_to("step-50")
+    queue.run(SHORT, code=2)
+    assert (queue.results / "latest").readlink().name == "step-50"
