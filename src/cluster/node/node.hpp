@@ -35,7 +35,8 @@ struct NodeOptions {
   uint64_t memory_limit_bytes = 0;  ///< for the whole process; 0 if there is none
   /// Blocks wait at a saved step while so many bytes are on their way to the disks; 0 to go by the threads.
   uint64_t save_memory_bytes = 0;
-  /// If not 0, the cluster is known to start with this many nodes, and waits neither less nor longer.
+  /// If not 0, the cluster is known to start with this many nodes. Its first run waits for them, for a
+  /// minute.
   size_t expected_nodes = 0;
   uint64_t incarnation = 0;  ///< differs each time that the node starts: give a random number
 

@@ -272,11 +272,13 @@ bool Launcher::gathered(const RunRecord& run, Verdict& verdict) {
     return false;
   }
   if (!run.stepping()) return roster_.settled();
-  if (has_launched_ || roster_.settled()) return true;
+  if (has_launched_) return true;
   // This coordinator is new. If just one node is absent, it is most likely the old one.
   const auto absent = std::ranges::count_if(registry_.record().members(),
                                             [&](const auto& name) { return !roster_.find(name); });
-  return absent == 0 || (absent == 1 && roster_.since_last_arrival() > time_for_old_coordinator);
+  if (absent == 0 || (absent == 1 && roster_.since_last_arrival() > time_for_old_coordinator)) return true;
+  // The others may still trust the old one, so they get as long to be heard as any member does.
+  return roster_.settled() && roster_.since_opening() > longest_silence(registry_.record().members().size());
 }
 
 bool Launcher::has_room(const Crew& chosen, Verdict& verdict) const {

@@ -1,0 +1,7 @@
+# F5: two more tests that failed now and then
+
+**`role("worker")`** raised `StopIteration` in a cluster of four whose only node outside the keepers was the coordinator. That was the harness's
+mistake. It now returns a keeper that does not coordinate, whose loss asks more of the cluster than a worker's.
+
+**`test_busy_node_on_one_core_is_not_taken_for_dead`** lost its coordinator once, at a load of 240 on 32 cores, and not in ten more tries. The
+likely cause is that the node was starved for seconds, and was rightly given up. That is not shown, and nothing was changed.
