@@ -18,6 +18,46 @@ folder=$results/job-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}
 examples=$(dirname "$(realpath "$(command -v halo)")")/../share/halo/cluster
 export HALO_CLUSTER=$folder/cluster.toml
 
+latest() { [[ ! -L $results/latest ]] || readlink "$results/latest"; }
+step_in() { sed -En 's/^step-([0-9]+).*/\1/p' <<<"$1"; }
+
+# The job does its own watching. Where the first state came from matters only until there is a `latest`.
+origin=$(latest)
+options=()
+[[ ! -L $results/latest && ! -e $results/latest ]] || options=(--from "$(realpath -m "$results/latest")")
+goes_on=${#options[@]}
+shift
+while (($#)); do
+  case $1 in
+  --watch | --watch=*) ;;
+  --cluster | --cluster=* | --via | --via=*) echo "The job makes its own cluster: leave out $1." >&2 && exit 2 ;;
+  --import | --from | --from-step) if ((goes_on)); then shift; else options+=("$1"); fi ;;
+  --import=* | --from=* | --from-step=*) ((goes_on)) || options+=("$1") ;;
+  *) options+=("$1") ;;
+  esac
+  shift
+done
+
+# Archives the last saved step, unless that has been done. It replaces no archive, and never moves `latest` back.
+archived=$(step_in "$origin")
+archive() {
+  local status step name newest
+  status=$(halo status --json) || return
+  step=$(grep -Po '"saved_step": ?"?\K[0-9]+' <<<"$status") || return 0
+  [[ $step != "$archived" ]] || return 0
+  rm -rf "$folder/archive"
+  halo archive --step "$step" --out "$folder/archive" || return
+  name=step-$step
+  [[ ! -e $results/$name ]] || name=$name-${folder##*/}
+  mv -T "$folder/archive" "$results/$name" || return
+  newest=$(step_in "$(latest)")
+  ((step < ${newest:-0})) || ln -sfT "$name" "$results/latest" || return
+  sync "$results" && archived=$step
+}
+
+# The nodes' data goes with the job, so one failure must not end it.
+insist() { for _ in 1 2 3 4 5; do "$@" && return; done; }
+
 out_of_time=false
 trap 'out_of_time=true' USR1
 
@@ -28,20 +68,19 @@ xargs halo cluster init --out "$HALO_CLUSTER" --etcd-client-port 0 --etcd-peer-p
 srun --ntasks-per-node=1 --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0 "$examples/job-node" "$folder" &
 trap 'scancel --signal=TERM "$SLURM_JOB_ID"; wait' EXIT
 
-from=()
-[[ ! -e $results/latest ]] || from=(--from "$results/latest")
-halo submit "${@:2}" "${from[@]}"
+halo submit "${options[@]}"
 
 # Only `wait` lets a signal in, so the watch runs in the background.
 code=0
 halo watch &
 $out_of_time || wait $! || code=$?
 
-step=$(halo stop --json | grep -Po '"step":\K[0-9]+')
-if [[ ! -e $results/step-$step ]]; then
-  halo archive --out "$folder/archive"
-  mv "$folder/archive" "$results/step-$step"
+# If the last save is slow, or never ends, the one before it is archived meanwhile.
+if ! timeout 120 halo stop; then
+  insist archive || true
+  insist halo stop || code=1
 fi
-ln -sfn "step-$step" "$results/latest"
+insist archive
 $out_of_time || exit "$code"
-echo "Out of time at step $step. Submit the same job again to go on."
+[[ -n $archived ]] || { echo "Out of time before the first save." >&2 && exit 1; }
+echo "Out of time at step $archived. Submit the same job again to go on."

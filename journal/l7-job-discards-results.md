@@ -1,0 +1,16 @@
+# L7: the Slurm job discarded results
+
+**How it showed.** A job ended with code 0 and its result was gone, if another run had left a `step-N` of the same number. A job that failed
+before its first save moved `latest` to `step-0`. With `--watch` nothing was archived at the time limit. With `--import` the job could not be repeated.
+
+**Cause.** `job.sbatch` took a name for proof of contents, took "no saved step" for step 0, and passed every option to `halo submit` unseen.
+Any command that failed ended it, and the nodes' data goes with the job.
+
+**Fix.** The job archives whatever step it has saved beyond the one that it started from. If the name is taken, the archive is `step-N-job-ID`.
+`latest` moves only forwards, and a `latest` that leads nowhere is an error. `--watch` is dropped, and so are `--import`, `--from` and
+`--from-step` once there is a `latest`; `--cluster` and `--via` are refused. Stopping and archiving are tried five times. If the last save takes
+over two minutes, the one before it is archived meanwhile.
+
+**Tests.** `tests/system/test_slurm_job.py`, with scripts in Slurm's place.
+
+**Cost.** A run that is repeated from its start leaves a second archive of the same step.
