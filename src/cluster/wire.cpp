@@ -27,6 +27,7 @@ Bytes seal(Begin message) { return seal_in(&Envelope::mutable_begin, message); }
 Bytes seal(Plan message) { return seal_in(&Envelope::mutable_plan, message); }
 Bytes seal(Report message) { return seal_in(&Envelope::mutable_report, message); }
 Bytes seal(Probe message) { return seal_in(&Envelope::mutable_probe, message); }
+Bytes seal(Directions message) { return seal_in(&Envelope::mutable_directions, message); }
 Bytes seal(LoadTrial message) { return seal_in(&Envelope::mutable_load_trial, message); }
 Bytes seal(Request message) { return seal_in(&Envelope::mutable_request, message); }
 Bytes seal(Response message) { return seal_in(&Envelope::mutable_response, message); }

@@ -16,6 +16,7 @@ Bytes seal(Begin message);
 Bytes seal(Plan message);
 Bytes seal(Report message);
 Bytes seal(Probe message);
+Bytes seal(Directions message);
 Bytes seal(LoadTrial message);
 Bytes seal(Request message);
 Bytes seal(Response message);

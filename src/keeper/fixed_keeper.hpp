@@ -14,6 +14,7 @@ class FixedKeeper final : public Keeper {
   void start(Listener listener) override {
     waiting_ = std::move(listener.waiting);
     ready_ = std::move(listener.ready);
+    learned_ = std::move(listener.learned);
     loop_.after({}, lifetime_.guard([this] { offer_store(); }));
   }
 
@@ -25,6 +26,7 @@ class FixedKeeper final : public Keeper {
 
   /// As a keeper does that is cut off from the others.
   void report_waiting(const std::string& reason) { waiting_(reason); }
+  void name_witnesses(std::vector<std::string> witnesses) { learned_({.witnesses = std::move(witnesses)}); }
   /// Hands the node its store, which makes it look up who leads.
   void offer_store() { ready_(1, store_, {}); }
 
@@ -33,6 +35,7 @@ class FixedKeeper final : public Keeper {
   Store& store_;
   std::function<void(const std::string&)> waiting_;
   decltype(Listener::ready) ready_;
+  decltype(Listener::learned) learned_;
   Lifetime lifetime_;
 };
 

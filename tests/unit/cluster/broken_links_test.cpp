@@ -133,6 +133,24 @@ TEST_P(NodesThatReachNoStore, JoinACoordinatorThatReachesThem) {
   expect_no_recomputing(told);
 }
 
+/// It has followed nobody in this life. The first witness that it knows of is gone.
+TEST_P(NodesThatReachNoStore, OneThatRestartsLearnsFromAWitnessWhoLeads) {
+  SmallCluster cluster(5);
+  RunDefinition definition = gossips(100);
+  definition.set_copies(4);
+  const Transcript& told = cluster.run_until_saved(definition, 20);
+  const std::vector<sim::Machine*> nodes = cluster.followers();
+  sim::Machine& gone = GetParam() ? cluster.coordinator() : *nodes[1];
+  cluster.world.store().serves = [&](const sim::Machine& one) { return &one != nodes[0]; };
+  gone.cut_power();
+  nodes[0]->restart();
+  cluster.world.run_for(1s);
+  cluster.keeper(*nodes[0]).name_witnesses({gone.address(), nodes[0]->address(), nodes[2]->address()});
+  const Duration restarted_at = cluster.world.now();
+  cluster.expect_right_ending(told);
+  EXPECT_LT(cluster.world.now() - restarted_at, 90s);
+}
+
 TEST(BrokenLinks, ANodeThatAnswersProbesButNeverJoinsDoesNotMakeTheRoleGoRound) {
   SmallCluster cluster(4);
   RunDefinition definition = gossips(100);
