@@ -1,0 +1,17 @@
+# H5: Nodes that return, and cannot rejoin
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A node that restarted out of every etcd member's reach never rejoined | Only the store said who leads, and an invitation counts only for a node that has followed somebody | After 15 s without a coordinator, a node asks the witnesses in turn. The store could have given the same answer, slowly, and the role is still won only there | `OneThatRestartsLearnsFromAWitnessWhoLeads` |
+| After a power cut two of five witnesses got new addresses, and the cluster waited for the old ones | A seat is an address | A witness notes on its disk under which address it was seated, and names that when it asks for the cluster. A candidate gives it the seat, if that stays silent for 3 s | `MovedWitness` |
+| Three sound machines saved nothing while the names of dead ones took 5 s to fail | Asio looks all names up on one thread | Each name has a thread, up to 64, and callers of one name share it | `NameLookups` |
+
+A keeper that was restarted under another spelling of its address had taken two seats. That ended when witnesses were spread over machines.
+
+**Why a seat may move.** Promises are kept by a disk, and not by an address, so a quorum is still one of the same disks. The node has restarted, so the larger quorum applies.
+A *copy* of a witness's folder may take the seat while the original is silent. It is then the one old disk that such a quorum allows for, and two copies get one seat.
+
+**An option that lost.** An id in each data folder, with seats by id, would change every message and the record, and would still need the addresses to find anyone.
+
+**Cost.** `keeper/state` and two messages have a new field, and there is one new message. A folder of an earlier version learns its address at its first start.
+No quorum is smaller. If every witness moves at once and no keeper is left at its address, none finds another, and it takes `halo cluster recover --via`.
