@@ -14,4 +14,4 @@ A *copy* of a witness's folder may take the seat while the original is silent. I
 **An option that lost.** An id in each data folder, with seats by id, would change every message and the record, and would still need the addresses to find anyone.
 
 **Cost.** `keeper/state` and two messages have a new field, and there is one new message. A folder of an earlier version learns its address at its first start.
-No quorum is smaller. If every witness moves at once and no keeper is left at its address, none finds another, and it takes `halo cluster recover --via`.
+No quorum is smaller. If every witness moves at once and no keeper is left at its address, none finds another, and the cluster waits.
