@@ -1,0 +1,24 @@
+"""Tests of bugs that are still open. Each asserts what is right, and the README's known issues list it.
+
+Only a failed `expect` is the expected failure. Any other, such as in setting the test up, fails as usual.
+With the fix, take `@known_bug` off and leave the test where it is.
+"""
+
+import pytest
+
+
+class BugShows(AssertionError):
+    pass
+
+
+def known_bug(name, *, race=False):
+    """The test fails if the bug does not show, unless showing takes a `race`."""
+    return pytest.mark.xfail(
+        reason=f"{name}: see the README's known issues", raises=BugShows, strict=not race
+    )
+
+
+def expect(holds, complaint):
+    """The check that the bug breaks."""
+    if not holds:
+        raise BugShows(complaint)

@@ -1,0 +1,54 @@
+"""A cluster of which most machines run, with their disks, needs no operator."""
+
+import pytest
+
+from cluster import PORT
+from harness import wait_until
+from known_bugs import expect, known_bug
+
+
+def expect_an_answer(cluster, excuse, seconds=15):
+    """The client is not still given that excuse after so long."""
+
+    def is_answered():
+        with cluster.command("status", timeout_s=seconds) as client:
+            client.finish(code=None)
+        expect(client.code == 0 or excuse not in client.errors.splitlines()[-1], client.errors)
+        return client.code == 0
+
+    wait_until(is_answered, "an answer")
+
+
+@known_bug("H5", race=True)
+def test_witnesses_may_come_back_with_other_addresses(make_cluster):
+    """As from DHCP after a power cut. They have their names and disks, and the keepers have not moved."""
+    cluster = make_cluster(5).begin()
+    cluster.cut_all_power()
+    for node in cluster.nodes[3:]:
+        node.host, node.prefix = cluster.network.add_machine()
+        node.address = f"{node.host}:{PORT}"
+    for node in cluster.nodes:
+        node.start()
+    expect_an_answer(cluster, "too few keepers")
+
+
+@known_bug("A2")
+def test_a_new_cluster_starts_although_one_keeper_is_dead(make_cluster):
+    cluster = make_cluster(5)
+    for node in cluster.nodes[1:]:
+        node.start()
+    expect_an_answer(cluster, "to start")
+
+
+@pytest.mark.long
+@known_bug("A1", race=True)
+def test_two_machines_of_three_go_on_whichever_they_are(make_cluster):
+    cluster = make_cluster(3).begin()
+    away, lost, _ = cluster.nodes
+    before = len(cluster.logged("is kept on"))
+    away.cut_power()
+    cluster.goes_on(cluster.without(away))
+    wait_until(lambda: len(cluster.logged("is kept on")) > before, "the witnesses to change")
+    lost.cut_power()
+    away.start()
+    expect_an_answer(cluster, "keepers", seconds=90)

@@ -1,0 +1,66 @@
+"""Whatever model halo has run can be exported, and the tools that an export is for can read it."""
+
+import pytest
+from vtkmodules.vtkIOHDF import vtkHDFReader
+
+import halosim
+from harness import HALO, Scenario, halo, run
+from known_bugs import expect, known_bug
+from small_model import write_model
+
+REFUSED = 2
+
+
+def grid(name="food", voxels="4"):
+    seven = "[](halo::Vec3) { return 7.0; }"
+    return f'world.grid({{.name = "{name}", .voxels = {voxels}, .initial = {seven}}});'
+
+
+@known_bug("H8")
+@pytest.mark.parametrize(
+    ("setup", "options"),
+    [(grid(), []), ("world.size.z = 0;" + grid(voxels="{4, 5, 1}"), ["--all-steps"])],
+    ids=["one step", "a flat world"],
+)
+def test_vtk_finds_the_values_of_a_grid(run_dir, tmp_path, setup, options):
+    run(Scenario(write_model(tmp_path, setup=setup, rule=""), 2), run_dir, "--keep=1")
+    halo("export", run_dir, "--format=vtkhdf", "--out", tmp_path / "t.vtkhdf", *options)
+    assert (file := tmp_path / "t.grid.food.vtkhdf").exists()
+    reader = vtkHDFReader()
+    reader.SetFileName(str(file))
+    reader.Update()
+    food = reader.GetOutputDataObject(0).GetPointData().GetArray("food")
+    expect(food is not None and food.GetRange() == (7, 7), "VTK finds no values")
+
+
+@known_bug("H8")
+@pytest.mark.parametrize(
+    "parts",
+    [
+        {"setup": grid("poison (g/L)")},
+        {
+            "head": "struct Synapse { float weight, delay, trace; HALO_PRIVATE(weight, delay, trace) };",
+            "fields": "std::array<Synapse, 1200> synapses{}; HALO_PRIVATE(synapses)",
+        },
+    ],
+    ids=["a slash in a grid's name", "many parts"],
+)
+def test_a_model_that_was_accepted_can_be_exported_as_hdf5(run_dir, tmp_path, parts):
+    outcome = run(Scenario(write_model(tmp_path, **parts), 1), run_dir, code=None)
+    if outcome.code == REFUSED:
+        return
+    assert outcome.code == 0, outcome.errors
+    export = halo("export", run_dir, "--format=hdf5", "--out", tmp_path / "cells.h5", code=None)
+    expect(export.code == 0, export.errors)
+
+
+@known_bug("H8")
+def test_a_frame_can_be_given_back_although_a_field_is_called_x(run_dir, tmp_path, monkeypatch):
+    monkeypatch.setenv("HALO", str(HALO))
+    source = write_model(tmp_path, fields="int32_t x = 3; HALO_PRIVATE(x)")
+    cells = halosim.run(source, seed=1, steps=1, dir=run_dir, threads=1).agents("Cell")
+    state = halosim.FirstState({"Cell": cells})
+    try:
+        halosim.run(source, seed=2, steps=0, dir=tmp_path / "back", threads=1, first_state=state)
+    except halosim.BadInput as error:
+        expect(False, f"a frame with {list(cells.columns)} is refused: {error}")

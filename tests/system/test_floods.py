@@ -1,0 +1,72 @@
+"""Callers without the key may slow a node down. They may not take its descriptors or its memory."""
+
+import contextlib
+import re
+import resource
+import socket
+from pathlib import Path
+
+from harness import Process, halo, wait_until
+from known_bugs import expect, known_bug
+from networks import Loopback
+
+PORT = 7400
+MIB = 2**20
+
+
+@contextlib.contextmanager
+def lone_node(folder, *options, prefix=()):
+    """Gives its folder in /proc and its host. It waits for two other keepers, and so runs no etcd."""
+    network = Loopback()
+    hosts = [network.add_machine()[0] for _ in range(3)]
+    file = folder / "cluster.toml"
+    halo("cluster", "init", *hosts, "--out", file)
+    words = [f"--cluster={file}", f"--data={folder / 'data'}", f"--address={hosts[0]}:{PORT}", "--threads=1"]
+    with Process("node", *words, *options, prefix=prefix) as node:
+
+        def listens():
+            assert node.popen.poll() is None, node.errors
+            with socket.socket() as probe:
+                return probe.connect_ex((hosts[0], PORT)) == 0
+
+        wait_until(listens, "the node")
+        yield Path(f"/proc/{node.popen.pid}"), hosts[0]
+
+
+def most_during_flood(host, calls, words, measure):
+    """Every caller says the words, and then stays silent."""
+    _, most_files = before = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    most = 0
+    with contextlib.ExitStack() as held:
+        held.callback(resource.setrlimit, resource.RLIMIT_NOFILE, before)
+        for _ in range(min(calls, most_files - 200)):
+            try:
+                held.enter_context(socket.create_connection((host, PORT), timeout=5)).sendall(words)
+            except TimeoutError:
+                break
+            except ConnectionError:
+                pass
+            most = max(most, measure())
+    return most
+
+
+@known_bug("S2", race=True)
+def test_silent_callers_leave_a_node_descriptors_for_its_files(tmp_path):
+    limit = 256
+    with lone_node(tmp_path, prefix=["prlimit", f"--nofile={limit}"]) as (process, host):
+        most = most_during_flood(host, 3 * limit, b"", lambda: len(list((process / "fd").iterdir())))
+    expect(most < limit, "the node had no descriptor left")
+
+
+@known_bug("S2", race=True)
+def test_greetings_that_never_end_do_not_fill_a_nodes_memory(tmp_path):
+    hello = b"\x01" + (65000).to_bytes(3, "big") + bytes(63996)
+    records = b"".join(b"\x16\x03\x01\x3e\x80" + hello[at : at + 16000] for at in range(0, len(hello), 16000))
+    with lone_node(tmp_path, "--memory-limit=100MiB") as (process, host):
+
+        def resident_bytes():
+            return 1024 * int(re.search(r"VmRSS:\s+(\d+)", (process / "status").read_text())[1])
+
+        most = most_during_flood(host, 2500, records, resident_bytes)
+    expect(most < 100 * MIB, f"the node took {most // MIB} MiB")

@@ -1,0 +1,64 @@
+"""Commands on one machine, after small mishaps and on odd input."""
+
+import os
+import shutil
+
+from harness import BUILD, Process, Scenario, halo, run, wait_until
+from known_bugs import expect, known_bug
+from small_model import write_model
+
+SMALL = Scenario("spheres", 2, "side=6")
+SPHERES = BUILD / "lib/halo/models/spheres.so"
+
+
+@known_bug("H9")
+def test_a_run_that_died_while_it_made_its_folder_can_be_given_again(tmp_path):
+    words = ["run", *SMALL.arguments(), "--threads=1", "--dir-in", tmp_path]
+    assert halo(*words, prefix=["prlimit", "--fsize=20000", "--core=0"], code=None).code != 0
+    again = halo(*words, code=None)
+    expect(again.code == 0, again.errors)
+
+
+@known_bug("H9")
+def test_a_run_is_resumed_on_fewer_nodes_where_there_are_no_hard_links(run_dir, tmp_path):
+    source = tmp_path / "no_links.c"
+    source.write_text(
+        "#include <errno.h>\nint link() { return errno = EPERM, -1; }\nint linkat() { return link(); }"
+    )
+    halo("-shared", "-fPIC", source, "-o", tmp_path / "no_links.so", program="cc")
+    run(SMALL, run_dir, "--nodes=3")
+    env = {"LD_PRELOAD": str(tmp_path / "no_links.so")}
+    resumed = halo("resume", run_dir, "--nodes=1", "--threads=1", "--steps=3", env=env, code=None)
+    expect(resumed.code == 0, resumed.errors)
+
+
+@known_bug("H9")
+def test_a_plugin_that_is_cut_short_is_refused(tmp_path):
+    os.truncate(shutil.copy(SPHERES, tmp_path), 5000)
+    code = halo("describe", tmp_path / SPHERES.name, prefix=["prlimit", "--core=0"], code=None).code
+    expect(code == 2, f"it exited with {code}")
+
+
+@known_bug("H9")
+def test_a_plugin_that_is_cut_short_in_the_cache_is_built_again(tmp_path):
+    source, env = write_model(tmp_path), {"HALO_CACHE": str(tmp_path / "cache")}
+    halo("describe", source, env=env)
+    (plugin,) = (tmp_path / "cache").rglob("*.so")
+    os.truncate(plugin, 20000)
+    code = halo("describe", source, env=env, prefix=["prlimit", "--core=0"], code=None).code
+    expect(code == 0, f"it exited with {code}")
+
+
+@known_bug("H9")
+def test_the_live_page_may_start_before_its_run(run_dir):
+    with Process("serve", run_dir, "--port=0") as serve:
+        wait_until(lambda: serve.lines or serve.popen.poll() is not None, "its address")
+        expect(serve.lines, serve.errors)
+
+
+@known_bug("H9")
+def test_a_key_that_is_nested_very_deeply_is_refused(tmp_path):
+    (config := tmp_path / "deep.toml").write_text("a." * 200_000 + "a = 1\n")
+    limits = ["prlimit", "--core=0", f"--stack={8 << 20}"]
+    code = halo("reference", *SMALL.arguments(), "--config", config, prefix=limits, code=None).code
+    expect(code == 2, f"it exited with {code}")
