@@ -78,7 +78,7 @@ All of this was in the simulator. **The defects below were open at 3602245.**
 
 The hang of seed 900008485 was the engine's, and is mended: any submission now supplies a lost model. Without that, 6 of those 1,500 schedules hang.
 
-**Since then** the first and third defects are mended, and the second is narrowed ([bugs.md](bugs.md)). The last is open, and the eased tests that are not named below have not been put back.
+**At 1c83617** the first and third defects were mended, and the second narrowed ([bugs.md](bugs.md)). The others were open, and the eased tests had not been put back. What follows came later.
 
 The second defect has [a search for a newer record](stale-records.md). The operator no longer waits for the first nodes: that hung seed 900105084, and
 [the cluster now calls on them](draining.md#finding-the-cluster). It still waits for each newcomer, whose address nobody was given. The clients of

@@ -19,7 +19,7 @@ had begun, to [plant bugs](planted-bugs.md). Some kinds of fault were added late
     tests/promises/campaign.py --out FOLDER --seed SEED
 
 All ran on 32 cores that other work kept at a load of about 70 to 200. Each took about 40 core-minutes.
-The final one was on the finished engine. One fix came after it, in how commands read a run's folder.
+The final one was on c4794f7, long before the present stepper. One fix came after it, in how commands read a run's folder.
 
 | | First | Second | Third | Final |
 | --- | --- | --- | --- | --- |
@@ -63,7 +63,7 @@ No campaign saw a wrong bit, a lost or repeated step, a stale answer, a stall or
 The same recorder and checker, against rented one-core virtual machines, with faults caused from outside them. The
 checks that need to know the faults, those of rollbacks and of the disks among them, say nothing here.
 
-| | First | On the finished engine |
+| | First | Second |
 | --- | --- | --- |
 | Commit | Shortly before `v0.1.0` | 8739703 |
 | Machines | 16 | 17 |

@@ -1,6 +1,6 @@
 # Can the checks fail?
 
-A check that has never failed may be unable to. `tests/planted/` holds 13 bugs as patches.
+A check that has never failed may be unable to. `tests/planted/` holds bugs as patches: 13 at first, and [19 since f35a664](#with-entries).
 `tests/planted/plant.py SCRATCH` builds the engine once with each, and runs three kinds of check on it: the unit
 tests of five layers, 300 simulated schedules, and 24 faults on real processes
 ([the independent check](independent-check.md)). A build with no patch passed all three.
@@ -26,7 +26,7 @@ on a very busy machine, and each cell is one try.
 
 Every bug is now caught by something, and no kind of check catches all.
 
-## Again, on the finished engine
+## Again, on later commits
 
 All 13 were planted again in commit c4794f7, and all were caught. To save time only the unit tests nearest to the bugs were
 run, with the same 300 schedules, and the last four bugs were not tried on real processes. The build with no patch passed.

@@ -105,7 +105,7 @@ the tumour, and the smaller sizes.
 
 ## Was it the commit or the machines?
 
-We then ran both engines in turn on the same 64 machines ([the figures](../docs/scaling.md#the-finished-engine-against-the-earlier-one)).
+We then ran both engines in turn on the same 64 machines ([the figures](../docs/scaling.md#06bede6-against-8aa5f68)).
 The later one is not slower: 264 ms a step against 298. But it gains 12% in the cluster where it gains about a quarter alone, so its
 efficiency is lower. Both were busy for 1.4 to 1.6 times their lone step, which points to the hosts, and not the commit, for that part.
 

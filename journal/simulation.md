@@ -28,8 +28,9 @@ record that has just been secured, and often at the node that is acting or at th
 | The auditor, at every secured record | Each piece is synced on enough simulated disks, but for copies that a fault destroyed; records form one chain across coordinators and generations |
 | The schedule, once faults stop | The run finishes [at its usual pace](#pace-hung-disks-and-operators). A new watcher is told the whole history. All that is kept reads back with the reference's digest, regains its copies, and no other save is left on a disk |
 
-Faults stay inside the promises in two ways only. They spare the last copy of what cannot be recomputed,
-and a witness's disk goes back only once the last one that did has caught up.
+Faults stay inside the promises chiefly in two ways. They spare the last copy of what cannot be recomputed,
+and a witness's disk goes back only once the last one that did has caught up. There are more, each of which could hide a bug: few kinds of fault
+last for ever, and the simulated operator is patient, and repeats a command that has had no effect.
 
 ## Decisions
 
@@ -190,7 +191,7 @@ Seed 900011795 later showed the same of the operator who drains several at once,
 To see what these schedules are worth, each old fault was put back. Releasing a node without the keepers fails 9 of the 90 schedules that the tests run, and
 ignoring the founding fails 31. On the final code, seeds 900,011,001 to 900,013,000 had no failure.
 
-One failure is open, and is the test's. In seed 900008485 of the engine of that day, a fault took every copy of the model of the *earlier* run that some
+One failure was taken for the test's. It was [the engine's](fault-test-review.md), and was mended in 34002fa. In seed 900008485 of the engine of that day, a fault took every copy of the model of the *earlier* run that some
 schedules have, before any node had loaded it. The cluster rightly asked for it again, but the simulated user supplies only the main run's model.
 
 ## A substance, feedback and deep regions
