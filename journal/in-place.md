@@ -17,7 +17,7 @@ Every run ended with the engine's digest, but for the bound that is marked.
 
 ## Swept blocks
 
-[swept_pairs.patch](experiments/swept_pairs.patch) sums the pairs of segments just ahead of their rules. An agent that has filled a hole is out
+`swept_pairs.patch`, [of a draft](experiments/README.md), sums the pairs of segments just ahead of their rules. An agent that has filled a hole is out
 of order, and makes the exact sweep jump ahead. So a second form does not wait for those: its sums are wrong, and it is only a bound.
 
 | Agents in a block | Not swept | Swept | The bound |
@@ -30,7 +30,7 @@ gathering fall only from 9.3 ns to 7.7, while the copies, the signals' search an
 
 ## Neighbours in place
 
-[The prototype](experiments/in_place) runs the unchanged model, as a plug-in, with the engine's search, grids and checks of moves.
+[The prototype](experiments/in_place), which was [built on a draft](experiments/README.md), runs the unchanged model, as a plug-in, with the engine's search, grids and checks of moves.
 
 - Each kind has one set of arrays for the world. A *tile* of about 4,000 agents owns a range of *slots* in them.
 - Positions and visible fields have two generations. Rules and pair terms read any agent's slot, so a guess is a slot of 32 bits, and is right

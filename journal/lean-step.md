@@ -44,7 +44,7 @@ Two states' rims are in use at once, but a face has only one reader. If that rea
 
 | | ns, against the old rims | Bytes an agent (374) |
 | --- | ---: | ---: |
-| [Pages of 2 KiB](experiments/rim_pages.patch), from a list in each thread | +6 | 345 |
+| [Pages of 2 KiB](experiments/README.md), from a list in each thread | +6 | 345 |
 | Pages of 16 KiB | 0 | 388 |
 | Whole tables, from the heap | +2 | 346 |
 | **Whole tables, of which each thread keeps 3 MiB** | -5 | 346 |

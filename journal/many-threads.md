@@ -59,7 +59,7 @@ Eight threads used 26% more processor time than one, and in each phase the slowe
 | Design | A step on 8 threads | |
 | --- | --- | --- |
 | Slabs and wedges | 151 to 217 ms | |
-| [Each slab stays with one thread, and the outer two are thinner](experiments/grid_slabs.patch) | 164 to 235 ms | No gain: every phase still ends with its slowest core |
+| [Each slab stays with one thread, and the outer two are thinner](experiments/README.md) | 164 to 235 ms | No gain: every phase still ends with its slowest core |
 | Strips that follow each other (`sub_steps.hpp`) | 126 to 156 ms, as a mean with the save | No barrier, and a quick thread takes more strips |
 
 The first two rows are medians of steps, from another, noisier hour. A grid with margins, which is one on several nodes or with periodic walls, has only one pass between exchanges.

@@ -7,7 +7,7 @@ out=$1
 shift
 mkdir -p "$out"
 cp -r include "$out"
-patch -s -p1 -d "$out" <"$here/headers.patch"
+git show 3a68d03:journal/experiments/in_place/headers.patch | patch -s -p1 -d "$out"
 flags=(-O3 -DNDEBUG -std=c++20 -ffp-contract=off -fno-math-errno -fno-tree-slp-vectorize "-I$out/include" -Isrc
   -DFMT_SHARED -DSPDLOG_COMPILED_LIB -DSPDLOG_FMT_EXTERNAL "$@")
 g++ "${flags[@]}" -shared -fPIC -fvisibility=hidden -fvisibility-inlines-hidden models/cortex/cortex.cpp -o "$out/cortex.so"
