@@ -1,10 +1,15 @@
 """A cluster of which most machines run, with their disks, needs no operator."""
 
+import time
+
 import pytest
 
 from cluster import PORT
 from harness import wait_until
 from known_bugs import expect, known_bug
+from networks import needs_root
+
+ETCD_PORTS = "7410, 7411"
 
 
 def expect_an_answer(cluster, excuse, seconds=15):
@@ -52,3 +57,25 @@ def test_two_machines_of_three_go_on_whichever_they_are(make_cluster):
     lost.cut_power()
     away.start()
     expect_an_answer(cluster, "keepers", seconds=90)
+
+
+@needs_root
+@pytest.mark.long
+@known_bug("H5", race=True)
+def test_a_node_that_restarts_while_it_reaches_no_member_of_etcd_rejoins(make_cluster):
+    """It reaches every node, the coordinator too."""
+    cluster = make_cluster(7).begin()
+    node = next(
+        node for node in cluster.nodes[::-1] if not node.etcd_pids() and node != cluster.role("coordinator")
+    )
+    node.kill()
+    cluster.goes_on(cluster.without(node))
+    cluster.network.filter(node.host, f"tcp sport {{ {ETCD_PORTS} }} drop")
+    node.start()
+    deadline = time.monotonic() + 60
+
+    def has_rejoined():
+        expect(time.monotonic() < deadline, "it has not rejoined in a minute")
+        return node.name in {each["name"] for each in cluster.status()["nodes"]}
+
+    wait_until(has_rejoined, "its return")

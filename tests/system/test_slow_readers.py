@@ -1,10 +1,15 @@
 """A reader keeps its step until it is done, and ends whatever the model prints."""
 
+import contextlib
 import signal
+import subprocess
+
+import pytest
 
 from cluster import ENDLESS
 from harness import Scenario, halo, wait_until
 from known_bugs import expect, known_bug
+from networks import needs_root
 from small_model import write_model
 
 
@@ -29,3 +34,28 @@ def test_events_stay_json_if_a_model_prints_as_it_is_destroyed(run_dir, tmp_path
     source = write_model(tmp_path, head="#include <cstdio>", members='~Cells() { std::printf("bye\\n"); }')
     outcome = halo("run", *Scenario(source, 2).arguments(), "--threads=1", "--dir", run_dir, "--json")
     expect(all(line.startswith("{") for line in outcome.lines), outcome.output)
+
+
+@needs_root
+@pytest.mark.long
+@known_bug("H7", race=True)
+def test_a_large_history_can_be_watched_over_a_slow_link(make_cluster, tmp_path):
+    """It has 20 MB, which takes 16 s at this rate."""
+    source = write_model(
+        tmp_path,
+        members="halo::Observable places;",
+        setup='places = world.histogram("places", 0, 20, 4096);',
+        rule="self.observe(places, self.position().x); self.move_by(self.jitter(0.5));",
+    )
+    cluster = make_cluster(3)
+    for node in cluster.nodes:
+        node.start()
+    cluster.submit(Scenario(source, 600), "--watch", save_every=0)
+    afar = cluster.add_node()
+    shaping = "qdisc add dev port4 root tbf rate 10mbit burst 32k latency 100ms"
+    halo(*shaping.split(), program="tc", prefix=cluster.network.client_prefix)
+    with cluster.command("watch", on=afar) as watcher:
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            watcher.popen.wait(90)
+        expect(watcher.popen.poll() is not None, f"it has not ended: {watcher.errors}")
+        watcher.finish()
