@@ -1,9 +1,13 @@
 """What makes the loss of a saved step rare and cheap: the save before it, and reading idle copies."""
 
+import dataclasses
 import itertools
+
+import pytest
 
 from cluster import JUMPERS, RECOMPUTED
 from harness import wait_until
+from known_bugs import expect, known_bug
 
 
 def test_losing_both_holders_of_a_piece_goes_back_one_save(make_cluster):
@@ -28,6 +32,26 @@ def test_losing_both_holders_of_a_piece_goes_back_one_save(make_cluster):
     assert recovery["from_step"] == before_last
     cluster.goes_on(cluster.nodes)
     cluster.finish()
+
+
+@pytest.mark.long
+@known_bug("N2")
+def test_losing_both_holders_of_a_piece_after_the_end_goes_back_one_save(make_cluster):
+    cluster = make_cluster(5)
+    for node in cluster.nodes:
+        node.start()
+    cluster.submit(dataclasses.replace(JUMPERS, steps=100), "--nodes=5", "--watch", save_every=20)
+    cluster.cut_all_power()
+    held = {node: {file.name for file in node.pieces(100)} for node in cluster.nodes}
+    losers = next(pair for pair in itertools.combinations(cluster.nodes, 2) if held[pair[0]] & held[pair[1]])
+    for node in losers:
+        for file in node.pieces():
+            file.unlink()
+    for node in cluster.nodes:
+        node.start()
+    cluster.ask("resume", "--steps=120")
+    recovery = cluster.watch().wait_for("recovery", lambda event: RECOMPUTED in event["reason"])
+    expect(recovery["from_step"] == 80, f"the run went back to step {recovery['from_step']}")
 
 
 def test_damage_to_a_copy_that_nobody_reads_is_mended(make_cluster):

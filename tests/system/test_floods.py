@@ -1,16 +1,18 @@
 """Callers without the key may slow a node down. They may not take its descriptors or its memory."""
 
 import contextlib
+import os
 import re
 import resource
 import socket
 from pathlib import Path
 
+from cluster import Cluster, Node
 from harness import Process, halo, wait_until
 from known_bugs import expect, known_bug
 from networks import Loopback
 
-PORT = 7400
+PORT, ETCD_PORT = 7400, 7410
 MIB = 2**20
 
 
@@ -33,7 +35,7 @@ def lone_node(folder, *options, prefix=()):
         yield Path(f"/proc/{node.popen.pid}"), hosts[0]
 
 
-def most_during_flood(host, calls, words, measure):
+def most_during_flood(host, calls, words, measure, port=PORT):
     """Every caller says the words, and then stays silent."""
     _, most_files = before = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
@@ -42,7 +44,7 @@ def most_during_flood(host, calls, words, measure):
         held.callback(resource.setrlimit, resource.RLIMIT_NOFILE, before)
         for _ in range(min(calls, most_files - 200)):
             try:
-                held.enter_context(socket.create_connection((host, PORT), timeout=5)).sendall(words)
+                held.enter_context(socket.create_connection((host, port), timeout=5)).sendall(words)
             except TimeoutError:
                 break
             except ConnectionError:
@@ -51,7 +53,6 @@ def most_during_flood(host, calls, words, measure):
     return most
 
 
-@known_bug("S2", race=True)
 def test_silent_callers_leave_a_node_descriptors_for_its_files(tmp_path):
     limit = 256
     with lone_node(tmp_path, prefix=["prlimit", f"--nofile={limit}"]) as (process, host):
@@ -59,7 +60,6 @@ def test_silent_callers_leave_a_node_descriptors_for_its_files(tmp_path):
     expect(most < limit, "the node had no descriptor left")
 
 
-@known_bug("S2", race=True)
 def test_greetings_that_never_end_do_not_fill_a_nodes_memory(tmp_path):
     hello = b"\x01" + (65000).to_bytes(3, "big") + bytes(63996)
     records = b"".join(b"\x16\x03\x01\x3e\x80" + hello[at : at + 16000] for at in range(0, len(hello), 16000))
@@ -70,3 +70,17 @@ def test_greetings_that_never_end_do_not_fill_a_nodes_memory(tmp_path):
 
         most = most_during_flood(host, 2500, records, resident_bytes)
     expect(most < 100 * MIB, f"the node took {most // MIB} MiB")
+
+
+@known_bug("S2", race=True)
+def test_silent_callers_cannot_make_etcd_hold_any_number_of_connections(run_dir):
+    with Cluster(run_dir, 3, Loopback()) as cluster:
+        for node in cluster.nodes:
+            node.start()
+        cluster.status()
+        node = wait_until(lambda: next(filter(Node.etcd_pids, cluster.nodes), None), "a member of etcd")
+        most = 0
+        with contextlib.suppress(FileNotFoundError, IndexError):  # etcd may be founded anew at any time
+            files = Path(f"/proc/{node.etcd_pids()[0]}/fd")
+            most = most_during_flood(node.host, 1500, b"", lambda: len(os.listdir(files)), ETCD_PORT)
+    expect(most < 1000, f"etcd held {most} descriptors")

@@ -73,6 +73,29 @@ TEST_F(TcpNetworkTest, RefusesGarbage) {
   EXPECT_THAT(log.str(), HasSubstr("does not speak TLS"));
 }
 
+TEST_F(TcpNetworkTest, ServesAPeerBehindAFloodOfSilentCallersAndHoldsFewOfThem) {
+  TcpNetwork patient(loop(), {.keys = keys, .listen = "127.0.0.1:0", .connect_timeout = 1h});
+  const Recorder at_patient(patient, Lane::control);
+  asio::io_context never_run;
+  std::deque<Tcp::socket> flood;
+  while (flood.size() < 400) {
+    Tcp::socket& socket =
+        flood.emplace_back(never_run, Tcp::endpoint(asio::ip::make_address("127.0.0.99"), 0));
+    socket.connect({asio::ip::address_v4::loopback(), split_address(patient.address()).value().port});
+    socket.non_blocking(true);
+  }
+  TcpNetwork peer(loop(), {.keys = keys, .connect_timeout = 1h});
+  peer.send(patient.address(), Lane::control, bytes_of("served"));
+  EXPECT_TRUE(run_until([&] { return !at_patient.texts.empty(); }));
+  const auto is_open = [](Tcp::socket& socket) {
+    char byte = 0;
+    SocketError error;
+    socket.read_some(asio::buffer(&byte, 1), error);
+    return error == asio::error::would_block;
+  };
+  EXPECT_TRUE(run_until([&] { return std::ranges::count_if(flood, is_open) <= 128; }));
+}
+
 TEST_F(TcpNetworkTest, RefusesAnotherClustersKey) {
   Keys intruder = generate_keys(folder / "intruder");
   intruder.authority = keys.authority;
