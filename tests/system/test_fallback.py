@@ -40,7 +40,7 @@ def test_losing_both_holders_of_a_piece_after_the_end_goes_back_one_save(make_cl
     cluster = make_cluster(5)
     for node in cluster.nodes:
         node.start()
-    cluster.submit(dataclasses.replace(JUMPERS, steps=100), "--nodes=5", "--watch", save_every=20)
+    cluster.submit(dataclasses.replace(JUMPERS, steps=100), "--watch", save_every=20)
     cluster.cut_all_power()
     held = {node: {file.name for file in node.pieces(100)} for node in cluster.nodes}
     losers = next(pair for pair in itertools.combinations(cluster.nodes, 2) if held[pair[0]] & held[pair[1]])

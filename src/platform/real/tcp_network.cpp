@@ -1,6 +1,9 @@
 // There is at most one connection for each peer and lane, and a message is written only to one that both
 // ends have settled on. Taking a new one closes the old one first, which is why order is never lost.
 // When two processes call each other at once, the call of the lower address is kept.
+//
+// A *stranger* is a caller that has not yet proved that it has the key. Only a few are held at a time, and
+// the rest wait in the kernel's queue, so that they cannot use up this process's descriptors or memory.
 #include "platform/real/tcp_network.hpp"
 
 #include <spdlog/spdlog.h>
@@ -19,14 +22,20 @@ namespace {
 using ConnectionPtr = std::shared_ptr<Connection>;
 
 constexpr Duration accept_retry_delay = std::chrono::milliseconds(100);
+constexpr Duration wait_for_room = std::chrono::milliseconds(5);
 constexpr uint64_t refusals_always_logged = 32;
+constexpr size_t most_strangers = 128;  ///< each may hold 200 KB of a handshake
+/// A stranger keeps its place for this long, unless its host has many there and has never shown the key.
+constexpr Duration time_for_stranger = std::chrono::seconds(3);
+constexpr size_t strangers_of_a_new_host = 16;
 
-/// The usual soft limit of 1,024 files is too few for a coordinator.
-void allow_many_sockets() {
+/// The usual soft limit of 1,024 files is too few for a coordinator. Returns the new limit.
+size_t allow_many_sockets() {
   rlimit limit{};
-  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return 1024;
   limit.rlim_cur = limit.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
 }
 
 uint64_t draw_process_id() {
@@ -44,7 +53,6 @@ class TcpNetwork::Links final : Connection::Owner {
         tls_(make_tls_context(options_.keys)),
         acceptor_(loop.context()),
         bulk_threads_(options_.bulk_threads) {
-    allow_many_sockets();
     address = options_.listen.empty() ? fmt::format("client-{:016x}", process_) : bind();
     if (!options_.advertise.empty()) address = options_.advertise;
     if (address.size() > max_address_bytes) throw BadInput("the address " + address + " is too long");
@@ -53,7 +61,7 @@ class TcpNetwork::Links final : Connection::Owner {
 
   ~Links() {
     for (const auto& [key, connection] : links_) connection->close();
-    for (const auto& connection : strangers_) connection->close();
+    for (const auto& [connection, stranger] : strangers_) connection->close();
   }
 
   void send(const Address& to, Lane lane, Bytes message) {
@@ -84,6 +92,11 @@ class TcpNetwork::Links final : Connection::Owner {
   std::array<uint64_t, lane_count> sent_bytes{};
 
  private:
+  struct Stranger {
+    asio::ip::address host;
+    Duration since;
+  };
+
   Address bind() {
     const std::optional<HostAndPort> parts = split_address(options_.listen);
     if (!parts) throw BadInput("cannot listen on '" + options_.listen + "': write it as HOST:PORT");
@@ -105,11 +118,29 @@ class TcpNetwork::Links final : Connection::Owner {
   }
 
   void accept() {
+    if (strangers_.size() >= room_for_strangers_ && !evict_stranger())
+      return loop_.after(wait_for_room, lifetime_.guard([this] { accept(); }));
     acceptor_.async_accept(lifetime_.guard([this](SocketError error, Tcp::socket socket) {
       if (error) return loop_.after(accept_retry_delay, lifetime_.guard([this] { accept(); }));
-      (*strangers_.insert(make_connection(std::move(socket))).first)->answer();
+      const Stranger stranger{socket.remote_endpoint(error).address(), loop_.now()};
+      strangers_.emplace(make_connection(std::move(socket)), stranger).first->first->answer();
       accept();
     }));
+  }
+
+  /// Closes the oldest that has lost its right to a place, if any has.
+  bool evict_stranger() {
+    std::map<asio::ip::address, size_t> counts;
+    for (const auto& [connection, stranger] : strangers_) ++counts[stranger.host];
+    ConnectionPtr oldest;
+    for (const auto& [connection, stranger] : strangers_) {
+      const bool floods =
+          counts[stranger.host] > strangers_of_a_new_host && !proven_hosts_.contains(stranger.host);
+      if (!floods && loop_.now() - stranger.since < time_for_stranger) continue;
+      if (!oldest || stranger.since < strangers_.at(oldest).since) oldest = connection;
+    }
+    if (oldest) oldest->close();
+    return strangers_.erase(oldest) > 0;
   }
 
   ConnectionPtr make_connection(Tcp::socket socket) {
@@ -132,6 +163,7 @@ class TcpNetwork::Links final : Connection::Owner {
   }
 
   bool admit(Connection& connection, const Greeting& greeting) override {
+    proven_hosts_.insert(strangers_.at(connection.shared_from_this()).host);
     ConnectionPtr& link = links_[{greeting.lane, greeting.address}];
     if (link && outranks(*link, greeting)) return false;
     const ConnectionPtr old = std::exchange(link, connection.shared_from_this());
@@ -185,7 +217,9 @@ class TcpNetwork::Links final : Connection::Owner {
   uint64_t greetings_ = 0;
   uint64_t refusals_ = 0;
   std::map<std::pair<Lane, Address>, ConnectionPtr> links_;
-  std::set<ConnectionPtr> strangers_;  ///< accepted, but not admitted
+  std::map<ConnectionPtr, Stranger> strangers_;  ///< accepted, but not admitted
+  size_t room_for_strangers_ = std::min(most_strangers, allow_many_sockets() / 4);
+  std::set<asio::ip::address> proven_hosts_;  ///< from which a caller has shown the key
   Lifetime lifetime_;
 };
 
