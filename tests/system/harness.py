@@ -16,6 +16,8 @@ HALO = BUILD / "bin" / "halo"
 # Debian packages that scripts/test does not install, for their services.
 UNPACKED = ROOT / "build" / "unpacked"
 PATIENCE_S = 300  # only ends a test that hangs; no test depends on speed
+# Without these rights root too is bound by a file's mode.
+BOUND_BY_MODES = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.geteuid() == 0 else []
 
 
 def plugin_for_tests(name):

@@ -1,13 +1,8 @@
 """Copies of an import that are on a disk and cannot be read, which must not count."""
 
-import os
-
 import pytest
 
-from harness import Scenario, halo, run, wait_until
-
-# Without these rights root too is bound by a file's mode.
-BOUND_BY_MODES = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.geteuid() == 0 else []
+from harness import BOUND_BY_MODES, Scenario, halo, run, wait_until
 
 
 @pytest.fixture
@@ -66,6 +61,26 @@ def test_a_node_is_not_drained_while_it_may_have_the_last_copy_of_an_import(clus
         wait_until(lambda: "cannot read" in drain.errors or drain.popen.poll() is not None, "the reason")
         assert drain.popen.poll() is None
         last.chmod(0o600)
+        drain.finish()
+    leaver.kill()
+    leaver.swap_disk()
+    assert len(sound_copies(cluster, content)) >= 2
+
+
+def test_a_node_is_not_drained_while_it_cannot_list_the_folder_of_a_last_copy(cluster):
+    (leaver, last), (other, lost) = copies(cluster).items()
+    content = last.read_bytes()
+    for node in (leaver, other):
+        node.kill()
+    last.parent.chmod(0)
+    lost.unlink()
+    for node in (leaver, other):
+        node.start()
+    wait_until(lambda: len(cluster.status()["nodes"]) == 4, "their return")
+    with cluster.command("drain", leaver.name) as drain:
+        wait_until(lambda: "cannot tell" in drain.errors or drain.popen.poll() is not None, "the reason")
+        assert drain.popen.poll() is None
+        last.parent.chmod(0o700)
         drain.finish()
     leaver.kill()
     leaver.swap_disk()

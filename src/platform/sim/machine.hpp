@@ -77,6 +77,8 @@ class Machine {
     bool disk_hangs = false;  ///< no operation ends until this is unset
     /// If set, is asked whether each write, sync and replacement fails.
     std::function<bool(const std::string& path)> disk_fails;
+    /// If set, gives the error of each read and listing, or an empty code.
+    std::function<std::error_code(const std::string& path)> read_fails;
     double clock_rate = 1;  ///< of the processes that start from now on
   };
 

@@ -32,6 +32,7 @@ void SimDisk::rename(const std::string& from, const std::string& to, Done done) 
 void SimDisk::read(const std::string& path, uint64_t offset, uint64_t count,
                    std::function<void(std::error_code, Bytes)> done) {
   enqueue(0, [=, this, done = std::move(done)] {
+    if (const std::error_code error = injected_read_error(path)) return done(error, {});
     if (const std::error_code error = drive_.read_error(path)) return done(error, {});
     const Bytes* file = drive_.find(path);
     const ByteView rest = ByteView(*file).subspan(std::min(offset, file->size()));
@@ -40,7 +41,15 @@ void SimDisk::read(const std::string& path, uint64_t offset, uint64_t count,
 }
 
 void SimDisk::list(const std::string& folder, std::function<void(std::error_code, std::vector<Entry>)> done) {
-  enqueue(0, [this, folder, done = std::move(done)] { done({}, drive_.list(folder)); });
+  enqueue(0, [this, folder, done = std::move(done)] {
+    const std::error_code error = injected_read_error(folder);
+    done(error, error ? std::vector<Entry>() : drive_.list(folder));
+  });
+}
+
+std::error_code SimDisk::injected_read_error(const std::string& path) const {
+  const auto& fails = process_.machine().faults.read_fails;
+  return fails ? fails(path) : std::error_code();
 }
 
 void SimDisk::remove(const std::string& path, Done done) {

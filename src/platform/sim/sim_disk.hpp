@@ -35,6 +35,7 @@ class SimDisk final : public Disk {
     double share;  ///< of the usual time
   };
 
+  std::error_code injected_read_error(const std::string& path) const;
   void enqueue(uint64_t bytes, Loop::Task task, double share = 1);
   void begin_next();
   void end_first();

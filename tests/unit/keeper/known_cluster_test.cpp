@@ -7,6 +7,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/error.hpp"
 #include "base/scratch_folder.hpp"
 #include "platform/real/keys.hpp"
 
@@ -36,6 +37,16 @@ TEST(KnownCluster, GetsTheOwnerAndModeOfTheKey) {
   EXPECT_EQ(update_known_cluster(scratch / "keys", "x", known), "");
   EXPECT_EQ(read_known_cluster(scratch / "keys", "x"), known);
   EXPECT_EQ(access_to(scratch / "keys/known.toml"), access_to(key));
+}
+
+TEST(KnownCluster, AFileThatCannotBeLookedAtIsNeitherEmptyNorReplaced) {
+  const ScratchFolder scratch;
+  const fs::path keys = scratch / "keys";
+  shared_keys(keys);
+  fs::create_symlink(std::string(300, 'x'), keys / "known.toml");
+  EXPECT_THROW(read_known_cluster(keys, "x"), BadInput);
+  EXPECT_NE(update_known_cluster(keys, "x", {7, {"a:1"}}), "");
+  EXPECT_TRUE(fs::is_symlink(keys / "known.toml"));
 }
 
 TEST(KnownCluster, GivesNoOtherFileAwayWhileTheFoldersOwnerSwapsInLinks) {

@@ -48,6 +48,24 @@ TEST_P(Scenario, RestartedMemberRejoinsAsLearnerInTheSameGeneration) {
   EXPECT_THAT(cluster.etcd.voters(), SizeIs(3));
 }
 
+TEST_P(Scenario, RecordsThatCannotBeReadAreAwaitedAndNotReplaced) {
+  SimulatedCluster& cluster = begin(3);
+  cluster.cut_all_power();
+  std::vector<sim::Drive::Image> before;
+  for (size_t i = 0; i < 3; ++i) {
+    cluster[i].drive().refuse_reads(saved_path, make_error_code(std::errc::permission_denied));
+    before.push_back(cluster[i].drive().durable());
+    cluster[i].start();
+  }
+  cluster.world.run_for(1min);
+  for (size_t i = 0; i < 3; ++i) {
+    EXPECT_EQ(cluster[i].drive().durable(), before[i]);
+    EXPECT_THAT(cluster.nodes[i].waiting, HasSubstr("Permission denied"));
+    cluster[i].drive().refuse_reads(saved_path, {});
+  }
+  EXPECT_TRUE(cluster.progresses(node(0)));
+}
+
 TEST_P(Scenario, SecuresWithOneKeeperOfThreeDead) {
   SimulatedCluster& cluster = begin(3);
   cluster[node(0)].cut_power();

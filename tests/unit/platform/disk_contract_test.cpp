@@ -119,6 +119,15 @@ TEST_F(RealDiskTest, OneEntryThatCannotBeLookedAtDoesNotHideTheOthers) {
   EXPECT_EQ(list("a"), "a/file=1 ");
 }
 
+TEST_F(RealDiskTest, AListingThatMayLackFilesSaysSoAndHasTheRest) {
+  for (const char* path : {"a/1", "a/3"}) EXPECT_FALSE(write(path, 0, "x"));
+  std::filesystem::create_symlink(std::string(300, 'x'), folder / "data/node/a/2");
+  const auto [error, entries] =
+      await<std::error_code, std::vector<Disk::Entry>>([&](auto done) { disk.list("a", done); });
+  EXPECT_EQ(error, std::errc::filename_too_long);
+  EXPECT_EQ(entries.size(), 2);
+}
+
 TEST_F(RealDiskTest, SyncFailsAfterAFailedWriteUntilTheFileIsRemoved) {
   const auto sync = [&] { return change([&](auto done) { disk.sync("a/file", done); }); };
   EXPECT_FALSE(write("a/file", 0, "x"));
