@@ -113,6 +113,8 @@ std::vector<Piece> Vault::held() const { return parts_->server.value().shelf().h
 
 std::vector<std::string> Vault::unreadable() const { return parts_->server.value().shelf().suspects(); }
 
+std::string Vault::doubt() const { return parts_->server.value().shelf().doubt(); }
+
 uint64_t Vault::unanswered_calls() const { return parts_->calls.unanswered(); }
 
 bool Vault::disk_hangs() const { return parts_->server.value().shelf().hangs(); }

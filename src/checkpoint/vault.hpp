@@ -189,6 +189,8 @@ class Vault {
   bool holds(const std::string& name) const;
   /// The names of the copies that are left out because they could not be read.
   std::vector<std::string> unreadable() const;
+  /// Why the disk may have sound copies that are left out, or "".
+  std::string doubt() const;
   /// Whether an inventory has long been waiting for a disk that ends no operation. Meanwhile this vault
   /// holds nothing and refuses every request at once, so that copies are made elsewhere.
   bool disk_hangs() const;

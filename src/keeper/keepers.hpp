@@ -31,7 +31,7 @@ std::unique_ptr<Keeper> make_cluster_keeper(RealLoop& loop, Network& network, co
 std::unique_ptr<Keeper> make_solo_keeper(Loop& loop, Disk& disk);
 
 /// The anchor that a cluster would carry on from, read from the data folders of its nodes, which may
-/// be running. Nothing if no anchor was ever synced there.
+/// be running. Nothing if no anchor was ever synced there. Throws BadInput if a folder cannot be read.
 std::optional<Anchor> newest_anchor(std::span<const std::filesystem::path> data_folders);
 
 /// Founds a cluster on this machine only, with one etcd member, which starts in a fraction of a

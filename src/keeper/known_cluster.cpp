@@ -7,6 +7,7 @@
 #include <charconv>
 
 #include "base/error.hpp"
+#include "base/presence.hpp"
 #include "keeper/cluster_file.hpp"
 #include "platform/real/files.hpp"
 #include "platform/real/keys.hpp"
@@ -34,10 +35,10 @@ void KnownCluster::update(const KnownCluster& news) {
 }
 
 KnownCluster read_known_cluster(const fs::path& keys, const std::string& identity) {
-  std::error_code unreadable;
-  if (!fs::is_regular_file(keys / file_name, unreadable)) return {};  // A pipe would never end.
+  if (!is_there(keys / file_name) || !fs::is_regular_file(keys / file_name)) return {};
+  const Bytes text = read_if_there(keys / file_name).value_or(Bytes());
   try {
-    const toml::table table = toml::parse_file((keys / file_name).string());
+    const toml::table table = toml::parse(text_of(text));
     if (table["identity"].value<std::string>() != identity) return {};
     KnownCluster known;
     const std::string founded = table["founded"].value_or("");
@@ -56,14 +57,16 @@ KnownCluster read_known_cluster(const fs::path& keys, const std::string& identit
 
 std::string update_known_cluster(const fs::path& keys, const std::string& identity,
                                  const KnownCluster& news) {
-  const KnownCluster before = read_known_cluster(keys, identity);
-  KnownCluster after = before;
-  after.update(news);
   try {
+    const KnownCluster before = read_known_cluster(keys, identity);
+    KnownCluster after = before;
+    after.update(news);
     // Whoever can use the cluster's key can read this file too.
     if (after != before)
       replace_shared_file(keys / file_name, view_of(to_toml(identity, after)), keys_in(keys).private_key);
     return "";
+  } catch (const BadInput& unreadable) {
+    return unreadable.what();
   } catch (const std::system_error& error) {
     return fmt::format("cannot write {}: {}", (keys / file_name).string(), error.code().message());
   }

@@ -25,7 +25,7 @@ struct KnownCluster {
   bool operator==(const KnownCluster&) const = default;
 };
 
-/// Knows nothing if the file is missing, damaged or of another cluster.
+/// Knows nothing if the file is missing, damaged or of another cluster. Throws BadInput if it cannot be read.
 KnownCluster read_known_cluster(const std::filesystem::path& keys, const std::string& identity);
 
 /// Adds `news` to the file, durably. Any number of processes may do so at once. Returns why not, or "".

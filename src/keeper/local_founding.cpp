@@ -2,9 +2,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <fstream>
-#include <sstream>
 
+#include "base/presence.hpp"
 #include "keeper/keepers.hpp"
 #include "keeper/protocol/record.hpp"
 #include "platform/real/real_disk.hpp"
@@ -20,12 +19,10 @@ Saved newest_saved(std::span<const fs::path> data_folders) {
   Saved newest;
   std::optional<fs::path> damaged;
   for (const fs::path& folder : data_folders) {
-    const std::ifstream file(folder / saved_path, std::ios::binary);
-    if (!file) continue;
-    std::ostringstream bytes;
-    bytes << file.rdbuf();
+    const std::optional<Bytes> bytes = read_if_there(folder / saved_path);
+    if (!bytes) continue;
     try {
-      const Saved saved = decode_saved(view_of(bytes.view()));
+      const Saved saved = decode_saved(*bytes);
       if (saved.promised() > newest.promised()) *newest.mutable_promised() = saved.promised();
       if (saved.record().version() > newest.record().version()) *newest.mutable_record() = saved.record();
     } catch (const Corrupt&) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/checksum.hpp"
+#include "base/presence.hpp"
 #include "model/files.hpp"
 #include "output/output_file.hpp"
 #include "platform/real/files.hpp"
@@ -65,10 +66,7 @@ void copy_history(SavedRun& run, uint64_t step, ArchiveWriter& writer, History& 
 
 }  // namespace
 
-bool is_archive(const fs::path& folder) {
-  std::error_code unreadable;
-  return fs::exists(folder / record_name, unreadable);
-}
+bool is_archive(const fs::path& folder) { return is_there(folder / record_name); }
 
 SavedRun open_archive(const fs::path& folder) {
   const Bytes bytes = read_file(folder / record_name);

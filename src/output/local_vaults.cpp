@@ -40,7 +40,8 @@ class ReadOnlyDisk final : public Disk {
 
   bool has(const Piece& piece, bool pin) {
     std::ifstream file(folder_ / piece.name, std::ios::binary | std::ios::ate);
-    if (!file || static_cast<uint64_t>(file.tellg()) < piece.bytes) return false;
+    if (!file) return errno != ENOENT;  // After another error, reading tells what is wrong.
+    if (static_cast<uint64_t>(file.tellg()) < piece.bytes) return false;
     if (pin) pinned_[piece.name] = std::move(file);
     return true;
   }
@@ -51,7 +52,7 @@ class ReadOnlyDisk final : public Disk {
       std::ifstream opened;
       if (!pinned_.contains(path)) opened.open(folder_ / path, std::ios::binary);
       std::ifstream& file = pinned_.contains(path) ? pinned_[path] : opened;
-      if (!file.is_open()) return done(make_error_code(std::errc::no_such_file_or_directory), {});
+      if (!file.is_open()) return done({errno, std::generic_category()}, {});
       Bytes bytes(count);
       file.clear();
       file.seekg(static_cast<std::streamoff>(offset));

@@ -47,8 +47,8 @@ class Disk {
   /// Has the next reads of the file go to the medium, as far as the system allows.
   virtual void drop_from_cache(const std::string& /*path*/) {}
 
-  /// Every file below `folder`, sorted by path. A folder that is missing is empty. Whatever below it cannot
-  /// be looked at is left out.
+  /// Every file below `folder`, sorted by path. A folder that is missing is empty. With an error, the
+  /// files are only those that could be looked at, and there may be others.
   virtual void list(const std::string& folder,
                     std::function<void(std::error_code, std::vector<Entry>)> done) = 0;
 

@@ -1,5 +1,6 @@
 """What cannot be read is not absent: no command goes on as if it were, and none deletes it."""
 
+import os
 import shutil
 
 import pytest
@@ -74,3 +75,10 @@ def test_a_copy_that_may_not_be_read_is_not_reported_as_missing(run_dir):
         piece.chmod(0)
     outcome = halo("verify", run_dir, code=1, prefix=BOUND_BY_MODES)
     assert "damaged" in outcome.output + outcome.errors
+
+
+def test_one_failed_sync_of_a_sound_copy_does_not_hide_it_for_good(run_dir):
+    run(SMALL, run_dir)
+    (model,) = run_dir.rglob("*.blob")
+    fault = ["strace", "-f", "-o", os.devnull, "-P", model, "--inject=fsync:error=EIO:when=1"]
+    halo("resume", run_dir, "--steps=20", "--threads=1", prefix=fault)

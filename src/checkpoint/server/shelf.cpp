@@ -260,6 +260,7 @@ void Shelf::inventory(Vault::Done<std::vector<Piece>> done) {
 void Shelf::scan(Vault::Done<std::vector<Piece>> done) {
   const auto listed = [this, done = std::move(done)](std::error_code error,
                                                      const std::vector<Disk::Entry>& files) {
+    if (error) note_listing(error);
     // Disk operations keep their order, so whatever is known to be whole was there to be listed.
     std::erase_if(whole_, [&](const auto& known) {
       const auto file = std::ranges::lower_bound(files, known.first, {}, &Disk::Entry::path);
@@ -267,6 +268,7 @@ void Shelf::scan(Vault::Done<std::vector<Piece>> done) {
     });
     const auto seen = after_calls(files.size() + 1, [this, error, done] {
       if (!error) suspects_.complete([this](const std::string& name) { return files_.contains(name); });
+      note_listing(error);
       hang_watch_.ended();
       done(held());
     });
@@ -287,6 +289,20 @@ void Shelf::scan(Vault::Done<std::vector<Piece>> done) {
     check_each(std::move(to_check), seen);
   };
   disk_.list(std::string(vault_folder), from_disk(listed));
+}
+
+void Shelf::note_listing(std::error_code error) {
+  if (std::exchange(listing_error_, error) != error && error)
+    spdlog::warn("this node cannot list all of its folder {}: {}", vault_folder, error.message());
+}
+
+std::string Shelf::doubt() const {
+  if (listing_error_)
+    return fmt::format("listing its folder {} fails: {}", vault_folder, listing_error_.message());
+  for (const std::string& name : suspects()) {
+    if (!damaged_.contains(name)) return "it lacked the file handles or the memory to read " + name;
+  }
+  return "";
 }
 
 std::vector<Piece> Shelf::held() const {

@@ -30,6 +30,8 @@ class Shelf {
   bool holds(const std::string& name) const { return whole_.contains(name); }
   std::vector<std::string> suspects() const;
   std::vector<std::string> held_or_suspect() const;
+  /// Why there may be sound copies that are not held, or "".
+  std::string doubt() const;
 
   enum class Pace : uint8_t { scrubbing, full };
   /// Reads all of a copy. Afterwards it is held only if it is sound.
@@ -67,6 +69,7 @@ class Shelf {
   void read_in_full(const std::string& name, uint64_t file_bytes, Pace pace, IndexDone done);
   void read_on(const std::shared_ptr<FullRead>& reading);
   void scan(Vault::Done<std::vector<Piece>> done);
+  void note_listing(std::error_code error);
   void recognise(const Disk::Entry& file, std::function<void()> done);
   void check_each(std::vector<std::string> names, std::function<void()> done);
   void sync_and_add(const Piece& piece, std::function<void()> done);
@@ -84,6 +87,7 @@ class Shelf {
   SuspectList suspects_{disk_};
   /// The suspects whose fault is not likely to pass. Only the scrubber reads them again, and not each scan.
   std::set<std::string> damaged_;
+  std::error_code listing_error_;  ///< of the last scan
 
   size_t computing_ = 0;  ///< reads that are waiting for the background thread
   Lifetime showing_progress_;

@@ -111,6 +111,7 @@ struct ResumeOptions {
 
 /// For a run that was killed before its nodes had accepted it, or whose nodes' folders are all gone.
 Submission from_the_start(const RunFolder& folder, uint64_t steps) {
+  folder.refuse_if_saved_without_record();
   Submission submission = folder.read_definition();
   if (!submission.definition.import_hash().empty()) {
     throw BadInput(
@@ -225,8 +226,10 @@ void run(const RunOptions& options) {
   const FolderLock lock(path);
   if (replaces) {
     const RunFolder held = RunFolder::existing(path);
-    if (!options.overwrite && held.record())
-      held.refuse(submission);  // another command has got further meanwhile
+    if (!options.overwrite) {
+      if (held.record()) held.refuse(submission);  // another command has got further meanwhile
+      held.refuse_if_saved_without_record();
+    }
     held.remove_files();
   }
   const RunFolder folder = RunFolder::unused(path);

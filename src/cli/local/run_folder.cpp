@@ -10,6 +10,7 @@
 #include <set>
 
 #include "base/checksum.hpp"
+#include "base/presence.hpp"
 #include "cli/local/folder_lock.hpp"
 #include "cli/reporter.hpp"
 #include "cluster/record_merge.hpp"
@@ -25,11 +26,6 @@ namespace fs = std::filesystem;
 
 constexpr std::array own_names = {"run.json",     "nodes", "model.so", "sources.json",
                                   "cluster.toml", "keys",  "logs"};
-
-bool is_there(const fs::path& path) {
-  std::error_code unreadable;
-  return fs::exists(path, unreadable);
-}
 
 /// The last step that was asked for, and those that are kept.
 std::string steps_text(const RunDefinition& run) {
@@ -64,22 +60,35 @@ bool rehome(const fs::path& file, const fs::path& name, std::span<const fs::path
                              [&](const fs::path& folder) { return is_prefix_of(file, folder / name); });
 }
 
-/// Those that can be read.
+/// Those that are not damaged.
 std::vector<Entry> entries_in(std::span<const fs::path> data_folders) {
   std::vector<Entry> entries;
   for (const fs::path& folder : data_folders) {
-    std::error_code has_none;
-    for (const fs::path& file : fs::directory_iterator(folder / entries_folder, has_none)) {
+    for (const fs::path& file : paths_in(folder / entries_folder)) {
+      const std::optional<uint64_t> run = run_of_entry_path(file.lexically_relative(folder).string());
+      const std::optional<Bytes> bytes = run ? read_if_there(file) : std::nullopt;
+      if (!bytes) continue;
       try {
-        Entry entry = decode_entry(read_file(file));
-        if (run_of_entry_path(file.lexically_relative(folder).string()) == entry.head().run())
-          entries.push_back(std::move(entry));
-      } catch (const std::runtime_error&) {
+        Entry entry = decode_entry(*bytes);
+        if (run == entry.head().run()) entries.push_back(std::move(entry));
+      } catch (const Corrupt&) {
         continue;
       }
     }
   }
   return entries;
+}
+
+/// The names of the pieces and blobs in a node's data folder.
+std::vector<std::string> copies_in(const fs::path& data_folder) {
+  std::vector<std::string> names;
+  for (const fs::path& run : paths_in(data_folder / vault_folder)) {
+    for (const fs::path& file : paths_in(run)) {
+      std::string name = file.lexically_relative(data_folder);
+      if (id_in_name(name)) names.push_back(std::move(name));
+    }
+  }
+  return names;
 }
 
 }  // namespace
@@ -112,8 +121,7 @@ bool RunFolder::holds_run(const fs::path& path) { return !path.empty() && is_the
 fs::path RunFolder::log_file(size_t node) const { return path_ / "logs" / fmt::format("node{}.log", node); }
 
 std::vector<fs::path> RunFolder::data_folders(size_t nodes) const {
-  std::error_code none_yet;
-  for (const fs::path& entry : fs::directory_iterator(path_ / "nodes", none_yet)) {
+  for (const fs::path& entry : paths_in(path_ / "nodes")) {
     const std::string name = entry.filename();
     uint16_t index = 0;
     std::from_chars(name.data(), name.data() + name.size(), index);
@@ -134,6 +142,19 @@ std::optional<RunRecord> RunFolder::record() const {
       agreed, entries_in(data_folders()), [](const Manifest&) { return true; }, names_of_branches);
   const RunRecord* run = find_run(agreed);
   return run == nullptr ? std::nullopt : std::optional(*run);
+}
+
+// Only a run that was in the record can have had an epoch.
+void RunFolder::refuse_if_saved_without_record() const {
+  for (const fs::path& folder : data_folders()) {
+    for (const std::string& name : copies_in(folder)) {
+      if (id_in_name(name)->epoch == 0) continue;
+      throw BadInput(fmt::format(
+          "{} holds saved steps, but no record that lists them: put back the folders nodes/*/keeper or "
+          "nodes/*/entries, or start anew with `halo run --overwrite`",
+          path_.string()));
+    }
+  }
 }
 
 RunStatus RunFolder::status_at_rest() const {
@@ -244,12 +265,8 @@ void RunFolder::shrink_to(size_t nodes) const {
   const std::vector<fs::path> folders = data_folders(nodes);
   for (size_t node = nodes; node < folders.size(); ++node) {
     bool all_moved = true;
-    std::error_code has_none;
-    for (const fs::path& file : fs::recursive_directory_iterator(folders[node] / vault_folder, has_none)) {
-      if (!fs::is_regular_file(file)) continue;
-      all_moved &=
-          rehome(file, file.lexically_relative(folders[node]), std::span(folders).first(nodes), node);
-    }
+    for (const std::string& name : copies_in(folders[node]))
+      all_moved &= rehome(folders[node] / name, name, std::span(folders).first(nodes), node);
     for (const Entry& entry : entries_in(std::span(folders).subspan(node, 1))) {
       const auto is_as_new = [&](const Entry& own) {
         return own.head().run() == entry.head().run() && covers(own.head(), entry.head());

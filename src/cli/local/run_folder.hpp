@@ -39,7 +39,10 @@ class RunFolder {
   bool in_use() const;
 
   /// What the nodes' disks say was agreed, also while they run. Nothing if the run was never submitted.
+  /// Throws BadInput if any of them cannot be read.
   std::optional<RunRecord> record() const;
+  /// For a folder that has no record. Throws BadInput if starting anew would delete a saved step.
+  void refuse_if_saved_without_record() const;
   /// Of a run that is not going on. One that was killed counts as stopped.
   RunStatus status_at_rest() const;
 

@@ -28,7 +28,14 @@ Bytes Witness::encoded() const {
 
 void Witness::load(std::function<void(const std::string&)> done) {
   auto loaded = [this, done = std::move(done)](std::error_code error, const Bytes& bytes) {
-    if (error) return done("");
+    if (error == std::errc::no_such_file_or_directory) return done("");
+    if (error) {
+      constexpr Duration pause = 5s;
+      context_.loop.after(pause, lifetime_.guard([this, done] { load(done); }));
+      return done(fmt::format(
+          "this node cannot read its file {}: {}; make it readable, or remove it if it is lost for good",
+          saved_path, error.message()));
+    }
     try {
       Saved found = decode_saved(bytes);
       if (found.cluster() != saved_.cluster()) {

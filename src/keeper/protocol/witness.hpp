@@ -14,6 +14,7 @@ class Witness {
   explicit Witness(Context& context);
 
   /// Reads the disk, where damage counts as emptiness. `done` is told why, if the node cannot take part.
+  /// A file that cannot be read is tried again, and `done` is called after each try.
   void load(std::function<void(const std::string& refusal)> done);
 
   /// Until one is accepted, this is the record of a new cluster: the file's keepers, and nothing else.

@@ -1,5 +1,7 @@
 #include "platform/real/real_disk.hpp"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <map>
 #include <mutex>
@@ -82,6 +84,8 @@ struct RealDisk::State {
   fs::path root;
   /// Files with a failed write or sync. The kernel reports such a failure once, and then forgets it.
   std::set<std::string> spoilt{};
+  /// Files written since their last sync. Only these have anything to lose in a sync that fails.
+  std::set<std::string> unsynced{};
   /// The last streak of each file, since the last operation that was not a write. Belongs to the loop.
   std::map<std::string, std::shared_ptr<Streak>> streaks{};
   Lifetime lifetime{};
@@ -115,10 +119,35 @@ struct RealDisk::State {
     return root / path;
   }
 
+  /// Adds the files below `folder`. Goes on after an error, and returns the first.
+  std::error_code collect(const fs::path& folder, std::vector<Entry>& entries) const {
+    std::error_code first, error;
+    const auto note = [&first](std::error_code one) {
+      const bool is_no_file =
+          one == std::errc::no_such_file_or_directory || one == std::errc::too_many_symbolic_link_levels;
+      if (!first && !is_no_file) first = one;
+    };
+    fs::directory_iterator at(locate(folder), error);
+    for (; !error && at != fs::directory_iterator(); at.increment(error)) {
+      const fs::path name = folder / at->path().filename();
+      struct stat status {};
+      if (stat(at->path().c_str(), &status) != 0) {
+        note({errno, std::generic_category()});
+      } else if (S_ISDIR(status.st_mode)) {
+        // A link to a folder is not followed, since it may lead back here.
+        note(at->is_symlink() ? make_error_code(std::errc::cross_device_link) : collect(name, entries));
+      } else if (S_ISREG(status.st_mode) && !name.native().ends_with(draft_suffix)) {
+        entries.push_back({name, static_cast<uint64_t>(status.st_size)});
+      }
+    }
+    note(error);
+    return first;
+  }
+
   void spoil_on_failure(const std::string& path, const Loop::Task& operation) {
     const std::error_code error = error_of(operation);
     if (!error) return;
-    if (error != std::errc::no_such_file_or_directory) spoilt.insert(path);
+    if (error != std::errc::no_such_file_or_directory && unsynced.contains(path)) spoilt.insert(path);
     throw std::system_error(error);
   }
 
@@ -145,11 +174,14 @@ void RealDisk::write(const std::string& path, uint64_t offset, std::shared_ptr<c
   if (streak && streak->join(offset, bytes, done)) return;
   streak = std::make_shared<Streak>(offset);
   streak->join(offset, bytes, done);
-  state_->enqueue([&disk = *state_, path,
-                   streak] { disk.spoil_on_failure(path, [&] { streak->write_to(disk.locate(path)); }); },
-                  [streak](std::error_code error) {
-                    for (const Done& waiting : streak->finish()) waiting(error);
-                  });
+  state_->enqueue(
+      [&disk = *state_, path, streak] {
+        disk.unsynced.insert(path);
+        disk.spoil_on_failure(path, [&] { streak->write_to(disk.locate(path)); });
+      },
+      [streak](std::error_code error) {
+        for (const Done& waiting : streak->finish()) waiting(error);
+      });
 }
 
 void RealDisk::sync(const std::string& path, Done done) {
@@ -157,6 +189,7 @@ void RealDisk::sync(const std::string& path, Done done) {
       [&disk = *state_, path] {
         if (disk.spoilt.contains(path)) throw std::system_error(make_error_code(std::errc::io_error));
         disk.spoil_on_failure(path, [&] { sync_path(disk.locate(path)); });
+        disk.unsynced.erase(path);
         disk.sync_folders_above(path);
       },
       std::move(done));
@@ -195,21 +228,14 @@ void RealDisk::drop_from_cache(const std::string& path) {
 
 void RealDisk::list(const std::string& folder,
                     std::function<void(std::error_code, std::vector<Entry>)> done) {
-  state_->fetch<std::vector<Entry>>(
-      [&disk = *state_, folder] {
-        std::vector<Entry> entries;
-        if (!fs::is_directory(disk.locate(folder))) return entries;
-        for (const auto& file : fs::recursive_directory_iterator(
-                 disk.locate(folder), fs::directory_options::skip_permission_denied)) {
-          std::error_code no_plain_file;
-          const uint64_t bytes = file.file_size(no_plain_file);
-          if (no_plain_file || file.path().native().ends_with(draft_suffix)) continue;
-          entries.push_back({file.path().lexically_relative(disk.root), bytes});
-        }
-        std::ranges::sort(entries, {}, &Entry::path);
-        return entries;
+  const auto entries = std::make_shared<std::vector<Entry>>();
+  state_->run(
+      [&disk = *state_, folder, entries] {
+        const std::error_code error = disk.collect(folder, *entries);
+        std::ranges::sort(*entries, {}, &Entry::path);
+        if (error) throw std::system_error(error);
       },
-      std::move(done));
+      [entries, done = std::move(done)](std::error_code error) { done(error, std::move(*entries)); });
 }
 
 void RealDisk::remove(const std::string& path, Done done) {
@@ -218,8 +244,9 @@ void RealDisk::remove(const std::string& path, Done done) {
         const fs::path full = disk.locate(path.ends_with('/') ? path.substr(0, path.size() - 1) : path);
         const std::string below = fs::path(path) / "";
         if (fs::remove_all(full) > 0) sync_path(full.parent_path());
-        std::erase_if(disk.spoilt,
-                      [&](const std::string& file) { return file == path || file.starts_with(below); });
+        const auto is_gone = [&](const std::string& file) { return file == path || file.starts_with(below); };
+        std::erase_if(disk.spoilt, is_gone);
+        std::erase_if(disk.unsynced, is_gone);
       },
       std::move(done));
 }

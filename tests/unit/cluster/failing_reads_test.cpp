@@ -5,14 +5,27 @@
 namespace halo {
 namespace {
 
-void fail_reads(sim::Machine& machine, std::errc error) {
-  machine.faults.read_fails = [error](const std::string&) { return make_error_code(error); };
+struct Fault {
+  std::errc error;
+  bool of_listings, of_pieces;
+};
+
+constexpr Fault no_file_handles{std::errc::too_many_files_open, true, true};
+constexpr Fault bad_folder{std::errc::io_error, true, false};
+constexpr Fault forbidden_files{std::errc::permission_denied, false, true};
+
+void fail_reads(sim::Machine& machine, Fault fault) {
+  machine.faults.read_fails = [fault](const std::string& path) {
+    const bool fails = path == vault_folder ? fault.of_listings : id_in_name(path) && fault.of_pieces;
+    return fails ? make_error_code(fault.error) : std::error_code();
+  };
 }
 
-class FailingReads : public testing::TestWithParam<std::errc> {};
+using FailingReads = testing::TestWithParam<Fault>;
+using HiddenCopies = FailingReads;
 
-INSTANTIATE_TEST_SUITE_P(Errors, FailingReads,
-                         testing::Values(std::errc::too_many_files_open, std::errc::io_error));
+INSTANTIATE_TEST_SUITE_P(Errors, FailingReads, testing::Values(no_file_handles, bad_folder, forbidden_files));
+INSTANTIATE_TEST_SUITE_P(Errors, HiddenCopies, testing::Values(no_file_handles, bad_folder));
 
 TEST_P(FailingReads, NoHolderIsDrainedUntilItsCopiesHaveBeenMadeElsewhere) {
   SmallCluster cluster(5);
@@ -21,26 +34,28 @@ TEST_P(FailingReads, NoHolderIsDrainedUntilItsCopiesHaveBeenMadeElsewhere) {
       cluster.ask<RunCatalogue>([](Client& client, auto done) { client.catalogue(0, done); });
   RunFiles files = RunFiles::of(catalogue.value.run);
   const Piece& model = files.model;  // which cannot be recomputed
-  for (const std::string& holder : model.holders) fail_reads(*cluster.world.find(holder), GetParam());
+  for (sim::Machine& machine : cluster.world.machines()) fail_reads(machine, GetParam());
   cluster.world.run_for(1min);
 
   std::optional<Answer<ClusterStatus>> answer;
   cluster.client().drain(model.holders.back(), [&](Answer<ClusterStatus> given) { answer = given; });
   cluster.world.run_for(3min);
   ASSERT_FALSE(answer);
-  EXPECT_THAT(cluster.reasons_to_wait, testing::Contains(testing::HasSubstr("cannot tell")));
+  EXPECT_THAT(cluster.reasons_to_wait, testing::Contains(testing::HasSubstr(" cannot ")));
 
   for (sim::Machine& machine : cluster.world.machines()) machine.faults.read_fails = nullptr;
   cluster.await([&] { return answer.has_value(); });
   EXPECT_FALSE(answer->refusal);
 }
 
-TEST_P(FailingReads, ARunDoesNotGoBackBeyondItsSavedStepWhileTheyLast) {
+TEST_P(HiddenCopies, ARunDoesNotGoBackBeyondItsSavedStepWhileTheyLast) {
   SmallCluster cluster(3);
   const Transcript& told = cluster.run_until_saved(gossips(2000), 30);
   const uint64_t saved = told.saved.back().step();
-  for (size_t node = 0; node < 3; ++node) fail_reads(cluster.machine(node), GetParam());
-  cluster.followers().front()->restart();
+  for (size_t node = 0; node < 3; ++node) {
+    fail_reads(cluster.machine(node), GetParam());
+    cluster.machine(node).restart();
+  }
   cluster.world.run_for(2min);
   for (size_t node = 0; node < 3; ++node) cluster.machine(node).faults.read_fails = nullptr;
   cluster.await([&] { return told.saved.back().step() > saved + 50; });

@@ -321,6 +321,12 @@ bool Launcher::may_fall_back(const RunRecord& run, const Source& source, Verdict
         fmt::format("{}: waiting up to {:.0f} s before recomputing it", loss, seconds_of(time_for_holders));
     return false;
   }
+  for (const auto& [name, member] : roster_.members()) {
+    if (member.inventory.doubt().empty() || now - *missing_since_ >= time_for_disks) continue;
+    verdict.waiting = fmt::format("node {} may have part of saved step {}, but {}: waiting up to {:.0f} s",
+                                  name, *saved_step, member.inventory.doubt(), seconds_of(time_for_disks));
+    return false;
+  }
   verdict.rollback = loss + ", and is being recomputed";
   return true;
 }

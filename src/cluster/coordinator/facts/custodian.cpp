@@ -9,8 +9,10 @@ constexpr Duration credit_time = 8s;
 
 std::string key_for(const std::string& name, uint32_t seal) { return fmt::format("{} {}", name, seal); }
 
-/// A node whose disk hangs says that it has no room and no copy, and may have any.
-bool hides_its_copies(const Member& member) { return member.status().free_disk_bytes() == 0; }
+/// A node whose disk hangs says that it has no room and no copy, and may have any. So may one in doubt.
+bool hides_its_copies(const Member& member) {
+  return member.status().free_disk_bytes() == 0 || !member.inventory.doubt().empty();
+}
 
 bool cannot_read(const Member& member, const Piece& piece) {
   return std::ranges::count(member.inventory.unreadable(), piece.name) > 0;
@@ -123,10 +125,12 @@ bool Custodian::can_spare(const std::string& node) {
 std::string Custodian::unreadable_last_copy(const Member& member) {
   if (member.inventory.unreadable().empty()) return "";
   for (const RunRecord& run : registry_.record().runs()) {
-    const RunFiles files = files_of(run);
-    if (!files.imported) continue;
-    for (const Piece& piece : files.imported->pieces) {
-      if (piece.holders.empty() && cannot_read(member, piece)) return piece.name;
+    RunFiles files = files_of(run);
+    if (files.model.holders.empty() && cannot_read(member, files.model)) return files.model.name;
+    // All else can be recomputed, unless part of the import is missing.
+    if (!files.imported || locate(*files.imported)) continue;
+    for (const Piece* piece : files.pieces()) {
+      if (piece->holders.empty() && cannot_read(member, *piece)) return piece->name;
     }
   }
   return "";

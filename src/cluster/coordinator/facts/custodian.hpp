@@ -31,9 +31,10 @@ class Custodian {
   /// Whether the member has a copy of the located piece, readable or not, or cannot tell.
   static bool may_have(const Member& member, const Piece& piece);
   /// Whether every piece that the node may have has enough copies elsewhere, by the inventories. A piece that
-  /// has no readable copy anywhere is given up, unless it is part of an import, which cannot be recomputed.
+  /// has no readable copy anywhere is given up, if it can be recomputed.
   bool can_spare(const std::string& node);
-  /// The name of a piece of an import that has no copy but one which the member cannot read, or "".
+  /// The name of a piece that cannot be recomputed, and has no copy but one which the member cannot read, or
+  /// "".
   std::string unreadable_last_copy(const Member& member);
 
   /// Whether the disks could take a save of which one copy is so large.
