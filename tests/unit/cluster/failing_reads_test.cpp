@@ -34,7 +34,11 @@ TEST_P(FailingReads, NoHolderIsDrainedUntilItsCopiesHaveBeenMadeElsewhere) {
       cluster.ask<RunCatalogue>([](Client& client, auto done) { client.catalogue(0, done); });
   RunFiles files = RunFiles::of(catalogue.value.run);
   const Piece& model = files.model;  // which cannot be recomputed
-  for (sim::Machine& machine : cluster.world.machines()) fail_reads(machine, GetParam());
+  for (sim::Machine& machine : cluster.world.machines()) {
+    fail_reads(machine, GetParam());
+    // Otherwise the nodes would store the model again from their memory, and recompute the rest.
+    machine.faults.disk_fails = [](const std::string& path) { return path.starts_with("incoming"); };
+  }
   cluster.world.run_for(1min);
 
   std::optional<Answer<ClusterStatus>> answer;
@@ -43,7 +47,7 @@ TEST_P(FailingReads, NoHolderIsDrainedUntilItsCopiesHaveBeenMadeElsewhere) {
   ASSERT_FALSE(answer);
   EXPECT_THAT(cluster.reasons_to_wait, testing::Contains(testing::HasSubstr(" cannot ")));
 
-  for (sim::Machine& machine : cluster.world.machines()) machine.faults.read_fails = nullptr;
+  for (sim::Machine& machine : cluster.world.machines()) machine.faults = {};
   cluster.await([&] { return answer.has_value(); });
   EXPECT_FALSE(answer->refusal);
 }
