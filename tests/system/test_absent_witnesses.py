@@ -24,7 +24,6 @@ def expect_an_answer(cluster, excuse, seconds=15):
     wait_until(is_answered, "an answer")
 
 
-@known_bug("H5", race=True)
 def test_witnesses_may_come_back_with_other_addresses(make_cluster):
     """As from DHCP after a power cut. They have their names and disks, and the keepers have not moved."""
     cluster = make_cluster(5).begin()
@@ -61,7 +60,6 @@ def test_two_machines_of_three_go_on_whichever_they_are(make_cluster):
 
 @needs_root
 @pytest.mark.long
-@known_bug("H5", race=True)
 def test_a_node_that_restarts_while_it_reaches_no_member_of_etcd_rejoins(make_cluster):
     """It reaches every node, the coordinator too."""
     cluster = make_cluster(7).begin()

@@ -11,6 +11,7 @@ import pytest
 import test_record_attacks
 from confirmed_data import eventually
 from harness import processes_using, wait_until
+from known_bugs import expect, known_bug
 from networks import needs_root
 from record_attack import RecordAttack
 from test_abandoned_uploads import TIME_FOR_COPIES_S, copies_on, entries_on
@@ -29,8 +30,8 @@ def files_of(nodes, run_id):
     return [file for file in files if f"{run_id:016x}" in str(file) and file.is_file()]
 
 
-@pytest.mark.parametrize("then", ["another run", "nothing"])
-def test_forget_frees_an_upload_that_a_power_cut_interrupted(begin, then):
+def cut_power_during_an_upload(begin):
+    """Returns the attack, its nodes, which are running again, and the upload's id."""
     attack, clients, nodes = begin(2)
     first = finish_a_run(clients)
     with ThreadPoolExecutor() as pool:
@@ -40,6 +41,20 @@ def test_forget_frees_an_upload_that_a_power_cut_interrupted(begin, then):
     (upload,) = {int(folder.name, 16) for folder in nodes[0].data.glob("vault/" + "?" * 16)} - {first.id}
     attack.start(nodes)
     assert attack.gather(nodes)
+    return attack, nodes, upload
+
+
+@known_bug("N1")
+def test_an_upload_that_a_power_cut_interrupted_is_deleted_unasked(begin):
+    attack, nodes, upload = cut_power_during_an_upload(begin)
+    finish_a_run(attack.clients)
+    expect(eventually(lambda: not files_of(nodes, upload), 2 * TIME_FOR_DELETIONS_S), "its files stay")
+
+
+@pytest.mark.parametrize("then", ["another run", "nothing"])
+def test_forget_frees_an_upload_that_a_power_cut_interrupted(begin, then):
+    attack, nodes, upload = cut_power_during_an_upload(begin)
+    clients = attack.clients
     if then == "another run":
         finish_a_run(clients)
     began = time.monotonic()

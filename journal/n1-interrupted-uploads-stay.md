@@ -1,0 +1,12 @@
+# N1: The files of an interrupted upload stay
+
+**Open.** If a power cut or `halo cluster recover` interrupts a submission, and its client dies or had already handed the run in, its files stay until
+`halo forget --run N`. The coordinator's log gives N. Nothing is lost but room. `test_an_upload_that_a_power_cut_interrupted_is_deleted_unasked` shows it.
+
+**Cause.** A later branch of the record never abandons an upload of an earlier one. That is half of the fix of [L4](l4-recover-beside-living-machines.md).
+
+**Why the other half does not free it.** Take a cluster that confirms the run, and whose holders' disks then go back to the upload while the nodes with the entry are away.
+What is running is, bit for bit, a cluster whose upload was cut short. Whatever deletes the files in one deletes a confirmed import in the other, which
+`test_holders_whose_disks_go_back_to_the_upload_do_not_delete_the_import` plays. Only somebody outside the disks can tell them apart.
+
+**What was mended.** The client can, if it lives and has not handed the run in. It then says so, and the files are deleted.
