@@ -124,16 +124,22 @@ def test_a_zero_has_the_sign_that_ieee_754_gives_it(compiler, tmp_path):
 
 
 @pytest.mark.parametrize("compiler", COMPILERS)
-@pytest.mark.parametrize("expression", ["0.0 - self->none", "halo::Vec3{}.x - std::fabs(c)"])
-def test_zero_minus_zero_is_zero_or_refused(compiler, expression, tmp_path):
+def test_zero_minus_zero_is_zero(compiler, tmp_path):
     """g++ 12 makes these negations, at every level of optimisation."""
-    source = write_expressions(tmp_path, [expression])
-    described = halo("describe", source, env={"HALO_CXX": compiler}, code=None)
-    if described.code == 0:
-        check_values({expression: 0.0}, compiler, tmp_path)
-    else:
-        assert "Zeros::step" in described.errors
-        assert "instead of 0.0 - n, use -n" in described.errors
+    expected = {
+        "0.0 - self->none": 0.0,
+        "halo::Vec3{}.x - std::fabs(c)": 0.0,
+        "0 - std::abs(b) - self->none": 0.0,
+        "0.0F - static_cast<unsigned>(self->none)": 0.0,
+        "-static_cast<double>(self->none) + 0.0": 0.0,
+        "[](auto zero, auto n) { return decltype(zero){} - n; }(c, self->none)": 0.0,
+        "0.0 - (self->none + 2) * 3 - 1": -7.0,
+        "[&] { const double q = 0.0 - std::fabs(c - b); return q; }()": 0.0,
+        "[&] { double q = 1; q = 0.0 -\n static_cast<double>(self->none - 0); return q; }()": 0.0,
+        "-0.0 - self->none": -0.0,
+        "[](int i) { static float t[] = {.1, .3}; return 0.0 - i + t[i]; }(self->none)": 0.10000000149011612,
+    }
+    check_values(expected, compiler, tmp_path)
 
 
 @pytest.mark.parametrize("compiler", COMPILERS)
@@ -186,3 +192,134 @@ def test_their_replacements_leave_the_compiler_no_choice(compiler, tmp_path):
         "1.0 * halo::signbit(b)": 1.0,
     }
     check_values(expected, compiler, tmp_path)
+
+
+def test_whatever_libm_does_not_compute_exactly_is_refused(tmp_path):
+    expressions = [
+        "[](double x) { int sign = 0; return lgamma_r(x, &sign); }(a)",
+        "std::tanh(std::complex<double>(a, a)).imag()",
+        "std::asin(std::complex<float>(a, a)).real()",
+        "1.0 * fegetmode(nullptr)",
+    ]
+    source = write_expressions(tmp_path, expressions)
+    source.write_text("#include <cfenv>\n#include <complex>" + source.read_text())
+    errors = halo("describe", source, code=2).errors
+    for name in ("lgamma_r", "ctanh", "casinf", "fegetmode"):
+        assert f"instead of {name}, use" in errors
+
+
+def test_what_libm_computes_exactly_is_allowed(tmp_path):
+    expected = {
+        "std::fma(a, a, a)": -0.25,
+        "std::remainder(a, 2.0)": -0.5,
+        "std::nearbyint(a)": -0.0,
+        "1.0 * std::lround(a)": -1.0,
+        "std::ldexp(a, 3)": -4.0,
+        "std::logb(a)": -1.0,
+        "std::fdim(c, a)": 0.5,
+        "std::nextafter(c, 1.0)": 5e-324,
+        "1.0 * std::floor(static_cast<float>(a))": -1.0,
+    }
+    check_values(expected, "g++", tmp_path)
+
+
+# Each loop is computed a second time in a way that no compiler can transform, and disagreements are counted.
+LOOPS = """
+#include <execution>
+#include <halo/halo.hpp>
+#include <numeric>
+using Readings = std::array<float, 64>;
+using Outline = std::array<double, 64>;
+struct Cell {
+  Readings readings{};
+  Outline outline{};
+  uint32_t patch = 0;
+  HALO_VISIBLE(readings)
+  HALO_PRIVATE(outline, patch)
+};
+inline bool loses_the_last_reading(const Readings& readings) {
+  float latest = 0;
+  for (const float reading : readings) {
+    if (reading > 0) latest = std::clamp(reading, 0.25F, 1.0F);
+  }
+  for (size_t i = readings.size(); i-- > 0;) {
+    if (readings[i] > 0) return latest != std::clamp(readings[i], 0.25F, 1.0F);
+  }
+  return latest != 0;
+}
+inline bool fuses_a_turn(Outline& outline, double c, double s) {
+  const volatile double first = c * outline[0], second = s * outline[1];
+  for (size_t i = 0; i < outline.size(); i += 2) {
+    const double x = outline[i], y = outline[i + 1];
+    outline[i] = c * x - s * y;
+    outline[i + 1] = c * y + s * x;
+  }
+  return outline[0] != first - second;
+}
+[[gnu::noinline, gnu::optimize("O3", "tree-loop-vectorize")]] bool asks_to_lose_it(const Readings& readings) {
+  float latest = 0;
+  volatile float careful = 0;
+  for (int i = 0; i < 64; ++i) {
+    const float reading = readings.data()[i];
+    if (reading > 0) latest = reading < 0.25F ? 0.25F : 1.0F < reading ? 1.0F : reading;
+  }
+  for (const float reading : readings) {
+    if (reading > 0) careful = std::clamp(reading, 0.25F, 1.0F);
+  }
+  return latest != careful;
+}
+inline bool reorders_a_sum(const Outline& terms) {
+  double by_omp = 0, by_clang = 0;
+  volatile double careful = 0;
+#pragma omp simd reduction(+ : by_omp)
+  for (size_t i = 0; i < 64; ++i) by_omp += terms[i];
+#pragma clang loop vectorize(enable)
+  for (size_t i = 0; i < 64; ++i) by_clang += terms[i];
+  for (const double term : terms) careful = careful + term;
+  return by_omp != careful || by_clang != careful ||
+         std::reduce(std::execution::unseq, terms.begin(), terms.end(), 0.0) != careful;
+}
+struct Loops {
+  halo::PairSum disagreements;
+  halo::Observable in_rule, in_term, asked, fused, reordered;
+  void setup(halo::World& world) {
+    world.size = {5, 5, 5};
+    disagreements = world.pair_sum({});
+    world.add_term(disagreements, [](const halo::Pair<Cell>& pair) {
+      return loses_the_last_reading(pair.other.readings);
+    });
+    in_rule = world.count("in_rule"), in_term = world.count("in_term"), asked = world.count("asked");
+    fused = world.count("fused"), reordered = world.count("reordered");
+  }
+  void populate(halo::Plot& plot) const {
+    for (int n = 0; n < 200; ++n) {
+      Cell cell;
+      for (float& reading : cell.readings) reading = static_cast<float>(plot.uniform(-2, 2));
+      for (double& value : cell.outline) value = plot.uniform(-1, 1);
+      plot.add(cell, plot.random_position());
+    }
+  }
+  void step(halo::Self<Cell> self) const {
+    if (loses_the_last_reading(self->readings)) self.observe(in_rule);
+    if (self.sum(disagreements).integer() != 0) self.observe(in_term);
+    if (asks_to_lose_it(self->readings)) self.observe(asked);
+    const double angle = self.uniform(-0.1, 0.1);
+    if (fuses_a_turn(self->outline, halo::cos(angle), halo::sin(angle))) self.observe(fused);
+    if (reorders_a_sum(self->outline)) self.observe(reordered);
+    // C++ leaves this undefined, and AVX-512 has an instruction for it that gives another value.
+    self->patch = static_cast<uint32_t>(std::floor(self.position().x - 10));
+  }
+};
+HALO_MODEL(Loops, Cell)
+"""
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_loops_are_computed_as_written(compiler, tmp_path):
+    source = tmp_path / "loops.cpp"
+    source.write_text(LOOPS)
+    scenario = Scenario(source, 1)
+    widest = run(scenario, tmp_path / "widest", env={"HALO_CXX": compiler})
+    counts = widest.events("saved")[-1]["observables"]
+    assert counts == {name: [0] for name in ("in_rule", "in_term", "asked", "fused", "reordered")}
+    check_all_builds_agree(source, compiler, tmp_path)

@@ -3,7 +3,7 @@
 import pytest
 
 from harness import Scenario, halo, run
-from test_user_models import build_by_hand
+from test_user_models import NO_VECTORISER, build_by_hand
 
 PLACES = ["setup", "populate", "rule", "term", "grid", "substance", "law", "addition", "change"]
 MODES = ["rounding", "flush_to_zero", "denormals_are_zero", "x87_precision"]
@@ -64,7 +64,7 @@ def plugin(tmp_path_factory):
     """Built by hand, since halo would refuse the source."""
     source = tmp_path_factory.mktemp("mode") / "dots.cpp"
     source.write_text(MODEL)
-    built, plugin = build_by_hand(source, "-ffp-contract=off", "-fno-tree-slp-vectorize")
+    built, plugin = build_by_hand(source, "-ffp-contract=off", *NO_VECTORISER)
     assert built.returncode == 0, built.stderr
     return plugin
 

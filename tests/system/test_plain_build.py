@@ -5,16 +5,16 @@ import subprocess
 import pytest
 
 from harness import BUILD, Scenario, halo, reference, run
-from test_user_models import ROUND_TRIP, build_by_hand, write_model
+from test_user_models import NO_VECTORISER, ROUND_TRIP, build_by_hand, digest_of, write_model
 
 # Builds models as halo did before it knew of the skipped rounding: with g++'s SLP vectoriser, and no probe.
 CARELESS_COMPILER = r"""#!/bin/bash
 for word; do
-  [[ $word == -fno-tree-slp-vectorize ]] || words+=("$word")
+  [[ $word == -O3 ]] && careless=-ftree-slp-vectorize
   [[ $last == -o ]] && out=$word
   last=$word
 done
-g++ "${words[@]}" || exit
+g++ "$@" $careless || exit
 if [[ " $* " == *" -E "* ]]; then
   grep -q 'return detail::skips_rounding();' "$out" || exit
   sed -i 's/return detail::skips_rounding();/return false;/' "$out"
@@ -73,6 +73,18 @@ def test_the_plain_build_travels_with_a_run_on_a_cluster(miscompiled, make_clust
     assert "differs from the reference" in sampled.errors
 
 
+def check_strict(model, source, **options):
+    """Runs of `model` equal its reference, and that of `source`, which asks for nothing loose."""
+    checked = halo("check", model, "--steps=1", **options)
+    assert checked.output.count("equals the reference in every step") >= 4
+    assert digest_of(model, **options) == digest_of(source)
+
+
+def strict_model(folder):
+    (folder / "strict").mkdir()
+    return write_model(folder / "strict", "self->value = 0;")
+
+
 def loosened(setting: str) -> list[str]:
     """A function that a compiler may reduce to `x`, with each way of giving it one of g++'s settings."""
     function = "double rounded(double x) { return x + 0x1p53 - 0x1p53; }"
@@ -91,14 +103,13 @@ def test_a_model_that_loosens_arithmetic_is_refused(tmp_path, head):
 
 
 @pytest.mark.parametrize("head", loosened('"fast" "-math"'), ids=["pragma", "gnu", "standard"])
-def test_the_plain_build_ignores_a_setting_that_halo_does_not_know(tmp_path, head):
+def test_both_builds_ignore_a_setting_that_halo_does_not_know(tmp_path, head):
     source = write_model(tmp_path, "self->value = rounded(self->value);", head)
-    checked = halo("check", source, "--steps=1", env={"HALO_CXX": "g++"}, code=1)
-    assert checked.output.count("first differs from the reference in step 1") == 4
+    check_strict(source, strict_model(tmp_path), env={"HALO_CXX": "g++"})
 
 
 def test_a_plugin_without_a_plain_build_is_said_to_have_none(tmp_path, run_dir):
-    plugin = build_by_hand(write_model(tmp_path), "-ffp-contract=off", "-fno-tree-slp-vectorize")[1]
+    plugin = build_by_hand(write_model(tmp_path), "-ffp-contract=off", *NO_VECTORISER)[1]
     scenario = Scenario(plugin, 2)
     assert NO_PLAIN_BUILD not in run(scenario, run_dir).errors
     (warning,) = reference(scenario).events("warning")
@@ -149,8 +160,9 @@ def test_cmake_makes_a_plain_build_of_all_that_the_project_adds_to_a_model(tmp_p
         set_source_files_properties(next.cpp PROPERTIES COMPILE_OPTIONS -ffp-contract=fast)
         """,
     )
-    checked = halo("check", plugin, "--steps=1", code=1)
-    assert checked.output.count("first differs from the reference in step 1") == 4
+    (tmp_path / "strict").mkdir()
+    rule = "self->value = (self->value + 0x1p-30) * (self->value - 0x1p-30) - 0.25;"
+    check_strict(plugin, write_model(tmp_path / "strict", rule))
 
 
 @pytest.mark.parametrize(
@@ -161,7 +173,7 @@ def test_cmake_makes_a_plain_build_of_all_that_the_project_adds_to_a_model(tmp_p
     ],
     ids=["pragma", "attribute", "flag"],
 )
-def test_cmake_leaves_a_files_own_settings_out_of_the_plain_build(tmp_path, code, flag):
+def test_cmake_leaves_a_files_own_settings_out_of_both_builds(tmp_path, code, flag):
     (tmp_path / "rounded.cpp").write_text(code + "\n")
     write_model(tmp_path, "self->value = rounded(self->value);", "double rounded(double x);")
     plugin = build_with_cmake(
@@ -171,5 +183,21 @@ def test_cmake_leaves_a_files_own_settings_out_of_the_plain_build(tmp_path, code
         set_source_files_properties(rounded.cpp PROPERTIES COMPILE_OPTIONS {flag})
         """,
     )
-    checked = halo("check", plugin, "--steps=1", code=1)
-    assert checked.output.count("first differs from the reference in step 1") == 4
+    check_strict(plugin, strict_model(tmp_path))
+
+
+def test_cmake_keeps_a_subtraction_from_zero_in_any_file(tmp_path):
+    (tmp_path / "negated.cpp").write_text("double negated(int n) { return 0.0 - n; }\n")
+    write_model(tmp_path, "self->value = negated(self->value > 9);", "double negated(int n);")
+    plugin = build_with_cmake(tmp_path, "target_sources(model_dots PRIVATE negated.cpp)")
+    check_strict(plugin, strict_model(tmp_path))
+
+
+def test_cmake_refuses_an_impurity_that_the_optimiser_would_hide_in_any_file(tmp_path, capfd):
+    (tmp_path / "greater.cpp").write_text(
+        "#include <cmath>\ndouble f(double x) { return copysign(1.0, x); }\n"
+    )
+    write_model(tmp_path, "self->value = f(self->value);", "double f(double x);")
+    with pytest.raises(subprocess.CalledProcessError):
+        build_with_cmake(tmp_path, "target_sources(model_dots PRIVATE greater.cpp)")
+    assert "use halo::copysign" in capfd.readouterr().out

@@ -110,6 +110,9 @@ def test_a_world_that_cannot_work_is_bad_input(setup, words, tmp_path):
     assert words in halo("describe", write_model(tmp_path, setup=setup), code=2).errors
 
 
+NO_VECTORISER = ("-fno-tree-vectorize", "-fno-tree-slp-vectorize")
+
+
 def build_by_hand(source, *flags):
     plugin = source.with_suffix(".so")
     command = ["g++", "-std=c++20", "-O2", "-fPIC", "-shared", f"-I{ROOT}/include", *flags]
@@ -123,6 +126,12 @@ def test_plugins_built_with_the_wrong_flags_are_refused(tmp_path):
         if " fma " not in processor.read():
             pytest.skip("the processor cannot fuse")
     assert "-ffp-contract=off" in halo("describe", build_by_hand(source, "-mfma")[1], code=2).errors
+
+
+@pytest.mark.parametrize("level", ["-O2", "-O3"])
+def test_a_plugin_whose_loops_may_be_vectorised_is_refused(level, tmp_path):
+    plugin = build_by_hand(write_model(tmp_path), level, "-ffp-contract=off", "-fno-tree-slp-vectorize")[1]
+    assert "-fno-tree-vectorize" in halo("describe", plugin, code=2).errors
 
 
 ROUND_TRIP = """
