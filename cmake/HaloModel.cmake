@@ -1,15 +1,17 @@
 # The flags that a model gets beside those of halo::api. src/model/compile.cpp uses them too.
 macro(halo_set_model_flags)
-  # For the plain build, which the reference runs. They undo what a project's own flags may have turned on.
-  set(HALO_PLAIN_FLAGS
-    -DHALO_PLAIN_BUILD -O2 -fno-tree-vectorize -fno-openmp-simd -fmath-errno -fno-strict-aliasing -fwrapv)
+  # For both builds. They come last, and so undo what a project's own flags may have turned on.
+  set(HALO_MODEL_FLAGS -fno-fast-math -ffp-contract=off -fno-tree-vectorize -fno-tree-slp-vectorize -fno-openmp-simd
+    -fno-strict-aliasing -fwrapv)
+  # The fast build has no use for errno. The plain one is what the reference runs.
+  set(HALO_FAST_FLAGS -fno-math-errno)
+  set(HALO_PLAIN_FLAGS -DHALO_PLAIN_BUILD -O2 -fmath-errno)
   if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
-    list(APPEND HALO_PLAIN_FLAGS -march=x86-64 -mno-sse3 -mfpmath=sse)
+    list(APPEND HALO_MODEL_FLAGS -march=x86-64 -mno-sse3 -mfpmath=sse)
   endif()
-  # clang++ takes max(0, max(x, 0)) for max(x, 0), which may be -0. Strict arithmetic stops that, but also the
-  # vectoriser. In version 14 it is enough to leave out the pass. Never give g++ 12 -frounding-math.
+  # Otherwise clang++ takes max(0, max(x, 0)) for max(x, 0), which may be -0. Never give this flag to g++ 12.
   set(HALO_CLANG_FLAGS -frounding-math)
-  set(HALO_CLANG_14_FLAGS -mllvm -instcombine-max-iterations=0)
+  set(HALO_GCC_FLAGS -fno-tree-loop-vectorize)
 endmacro()
 
 # Builds a model's plug-in as <folder>/<name>.so, with its plain build inside. Its target is model_<name>.
@@ -44,27 +46,33 @@ function(halo_finish_model fast plain)
   endforeach()
 
   halo_set_model_flags()
-  if(CMAKE_CXX_COMPILER_ID STREQUAL Clang)
-    list(APPEND HALO_PLAIN_FLAGS ${HALO_CLANG_FLAGS})
-    if(CMAKE_CXX_COMPILER_VERSION MATCHES "^14[.]")
-      set(HALO_CLANG_FLAGS ${HALO_CLANG_14_FLAGS})
-    endif()
-    list(JOIN HALO_CLANG_FLAGS " " flags)
-    target_compile_options(${fast} PRIVATE "SHELL:${flags}")
+  if(CMAKE_CXX_COMPILER_ID MATCHES Clang)
+    list(APPEND HALO_MODEL_FLAGS ${HALO_CLANG_FLAGS})
+  else()
+    list(APPEND HALO_MODEL_FLAGS ${HALO_GCC_FLAGS})
   endif()
-  # Through a library that is linked last, so that they follow the options of halo::api and of any other library.
-  list(JOIN HALO_PLAIN_FLAGS " " flags)
-  add_library(${plain}_flags INTERFACE)
-  target_compile_options(${plain}_flags INTERFACE "SHELL:${flags}")
-  target_link_options(${plain}_flags INTERFACE LINKER:-Bsymbolic)
-  target_link_libraries(${plain} PRIVATE ${plain}_flags)
-  # A source file's own flags come later still, and so do its pragmas and attributes. halo's own models have none.
+  halo_give_last_flags(${fast} ${HALO_MODEL_FLAGS} ${HALO_FAST_FLAGS})
+  halo_give_last_flags(${plain} ${HALO_MODEL_FLAGS} ${HALO_PLAIN_FLAGS})
+  target_link_options(${plain} PRIVATE LINKER:-Bsymbolic)
+endfunction()
+
+# The other arguments are flags that override whatever else `target` is compiled with.
+function(halo_give_last_flags target)
+  list(JOIN ARGN " " flags)
   if(TARGET halo::halo)
+    # A source file's own flags, pragmas and attributes come after a target's, so halo runs the compiler.
     get_target_property(program halo::halo LOCATION)
     foreach(language C CXX)
-      get_property(launcher TARGET ${plain} PROPERTY ${language}_COMPILER_LAUNCHER)
-      set_property(TARGET ${plain} PROPERTY ${language}_COMPILER_LAUNCHER
-        ${program} compile-plainly "--last=-fno-fast-math -ffp-contract=off ${flags}" -- ${launcher})
+      get_property(launcher TARGET ${target} PROPERTY ${language}_COMPILER_LAUNCHER)
+      set_property(TARGET ${target} PROPERTY ${language}_COMPILER_LAUNCHER
+        ${program} compile-plainly "--last=${flags}" -- ${launcher})
     endforeach()
+  else()
+    # halo's own models have none of those. clang-tidy reads these commands, and does not know g++'s flag.
+    string(REPLACE "${HALO_GCC_FLAGS}" "" flags "${flags}")
+    # Through a library that is linked last, so that they follow the options of halo::api.
+    add_library(${target}_flags INTERFACE)
+    target_compile_options(${target}_flags INTERFACE "SHELL:${flags}")
+    target_link_libraries(${target} PRIVATE ${target}_flags)
   endif()
 endfunction()

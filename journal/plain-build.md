@@ -74,3 +74,5 @@ So a first build is slower on a machine with fewer than three cores.
 **At first the demo's reference took 27 s instead of 19**, and the time went in its own search, which had not changed. We blamed the layout of its branches, and
 hints for those gained nothing. The same program was quick with the old plug-in. Debian's xxHash leaves the upper halves of the vector registers in use, as `xgetbv` showed,
 which slows all scalar arithmetic after it. The old plug-in's probes had happened to clear them, and the plain build has no such instruction. `checksum` now clears them.
+
+Since [W1](w1-no-vectoriser.md) the fast build too has no vectoriser, no further instructions and none of the source's settings.

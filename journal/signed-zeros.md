@@ -55,3 +55,5 @@ the four names, but only in code that follows our header. So they are refused as
 Functions that set the rounding mode or read the processor's flags are refused too.
 
 We cannot see `std::bit_cast` or `memcpy` of a NaN. [semantics.md](../docs/semantics.md#what-a-model-must-not-do) forbids those.
+
+Since [W1](w1-no-vectoriser.md), halo keeps a subtraction from zero instead of refusing it, also under CMake, and gives every clang++ `-frounding-math`.

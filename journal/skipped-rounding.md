@@ -69,7 +69,7 @@ copied two of them with one load, which must wait until the stores have reached 
 ## Plug-ins that are built by hand
 
 No macro tells whether the vectoriser is on. So each plug-in makes round trips of 2, 4 and 8 numbers when it is loaded, with each set of
-instructions that the node has, and is refused if one goes wrong (`detail/rounding.hpp`). The first such probe used `std::array`, and passed
+instructions that the node has, and is refused if one goes wrong (`detail/probes.hpp`). The first such probe used `std::array`, and passed
 a plug-in built with `-O2 -fno-inline` that did skip roundings. A unit test runs the same probe with the engine's flags.
 The probe sees the flags of the file with `HALO_MODEL`, and not those of other files or of a function that turns the vectoriser on for itself.
 

@@ -7,7 +7,7 @@ halo_add_layer(agents halo_space PkgConfig::lz4)
 
 halo_add_layer(model halo_agents PkgConfig::elf PkgConfig::dw ${CMAKE_DL_LIBS})
 halo_set_model_flags()
-foreach(name HALO_FLOAT_FLAGS HALO_PLAIN_FLAGS HALO_CLANG_FLAGS HALO_CLANG_14_FLAGS)
+foreach(name HALO_MODEL_FLAGS HALO_FAST_FLAGS HALO_PLAIN_FLAGS HALO_CLANG_FLAGS HALO_GCC_FLAGS)
   list(JOIN ${name} " " flags)
   target_compile_definitions(halo_model PRIVATE ${name}="${flags}")
 endforeach()
@@ -28,12 +28,6 @@ halo_add_layer(platform halo_base OpenSSL::SSL Threads::Threads nlohmann_json::n
 halo_add_layer(keeper halo_platform tomlplusplus::tomlplusplus)
 
 halo_add_layer(exchange halo_step halo_platform)
-
-# This flag lets g++ vectorise arithmetic under a condition, but also turn double(int(x)) into trunc(x), which
-# may be -0. So only these hot layers have it, and never a model or the reference that they are compared with.
-foreach(layer grid solver step exchange)
-  target_compile_options(halo_${layer} PRIVATE -fno-trapping-math)
-endforeach()
 
 halo_add_layer(balance halo_space)
 

@@ -1,4 +1,4 @@
-// Sums over neighbours that do not depend on any order, so that the engine can vectorise them.
+// Sums over neighbours that do not depend on any order, so that the engine can take pairs in batches.
 //
 // Each term is rounded to a whole number of quanta, and the quanta are added as integers.
 #pragma once
@@ -92,88 +92,32 @@ Vector<Real> as_vector(Real term) {
 Vec3 as_vector(std::integral auto term) { return {static_cast<double>(term), 0, 0}; }
 
 /// Rounds to the nearest whole number, and halves away from zero, up to the rounding of one addition.
-/// It masks bits where a branch would be plainer, since g++ vectorises no conversion that is under a
-/// condition.
 template <class Real>
-int32_t to_quanta(Real scaled, bool in_range) {
+int32_t to_quanta(Real scaled) {
   using Bits = std::conditional_t<sizeof(Real) == 4, uint32_t, uint64_t>;
   const Bits sign = std::bit_cast<Bits>(scaled) & std::bit_cast<Bits>(Real{-0.0});
-  const Real away = scaled + std::bit_cast<Real>(std::bit_cast<Bits>(Real{0.5}) | sign);
-  return static_cast<int32_t>(std::bit_cast<Real>(std::bit_cast<Bits>(away) & -Bits{in_range}));
+  return static_cast<int32_t>(scaled + std::bit_cast<Real>(std::bit_cast<Bits>(Real{0.5}) | sign));
 }
 
-// Like with_simd, but without three passes of g++. They move arithmetic, or a call of halo::exp, into a
-// branch of a term, and g++ then cannot vectorise the loop. Before version 12, the attribute would undo
-// -ffp-contract=off.
-#if defined(HALO_DETAIL_X86_VECTORS) && !defined(__clang__) && __GNUC__ >= 12
-#define HALO_DETAIL_KEEP_OUT_OF_BRANCHES gnu::optimize("no-tree-sink", "no-tree-pre", "no-thread-jumps")
-template <class Work>
-[[HALO_DETAIL_AVX512, HALO_DETAIL_KEEP_OUT_OF_BRANCHES]] void terms_with_avx512(const Work& work) {
-  work();
-}
-template <class Work>
-[[HALO_DETAIL_AVX2, HALO_DETAIL_KEEP_OUT_OF_BRANCHES]] void terms_with_avx2(const Work& work) {
-  work();
-}
-template <class Work>
-[[gnu::flatten, HALO_DETAIL_KEEP_OUT_OF_BRANCHES]] void terms_with_sse2(const Work& work) {
-  work();
-}
-template <class Work>
-void terms_with_simd(Simd simd, const Work& work) {
-  if (simd == Simd::avx512) return terms_with_avx512(work);
-  if (simd == Simd::avx2) return terms_with_avx2(work);
-  terms_with_sse2(work);
-}
-#else
-template <class Work>
-void terms_with_simd(Simd simd, const Work& work) {
-  with_simd(simd, work);
-}
-#endif
-
-/// One number for each pair of a batch.
-template <class Real>
-struct alignas(64) PairValues : std::array<Real, PairBatch::capacity> {};
-
-// Three loops, since in one the chain of roots and divisions is too long for a core to overlap its turns.
-// The loop that calls `function` writes only local arrays, so the compiler can prove by itself that most
-// terms may be vectorised. It must be promised nothing: a term may have a local array, which lanes would then
-// share.
 template <class SelfKind, class OtherKind, class Real, class Function>
-void evaluate_pairs(const Function function, const PairBatch batch) {
+[[gnu::flatten]] void evaluate_pairs(const Function function, const PairBatch batch) {
   using Given = Pair<SelfKind, OtherKind, Real>;
   using Result = decltype(as_vector(function(std::declval<Given>())).x);
-  PairValues<Real> dx, dy, dz, distance;
-  for (size_t i = 0; i < batch.count; ++i) {
-    dx[i] = static_cast<Real>(batch.dx[i]);
-    dy[i] = static_cast<Real>(batch.dy[i]);
-    dz[i] = static_cast<Real>(batch.dz[i]);
-    distance[i] = length(Vector<Real>{dx[i], dy[i], dz[i]});
-  }
-  PairValues<Result> x, y, z;
   for (size_t i = 0; i < batch.count; ++i) {
     const auto self = static_cast<int32_t>(batch.self[i]);
     const auto other = static_cast<int32_t>(batch.other[i]);
-    const auto term = as_vector(function(Given{visible_in<SelfKind>(batch.selves, self),
-                                               visible_in<OtherKind>(batch.others, other),
-                                               batch.selves.ids[self],
-                                               batch.others.ids[other],
-                                               {dx[i], dy[i], dz[i]},
-                                               distance[i]}));
-    x[i] = term.x;
-    y[i] = term.y;
-    z[i] = term.z;
-  }
-  for (size_t i = 0; i < batch.count; ++i) {
-    const auto scaled = Vector<Result>{x[i], y[i], z[i]} * static_cast<Result>(batch.quanta_per_unit);
+    const Vector<Real> offset{static_cast<Real>(batch.dx[i]), static_cast<Real>(batch.dy[i]),
+                              static_cast<Real>(batch.dz[i])};
+    const auto term = as_vector(
+        function(Given{visible_in<SelfKind>(batch.selves, self), visible_in<OtherKind>(batch.others, other),
+                       batch.selves.ids[self], batch.others.ids[other], offset, length(offset)}));
+    const Vector<Result> scaled = term * static_cast<Result>(batch.quanta_per_unit);
     constexpr auto most = Result{0x1p30};
     const bool in_range =
-        int{std::abs(scaled.x) <= most} & int{std::abs(scaled.y) <= most} & int{std::abs(scaled.z) <= most};
-    const int32_t rounded_x = to_quanta(scaled.x, in_range);
-    batch.x[i] = in_range ? rounded_x : bad_term;
-    batch.y[i] = to_quanta(scaled.y, in_range);
-    batch.z[i] = to_quanta(scaled.z, in_range);
+        std::abs(scaled.x) <= most && std::abs(scaled.y) <= most && std::abs(scaled.z) <= most;
+    batch.x[i] = in_range ? to_quanta(scaled.x) : bad_term;
+    batch.y[i] = in_range ? to_quanta(scaled.y) : 0;
+    batch.z[i] = in_range ? to_quanta(scaled.z) : 0;
   }
 }
 
@@ -205,9 +149,9 @@ template <class Function, class Result, class SelfKind, class OtherKind, class R
 PairTerm make_term(Function function, double range,
                    Result (Function::*)(const Pair<SelfKind, OtherKind, Real>&) const) {
   return {index_of<SelfKind>, index_of<OtherKind>, range, std::is_integral_v<Result>,
-          [function](const PairBatch& batch, Simd simd) {
+          [function](const PairBatch& batch, Simd) {
             const auto evaluate = [&](const PairBatch& part) {
-              terms_with_simd(simd, [&] { evaluate_pairs<SelfKind, OtherKind, Real>(function, part); });
+              evaluate_pairs<SelfKind, OtherKind, Real>(function, part);
             };
             evaluate_catching(evaluate, batch);
           }};

@@ -27,7 +27,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view common_flags =
-    "-std=c++20 -DNDEBUG -fPIC -fvisibility=hidden -fvisibility-inlines-hidden " HALO_FLOAT_FLAGS;
+    "-std=c++20 -DNDEBUG -fPIC -fvisibility=hidden -fvisibility-inlines-hidden " HALO_MODEL_FLAGS;
 /// So that a crash can name its line. They do not change the code.
 constexpr std::string_view line_tables = "-g1 -gz";
 
@@ -39,17 +39,11 @@ struct Compiler {
 
   bool is_clang() const { return version.find("clang") != std::string::npos; }
 
-  std::string fast_flags() const {
-    const bool is_clang_14 = version.find("clang version 14.") != std::string::npos;
-    return fmt::format("{} -O3 {}", common_flags,
-                       is_clang_14  ? HALO_CLANG_14_FLAGS
-                       : is_clang() ? HALO_CLANG_FLAGS
-                                    : "");
+  std::string flags() const {
+    return fmt::format("{} {}", common_flags, is_clang() ? HALO_CLANG_FLAGS : HALO_GCC_FLAGS);
   }
-
-  std::string plain_flags() const {
-    return fmt::format("{} {} {}", common_flags, HALO_PLAIN_FLAGS, is_clang() ? HALO_CLANG_FLAGS : "");
-  }
+  std::string fast_flags() const { return flags() + " -O3 " HALO_FAST_FLAGS; }
+  std::string plain_flags() const { return flags() + " " HALO_PLAIN_FLAGS; }
 };
 
 std::string environment(const char* name) {
@@ -74,21 +68,15 @@ ScratchFolder scratch_in(const fs::path& cache) {
   }
 }
 
+/// Writes the model to `text`, without its settings for the optimiser. Returns it with them.
 Bytes preprocess(const Compiler& compiler, const std::string& flags, const fs::path& source,
                  const fs::path& text) {
   run_compiler(compiler.command,
                fmt::format("{} -isystem {} -E -x c++ {} -o {}", flags, for_shell(installation().headers),
                            for_shell(fs::absolute(source)), for_shell(text)));
-  return read_file(text);
-}
-
-/// An optimiser folds exp(1.0) and inlines distributions, so purity is judged on a build that does neither.
-void check_purity(const Compiler& compiler, const fs::path& text, const fs::path& object) {
-  std::string flags = fmt::format("{} -O0 -w", common_flags);
-  for (const std::string_view name : refused_maths())
-    flags += fmt::format(" -fno-builtin-{0} -fno-builtin-{0}f -fno-builtin-{0}l", name);
-  run_compiler(compiler.command, fmt::format("{} -c {} -o {}", flags, for_shell(text), for_shell(object)));
-  refuse_impure(read_file(object));
+  Bytes whole = read_file(text);
+  write_file(text, view_of(without_optimiser_settings(text_of(whole))));
+  return whole;
 }
 
 std::string link_flags(const fs::path& library) {
@@ -105,29 +93,40 @@ void build_plain(const Compiler& compiler, const fs::path& text, const fs::path&
                fmt::format("-gz {} -Wl,-Bsymbolic {}", for_shell(assembly), link_flags(library)));
 }
 
-/// Makes model.so from model.ii and plain.ii, all in `scratch`. The compilations run at once.
-/// Returns the compiler's warnings.
-std::string build_plugin(const Compiler& compiler, const fs::path& source, const ScratchFolder& scratch) {
-  const fs::path text = scratch / "model.ii", object = scratch / "model.o",
-                 embedding = scratch / "embedding.s";
+/// Makes model.o from model.ii and plain.so from plain.ii, all in `scratch`, at once. Returns the compiler's
+/// warnings.
+std::string build_both(const Compiler& compiler, const fs::path& source, const ScratchFolder& scratch) {
   auto plain =
       std::async(std::launch::async, build_plain, compiler, scratch / "plain.ii", scratch / "plain.so");
-  auto purity = std::async(std::launch::async, check_purity, compiler, text, scratch / "probe.o");
-  auto zeros = std::async(std::launch::async, [&] {
-    if (!compiler.is_clang())
-      refuse_folded_zero_subtraction(fmt::format("{} {}", compiler.command, common_flags), text);
-  });
-  std::string warnings = run_compiler(compiler.command,
-                                      fmt::format("{} {} -Wall -c {} -o {}", compiler.fast_flags(),
-                                                  line_tables, for_shell(text), for_shell(object)),
-                                      source);
-  purity.get();
-  zeros.get();
+  std::string warnings =
+      run_compiler(compiler.command,
+                   fmt::format("{} {} -Wall -c {} -o {}", compiler.fast_flags(), line_tables,
+                               for_shell(scratch / "model.ii"), for_shell(scratch / "model.o")),
+                   source);
   plain.get();
+  return warnings;
+}
+
+/// Makes model.so in `scratch`. The checks run beside the builds, since few models have to be built again.
+std::string build_plugin(const Compiler& compiler, const fs::path& source, const ScratchFolder& scratch) {
+  const fs::path text = scratch / "model.ii", copy = scratch / "copy.ii", embedding = scratch / "embedding.s";
+  const std::string compile = fmt::format("{} {}", compiler.command, compiler.flags());
+  fs::copy_file(text, copy);
+  auto purity =
+      std::async(std::launch::async, check_purity, compile + " " + for_shell(text), scratch / "probe.o");
+  auto rewritten = std::async(std::launch::async,
+                              [&] { return !compiler.is_clang() && keep_zero_subtractions(compile, copy); });
+  const std::string warnings = build_both(compiler, source, scratch);
+  purity.get();
+  if (rewritten.get()) {
+    fs::rename(copy, text);
+    keep_zero_subtractions(compile, scratch / "plain.ii");
+    build_both(compiler, source, scratch);
+  }
   write_file(embedding, view_of(assembly_that_embeds(scratch / "plain.so")));
   return warnings +
-         run_compiler(compiler.command, fmt::format("-gz {} {} {}", for_shell(object), for_shell(embedding),
-                                                    link_flags(scratch / "model.so")));
+         run_compiler(compiler.command, fmt::format("-gz {} {} {}", for_shell(scratch / "model.o"),
+                                                    for_shell(embedding), link_flags(scratch / "model.so")));
 }
 
 /// Reads the line markers of preprocessed text, `# LINE "FILE" FLAGS`. Flag 3 marks a system header.
@@ -171,17 +170,12 @@ BuiltModel compile_model(const fs::path& source, const std::string& command) {
   const ScratchFolder scratch = scratch_in(cache);
 
   // The very texts that name the cache's entry are compiled, so an edit meanwhile cannot poison it.
-  auto plain_text = std::async(std::launch::async, [&] {
-    const fs::path file = scratch / "plain.ii";
-    std::string text =
-        without_optimiser_settings(text_of(preprocess(compiler, compiler.plain_flags(), source, file)));
-    write_file(file, view_of(text));
-    return text;
-  });
+  auto plain_text = std::async(std::launch::async, preprocess, compiler, compiler.plain_flags(), source,
+                               scratch / "plain.ii");
   Bytes identity = preprocess(compiler, compiler.fast_flags(), source, scratch / "model.ii");
   refuse_loose_arithmetic(text_of(identity));
   BuiltModel built{.sources = checksums_of(own_files_in(identity))};
-  identity.append(view_of(plain_text.get()));
+  identity.append(plain_text.get());
   identity.append(view_of(fmt::format("{} {} {} {} {}", command, compiler.fast_flags(),
                                       compiler.plain_flags(), line_tables, compiler.version)));
   built.plugin = cache / fmt::format("{}-{:016x}.so", source.stem().string(), checksum(identity));

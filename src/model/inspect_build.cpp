@@ -76,11 +76,10 @@ void refuse_remaining_settings(std::string_view dump) {
 }  // namespace
 
 void compile_and_inspect(const std::string& compile, const fs::path& assembly) {
-  const bool is_clang = run_compiler(compile, "--version").find("clang") != std::string::npos;
   const fs::path dump = fs::path(assembly).replace_extension(".gimple");
   write_file(dump, {});  // g++ writes none for a file without functions
   run_compiler(compile, fmt::format("-S -o {} {}", for_shell(assembly),
-                                    is_clang ? "" : "-fdump-tree-gimple=" + for_shell(dump)));
+                                    is_clang(compile) ? "" : "-fdump-tree-gimple=" + for_shell(dump)));
   refuse_remaining_settings(text_of(read_file(dump)));
   const Bytes code = read_file(assembly);
   refuse_instructions(text_of(code));

@@ -74,9 +74,11 @@ std::unique_ptr<detail::Plugin> make_plugin(void* library) {
   if (plugin->fuses_multiply_add()) {
     throw BadInput("the plug-in fuses multiplications with additions; build it with -ffp-contract=off");
   }
-  if (plugin->skips_rounding()) {
+  const auto vectorises_loops = reinterpret_cast<bool (*)()>(dlsym(library, "halo_vectorises_loops"));
+  if (plugin->skips_rounding() || (vectorises_loops != nullptr && vectorises_loops())) {
     throw BadInput(
-        "the plug-in's compiler skips the rounding of floats; build it with -fno-tree-slp-vectorize");
+        "the plug-in was built with a vectoriser, which gets some plain C++ wrong; "
+        "build it with -fno-tree-vectorize -fno-tree-slp-vectorize");
   }
   return plugin;
 }

@@ -4,6 +4,7 @@
 #include <gelf.h>
 
 #include <algorithm>
+#include <future>
 #include <iomanip>
 #include <memory>
 #include <sstream>
@@ -12,7 +13,9 @@
 #include "model/files.hpp"
 #include "model/inspect_build.hpp"
 #include "model/optimiser_settings.hpp"
+#include "model/purity.hpp"
 #include "model/run_compiler.hpp"
+#include "model/zero_subtraction.hpp"
 
 namespace halo {
 namespace {
@@ -49,26 +52,36 @@ std::string assembly_that_embeds(const std::filesystem::path& plain_build) {
   return source.str();
 }
 
-void compile_plainly(std::vector<std::string> command, const std::string& last_flags) {
-  const auto value_of = [&](std::string_view option) -> std::string& {
+std::string compile_plainly(std::vector<std::string> command, const std::string& last_flags) {
+  const auto take_value_of = [&](std::string_view option) {
     const auto found = std::ranges::find(command, option);
     if (command.end() - found < 2)
       throw BadInput(fmt::format("the compiler's command has no {} FILE", option));
-    return found[1];
+    std::string value = found[1];
+    command.erase(found, found + 2);
+    return value;
   };
-  const std::string object = value_of("-o"), text = object + (value_of("-c").ends_with(".c") ? ".i" : ".ii");
-  const auto output = std::ranges::find(command, "-o");
-  command.erase(output, output + 2);
-  const auto compile = [&] {
-    std::string words;
-    for (const std::string& word : command) words += for_shell(word) + " ";
-    return words + last_flags + " -w";
-  };
-  run_compiler(compile(), "-E -o " + for_shell(text));
-  write_file(text, view_of(without_optimiser_settings(text_of(read_file(text)))));
-  value_of("-c") = text;
-  compile_and_inspect(compile() + " -fno-lto", object + ".s");
-  run_compiler(compile(), "-o " + for_shell(object));
+  const std::string object = take_value_of("-o"), source = take_value_of("-c");
+  const bool is_c = source.ends_with(".c");
+  const std::string text = object + (is_c ? ".i" : ".ii");
+  std::string compile;
+  for (const std::string& word : command) compile += for_shell(word) + " ";
+  compile += last_flags;
+
+  run_compiler(compile, fmt::format("-w -E {} -o {}", for_shell(source), for_shell(text)));
+  const std::string written(text_of(read_file(text)));
+  write_file(text, view_of(without_optimiser_settings(written)));
+  if (!is_c && !is_clang(compile)) keep_zero_subtractions(compile, text);
+  const std::string compile_text = fmt::format("{} -w {}", compile, for_shell(text));
+  if (last_flags.find("-DHALO_PLAIN_BUILD") != std::string::npos) {
+    auto purity = std::async(std::launch::async, check_purity, compile_text, object + ".probe.o");
+    compile_and_inspect(compile_text + " -fno-lto", object + ".s");
+    purity.get();
+  }
+  // Warnings are right only for the source, in which the compiler can tell what macros wrote.
+  const bool is_as_written = text_of(read_file(text)) == written;
+  return run_compiler(is_as_written ? compile + " " + for_shell(source) : compile_text,
+                      "-c -o " + for_shell(object));
 }
 
 }  // namespace halo

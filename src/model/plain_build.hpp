@@ -1,5 +1,5 @@
-// A plug-in carries a second shared object, its plain build: the same rules, compiled with no vectoriser, no
-// target options and no pragmas. The reference runs that, so that a compiler's mistake cannot be in both.
+// A plug-in carries a second shared object, its plain build: the same rules, compiled with less optimisation.
+// The reference runs that, so that an optimiser's mistake is unlikely to be in both.
 //
 // It lies in a section that is never loaded, and so travels wherever the plug-in's bytes do.
 #pragma once
@@ -19,9 +19,9 @@ std::optional<Bytes> plain_build_in(ByteView plugin);
 /// Assembler source that makes the file `plain_build` a part of any plug-in that it is linked into.
 std::string assembly_that_embeds(const std::filesystem::path& plain_build);
 
-/// Does what the compiler's `command`, with its `-o OBJECT -c SOURCE`, would do. But `last_flags` override
-/// its own, and the source's settings for the optimiser are left out. Throws BadInput as compile_and_inspect
-/// does.
-void compile_plainly(std::vector<std::string> command, const std::string& last_flags);
+/// Does what the compiler's `command`, with its `-o OBJECT -c SOURCE`, would do, for either build. But
+/// `last_flags` override its own, and the source's settings for the optimiser are left out. Returns the
+/// warnings. For the plain build, it throws BadInput as compile_and_inspect and check_purity do.
+std::string compile_plainly(std::vector<std::string> command, const std::string& last_flags);
 
 }  // namespace halo

@@ -1,8 +1,10 @@
 #include "model/purity.hpp"
 
 #include <cxxabi.h>
+#include <dlfcn.h>
 #include <fmt/format.h>
 #include <gelf.h>
+#include <gnu/lib-names.h>
 
 #include <algorithm>
 #include <map>
@@ -10,6 +12,9 @@
 #include <optional>
 #include <string>
 #include <vector>
+
+#include "model/files.hpp"
+#include "model/run_compiler.hpp"
 
 namespace halo {
 namespace {
@@ -19,21 +24,30 @@ using Names = std::initializer_list<std::string_view>;
 const Names in_halo_math = {"exp",  "exp2", "expm1", "log",    "log2",   "log10", "log1p", "cbrt",
                             "sin",  "cos",  "tan",   "asin",   "acos",   "atan",  "sinh",  "cosh",
                             "tanh", "erf",  "pow",   "tgamma", "lgamma", "atan2", "hypot"};
+/// IEEE 754 fixes every bit of these. Whatever else libm has is refused.
+const Names exact_in_libm = {
+    "sqrt",      "fabs",   "floor",    "ceil",         "trunc",     "round",      "roundeven", "rint",
+    "nearbyint", "lrint",  "llrint",   "lround",       "llround",   "fmod",       "remainder", "remquo",
+    "drem",      "fma",    "fdim",     "frexp",        "ldexp",     "scalbn",     "scalbln",   "modf",
+    "logb",      "ilogb",  "llogb",    "significand",  "nextafter", "nexttoward", "nextup",    "nextdown",
+    "nan",       "finite", "__finite", "__fpclassify", "creal",     "cimag",      "conj",      "fegetround"};
+/// Inexact ones that a compiler may compute by itself, if it is not told to call them.
 const Names without_twin = {"sincos", "exp10", "asinh", "acosh", "atanh", "erfc", "gamma", "j0",
                             "j1",     "jn",    "y0",    "y1",    "yn",    "cexp", "clog",  "cpow",
                             "csqrt",  "csin",  "ccos",  "ctan",  "cabs",  "carg"};
 /// These show which of two zeros comes first, or the sign of a NaN. halo/math.hpp has each.
 const Names sign_dependent = {"fmax", "fmin", "copysign", "signbit"};
-/// The compiler moves arithmetic across these, and what they read depends on which pairs a node has
-/// evaluated.
-const Names float_environment = {"fesetround",     "fesetenv",     "feupdateenv",
-                                 "feenableexcept", "fetestexcept", "fegetexceptflag"};
 const Names generators = {"rand",    "rand_r",  "srand",   "random",    "srandom",    "drand48",   "erand48",
                           "lrand48", "mrand48", "srand48", "getrandom", "getentropy", "arc4random"};
 const Names clocks = {"time", "clock", "clock_gettime", "gettimeofday", "timespec_get", "times"};
 
 constexpr std::string_view use_own_numbers =
     "the agent's own random numbers: self.uniform(), self.chance(p), self.pick(n), self.normal()";
+constexpr std::string_view use_formula =
+    "a formula made of halo::exp, halo::log and the rest of <halo/math.hpp>";
+/// The compiler moves arithmetic across the functions of <cfenv>, and what they read depends on which pairs a
+/// node has evaluated.
+constexpr std::string_view use_default_mode = "ordinary rounding, std::isnan and std::isinf";
 constexpr std::string_view use_step = "self.step()";
 
 struct Symbol {
@@ -68,17 +82,45 @@ std::vector<Symbol> symbols_of(ByteView object) {
   return symbols;
 }
 
-/// `name` may be libm's for a float or a long double, or a vector variant such as _ZGVdN4v_exp.
+/// The functions of libm that are refused by name, as they are called for double.
+std::vector<std::string_view> refused_maths() {
+  std::vector<std::string_view> names(in_halo_math);
+  names.insert(names.end(), without_twin);
+  names.insert(names.end(), sign_dependent);
+  return names;
+}
+
+/// Whether `name` is that of `function`, for any type.
+bool is_form_of(std::string_view function, std::string_view name) {
+  return name.starts_with(function) && listed(Names{"", "f", "l", "f128"}, name.substr(function.size()));
+}
+
+bool is_in_libm(const std::string& name) {
+  static void* const libm = dlopen(LIBM_SO, RTLD_LAZY);
+  HALO_CHECK(libm != nullptr);
+  const auto file_of = [](const char* symbol) {  // dlsym also searches the C library
+    Dl_info info{};
+    return dladdr(dlsym(libm, symbol), &info) != 0 ? info.dli_fbase : nullptr;
+  };
+  return file_of(name.c_str()) == file_of("erfc");
+}
+
+/// `name` may be a vector variant, such as _ZGVdN4v_exp.
 std::optional<Offence> judge_maths(std::string_view name) {
   if (name.starts_with("_ZGV")) name.remove_prefix(name.rfind('_') + 1);
+  const auto is_named = [&](std::string_view function) { return is_form_of(function, name); };
   for (const std::string_view function : refused_maths()) {
-    if (!name.starts_with(function) || !listed(Names{"", "f", "l"}, name.substr(function.size()))) continue;
+    if (!is_named(function)) continue;
     if (!listed(without_twin, function)) return {{std::string(function), fmt::format("halo::{}", function)}};
     if (function == "sincos") return {{"sincos", "halo::sin and halo::cos"}};
-    return {
-        {std::string(function), "a formula made of halo::exp, halo::log and the rest of <halo/math.hpp>"}};
+    return {{std::string(function), std::string(use_formula)}};
   }
-  return std::nullopt;
+  // SLEEF's other variants fuse where the processor can.
+  const bool is_inexact = name.starts_with("Sleef_") ? !name.starts_with("Sleef_cinz_")
+                                                     : std::ranges::none_of(exact_in_libm, is_named) &&
+                                                           is_in_libm(std::string(name));
+  if (!is_inexact) return std::nullopt;
+  return {{std::string(name), std::string(name.starts_with("fe") ? use_default_mode : use_formula)}};
 }
 
 std::optional<Offence> judge_cpp(const std::string& mangled) {
@@ -105,24 +147,12 @@ std::optional<Offence> judge(const Symbol& symbol) {
   if (!symbol.defined) {
     if (listed(generators, symbol.name)) return {{symbol.name, std::string(use_own_numbers)}};
     if (listed(clocks, symbol.name)) return {{symbol.name, std::string(use_step)}};
-    if (listed(float_environment, symbol.name))
-      return {{symbol.name, "ordinary rounding, std::isnan and std::isinf"}};
     if (auto offence = judge_maths(symbol.name)) return offence;
   }
   return judge_cpp(symbol.name);
 }
 
 }  // namespace
-
-std::span<const std::string_view> refused_maths() {
-  static const std::vector<std::string_view> all = [] {
-    std::vector<std::string_view> names(in_halo_math);
-    names.insert(names.end(), without_twin);
-    names.insert(names.end(), sign_dependent);
-    return names;
-  }();
-  return all;
-}
 
 void refuse_impure(ByteView object) {
   std::map<std::string, std::string> offences;
@@ -135,6 +165,14 @@ void refuse_impure(ByteView object) {
     text += fmt::format("\n  instead of {}, use {}", name, replacement);
   }
   throw BadInput(text);
+}
+
+void check_purity(const std::string& compile, const std::filesystem::path& object) {
+  std::string flags = "-O0 -w -fno-lto";
+  for (const std::string_view name : refused_maths())
+    flags += fmt::format(" -fno-builtin-{0} -fno-builtin-{0}f -fno-builtin-{0}l", name);
+  run_compiler(compile, fmt::format("{} -c -o {}", flags, for_shell(object)));
+  refuse_impure(read_file(object));
 }
 
 }  // namespace halo

@@ -45,4 +45,8 @@ std::string run_compiler(const std::string& compiler, const std::string& argumen
   throw BadInput("it does not compile:\n" + (source.empty() ? output : with_hints(output, source)));
 }
 
+bool is_clang(const std::string& compiler) {
+  return run_compiler(compiler, "--version").find("clang") != std::string::npos;
+}
+
 }  // namespace halo

@@ -14,4 +14,6 @@ std::string for_shell(const std::filesystem::path& path);
 std::string run_compiler(const std::string& compiler, const std::string& arguments,
                          const std::filesystem::path& source = {});
 
+bool is_clang(const std::string& compiler);
+
 }  // namespace halo

@@ -1,7 +1,7 @@
 // Computes a pair sum for all of a block's agents at once.
 //
 // Pairs flow through in batches that stay in the first-level cache: search, exact offsets, the model's
-// term, and integer addition. The term is a straight loop over arrays, which the compiler vectorises.
+// term, and integer addition. The term is a straight loop over arrays.
 #pragma once
 
 #include <array>

@@ -22,7 +22,8 @@ namespace detail {
 /// earlier saves can then no longer be read.
 inline constexpr uint32_t abi_version = 11;
 
-/// The instructions that a kernel may use. Every level gives the same bits.
+/// The instructions that the engine's kernels may use. Every level gives the same bits. Only plug-ins of
+/// earlier versions heed it: a model's code is the same on every processor.
 enum class Simd : uint8_t { scalar, avx2, avx512 };
 
 /// A position, padded so that one vector instruction can subtract two.
@@ -211,21 +212,15 @@ class Plugin {
   }
 }
 
-// A model's plain build, which the reference runs, has only the instructions that every processor has.
-#if defined(__x86_64__) && !defined(HALO_PLAIN_BUILD)
-#define HALO_DETAIL_X86_VECTORS
-#endif
-
-// Runs `work`, and all that it calls, compiled for the given instructions.
-#if defined(HALO_DETAIL_X86_VECTORS)
-#define HALO_DETAIL_AVX512 gnu::target("avx512f,avx512vl,avx512dq,avx512bw,bmi,bmi2"), gnu::flatten
-#define HALO_DETAIL_AVX2 gnu::target("avx2,bmi,bmi2"), gnu::flatten
+// Runs `work`, and all that it calls, compiled for the given instructions. It is never given a model's code.
+#if defined(__x86_64__)
 template <class Work>
-[[HALO_DETAIL_AVX512]] void with_avx512(const Work& work) {
+[[gnu::target("avx512f,avx512vl,avx512dq,avx512bw,bmi,bmi2"), gnu::flatten]] void with_avx512(
+    const Work& work) {
   work();
 }
 template <class Work>
-[[HALO_DETAIL_AVX2]] void with_avx2(const Work& work) {
+[[gnu::target("avx2,bmi,bmi2"), gnu::flatten]] void with_avx2(const Work& work) {
   work();
 }
 #endif
@@ -244,7 +239,7 @@ inline Simd widest_simd() {
 
 template <class Work>
 void with_simd([[maybe_unused]] Simd simd, const Work& work) {
-#if defined(HALO_DETAIL_X86_VECTORS)
+#if defined(__x86_64__)
   if (simd == Simd::avx512) return with_avx512(work);
   if (simd == Simd::avx2) return with_avx2(work);
 #endif

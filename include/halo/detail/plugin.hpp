@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "halo/detail/abi.hpp"
-#include "halo/detail/rounding.hpp"
+#include "halo/detail/probes.hpp"
 #include "halo/parameters.hpp"
 #include "halo/plot.hpp"
 #include "halo/self.hpp"
@@ -24,6 +24,9 @@
   }                                                                                      \
   extern "C" [[gnu::visibility("default")]] bool halo_looks_at(uint32_t kind) {          \
     return ::halo::detail::looks_at_kind<__VA_ARGS__>(kind);                             \
+  }                                                                                      \
+  extern "C" [[gnu::visibility("default")]] bool halo_vectorises_loops() {               \
+    return ::halo::detail::vectorises_loops();                                           \
   }                                                                                      \
   extern "C" [[gnu::visibility("default")]] ::halo::detail::Plugin* halo_make_plugin() { \
     return new ::halo::detail::PluginOf<Model, __VA_ARGS__>(                             \
@@ -77,7 +80,7 @@ template <class Kind>
 }
 
 template <class Model, class Kind>
-void step_batch(const Model& model, const World& world, Batch& batch) {
+[[gnu::flatten]] void step_batch(const Model& model, const World& world, Batch& batch) {
   const size_t count = batch.count;
   Cursor& cursor = *batch.cursor;
   for (size_t i = 0; i < count; ++i) {
@@ -109,10 +112,8 @@ class PluginOf final : public Plugin {
   const char* name() const override { return name_; }
 
   bool fuses_multiply_add() const override {
-    volatile double above = 1 + 0x1p-30, below = 1 - 0x1p-30, difference = 0;
-    with_simd(widest_simd(), [&] { difference = above * below - 1; });
-    if (difference == 0) terms_with_simd(widest_simd(), [&] { difference = above * below - 1; });
-    return difference != 0;
+    const volatile double above = 1 + 0x1p-30, below = 1 - 0x1p-30;
+    return above * below - 1 != 0;
   }
 
   bool skips_rounding() const override { return detail::skips_rounding(); }
@@ -143,9 +144,8 @@ class PluginOf final : public Plugin {
     added.fill(plot);
   }
 
-  void step(const World& world, Batch& batch, Simd simd) const override {
-    with_kind(batch.kind,
-              [&]<class Kind>() { with_simd(simd, [&] { step_batch<Model, Kind>(model_, world, batch); }); });
+  void step(const World& world, Batch& batch, Simd) const override {
+    with_kind(batch.kind, [&]<class Kind>() { step_batch<Model, Kind>(model_, world, batch); });
   }
 
   void show(uint32_t kind, const std::byte* records, size_t count, std::byte* visible) const override {

@@ -74,7 +74,9 @@ struct LauncherOptions {
   std::vector<std::string> command;
 };
 
-void launch_compiler(const LauncherOptions& options) { compile_plainly(options.command, options.last_flags); }
+void launch_compiler(const LauncherOptions& options) {
+  fmt::print(stderr, "{}", compile_plainly(options.command, options.last_flags));
+}
 
 }  // namespace
 
@@ -95,7 +97,7 @@ void add_model_commands(CLI::App& app) {
 
   // Only halo_add_model calls this, so the help does not list it.
   auto [launcher, launch] =
-      add_command(app, "compile-plainly", "Compile one file of a model's plain build",
+      add_command(app, "compile-plainly", "Compile one file of a model that CMake builds",
                   "halo compile-plainly --last=-O2 -- g++ -o a.o -c a.cpp", launch_compiler);
   launcher.group("");
   launcher.add_option("--last", launch.last_flags, "Flags that override the command's own");

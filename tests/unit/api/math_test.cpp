@@ -97,7 +97,7 @@ std::vector<double> mixed_arguments(uint64_t seed) {
   return all;
 }
 
-/// `ours` is called in a loop that g++ vectorises, as it does a pair term, and also one value at a time.
+/// `ours` is called with each set of instructions, as a function with a `target` attribute would call it.
 void expect_same_bits(const char* name, auto ours, auto plain) {
   static const std::vector<double> xs = mixed_arguments(1), ys = mixed_arguments(2);
   std::vector<double> expected(xs.size()), results(xs.size());
