@@ -11,6 +11,7 @@
 // A field is a number, a bool, an enum, an Id, a Vec3, a Vec3f, a part, or a std::array of these.
 // A part is a struct that lists its own fields in the same way. Neighbours see a field of a part if both the
 // field and the part are listed as visible. The engine sees only the innermost fields, as "part.field".
+// A struct has no base with fields, no union and no bit-field: the engine could not see those.
 // Every agent also has an id and a position, which the engine keeps and neighbours can read.
 #pragma once
 
@@ -19,8 +20,12 @@
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
+#include <memory>
+#include <set>
+#include <stdexcept>
 #include <string>
 #include <type_traits>
+#include <utility>
 #include <vector>
 
 #include "halo/geometry.hpp"
@@ -118,6 +123,7 @@ void describe_type(Field& field, const Vector<Real>&) {
 
 template <class T, size_t count>
 void describe_type(Field& field, const std::array<T, count>& items) {
+  static_assert(count != 0, "a field that is a std::array needs at least one item");
   field.count *= count;
   describe_type(field, items[0]);
 }
@@ -199,6 +205,8 @@ template <class Record, class... Fields>
 constexpr size_t declared_fields() {
   if constexpr (requires { Record{Fields{}..., AnyField{}}; }) {
     return declared_fields<Record, Fields..., AnyField>();
+  } else if constexpr (requires { Record{Fields{}..., {}}; }) {
+    return sizeof...(Fields) + 1;  // its constructor takes anything, which is ambiguous
   } else {
     return sizeof...(Fields);
   }
@@ -209,6 +217,36 @@ constexpr size_t listed_fields() {
   size_t count = 0;
   for_each_field(Record{}, [&](auto&&...) { ++count; });
   return count;
+}
+
+template <class T>
+constexpr size_t bytes_unless_empty = std::is_empty_v<T> ? 0 : sizeof(T);
+
+/// Stands for a field of any type, and counts its bytes.
+struct MeasuredField {
+  size_t& total;
+
+  template <class T>
+  constexpr operator T() const {  // NOLINT(google-explicit-constructor)
+    total += bytes_unless_empty<T>;
+    return T{};
+  }
+};
+
+/// A base or an unnamed union is declared as one field, but may have more in it than the one that is listed.
+template <class Record, size_t... declared>
+constexpr bool lists_every_byte(std::index_sequence<declared...>) {
+  size_t declared_bytes = 0, listed_bytes = 0;
+  const Record record{(void(declared), MeasuredField{declared_bytes})...};
+  for_each_field(record,
+                 [&]<class T>(const char*, const T&, bool) { listed_bytes += bytes_unless_empty<T>; });
+  return declared_bytes == listed_bytes;
+}
+
+/// Where `field` begins in `record`. For what lies before it, that is more than any size.
+size_t offset_in(const auto& record, const auto& field) {
+  return reinterpret_cast<uintptr_t>(std::addressof(field)) -
+         reinterpret_cast<uintptr_t>(std::addressof(record));
 }
 
 template <class Record>
@@ -235,13 +273,30 @@ void add_field(const T& value, Field field, std::vector<Field>& fields) {
 
 template <class Record>
 void add_fields(const Record& record, const Field& whole, std::vector<Field>& fields) {
-  static_assert(std::is_aggregate_v<Record> && std::is_trivially_copyable_v<Record> && alignof(Record) <= 8,
-                "an agent or a message must be a plain struct: no constructors, pointers or containers");
+  static_assert(
+      std::is_aggregate_v<Record> && !std::is_union_v<Record> && std::is_trivially_copyable_v<Record> &&
+          alignof(Record) <= 8,
+      "an agent or a message must be a plain struct: no constructors, unions, pointers or containers");
   static_assert(listed_fields<Record>() == declared_fields<Record>(),
                 "list every field once in HALO_VISIBLE or HALO_PRIVATE (for a message, HALO_FIELDS), "
                 "and use std::array instead of a C array");
-  for_each_field(record, [&](const char* name, const auto& value, bool visible) {
-    const auto offset = reinterpret_cast<const char*>(&value) - reinterpret_cast<const char*>(&record);
+  if constexpr (listed_fields<Record>() == declared_fields<Record>()) {
+    static_assert(
+        lists_every_byte<Record>(std::make_index_sequence<declared_fields<Record>()>()),
+        "a field is inherited, is in a union, or is left out of the lists: list each once, and in place "
+        "of a base use a part, as in struct Tumour { Cell cell; ... }");
+  }
+  std::set<size_t> offsets;
+  for_each_field(record, [&]<class T>(const char* name, const T& value, bool visible) {
+    const size_t offset = offset_in(record, value);  // a bit-field arrives as a copy, which is elsewhere
+    if (offset >= sizeof record) {
+      throw std::invalid_argument("the field '" + whole.name + name +
+                                  "' is a bit-field, a reference or static: make it an ordinary member");
+    }
+    if (!std::is_empty_v<T> && !offsets.insert(offset).second) {
+      throw std::invalid_argument("the field '" + whole.name + name +
+                                  "' is listed twice, or shares its bytes with another");
+    }
     add_field(value,
               {.name = whole.name + name,
                .offset = whole.offset + static_cast<uint32_t>(offset),
@@ -264,10 +319,13 @@ Schema schema_of(std::string name) {
   return schema;
 }
 
-/// A kind's or a message's place in the world's list. Set when the model is loaded.
+/// A struct's place in the world's list of kinds, and in that of messages. It may be in both. They are set
+/// when the model is loaded.
 inline constexpr uint32_t unlisted = ~uint32_t{0};
-template <class Record>
-inline uint32_t index_of = unlisted;
+template <class Kind>
+[[gnu::visibility("hidden")]] inline uint32_t index_of = unlisted;
+template <class Message>
+[[gnu::visibility("hidden")]] inline uint32_t message_index_of = unlisted;
 
 }  // namespace detail
 

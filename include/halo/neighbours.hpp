@@ -276,7 +276,7 @@ class Inbox {
   Iterator begin() const {
     auto rest = letters_;
     while (!rest.empty() &&
-           reinterpret_cast<const detail::Letter*>(rest.data())->type != detail::index_of<Message>) {
+           reinterpret_cast<const detail::Letter*>(rest.data())->type != detail::message_index_of<Message>) {
       rest = rest.subspan(stride_);
     }
     return {rest, stride_};

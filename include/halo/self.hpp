@@ -28,6 +28,14 @@ uint32_t index_to_look_at() {
   return listed_index<Kind>();
 }
 
+template <class Message>
+uint32_t listed_message_index() {
+  if (message_index_of<Message> == unlisted) [[unlikely]] {
+    throw std::logic_error("name each message in world.message<...>(), also if it is a kind too");
+  }
+  return message_index_of<Message>;
+}
+
 }  // namespace detail
 
 /// Rules take it as Self<Kind>. It also has every member of Random: chance, uniform, normal and so on.
@@ -142,7 +150,7 @@ class Agent : public Random {
   /// The neighbour gets `message` in the next step, wherever it has moved, unless it has died.
   template <class Other, class Message>
   void send(const Neighbour<Other>& to, Message message) {
-    batch_.host->send({to.id(), id(), to.position(), sent_++, detail::listed_index<Message>()},
+    batch_.host->send({to.id(), id(), to.position(), sent_++, detail::listed_message_index<Message>()},
                       std::as_bytes(std::span(&message, 1)));
   }
 

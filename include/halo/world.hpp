@@ -153,7 +153,7 @@ struct World {
   /// Declares a struct that agents send to each other.
   template <class Message>
   void message() {
-    detail::index_of<Message> = static_cast<uint32_t>(messages.size());
+    detail::message_index_of<Message> = static_cast<uint32_t>(messages.size());
     messages.push_back(detail::schema_of<Message>("message " + std::to_string(messages.size())));
   }
 

@@ -1,0 +1,25 @@
+# W9: structs that the engine misread
+
+## How it showed, and why
+
+| A model had | What happened | Cause |
+| --- | --- | --- |
+| One struct as both a kind and a message | Both kinds' rules ran on one kind | One variable held its place in both lists |
+| A base with fields | They were in no digest, save or export | A base counts as one field, so the count of listed fields could be right by chance |
+| A bit-field | It was not in the digest, or the digest crashed | Its offset was that of a temporary copy |
+| A message that listed one field twice, and another not at all | That one was not in the digest | Only kinds were checked for repeated names |
+
+An unnamed union, and an unlisted field whose constructor takes anything, escaped in the same ways.
+
+## The fix
+
+Kinds and messages have a variable each, so a struct may be both. For the rest, `fields.hpp` now shows that the listed fields are all of the struct:
+they have as many bytes as what it declares, each lies inside it, and no two begin at one place. Otherwise the model is refused, with the reason.
+So a base works if it has one field, which is listed. The engine also refuses an earlier plug-in with a field outside its struct.
+
+`test_struct_layouts.py` has each case.
+
+## What it costs
+
+Such models must use a [part](../docs/api.md#parts) or whole integers. A saved run whose plug-in has a bit-field is refused, since its digest read other memory.
+One whose plug-in has a base still loads, with the same gap in its digest.
