@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "halo/detail/abi.hpp"
+#include "halo/detail/padding.hpp"
 #include "halo/places.hpp"
 #include "halo/random.hpp"
 #include "halo/world.hpp"
@@ -109,7 +110,7 @@ class Plot : public Random {
       }
     }
     const Id id = next_child_id();
-    nursery_.add(detail::listed_index<Kind>(), id, position, &agent);
+    nursery_.add(detail::listed_index<Kind>(), id, position, detail::ZeroPadded(agent).bytes.data());
     return id;
   }
 

@@ -8,6 +8,7 @@
 #include <stdexcept>
 
 #include "halo/detail/abi.hpp"
+#include "halo/detail/padding.hpp"
 #include "halo/neighbours.hpp"
 #include "halo/plot.hpp"
 #include "halo/random.hpp"
@@ -143,7 +144,8 @@ class Agent : public Random {
   template <class Child>
   Id give_birth_at(Child child, Vec3 place) {
     const Id child_id = next_child_id();
-    batch_.host->give_birth(index_, detail::listed_index<Child>(), child_id, place, &child);
+    batch_.host->give_birth(index_, detail::listed_index<Child>(), child_id, place,
+                            detail::ZeroPadded(child).bytes.data());
     return child_id;
   }
 
@@ -151,7 +153,7 @@ class Agent : public Random {
   template <class Other, class Message>
   void send(const Neighbour<Other>& to, Message message) {
     batch_.host->send({to.id(), id(), to.position(), sent_++, detail::listed_message_index<Message>()},
-                      std::as_bytes(std::span(&message, 1)));
+                      detail::ZeroPadded(message).bytes);
   }
 
   template <class Message>

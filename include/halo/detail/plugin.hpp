@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "halo/detail/abi.hpp"
+#include "halo/detail/padding.hpp"
 #include "halo/detail/probes.hpp"
 #include "halo/parameters.hpp"
 #include "halo/plot.hpp"
@@ -88,6 +89,7 @@ template <class Model, class Kind>
     read_ahead<Kind>(batch, i);
     Agent<Kind> self(world, batch, i);
     model.step(self);
+    zero_padding<Kind>(batch.records + i * sizeof(Kind));
     const Vec3 target = self.target();
     Outcomes& outcomes = *batch.outcomes;
     outcomes.x[i] = target.x;
@@ -156,10 +158,8 @@ class PluginOf final : public Plugin {
   }
 
   void make_default(uint32_t kind, std::byte* record) const override {
-    with_kind(kind, [&]<class Kind>() {
-      const Kind fresh{};
-      std::memcpy(record, &fresh, sizeof fresh);
-    });
+    with_kind(kind,
+              [&]<class Kind>() { std::memcpy(record, ZeroPadded(Kind{}).bytes.data(), sizeof(Kind)); });
   }
 
  private:
