@@ -3,6 +3,8 @@ macro(halo_set_model_flags)
   # For both builds. They come last, and so undo what a project's own flags may have turned on.
   set(HALO_MODEL_FLAGS -fno-fast-math -ffp-contract=off -fno-tree-vectorize -fno-tree-slp-vectorize -fno-openmp-simd
     -fno-strict-aliasing -fwrapv)
+  # A large frame would otherwise skip the guard below its stack, and write in whatever memory is there.
+  list(APPEND HALO_MODEL_FLAGS -fstack-clash-protection)
   # The fast build has no use for errno. The plain one is what the reference runs.
   set(HALO_FAST_FLAGS -fno-math-errno)
   set(HALO_PLAIN_FLAGS -DHALO_PLAIN_BUILD -O2 -fmath-errno)

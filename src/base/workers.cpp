@@ -12,6 +12,7 @@
 
 #include "base/allocator.hpp"
 #include "base/signal_stack.hpp"
+#include "base/stack_size.hpp"
 
 namespace halo {
 namespace {
@@ -68,6 +69,7 @@ struct Workers::Pool {
   }
 
   tbb::global_control limit;  // lets a node have more threads than the machine has cores
+  tbb::global_control stack{tbb::global_control::thread_stack_size, thread_stack_bytes};
   tbb::task_arena arena;
 };
 

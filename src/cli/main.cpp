@@ -7,6 +7,7 @@
 
 #include "agents/model_output.hpp"
 #include "base/error.hpp"
+#include "base/stack_size.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/local/crash_report.hpp"
 #include "model/parameters.hpp"
@@ -79,19 +80,22 @@ int run_command(int count, char** arguments) {
   return 0;
 }
 
+int run_program(int count, char** arguments) {
+  try {
+    log_to_standard_error();
+    capture_model_output();
+    report_crashes_in_models();
+    allow_many_open_files();
+    return run_command(count, arguments);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "halo: %s\n", error.what());
+    return dynamic_cast<const BadInput*>(&error) != nullptr ? exit_bad_input : exit_failed;
+  }
+}
+
 }  // namespace
 }  // namespace halo::cli
 
 int main(int count, char** arguments) {
-  try {
-    halo::cli::log_to_standard_error();
-    halo::capture_model_output();
-    halo::cli::report_crashes_in_models();
-    halo::cli::allow_many_open_files();
-    return halo::cli::run_command(count, arguments);
-  } catch (const std::exception& error) {
-    std::fprintf(stderr, "halo: %s\n", error.what());
-    const bool bad_input = dynamic_cast<const halo::BadInput*>(&error) != nullptr;
-    return bad_input ? halo::cli::exit_bad_input : halo::cli::exit_failed;
-  }
+  return halo::run_with_equal_stacks([&] { return halo::cli::run_program(count, arguments); });
 }
