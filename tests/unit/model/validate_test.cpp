@@ -71,6 +71,9 @@ TEST(Validate, NamesWhatIsWrongWithPairSums) {
 TEST(Validate, NamesWhatIsWrongWithObservables) {
   expect_refusal("'cells' is used twice", [](World& world) { world.sum("cells"); });
   expect_refusal("not UTF-8", [](World& world) { world.sum("volume in \xb5m"); });
+  for (const char* name : {"\xed\xa0\xbe\xed\xb6\xa0", "\xc0\x80", "\xf4\x90\x80\x80", "cut \xe2\x82"})
+    expect_refusal("not UTF-8", [&](World& world) { world.sum(name); });
+  expect_refusal("is used twice", [](World& world) { world.sum("🦠"), world.sum("🦠"); });
   expect_refusal("'µm³' is used twice", [](World& world) { world.sum("µm³"), world.sum("µm³"); });
   expect_refusal("needs a name", [](World& world) { world.sum(""); });
   expect_refusal("'ages' must have 1 to", [](World& world) { world.histogram("ages", 0, 1, 0); });
