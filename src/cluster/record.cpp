@@ -5,8 +5,8 @@
 #include <zstd.h>
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 
+#include "base/utf8.hpp"
 #include "cluster/costs.hpp"
 
 namespace halo {
@@ -29,14 +29,15 @@ std::string canonical_bytes(const google::protobuf::MessageLite& message) {
 }
 
 std::string fit_for_record(std::string_view text) {
-  using Json = nlohmann::json;
-  const Json kept = text.substr(0, most_text_bytes);
-  const auto valid =
-      Json::parse(kept.dump(-1, ' ', false, Json::error_handler_t::replace)).get<std::string>();
+  const std::string valid = to_utf8(text.substr(0, most_text_bytes));
   return text.size() > most_text_bytes ? valid + " [...]" : valid;
 }
 
-std::string encode_record(const Record& record) { return compress_record(canonical_bytes(record)); }
+std::string encode_record(const Record& record) {
+  std::string value = compress_record(canonical_bytes(record));
+  decode_record(value);
+  return value;
+}
 
 Record decode_record(const std::string& value) { return parse_record(expand_record(value)); }
 

@@ -11,9 +11,14 @@
 
 namespace halo {
 
-/// The keepers take no larger anchor.
+/// Runs and saves are added to the record only up to these sizes, compressed and plain.
 constexpr size_t max_record_bytes = 1000 * 1000;
+constexpr size_t max_grown_plain_record_bytes = size_t{48} << 20;
+/// No larger one can be stored, or read. The difference is room to end, resume and forget the runs.
+constexpr size_t max_stored_record_bytes = 1500 * 1000;
 constexpr size_t max_plain_record_bytes = size_t{64} << 20;
+/// A run keeps so much of its latest history in the record, and the runs that have ended do so together.
+constexpr size_t max_recent_history_bytes = size_t{64} << 10;
 
 /// The same bytes for the same message: otherwise the order of a map differs from process to process.
 std::string canonical_bytes(const google::protobuf::MessageLite& message);
@@ -21,6 +26,7 @@ std::string canonical_bytes(const google::protobuf::MessageLite& message);
 /// A text from a model or a system call may be too long for the record, or not UTF-8. This makes it neither.
 std::string fit_for_record(std::string_view text);
 
+/// Throws Corrupt if the result could not be decoded.
 std::string encode_record(const Record& record);
 /// An empty value is a new cluster's record. Throws Corrupt.
 Record decode_record(const std::string& value);

@@ -10,6 +10,7 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "base/utf8.hpp"
 #include "platform/real/files.hpp"
 #include "platform/real/keys.hpp"
 
@@ -111,6 +112,7 @@ std::vector<Address> ClusterFile::contacts() const {
 }
 
 std::string host_of(const Address& address) {
+  if (!is_utf8(address)) throw BadInput(fmt::format("the address '{}' is not UTF-8", to_utf8(address)));
   const size_t colon = address.rfind(':');
   const char* end = address.data() + address.size();
   uint16_t port = 0;

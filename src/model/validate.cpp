@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <locale>
 #include <set>
 #include <string_view>
 #include <utility>
@@ -13,6 +12,7 @@
 #include "agents/grid_rule.hpp"
 #include "agents/substance_rule.hpp"
 #include "base/error.hpp"
+#include "base/utf8.hpp"
 
 namespace halo {
 namespace {
@@ -26,15 +26,6 @@ constexpr int64_t longest_lag = 10000;
 template <class... Values>
 void require(bool holds, fmt::format_string<Values...> complaint, Values&&... values) {
   if (!holds) throw BadInput(fmt::format(complaint, std::forward<Values>(values)...));
-}
-
-bool is_utf8(std::string_view text) {
-  using Decoder = std::codecvt<char32_t, char8_t, std::mbstate_t>;
-  const auto* const first = reinterpret_cast<const char8_t*>(text.data());
-  std::mbstate_t state{};
-  const int valid =
-      std::use_facet<Decoder>(std::locale::classic()).length(state, first, first + text.size(), text.size());
-  return std::cmp_equal(valid, text.size());
 }
 
 /// Names go into the cluster's record, which could not be read back if one were not UTF-8.

@@ -117,7 +117,8 @@ class Process(Outcome):
         self.code = self.popen.wait(PATIENCE_S)
         for reader in self._readers:
             reader.join()
-        assert code in (None, self.code), f"{' '.join(self.command)} exited with {self.code}:\n{self.errors}"
+        command = " ".join(self.command).encode(errors="replace").decode()  # a report must be UTF-8
+        assert code in (None, self.code), f"{command} exited with {self.code}:\n{self.errors}"
         return self
 
 

@@ -7,6 +7,7 @@
 
 #include "agents/model_output.hpp"
 #include "base/allocator.hpp"
+#include "base/utf8.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/local/folder_lock.hpp"
 #include "cli/local/machine.hpp"
@@ -52,7 +53,17 @@ std::string host_to_bind(const Options& options, const Address& address) {
   return is_ip_address(host) ? host : "0.0.0.0";
 }
 
+/// These go into the records on the disks, which could not be read back otherwise.
+void require_utf8(const std::string& name, const char* option) {
+  if (!is_utf8(name))
+    throw BadInput(fmt::format("'{}' is not UTF-8: give another {}", to_utf8(name), option));
+}
+
 [[noreturn]] void run_node(const Options& options) {
+  require_utf8(options.node.name, "--name");
+  require_utf8(options.node.machine, "--machine");
+  require_utf8(options.node.rack, "--rack");
+  require_utf8(options.address, "--address");
   ClusterFile cluster = read_cluster_file(options.cluster_file);
   for (const Address& node : options.via) host_of(node);
   cluster.via = options.via;

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "agents/feedback.hpp"
+#include "base/utf8.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/opened_run.hpp"
 #include "model/files.hpp"
@@ -35,7 +36,7 @@ Submission with_model(const ModelOptions& options, SavedRun* origin, ScenarioOpt
     submission.plugin = read_file(built.plugin);
     submission.sources = built.sources;
     file = built.plugin;
-    submission.definition.set_model_name(std::filesystem::path(options.model).stem());
+    submission.definition.set_model_name(to_utf8(std::filesystem::path(options.model).stem().string()));
   }
   if (purpose == ScenarioOptions::Purpose::reference) {
     submission.model = load_for_reference(submission.plugin, settings, reporter);

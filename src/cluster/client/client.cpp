@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "base/utf8.hpp"
 #include "cluster/client/submitter.hpp"
 
 namespace halo {
@@ -137,7 +138,7 @@ void Client::forget(uint64_t run, Done<ClusterStatus> done) {
 
 void Client::drain(const std::string& node, Done<ClusterStatus> done) {
   wire::Request request;
-  request.set_drain(node);
+  request.set_drain(to_utf8(node));
   parts_->caller.call(std::move(request), with_cluster_status(std::move(done)));
 }
 

@@ -6,6 +6,8 @@ namespace halo {
 namespace {
 
 constexpr size_t import_part_bytes = size_t{64} << 20;
+/// It travels in one message with the plug-in.
+constexpr size_t most_definition_bytes = (max_message_bytes - max_blob_bytes) * 3 / 4;
 constexpr uint32_t most_failures = 10;
 constexpr Duration pause_after_failure = 2s;
 constexpr Duration renewal_period = 3s;
@@ -32,6 +34,10 @@ void Submitter::prepare() {
   }
   if (submission_.plugin.size() > max_blob_bytes)
     return end({Refusal{true, "the model's plug-in is too large"}});
+  if (definition.ByteSizeLong() > most_definition_bytes)
+    return end({Refusal{true, "the run's name and parameters are too long"}});
+  if (!RunDefinition().ParseFromString(definition.SerializeAsString()))
+    return end({Refusal{true, "the run's name, or the value of a parameter, is not UTF-8"}});
   ask_for_places([this] {
     if (!renewing_) renewing_.emplace(loop_, renewal_period, [this] { show_life(); });
     store_model();

@@ -14,7 +14,15 @@ constexpr Duration longest_silence_of_client = 5min;
 constexpr Duration time_to_connect_again = 15s;
 
 /// At best: a manifest takes more once each node's part has several pieces.
-uint64_t most_kept_saves(size_t nodes) { return max_record_bytes / (100 + 30 * nodes); }
+uint64_t manifest_bytes(size_t nodes) { return 100 + 30 * nodes; }
+
+/// What a run adds to the record beside its kept saves: its history and costs, and its last two saves.
+uint64_t working_bytes(size_t nodes) { return max_recent_history_bytes * 3 / 2 + 2 * manifest_bytes(nodes); }
+
+uint64_t most_kept_saves(size_t nodes) {
+  return (max_record_bytes - std::min<uint64_t>(max_record_bytes, working_bytes(nodes))) /
+         manifest_bytes(nodes);
+}
 
 uint64_t kept_saves(const RunDefinition& run) {
   return run.keep_steps_size() +
@@ -141,14 +149,16 @@ Response::Outcome Admission::submit(const Address& client, const Request::Submit
   }
   for (Piece* piece : files.pieces()) piece->holders.clear();
   files.write_to(run);
-  const bool fits = registry_.grow([&](Record& record) {
+  const auto admit = [&](Record& record) {
     while (request.forget_earlier_runs() && !record.runs().empty()) forget_run(record, record.runs(0).id());
     activate_run(record, run);
     while (!record.uploads().empty()) abandon_upload(record, record.uploads(0));
-  });
-  if (fits) return Response::NOT_YET;
+  };
+  const size_t nodes = crew.nodes.size();
+  if (registry_.grow(admit, {}, working_bytes(nodes) + kept_saves(run.definition()) * manifest_bytes(nodes)))
+    return Response::NOT_YET;
   return say(response, Response::REFUSED,
-             "the cluster's record has no room for the run: forget earlier runs");
+             "the cluster's record has no room for the run: forget earlier runs, or keep fewer steps");
 }
 
 void Admission::broken(const Address& peer) {

@@ -1,5 +1,7 @@
 #include "keeper/protocol/member_runner.hpp"
 
+#include "base/utf8.hpp"
+
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -40,7 +42,7 @@ void MemberRunner::ended(const std::string& why) {
   spdlog::warn("{}", why);
   running_.cancel();
   status_.set_ended(true);
-  status_.set_failure(why);
+  status_.set_failure(to_utf8(why));  // It may name a folder.
   status_.clear_health();
   status_.clear_offer();
   context_.loop.after(has_served_ ? Duration() : rest_after_failed_start,

@@ -4,6 +4,20 @@
 #include "cluster/timing.hpp"
 
 namespace halo {
+namespace {
+
+/// Why the next coordinator would not get the record from this value. Empty if it would.
+std::string why_unreadable(const std::string& value) {
+  if (value.size() > max_stored_record_bytes) return "it is too large for the store";
+  try {
+    decode_record(value);
+    return "";
+  } catch (const Corrupt& error) {
+    return error.what();
+  }
+}
+
+}  // namespace
 
 Registry::Registry(const Services& services, Office office, std::function<void()> changed,
                    Replicate replicate)
@@ -74,8 +88,7 @@ void Registry::go_on_from(Record found) {
   }
   if (log_.empty()) begin_branch(found, services_.random);
   if (log_.empty() && has_unsecured_edit) count_on_new_branch(record_, found);
-  change_ = prepare([&](Record& record) { record = std::move(found); }, std::move(done));
-  commit();
+  begin(prepare([&](Record& record) { record = std::move(found); }, std::move(done)));
 }
 
 Registry::Change Registry::prepare(const Edit& edit, std::function<void()> done) const {
@@ -94,14 +107,24 @@ Registry::Change Registry::prepare(const Edit& edit, std::function<void()> done)
 
 void Registry::change(const Edit& edit, std::function<void()> done) {
   HALO_CHECK(idle());
-  change_ = prepare(edit, std::move(done));
-  commit();
+  begin(prepare(edit, std::move(done)));
 }
 
-bool Registry::grow(const Edit& edit, std::function<void()> done) {
+void Registry::begin(Change change) {
+  change_ = std::move(change);
+  const std::string why = why_unreadable(change_->value);
+  if (why.empty()) return commit();
+  leave_store();
+  give_up(Corrupt("a change is not committed, since it could not be read back: " + why));
+}
+
+bool Registry::grow(const Edit& edit, std::function<void()> done, size_t spare_bytes) {
   HALO_CHECK(idle());
   Change change = prepare(edit, std::move(done));
-  if (change.value.size() > max_record_bytes) return false;
+  if (change.value.size() + spare_bytes > max_record_bytes ||
+      change.plain.size() + spare_bytes > max_grown_plain_record_bytes ||
+      !why_unreadable(change.value).empty())
+    return false;
   change_ = std::move(change);
   commit();
   return true;

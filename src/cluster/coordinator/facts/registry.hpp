@@ -44,7 +44,7 @@ class Registry {
   bool idle() const { return ready_ && !change_; }
   /// The store has said that the term is over. Changes and tickets wait for `move_to`.
   bool deposed() const { return deposed_; }
-  /// Another coordinator has changed the record, or it cannot be read. They wait for ever.
+  /// Another coordinator has changed the record, or it cannot be read or written. They wait for ever.
   bool superseded() const { return superseded_; }
 
   /// Whether the record that this coordinator found was carried over by the keepers, with no epoch since.
@@ -64,10 +64,12 @@ class Registry {
   uint64_t confirm_office();
   bool confirmed(uint64_t ticket) const { return ticket <= looks_ended_; }
 
-  /// Only when idle. Tries until it succeeds or is deposed.
+  /// Only when idle. Tries until it succeeds or is deposed. No record is committed that could not be read
+  /// back: the registry counts as superseded instead.
   void change(const Edit& edit, std::function<void()> done = {});
-  /// The same, but does nothing and returns false if the record would be too large.
-  bool grow(const Edit& edit, std::function<void()> done = {});
+  /// The same, but does nothing and returns false if the record could not be read back, or would have no
+  /// room left for `spare_bytes`.
+  bool grow(const Edit& edit, std::function<void()> done = {}, size_t spare_bytes = 0);
 
  private:
   struct Change {
@@ -79,6 +81,7 @@ class Registry {
   };
 
   Change prepare(const Edit& edit, std::function<void()> done) const;
+  void begin(Change change);
   void read();
   void go_on_from(Record found);
   void note_refusal();

@@ -8,14 +8,24 @@
 namespace halo {
 namespace {
 
-constexpr size_t most_recent_bytes = size_t{64} << 10;
+/// Listing a chapter takes about half of this.
+constexpr size_t least_chapter_bytes = 256;
 /// Recoveries with no save between them are not listed for ever.
 constexpr int most_rollbacks_in_a_row = 100;
 
+/// Of all runs but the latest.
+size_t earlier_history_bytes(const Record& record) {
+  size_t bytes = 0;
+  for (int run = 0; run + 1 < record.runs_size(); ++run) {
+    for (const Announcement& entry : record.runs(run).history().recent()) bytes += entry.ByteSizeLong();
+  }
+  return bytes;
+}
+
 }  // namespace
 
-Announcer::Announcer(const Services& services, Custodian& custodian, const RunRecord& run, StoredState state,
-                     HoldersPtr holders, Redundancy redundancy, std::function<void()> changed)
+Announcer::Announcer(const Services& services, Custodian& custodian, const Record& record, StoredState state,
+                     bool is_last, HoldersPtr holders, Redundancy redundancy, std::function<void()> changed)
     : state_(std::move(state)) {
   // A state with nothing in it has no pieces, and is as safe as the record.
   const CopyCount of_nothing{redundancy.copies, redundancy.share_machines ? 1 : redundancy.copies};
@@ -27,10 +37,14 @@ Announcer::Announcer(const Services& services, Custodian& custodian, const RunRe
   saved.set_copies(copies.copies);
   saved.set_machines(copies.machines);
 
+  const RunRecord& run = *find_run(record);
   Announcements chapter;
   *chapter.mutable_entries() = run.history().recent();
   *chapter.add_entries() = announcement_;
-  if (chapter.ByteSizeLong() <= most_recent_bytes) return;
+  const size_t bytes = chapter.ByteSizeLong();
+  // A chapter with no step in it could not be recomputed.
+  const bool shares_room = is_last && bytes >= least_chapter_bytes && step() > run.definition().first_step();
+  if (bytes + (shares_room ? earlier_history_bytes(record) : 0) <= max_recent_history_bytes) return;
   storing_ =
       services.vault.store_blob(state_.manifest.id, bytes_of(chapter.SerializeAsString()), std::move(holders),
                                 redundancy, [this, &custodian, changed](SaveResult result) {

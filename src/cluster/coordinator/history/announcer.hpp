@@ -10,9 +10,10 @@ namespace halo {
 /// Makes one stored state a saved step. Dropping it before it has begun to commit changes nothing.
 class Announcer {
  public:
-  /// If the history has grown too long for the record, starts to store it as a chapter, on `holders`.
-  Announcer(const Services& services, Custodian& custodian, const RunRecord& run, StoredState state,
-            HoldersPtr holders, Redundancy redundancy, std::function<void()> changed);
+  /// If the latest run's history has grown too long for the record, starts to store it as a chapter, on
+  /// `holders`. With `is_last` the run is to end or stop at this state, so what is left would stay for good.
+  Announcer(const Services& services, Custodian& custodian, const Record& record, StoredState state,
+            bool is_last, HoldersPtr holders, Redundancy redundancy, std::function<void()> changed);
 
   uint64_t step() const { return state_.manifest.id.step; }
   bool ends_run() const { return state_.ends_run; }

@@ -163,8 +163,9 @@ void RunJob::take(Epoch& epoch, StoredState state) {
     return after_save(step);
   }
   add_costs(state.pages.costs, delays_);
-  announcer_.emplace(services_, custodian_, run, std::move(state), epoch.holders(), epoch.redundancy(),
-                     changed_);
+  const bool is_last = state.ends_run || step == definition.steps() || epoch.halts_at(step);
+  announcer_.emplace(services_, custodian_, registry_.record(), std::move(state), is_last, epoch.holders(),
+                     epoch.redundancy(), changed_);
 }
 
 void RunJob::replace_save(const StoredState& state) {
