@@ -24,6 +24,7 @@ class OpenedRun {
   explicit OpenedRun(const SourceOptions& options, bool with_history = false);
 
   const std::shared_ptr<SavedRun>& saved() const { return saved_; }
+  bool on_cluster() const { return on_cluster_; }
   /// How many there should be of each piece.
   uint32_t copies() const;
   /// Warns of the damaged copies that reading has met.

@@ -132,6 +132,10 @@ void end_at(RunDefinition& definition, uint64_t step) {
   definition.set_steps(step);
 }
 
+uint64_t asked_steps_of(const RunDefinition& definition) {
+  return definition.has_asked_steps() ? definition.asked_steps() : definition.steps();
+}
+
 std::optional<uint64_t> last_saved_step(const RunRecord& run) {
   return run.has_last_saved() ? std::optional(run.last_saved().step()) : std::nullopt;
 }

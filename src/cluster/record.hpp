@@ -63,6 +63,8 @@ Redundancy redundancy_of(const RunDefinition& definition, size_t nodes);
 bool keeps(const RunDefinition& definition, uint64_t step);
 /// Notes that the model ends the run at `step`.
 void end_at(RunDefinition& definition, uint64_t step);
+/// The last step that a user has asked for, whether or not the model has ended the run before it.
+uint64_t asked_steps_of(const RunDefinition& definition);
 
 std::optional<uint64_t> last_saved_step(const RunRecord& run);
 /// How many there have been.

@@ -34,8 +34,7 @@ bool is_there(const fs::path& path) {
 /// The last step that was asked for, and those that are kept.
 std::string steps_text(const RunDefinition& run) {
   const std::set<uint64_t> kept(run.keep_steps().begin(), run.keep_steps().end());
-  return fmt::format("{} {} {}", run.has_asked_steps() ? run.asked_steps() : run.steps(), kept,
-                     run.keep_every());
+  return fmt::format("{} {} {}", asked_steps_of(run), kept, run.keep_every());
 }
 
 /// True of two equal files, and of a copy that was cut off while it was being made.

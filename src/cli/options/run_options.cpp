@@ -1,10 +1,12 @@
 #include "cli/options/run_options.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <map>
 
 #include "agents/feedback.hpp"
+#include "base/checksum.hpp"
 #include "base/utf8.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/opened_run.hpp"
@@ -91,6 +93,13 @@ void heed_ending(Submission& submission, SavedRun* origin, Reporter& reporter) {
   if (!branches) end_at(run, step);
 }
 
+/// See Submission::Origin.
+std::string given_in(const ScenarioOptions& options, const Submission& submission) {
+  const auto text = [](std::optional<uint64_t> number) { return number ? fmt::to_string(*number) : "-"; };
+  return fmt::format("{} {} {} {}", options.model.model.empty() ? "-" : sha256_hex(submission.plugin),
+                     options.model.settings(), text(options.seed), text(options.from_step));
+}
+
 }  // namespace
 
 void ScenarioOptions::add_to(CLI::App& command) {
@@ -119,8 +128,9 @@ void ScenarioOptions::add_to(CLI::App& command) {
 }
 
 Submission ScenarioOptions::prepare(Reporter& reporter, Purpose purpose) const {
-  const std::shared_ptr<SavedRun> origin =
-      from.empty() ? nullptr : OpenedRun({.place = {.cluster = from}}).saved();
+  std::optional<OpenedRun> opened;
+  if (!from.empty()) opened.emplace(SourceOptions{.place = {.cluster = from}});
+  const std::shared_ptr<SavedRun> origin = opened ? opened->saved() : nullptr;
   if (!origin && model.model.empty()) throw BadInput("name a model, or a saved step with --from");
   if (!origin && !seed) throw BadInput("--seed is required");
   if (from_step && !origin && import_path.empty()) throw BadInput("--from-step needs --from or --import");
@@ -137,6 +147,8 @@ Submission ScenarioOptions::prepare(Reporter& reporter, Purpose purpose) const {
   } else if (!import_path.empty()) {
     start_from(import_file(submission.model, import_path), from_step.value_or(0), submission);
   }
+  if (opened && opened->on_cluster())
+    submission.origin = {origin->record().id(), given_in(*this, submission)};
   heed_ending(submission, origin.get(), reporter);
   return submission;
 }

@@ -37,6 +37,14 @@ struct Submission {
   ModelPtr model;
   std::function<Bytes()> next_parcel;
   bool forget_earlier_runs = false;  ///< deletes their saved steps
+
+  /// For a first state that is taken from whichever run of a cluster is the latest.
+  struct Origin {
+    uint64_t run = 0;
+    /// Tells apart what users may give in place of that run's model, settings, seed and last saved step.
+    std::string given;
+  };
+  std::optional<Origin> origin;
 };
 
 struct WatchOrder {
@@ -85,7 +93,8 @@ class Client {
   ~Client();
 
   /// Succeeds once the definition, the model and any import are stored with the run's redundancy.
-  /// If the cluster already has this very run, that one is the answer, whatever its phase.
+  /// If the cluster already has this very run, that one is the answer, whatever its phase. So is an origin
+  /// that the same submission has made.
   void submit(Submission submission, Done<RunStatus> done);
   void watch(WatchOrder order);
   void status(Done<ClusterStatus> done);

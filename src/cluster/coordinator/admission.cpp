@@ -64,6 +64,11 @@ const RunRecord* Admission::find_same(uint64_t fingerprint) const {
   return found == runs.rend() ? nullptr : &*found;
 }
 
+const RunRecord* Admission::find_same(const Request::Prepare& request) const {
+  const RunRecord* origin = request.command() == 0 ? nullptr : find_run(registry_.record(), request.origin());
+  return origin && origin->command() == request.command() ? origin : find_same(request.fingerprint());
+}
+
 bool Admission::ask_for_model(const Request::Prepare& request, Response& response) {
   for (const RunRecord& run : registry_.record().runs()) {
     if (run.definition().model_hash() != request.definition().model_hash() ||
@@ -133,6 +138,15 @@ Response::Outcome Admission::submit(const Address& client, const Request::Submit
   RunRecord run = request.run();
   Upload* upload = renew(client, run.id());
   if (!upload) return refuse_abandoned(response);
+  const auto& runs = registry_.record().runs();
+  if (const auto own = std::ranges::find(runs, run.command(), &RunRecord::command);
+      request.forget_earlier_runs() && run.command() != 0 && own != runs.end()) {
+    return say(
+        response, Response::BAD_INPUT,
+        fmt::format("the same command has made run {}, from another state, and would now delete it: if "
+                    "that is meant, forget that run first, or give another --name",
+                    own->id()));
+  }
   if (!std::exchange(upload->roll_called, true)) roster_.call_roll();
   if (!roster_.roll_answered() || !registry_.idle()) return Response::NOT_YET;
   const Crew crew = choose_crew(roster_, run.definition());
