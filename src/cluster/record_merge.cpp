@@ -7,6 +7,7 @@
 
 #include "cluster/branch.hpp"
 #include "cluster/id_set.hpp"
+#include "cluster/orders.hpp"
 
 namespace halo {
 namespace {
@@ -97,6 +98,8 @@ void join_histories(const Record& record, RunRecord& own, RunRecord other, const
     uint64_t& joined = (*own.mutable_versions()->mutable_changes())[branch];
     joined = std::max(joined, changes);
   }
+  own.set_unlisted_orders(std::max(own.unlisted_orders(), other.unlisted_orders()));
+  for (const uint64_t id : other.orders()) note_order(own, id);
   insert(*own.mutable_closed_epochs(), other.closed_epochs());
   for (const uint64_t epoch : other.open_epochs()) {
     if (std::ranges::count(own.open_epochs(), epoch) == 0) own.add_open_epochs(epoch);

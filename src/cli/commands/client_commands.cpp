@@ -72,8 +72,11 @@ void stop(const RunOptions& options) {
   Reporter reporter(options.json);
   try {
     Connection connection(options.cluster, reporter);
-    reporter.stopped(connection.ask<RunStatus>(
-        [&](Client& client, auto done) { client.stop(options.run, done, options.at_once); }));
+    const auto run = connection.ask<RunStatus>(
+        [&](Client& client, auto done) { client.stop(options.run, done, options.at_once); });
+    if (run.phase() == RUN_ACTIVE)
+      throw std::runtime_error(fmt::format("run {} did stop, but has been resumed since", run.run()));
+    reporter.stopped(run);
   } catch (const RunAtRest&) {
     reporter.stopped(RunFolder::existing(options.cluster.cluster).status_at_rest());
   }

@@ -48,6 +48,19 @@ class Client::Parts {
     });
   }
 
+  /// Sends a request that must act only once. See orders.hpp.
+  void order(wire::Request request, Done<RunStatus> done) {
+    wire::Request first = about(request.run());
+    first.mutable_new_order();
+    caller.call(std::move(first), [this, request = std::move(request),
+                                   done = std::move(done)](const Answer<wire::Response>& answer) mutable {
+      if (answer.refusal) return done({answer.refusal});
+      request.set_run(answer.value.run());
+      *request.mutable_order() = answer.value.order();
+      caller.call(std::move(request), with_run_status(std::move(done)));
+    });
+  }
+
   void pin(const RunRecord& run) {
     for (const Manifest& save : RunFiles::of(run).saves)
       *pins_.mutable_pin()->add_saves() = wire::encode(save.id);
@@ -113,14 +126,14 @@ void Client::status(Done<ClusterStatus> done) {
 void Client::stop(uint64_t run, Done<RunStatus> done, bool at_once) {
   wire::Request request = about(run);
   request.mutable_stop()->set_at_once(at_once);
-  parts_->caller.call(std::move(request), with_run_status(std::move(done)));
+  parts_->order(std::move(request), std::move(done));
 }
 
 void Client::resume(uint64_t run, uint64_t steps, Done<RunStatus> done, uint64_t past_ending) {
   wire::Request request = about(run);
   request.mutable_resume()->set_past_ending(past_ending);
   request.mutable_resume()->set_steps(steps);
-  parts_->caller.call(std::move(request), with_run_status(std::move(done)));
+  parts_->order(std::move(request), std::move(done));
 }
 
 void Client::forget(uint64_t run, Done<ClusterStatus> done) {

@@ -99,7 +99,8 @@ class Client {
   void watch(WatchOrder order);
   void status(Done<ClusterStatus> done);
 
-  /// Answers once the run has saved the step that it had reached, and stopped.
+  /// Answers once the run has saved the step that it had reached, and stopped. Like a resume, it acts once:
+  /// if it is answered late, the run may have been resumed since.
   /// `at_once` saves nothing more, for a model whose step never ends.
   void stop(uint64_t run, Done<RunStatus> done, bool at_once = false);
   /// Goes on from the last saved step, to `steps` unless that is 0. A run that its model has ended goes on

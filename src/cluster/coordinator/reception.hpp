@@ -2,6 +2,7 @@
 //
 // A request asks for a state of affairs, and is answered once the secured record shows it. Until then it
 // is held, and looked at again after every change. So a client may repeat it to any coordinator.
+// One that somebody else may undo meanwhile, such as a stop, comes with an order: see cluster/orders.hpp.
 #pragma once
 
 #include <list>
@@ -41,7 +42,9 @@ class Reception {
   Outcome attempt_on_unknown_run(const wire::Request& request, wire::Response& response);
   Outcome confirm_submission(const RunRecord& run, wire::Response& response);
   Outcome watch(const Held& held, const RunRecord& run, wire::Response& response);
-  Outcome resume(const Held& held, const RunRecord& run, wire::Response& response);
+  Outcome obey(const wire::Request& request, const RunRecord& run, wire::Response& response);
+  Outcome stop(const wire::Request& request, const RunRecord& run, wire::Response& response);
+  Outcome resume(const wire::Request& request, const RunRecord& run, wire::Response& response);
   Outcome forget(const RunRecord& run, wire::Response& response);
   Outcome drain(const std::string& node, wire::Response& response);
   Outcome catalogue(const RunRecord& run, wire::Response& response);
@@ -68,9 +71,6 @@ class Reception {
   Chronicle chronicle_;
   DrainCheck drain_check_{services_, registry_, roster_, custodian_};
   std::list<Held> held_;
-  /// The run and the steps of each client's resume that has been carried out, and not yet answered. The
-  /// client repeats its request while it waits, and by then the run may have ended again.
-  std::map<Address, std::pair<uint64_t, uint64_t>> resumed_for_;
 };
 
 }  // namespace halo

@@ -3,6 +3,7 @@
 #include "cluster/branch.hpp"
 #include "cluster/coordinator/epochs/deaths.hpp"
 #include "cluster/costs.hpp"
+#include "cluster/orders.hpp"
 
 namespace halo {
 namespace {
@@ -10,16 +11,6 @@ namespace {
 constexpr Duration role_period = 1s;
 constexpr Duration time_for_deletions = 10s;
 constexpr const char* mending_history = "a client is waiting for lost history, which is being recomputed";
-
-void end_latest_run(Record& record, RunPhase phase, const std::string& reason) {
-  RunRecord& run = latest_run(record);
-  close_epochs(run, record.first_epoch());
-  run.set_phase(phase);
-  run.set_reason(fit_for_record(reason));
-  run.set_stepping(false);
-  if (phase == RUN_STOPPED) note_command(record, run);
-  if (phase == RUN_DONE) run.clear_previous_save();
-}
 
 void drop_previous_saves(Record& record) {
   for (RunRecord& run : *record.mutable_runs()) run.clear_previous_save();
@@ -44,7 +35,7 @@ bool RunJob::prepare() {
     finish(RUN_FAILED, fatal_);
   } else if (epoch()) {
     return true;
-  } else if (stop_requested_ && (!ahead || !waiting_.empty())) {
+  } else if (is_stopping() && (!ahead || !waiting_.empty())) {
     finish(RUN_STOPPED, "");
   } else {
     return !gives_way_to_history() && !makes_room();
@@ -143,7 +134,7 @@ void RunJob::steer(Epoch& epoch) {
       delays_.set_first_step_seconds(seconds);
     }
   }
-  if (stop_requested_) {
+  if (is_stopping()) {
     if (!epoch.reached_step() && !waypoint_) return finish(RUN_STOPPED, "");
     epoch.halt();
   }
@@ -262,8 +253,8 @@ void RunJob::release_after_deletions(Epoch& epoch) {
   epoch.release(roster_);
 }
 
-void RunJob::request_stop(bool at_once) {
-  stop_requested_ = true;
+void RunJob::request_stop(uint64_t order, bool at_once) {
+  stop_orders_.insert(order);
   if (at_once && epoch()) control_.fault("the run was stopped");
 }
 
@@ -296,7 +287,7 @@ void RunJob::note_fault(const Epoch& epoch, const std::string& reporter, const w
       trouble.kind() == wire::Trouble::BROKEN_LINK || !lost_of(control_.nodes(), roster_).empty();
   // Nobody repairs a waypoint's copies, so one that cannot be restored gives way to the last saved step.
   if (!epoch.reached_step()) ++failed_waypoint_restores_;
-  if (!has_lost_node || stop_requested_ || failed_waypoint_restores_ > 1) set_waypoint(std::nullopt);
+  if (!has_lost_node || is_stopping() || failed_waypoint_restores_ > 1) set_waypoint(std::nullopt);
 }
 
 void RunJob::epoch_ends(const Epoch& epoch) {
@@ -310,6 +301,17 @@ void RunJob::epoch_ends(const Epoch& epoch) {
 void RunJob::start_afresh() {
   forget_run();
   launcher_.note_fault({}, services_.name, passing_trouble(repaired_record));
+}
+
+void RunJob::end_latest_run(Record& record, RunPhase phase, const std::string& reason) const {
+  RunRecord& run = latest_run(record);
+  close_epochs(run, record.first_epoch());
+  run.set_phase(phase);
+  run.set_reason(fit_for_record(reason));
+  run.set_stepping(false);
+  for (const uint64_t order : stop_orders_) note_order(run, order);
+  if (phase == RUN_STOPPED) note_command(record, run);
+  if (phase == RUN_DONE) run.clear_previous_save();
 }
 
 void RunJob::finish(RunPhase phase, const std::string& reason) {
@@ -329,7 +331,8 @@ void RunJob::forget_run() {
   launcher_.forget_run();
   probation_ = {};
   links_.forgive_all();
-  stop_requested_ = orderly_ = recovering_ = false;
+  stop_orders_.clear();
+  orderly_ = recovering_ = false;
   waiting_.clear();
   fatal_.clear();
   deaths_.clear();

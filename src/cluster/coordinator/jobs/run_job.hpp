@@ -8,6 +8,8 @@
 // and ends the epoch, since its successor must begin a new one.
 #pragma once
 
+#include <set>
+
 #include "cluster/coordinator/epochs/resizer.hpp"
 #include "cluster/coordinator/history/announcer.hpp"
 #include "cluster/coordinator/jobs/historian.hpp"
@@ -18,8 +20,8 @@ class RunJob final : public Job {
  public:
   RunJob(const JobContext& context, Historian& historian);
 
-  /// `at_once` gives up the steps since the last saved one.
-  void request_stop(bool at_once);
+  /// `at_once` gives up the steps since the last saved one. The run lists `order` when it ends.
+  void request_stop(uint64_t order, bool at_once);
   void note_death(const Member& member);
 
   /// The provisional step, if an epoch has one.
@@ -60,10 +62,12 @@ class RunJob final : public Job {
   void commit_announcement(Epoch& epoch);
   void after_save(uint64_t step, bool is_cramped = false);
   void release_after_deletions(Epoch& epoch);
+  void end_latest_run(Record& record, RunPhase phase, const std::string& reason) const;
   void finish(RunPhase phase, const std::string& reason);
   void forget_run();
   void set_waypoint(std::optional<StoredState> state);
   bool is_leaving() const;
+  bool is_stopping() const { return !stop_orders_.empty(); }
 
   Historian& historian_;
   const EntryReplicator& replicator_;
@@ -77,7 +81,7 @@ class RunJob final : public Job {
   std::optional<Announcer> announcer_;
   std::optional<DeletionWait> deletion_wait_;
   int failed_waypoint_restores_ = 0;
-  bool stop_requested_ = false;
+  std::set<uint64_t> stop_orders_;
   bool orderly_ = false;
   bool save_failed_ = false;  ///< since the last launch
   std::string waiting_;
