@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import Scenario, reference
+from harness import Scenario, plugin_for_tests, reference
 
 
 @pytest.fixture
@@ -49,3 +49,34 @@ def test_going_on_from_the_clusters_latest_run_is_safe_to_repeat(cluster):
     cluster.verify("--run", made[0], "--step", 6)
 
     assert finish(cluster, *further, "--seed", 3)[0] != third
+
+
+def test_a_run_that_was_resumed_to_another_end_is_not_given_as_the_one_asked_for(cluster):
+    first, _ = finish(cluster, *small(1).arguments())
+    cluster.ask("resume", "--steps", 6, "--watch")
+    assert "has since been resumed" in refusal(cluster, *small(1).arguments(), "--forget-earlier")
+
+    ends_early = Scenario(plugin_for_tests("treatment"), reference_ending() + 2)
+    second, _ = finish(cluster, *ends_early.arguments())
+    cluster.ask("resume", "--steps", ends_early.steps, "--watch")
+    assert "has since been resumed" in refusal(cluster, *ends_early.arguments())
+    assert runs_of(cluster) == [first, second]
+
+
+def reference_ending():
+    step = reference(Scenario(plugin_for_tests("treatment"), 400)).done["step"]
+    assert step < 400
+    return step
+
+
+def test_the_run_of_a_repeated_submit_is_the_latest_again(cluster):
+    first, digest = finish(cluster, *small(1).arguments())
+    second, _ = finish(cluster, *small(2).arguments())
+    assert finish(cluster, *small(1).arguments()) == (first, digest)
+    assert runs_of(cluster) == [second, first]
+    assert cluster.ask("watch", "--json").done["digest"] == digest
+
+    active = cluster.submit(small(3, 10**9), save_every=0)["run"]
+    again = cluster.ask("submit", *small(1).arguments())
+    assert f"--run {first}" in again.errors
+    assert runs_of(cluster) == [second, first, active]
