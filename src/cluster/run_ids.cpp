@@ -40,16 +40,20 @@ void abandon_upload(Record& record, uint64_t id) {
   if (!contains(record.inherited_uploads(), id)) insert(*record.mutable_abandoned_uploads(), id);
 }
 
-void activate_run(Record& record, RunRecord run) {
+void make_latest(Record& record, RunRecord run) {
   remove_id(record, run.id());
   uint64_t latest = run.activation();
   for (const RunRecord& other : record.runs()) latest = std::max(latest, other.activation());
   run.set_activation(latest + 1);
   run.set_activated_on(record.branch());
+  *record.add_runs() = std::move(run);
+}
+
+void activate_run(Record& record, RunRecord run) {
   run.set_phase(RUN_ACTIVE);
   run.clear_reason();
   note_command(record, run);
-  *record.add_runs() = std::move(run);
+  make_latest(record, std::move(run));
 }
 
 void forget_run(Record& record, uint64_t id) {

@@ -21,7 +21,9 @@ uint64_t reserve_run_id(Record& record, uint64_t random);
 /// them.
 void abandon_upload(Record& record, uint64_t id);
 
-/// Makes `run` the latest run, and active, in place of any upload or run with its id.
+/// Makes `run` the latest run, in place of any upload or run with its id.
+void make_latest(Record& record, RunRecord run);
+/// Makes it active too.
 void activate_run(Record& record, RunRecord run);
 
 /// The record need not have the run.

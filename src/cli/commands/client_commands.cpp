@@ -19,6 +19,28 @@ struct SubmitOptions {
   bool forget_earlier = false, watch = false, json = false;
 };
 
+/// The cluster answers a repeated submission with the run that it made, whatever has been done with that
+/// since.
+void require_same_end(const RunStatus& run, uint64_t steps) {
+  const RunDefinition& now = run.definition();
+  if (asked_steps_of(now) == steps && !now.has_passed_ending()) return;
+  throw BadInput(fmt::format(
+      "the same command has made run {0}, but that has since been resumed to step {1}{2}: follow it with "
+      "`halo "
+      "watch --run {0}`, or give another --name for a new run",
+      run.run(), asked_steps_of(now), now.has_passed_ending() ? ", past the model's own ending" : ""));
+}
+
+/// The commands that follow a submission, such as `halo export`, mean the latest run.
+void make_latest(Connection& connection, uint64_t id, Reporter& reporter) {
+  const auto run =
+      connection.ask<RunStatus>([&](Client& client, auto done) { client.make_latest(id, done); });
+  if (!run.has_latest_run()) return;
+  reporter.warning(
+      fmt::format("run {} has begun since, and is the latest. For this one, give other commands --run {}.",
+                  run.latest_run(), id));
+}
+
 void submit(const SubmitOptions& options) {
   Reporter reporter(options.json);
   Submission submission = options.scenario.prepare(reporter);
@@ -30,6 +52,8 @@ void submit(const SubmitOptions& options) {
   Connection connection(options.cluster, reporter);
   const auto run = connection.ask<RunStatus>(
       [&](Client& client, auto done) { client.submit(std::move(submission), done); });
+  require_same_end(run, options.scenario.steps);
+  if (run.has_latest_run()) make_latest(connection, run.run(), reporter);
   reporter.submitted(run);
   reporter.expect(run.definition());
   if (options.watch) connection.follow({.run = run.run()});

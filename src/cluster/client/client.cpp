@@ -136,6 +136,12 @@ void Client::resume(uint64_t run, uint64_t steps, Done<RunStatus> done, uint64_t
   parts_->order(std::move(request), std::move(done));
 }
 
+void Client::make_latest(uint64_t run, Done<RunStatus> done) {
+  wire::Request request = about(run);
+  request.mutable_make_latest();
+  parts_->order(std::move(request), std::move(done));
+}
+
 void Client::forget(uint64_t run, Done<ClusterStatus> done) {
   // Repeating "the latest" could delete more than one run.
   if (run == 0) {

@@ -106,6 +106,8 @@ class Client {
   /// Goes on from the last saved step, to `steps` unless that is 0. A run that its model has ended goes on
   /// only if `past_ending` is the step at which it did.
   void resume(uint64_t run, uint64_t steps, Done<RunStatus> done, uint64_t past_ending = 0);
+  /// Makes this the run that 0 names, unless another is active. See RunStatus::latest_run.
+  void make_latest(uint64_t run, Done<RunStatus> done);
   /// Deletes a run that is not active, with its saved steps.
   void forget(uint64_t run, Done<ClusterStatus> done);
   /// Answers once the node with this name or address has no region, and no copy that is needed.

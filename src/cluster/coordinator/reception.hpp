@@ -45,6 +45,7 @@ class Reception {
   Outcome obey(const wire::Request& request, const RunRecord& run, wire::Response& response);
   Outcome stop(const wire::Request& request, const RunRecord& run, wire::Response& response);
   Outcome resume(const wire::Request& request, const RunRecord& run, wire::Response& response);
+  Outcome bring_forward(const wire::Request& request, const RunRecord& run, wire::Response& response);
   Outcome forget(const RunRecord& run, wire::Response& response);
   Outcome drain(const std::string& node, wire::Response& response);
   Outcome catalogue(const RunRecord& run, wire::Response& response);
