@@ -172,6 +172,32 @@ def test_an_interrupted_cell_goes_on_when_it_is_run_again(run_dir):
         assert again.wait().status().saved.step > stopped.step
 
 
+def test_a_run_that_somebody_stops_is_not_returned_as_finished(run_dir, monkeypatch):
+    wait = halosim.Run.wait
+
+    def stop_and_wait(run, progress):
+        halosim.open_run(run.path).stop()
+        return wait(run, progress)
+
+    monkeypatch.setattr(halosim.Run, "wait", stop_and_wait)
+    with pytest.raises(halosim.RunFailed, match="before its last step"):
+        halosim.run("epidemic", seed=1, steps=10**9, threads=1, dir=run_dir / "run")
+
+
+def test_a_sweep_is_of_one_model_although_its_file_is_edited_meanwhile(run_dir, monkeypatch):
+    source = run_dir / "dots.cpp"
+    source.write_text(f"#include <halo/halo.hpp>\n{MODEL}")
+    observables = halosim.Run.observables
+
+    def edit_and_read(run):
+        source.write_text(source.read_text().replace("int agents = 50;", "int agents = 70;"))
+        return observables(run)
+
+    monkeypatch.setattr(halosim.Run, "observables", edit_and_read)
+    runs = halosim.sweep(source, seeds=[1, 2], steps=1, at_once=1)
+    assert runs.agents.values.ravel().tolist() == [50, 50]
+
+
 def test_a_sweep_has_bins_and_runs_that_end_early(capsys):
     runs = halosim.sweep(
         MODEL, seeds=[1], steps=5, parameters={"agents": [200, 30], "last": [3, 1000]}, at_once=2

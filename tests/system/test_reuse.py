@@ -1,8 +1,11 @@
 """`halo run` again: it reuses the same run, and deletes another only when asked."""
 
+import shutil
 from pathlib import Path
 
-from harness import Scenario, halo, reference, run, start_run
+import pytest
+
+from harness import Scenario, halo, plugin_for_tests, reference, run, start_run
 
 SMALL = Scenario("epidemic", 30)
 ENDLESS = Scenario("epidemic", 10**9)
@@ -90,3 +93,38 @@ def test_each_run_gets_a_folder_that_is_named_after_it(run_dir):
 
     halo("resume", folder, "--steps", 40)  # it is no longer the run that it was named after
     assert run_in(run_dir, SMALL) == (folder.with_name(f"{folder.name}-2"), "nothing")
+
+
+def test_a_run_that_was_resumed_past_its_models_ending_is_not_the_same(run_dir):
+    treatment = plugin_for_tests("treatment")
+    ending = run(Scenario(treatment, 400), run_dir).done["step"]
+    halo("resume", run_dir, "--steps", ending + 2, "--threads=1")
+    assert "another last step" in run(Scenario(treatment, ending + 2), run_dir, "--reuse", code=2).errors
+
+
+@pytest.mark.parametrize("copied", [".", "run.json"])
+def test_a_folder_with_the_files_of_two_runs_is_refused(copied, run_dir):
+    old, new, other = run_dir / "old", run_dir / "new", Scenario("epidemic", 30, seed=2)
+    run(SMALL, old, "--nodes", 2)
+    run(other, new)
+    if copied == ".":
+        shutil.copytree(new, old, dirs_exist_ok=True)
+    else:
+        shutil.copy(new / copied, old)
+    before = contents(old)
+    assert "different runs" in run(other, old, "--reuse", code=2).errors
+    for command in ("verify", "watch", "resume"):
+        assert "different runs" in halo(command, old, code=2).errors
+    assert contents(old) == before
+    assert run(other, old, "--overwrite").done["digest"] == reference(other).done["digest"]
+
+
+def test_a_folder_is_an_archive_or_a_runs_and_is_not_read_as_another_run(run_dir):
+    folder, archive = run_dir / "run", run_dir / "archive"
+    run(SMALL, folder)
+    halo("archive", folder, "--out", archive)
+    assert "is an archive" in run(SMALL, archive, code=2).errors
+    for command in ("verify", "watch"):
+        assert "not run 7" in halo(command, folder, "--run", 7, code=2).errors
+    shutil.copytree(archive, folder, dirs_exist_ok=True)
+    assert "both an archive and a run" in halo("verify", folder, code=2).errors
