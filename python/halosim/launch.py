@@ -17,7 +17,7 @@ from typing_extensions import Unpack
 from halosim.arrays import FirstState, write_first_state
 from halosim.command import events_of
 from halosim.display import is_watched, say
-from halosim.errors import BadInput
+from halosim.errors import BadInput, RunFailed
 from halosim.options import Options, Parameters, PathLike, flags, option_flags, scenario_flags
 from halosim.runs import Run, SavedStep, saved_step_of, start_local
 
@@ -84,13 +84,15 @@ def start(
 def run(
     model: PathLike, *, seed: int, steps: int, progress: bool | None = None, **others: Unpack[StartOptions]
 ) -> Run:
-    """Runs a model on this machine, to its end. It takes all that `start` does.
+    """Runs a model on this machine, to its end, or raises RunFailed. It takes all that `start` does.
 
     progress: whether to show a bar; by default only in a notebook or a terminal.
     """
     with start(model, seed=seed, steps=steps, **others) as going:
         if not going.reused:
-            return going.wait(progress)
+            if going.wait(progress).status().phase != "done":
+                raise RunFailed("the run was stopped before its last step; the same call goes on with it")
+            return going
     if is_watched(progress):
         say(f"Reusing the finished run in {os.path.relpath(going.path)}; overwrite=True computes it again.")
     return going

@@ -2,11 +2,12 @@
 
 from __future__ import annotations
 
+import contextlib
 import itertools
 import os
 import re
 import tempfile
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -29,6 +30,19 @@ def values_of(given: Value | Iterable[Value], name: str) -> list[Value]:
     if not values or len(set(values)) != len(values):
         raise BadInput(f"{name} needs at least one value, and none twice, not {values}")
     return values
+
+
+@contextlib.contextmanager
+def frozen(model: PathLike) -> Iterator[str]:
+    """The model as it is now, whatever becomes of its files. A shipped one keeps its name."""
+    source = model_argument(model)
+    if not source.endswith(".cpp") and not os.path.isfile(source):
+        yield source
+        return
+    with tempfile.TemporaryDirectory(prefix="halosim-") as folder:
+        plugin = f"{folder}/{Path(source).stem}.so"
+        call("compile", source, f"--out={plugin}")
+        yield plugin
 
 
 def whole_series(ended: Run) -> pd.DataFrame:
@@ -100,27 +114,27 @@ def sweep(
         options.setdefault("threads", 1)
         at_once = at_once or len(os.sched_getaffinity(0)) // (options["threads"] * options.get("nodes", 1))
 
-    if (source := model_argument(model)).endswith(".cpp"):
-        with tempfile.TemporaryDirectory(prefix="halosim-") as folder:
-            call("compile", source, f"--out={folder}/model.so")  # once, and not on every core
-
-    def observe(case: tuple[Value, ...]) -> pd.DataFrame:
+    def observe(plugin: str, case: tuple[Value, ...]) -> pd.DataFrame:
         chosen = dict(zip(axes, case))
         job: dict[str, Any] = {"seed": case[-1], "steps": steps, "parameters": chosen, **options}
         label = ",".join(f"{name}={value}" for name, value in zip(levels, case))
         try:
             if cluster is not None:
-                return whole_series(submit(model, cluster=cluster, **job).wait(progress=False))
+                return whole_series(submit(plugin, cluster=cluster, **job).wait(progress=False))
             with tempfile.TemporaryDirectory(prefix="halosim-") as scratch:
                 job |= {"dir": Path(dir or scratch, label), "overwrite": overwrite, "progress": False}
-                return whole_series(run(model, show_prints=case == cases[0], **job))
+                return whole_series(run(plugin, show_prints=case == cases[0], **job))
         except HaloError as error:
             raise type(error)(f"with {label}: {error}") from None
 
     # Leaving map's iterator early, as an error does, cancels the runs that have not begun.
-    with ThreadPoolExecutor(max(at_once or 1, 1)) as pool, progress_bar(progress, len(cases), "run") as bar:
+    with (
+        frozen(model) as plugin,
+        ThreadPoolExecutor(max(at_once or 1, 1)) as pool,
+        progress_bar(progress, len(cases), "run") as bar,
+    ):
         series = []
-        for frame in pool.map(observe, cases):
+        for frame in pool.map(observe, itertools.repeat(plugin), cases):
             series.append(frame)
             bar.update()
     return dataset_of(series, axes, seed_list)

@@ -66,6 +66,11 @@ OpenedRun::OpenedRun(const SourceOptions& options, bool with_history) {
   const std::string& path = options.place.cluster;
   std::error_code unreadable;
   if (is_archive(path)) {
+    if (RunFolder::holds_run(path)) {
+      throw BadInput(fmt::format(
+          "{} holds both an archive and a run: move archive.record and vault/ to a folder of their own",
+          path));
+    }
     saved_ = std::make_shared<SavedRun>(open_archive(path));
   } else if (!std::filesystem::is_regular_file(path, unreadable)) {
     saved_ = std::make_shared<SavedRun>(open_folder(RunFolder::existing(path)));
@@ -73,6 +78,8 @@ OpenedRun::OpenedRun(const SourceOptions& options, bool with_history) {
     on_cluster_ = true;
     saved_ = open_on_cluster(options, with_history);
   }
+  if (options.run != 0 && saved_->record().id() != options.run)
+    throw BadInput(fmt::format("{} holds run {}, and not run {}", path, saved_->record().id(), options.run));
 }
 
 uint32_t OpenedRun::copies() const {

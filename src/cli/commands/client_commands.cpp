@@ -83,7 +83,7 @@ void watch(const RunOptions& options) {
   try {
     watch_cluster(options, reporter, next_step);
   } catch (const RunAtRest&) {
-    const std::shared_ptr<SavedRun> run = OpenedRun({.place = options.cluster}).saved();
+    const std::shared_ptr<SavedRun> run = OpenedRun({.place = options.cluster, .run = options.run}).saved();
     reporter.expect(run->definition());
     run->for_each_saved_step([&](const SavedStep& saved) {
       if (saved.step() >= next_step) reporter.saved(saved);

@@ -37,6 +37,16 @@ std::string steps_text(const RunDefinition& run) {
   return fmt::format("{} {} {}", asked_steps_of(run), kept, run.keep_every());
 }
 
+/// What makes the states of two runs of one model differ, in words.
+std::vector<std::string> differences_between(const RunDefinition& one, const RunDefinition& other) {
+  std::vector<std::string> differences;
+  if (settings_of(one) != settings_of(other)) differences.emplace_back("choice of parameters");
+  if (one.seed() != other.seed()) differences.emplace_back("seed");
+  if (one.import_hash() != other.import_hash() || one.first_step() != other.first_step())
+    differences.emplace_back("first state");
+  return differences;
+}
+
 /// True of two equal files, and of a copy that was cut off while it was being made.
 bool is_prefix_of(const fs::path& part, const fs::path& whole) {
   return fs::file_size(part) <= fs::file_size(whole) &&
@@ -99,6 +109,7 @@ RunFolder RunFolder::unused(const fs::path& path) {
   if (path.empty()) throw BadInput("--dir must name a folder");
   if (holds_run(path))
     throw BadInput(fmt::format("{} already holds a run; choose another --dir", path.string()));
+  if (is_archive(path)) throw BadInput(fmt::format("{} is an archive; choose another --dir", path.string()));
   for (const char* name : own_names) {
     if (!is_there(path / name)) continue;
     throw BadInput(fmt::format("{} would be overwritten; choose another --dir", (path / name).string()));
@@ -132,7 +143,30 @@ std::optional<RunRecord> RunFolder::record() const {
   merge_entries(
       agreed, entries_in(data_folders()), [](const Manifest&) { return true; }, names_of_branches);
   const RunRecord* run = find_run(agreed);
-  return run == nullptr ? std::nullopt : std::optional(*run);
+  if (run == nullptr) return std::nullopt;
+  require_one_run(agreed);
+  return *run;
+}
+
+// The record may have the same run twice, if it was begun again while the nodes' folders were away.
+void RunFolder::require_one_run(const Record& record) const {
+  const RunDefinition& latest = find_run(record)->definition();
+  const auto is_another = [&](const RunRecord& run) {
+    return run.definition().model_hash() != latest.model_hash() ||
+           !differences_between(run.definition(), latest).empty();
+  };
+  RunDefinition written;
+  const bool is_written =
+      is_there(definition_file()) && google::protobuf::util::JsonStringToMessage(
+                                         std::string(text_of(read_file(definition_file()))), &written)
+                                         .ok();
+  if (std::ranges::none_of(record.runs(), is_another) &&
+      (!is_written || differences_between(written, latest).empty()))
+    return;
+  throw BadInput(
+      fmt::format("{} holds files of different runs, as after copying one run's folder over another's: copy "
+                  "it to a new folder",
+                  path_.string()));
 }
 
 RunStatus RunFolder::status_at_rest() const {
@@ -185,20 +219,18 @@ std::string RunFolder::advice() const {
 
 std::vector<std::string> RunFolder::differences_from(const Submission& wanted) const {
   const Submission held = read_definition();
-  const RunDefinition &before = held.definition, &now = wanted.definition;
-  std::vector<std::string> differences;
-  if (!std::ranges::equal(held.plugin, wanted.plugin)) differences.emplace_back("model or version of it");
-  if (settings_of(before) != settings_of(now)) differences.emplace_back("choice of parameters");
-  if (before.seed() != now.seed()) differences.emplace_back("seed");
-  if (before.import_hash() != now.import_hash() || before.first_step() != now.first_step())
-    differences.emplace_back("first state");
+  const std::optional<RunRecord> run = record();
+  std::vector<std::string> differences = differences_between(held.definition, wanted.definition);
+  if ((run ? run->definition().model_hash() : sha256_hex(held.plugin)) != sha256_hex(wanted.plugin))
+    differences.emplace(differences.begin(), "model or version of it");
   return differences;
 }
 
 // The record has the last step, since `halo resume` may have changed that.
 bool RunFolder::holds_same(const Submission& wanted) const {
-  return differences_from(wanted).empty() &&
-         steps_text(status_at_rest().definition()) == steps_text(wanted.definition);
+  if (!differences_from(wanted).empty()) return false;
+  const RunDefinition held = status_at_rest().definition();
+  return steps_text(held) == steps_text(wanted.definition) && !held.has_passed_ending();
 }
 
 void RunFolder::refuse(const Submission& wanted) const {

@@ -39,6 +39,7 @@ class RunFolder {
   bool in_use() const;
 
   /// What the nodes' disks say was agreed, also while they run. Nothing if the run was never submitted.
+  /// Throws BadInput if they are not all of the run in run.json.
   std::optional<RunRecord> record() const;
   /// Of a run that is not going on. One that was killed counts as stopped.
   RunStatus status_at_rest() const;
@@ -71,6 +72,7 @@ class RunFolder {
 
  private:
   explicit RunFolder(const std::filesystem::path& path) : path_(std::filesystem::absolute(path)) {}
+  void require_one_run(const Record& record) const;
   /// What makes the results of `wanted` differ from those of the run that is here, in words.
   std::vector<std::string> differences_from(const Submission& wanted) const;
   std::filesystem::path definition_file() const { return path_ / "run.json"; }
