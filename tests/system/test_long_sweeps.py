@@ -36,7 +36,6 @@ def test_a_node_keeps_no_descriptor_for_the_settings_of_forgotten_runs(make_clus
 
 
 @pytest.mark.long
-@known_bug("H3")
 def test_thirty_short_runs_do_not_fill_the_record(make_cluster, tmp_path):
     source = write_model(
         tmp_path,

@@ -1,0 +1,17 @@
+# W7: another run's result, with exit code 0
+
+| How it showed | The cause | The fix |
+| --- | --- | --- |
+| `submit --steps 30 --watch`, repeated after `resume --steps 60`, reported step 60 | A run keeps the fingerprint of its submission | `submit` compares the run's end with its own, and refuses. A new fingerprint would have let the repeat make a new run, and delete the old with `--forget-earlier` |
+| After a repeated `submit`, `export` gave a later run | The run that was found did not become the latest | It does, by [an order](w8-lost-answers.md). An active run must stay the latest, so then a warning names `--run` |
+| `--reuse` gave a run that had been resumed past its model's ending | Nothing recorded that | The definition has `passed_ending` |
+| A folder that was copied over another gave the old run's result | `run.json` was compared with the command, and the nodes' records were believed | Every run in the records must agree with `run.json`, and the model is compared with the record's |
+| `run --dir` an archive, and `export` then read the archive | Nothing refused it | `run` does, and readers refuse a folder that is both |
+| `--run N` was ignored for a folder or an archive | | It must be the run that is there |
+| A sweep mixed two models | Each run read the model's file anew | It is compiled once, and all runs get that copy |
+| `halosim.run` returned a run that was stopped or killed | It only waited | It raises `RunFailed` |
+
+**Tests.** `test_repeated_submit.py`, the last three of `test_reuse.py`, and two in `test_notebook.py`.
+
+**The cost.** A repeated `submit` of an earlier run makes one commit. A run that an earlier version resumed past its ending has no mark of that, and is still taken for the same.
+The runs of a sweep no longer know their source file, so `halo resume` does not warn if that has been edited.
