@@ -1,0 +1,2 @@
+#define HERDS_REORDERED true
+#include "herds.cpp"

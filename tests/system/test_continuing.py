@@ -1,0 +1,152 @@
+"""Runs that start from another run's state: no id comes twice, and no part of the state is lost or swapped."""
+
+import csv
+import json
+import shutil
+
+import h5py
+import pytest
+
+from harness import Scenario, halo, plugin_for_tests, run
+
+HERDS, REORDERED = plugin_for_tests("herds"), plugin_for_tests("herds_reordered")
+FIRST = Scenario(HERDS, steps=30)
+KEPT = 12  # the sheep have been shorn by then, and not yet sold
+FORMATS = pytest.mark.parametrize("file_format", ["csv", "hdf5"])
+
+
+@pytest.fixture(scope="module")
+def first(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("herds")
+    outcome = run(FIRST, folder, "--nodes", 2, "--threads", 1, "--keep", KEPT)
+    outcome.folder = folder
+    yield outcome
+    shutil.rmtree(folder)
+
+
+def export(source, out, *arguments):
+    halo("export", source, "--format", out.suffix[1:], "--out", out, *arguments)
+    return out
+
+
+def rows_of(path):
+    with open(path, newline="") as file:
+        return list(csv.DictReader(file))
+
+
+def go_on(folder, steps, *arguments, nodes=1):
+    """Runs, and checks the result against the reference's and for ids that are there twice."""
+    words = [*arguments, "--steps", steps, "--json"]
+    outcome = halo("run", *words, "--dir", folder, "--nodes", nodes, "--threads", 1)
+    outcome.rows = rows_of(export(folder, folder.with_suffix(".csv")))
+    ids = [row["id"] for row in outcome.rows]
+    assert len(set(ids)) == len(ids)
+    assert outcome.done["digest"] == halo("reference", *words).done["digest"]
+    return outcome
+
+
+def reference_from(file, step, *arguments, model=HERDS, code=0):
+    words = [model, "--seed", 1, "--steps", FIRST.steps, "--import", file, "--from-step", step, *arguments]
+    return halo("reference", *words, "--json", code=code)
+
+
+@pytest.mark.parametrize("from_step", [0, 5])
+def test_an_export_that_is_imported_with_its_own_seed_repeats_no_id(first, tmp_path, run_dir, from_step):
+    file = export(first.folder, tmp_path / "grown.csv")
+    again = go_on(run_dir, 20, HERDS, "--seed", 1, "--import", file, "--from-step", from_step, nodes=3)
+    assert {row["seed"] for row in again.rows if row["kind"] == "Goat"} == {"1"}
+    assert {row["seed"] for row in again.rows if row["kind"] == "Sheep"} == {"0", "1"}
+
+
+def test_no_id_comes_twice_along_a_chain_of_exports_and_branches(first, tmp_path):
+    a, b, c, d = (tmp_path / name for name in "abcd")
+    go_on(a, 8, HERDS, "--seed", 2, "--import", export(first.folder, tmp_path / "first.hdf5"))
+    go_on(b, 16, "--from", a, "--seed", 1)
+    go_on(c, 20, HERDS, "--seed", 1, "--import", export(b, tmp_path / "b.hdf5"), "--from-step", 16)
+    go_on(d, 14, HERDS, "--seed", 1, "--import", export(c, tmp_path / "c.hdf5"), "--from-step", 7)
+
+
+def test_a_step_that_was_edited_does_not_make_an_export_continue(first, tmp_path, run_dir):
+    file = export(first.folder, tmp_path / "grown.csv")
+    provenance = tmp_path / "grown.provenance.json"
+    provenance.write_text(json.dumps(json.loads(provenance.read_text()) | {"step": "5"}))
+    assert "other random numbers" in go_on(run_dir, 20, HERDS, "--seed=1", "--import", file, "--from-step=5").errors
+
+
+def test_an_import_gives_the_same_run_in_any_format_and_order(first, tmp_path):
+    lines = export(first.folder, tmp_path / "a.csv").read_text().splitlines(keepends=True)
+    export(first.folder, tmp_path / "b.csv").write_text("".join([lines[0], *reversed(lines[1:])]))
+    files = [tmp_path / "a.csv", tmp_path / "b.csv", export(first.folder, tmp_path / "c.hdf5")]
+    assert len({reference_from(file, 0).done["digest"] for file in files}) == 1
+
+
+@FORMATS
+def test_an_export_goes_on_with_its_readings_and_conditions(first, tmp_path, run_dir, file_format):
+    file = export(first.folder, tmp_path / f"state.{file_format}", "--step", KEPT)
+    again = go_on(run_dir, FIRST.steps, HERDS, "--seed", 1, "--import", file, "--from-step", KEPT, nodes=2)
+    assert again.done["digest"] == first.done["digest"]
+    assert again.events("warning") == []
+
+
+def test_a_run_that_began_with_an_import_goes_on_in_every_way(first, tmp_path, run_dir):
+    start = [HERDS, "--seed", 1, "--import", export(first.folder, tmp_path / "grown.csv")]
+    whole = halo("reference", *start, "--steps", FIRST.steps, "--json").done["digest"]
+    halo("run", *start, "--steps", KEPT, "--keep", 10, "--dir", run_dir, "--threads", 1)
+    halo("verify", run_dir, "--sample", "--from", 10)
+    for file in ("state.csv", "state.hdf5"):
+        assert reference_from(export(run_dir, tmp_path / file), KEPT).done["digest"] == whole
+    halo("archive", run_dir, "--out", tmp_path / "archive")
+    assert go_on(tmp_path / "branch", FIRST.steps, "--from", tmp_path / "archive").done["digest"] == whole
+    assert halo("resume", run_dir, "--steps", FIRST.steps, "--json").done["digest"] == whole
+
+
+def test_an_export_of_an_earlier_version_goes_on_or_says_that_it_does_not(tmp_path, run_dir):
+    scenario = Scenario("epidemic", 10)
+    whole = run(scenario, run_dir, "--keep", 5, "--threads", 1).done["digest"]
+    with h5py.File(export(run_dir, tmp_path / "old.hdf5", "--step", 5), "a") as file:
+        del file["provenance"]
+    export(run_dir, tmp_path / "old.csv", "--step", 5)
+    (tmp_path / "old.provenance.json").unlink()
+    words = ["reference", *scenario.arguments(), "--from-step", 5, "--json", "--import"]
+    assert halo(*words, tmp_path / "old.hdf5").done["digest"] == whole
+    assert "other random numbers" in halo(*words, tmp_path / "old.csv").errors
+
+
+def test_an_export_of_the_last_step_of_a_run_that_has_ended_makes_no_step(tmp_path, run_dir):
+    ended = run(Scenario(HERDS, 30, "ends=true"), run_dir, "--threads", 1).done
+    assert ended["step"] < KEPT
+    again = reference_from(export(run_dir, tmp_path / "last.csv"), ended["step"], "--set=ends=true").done
+    assert (again["step"], again["digest"]) == (ended["step"], ended["digest"])
+
+
+@pytest.mark.parametrize("way", ["branch", "csv", "hdf5"])
+def test_the_order_of_a_models_declarations_does_not_matter(first, tmp_path, run_dir, way):
+    start = ["--from", first.folder]
+    if way != "branch":
+        start = ["--import", export(first.folder, tmp_path / f"state.{way}", "--step", KEPT)]
+    go_on(run_dir, FIRST.steps, REORDERED, "--seed", 1, *start, "--from-step", KEPT, nodes=2)
+    export(first.folder, tmp_path / "first.csv")
+    for name in ("csv", "grids.csv"):
+        ours, theirs = ((tmp_path / f"{run}.{name}").read_text().splitlines() for run in ("run", "first"))
+        assert sorted(ours) == sorted(theirs)
+
+
+def test_a_branch_with_another_threshold_keeps_the_condition_that_was_met(first):
+    words = ["--from", first.folder, "--from-step", KEPT, "--steps", FIRST.steps, "--set=limit=400", "--json"]
+    assert halo("reference", *words).done["digest"] == first.done["digest"]
+
+
+def test_the_imported_step_has_the_voxels_that_were_not_given(tmp_path, run_dir):
+    (tmp_path / "few.csv").write_text("kind,x,y,z\nSheep,1,2,3\n")
+    (tmp_path / "few.grids.csv").write_text("kind,voxel.0,voxel.1,voxel.2,value\ngrass,1,0,0,7\n")
+    run(FIRST, run_dir, "--import", tmp_path / "few.csv", "--threads", 1)
+    truth = halo("reference", HERDS, "--seed=1", "--steps=0", "--import", tmp_path / "few.csv", "--json").done
+    with h5py.File(export(run_dir, tmp_path / "first.hdf5", "--step", 0)) as file:
+        assert file["grids/grass"][0, 0].tolist() == [102.5, 7, 112.5, 117.5]
+        assert file["grids/thistles"][1, 2].tolist() == [3.5, 8.5, 13.5, 18.5]
+        assert file.attrs["digest"].decode() == truth["digest"]
+
+
+@pytest.mark.parametrize("option", ["--import", "--from"])
+def test_an_empty_path_is_not_taken_for_none(option):
+    assert option in halo("reference", *FIRST.arguments(), option, "", code=2).errors
