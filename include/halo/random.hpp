@@ -31,8 +31,9 @@ inline Id id_from(RandomWords words) {
 
 /// The key of an agent's first four words in the step that makes state `step`; 0 for the first state.
 /// The next four have the key plus one, and ids of children have keys from `first_child_key` on.
+/// The engine adds the run's salt to `step`, and only that reaches its top 16 bits.
 inline uint64_t step_key(uint64_t seed, uint64_t step) {
-  return id_from(philox({seed, 0}, 0)).high + (step << 32);
+  return id_from(philox({seed, 0}, 0)).high + (step << 32) + (step >> 48 << 16);
 }
 inline constexpr uint64_t first_child_key = uint64_t{1} << 31;
 

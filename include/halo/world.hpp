@@ -59,6 +59,15 @@ struct ObservableSpec {
   int bins = 0;
 };
 
+/// Without namespaces and template arguments, which compilers spell differently.
+template <class T>
+std::string name_of_type() {
+  std::string name = __PRETTY_FUNCTION__;
+  name.erase(0, name.find("T = ") + 4);
+  name.erase(name.find_first_of("<;]"));
+  return name.substr(name.rfind(':') + 1);
+}
+
 struct ReadingSpec {
   uint32_t observable = 0;
   int64_t lag = 0;
@@ -154,7 +163,7 @@ struct World {
   template <class Message>
   void message() {
     detail::index_of<Message> = static_cast<uint32_t>(messages.size());
-    messages.push_back(detail::schema_of<Message>("message " + std::to_string(messages.size())));
+    messages.push_back(detail::schema_of<Message>("message " + detail::name_of_type<Message>()));
   }
 
   PairSum pair_sum(PairSumSettings settings) {

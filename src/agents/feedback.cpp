@@ -140,7 +140,7 @@ std::vector<uint64_t> plots_touching(const Domain& domain, const detail::Plots& 
   return touching;
 }
 
-void add_agents(const Model& model, uint64_t seed, const Moment& moment, const std::vector<Box>& boxes,
+void add_agents(const Model& model, Seed seed, const Moment& moment, const std::vector<Box>& boxes,
                 detail::Nursery& nursery) {
   const World& world = model.world;
   for (uint32_t index = 0; index < world.additions.size(); ++index) {
@@ -149,7 +149,7 @@ void add_agents(const Model& model, uint64_t seed, const Moment& moment, const s
          plots_touching(model.domain, {world.additions[index].box, world.plot_side}, boxes)) {
       try {
         const ModelCall call(model, moment.step + 1, plot);
-        model.rules->add_agents(world, index, seed, moment.step, plot, nursery);
+        model.rules->add_agents(world, index, seed.value, seed.salted(moment.step), plot, nursery);
         check_float_mode();
       } catch (const std::bad_alloc&) {
         throw;

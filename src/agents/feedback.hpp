@@ -9,6 +9,7 @@
 
 #include "agents/observations.hpp"
 #include "agents/parcel.hpp"
+#include "agents/seed.hpp"
 
 namespace halo {
 
@@ -58,7 +59,7 @@ std::string name_of(const World& world, const GlobalValue& global);
 
 /// Calls the additions that fire, for their plots that may put an agent in one of `boxes`.
 /// Throws ModelFailure.
-void add_agents(const Model& model, uint64_t seed, const Moment& moment, const std::vector<Box>& boxes,
+void add_agents(const Model& model, Seed seed, const Moment& moment, const std::vector<Box>& boxes,
                 detail::Nursery& nursery);
 
 /// The plots that may put an agent in any of `boxes`, in order.

@@ -111,6 +111,8 @@ std::vector<Piece*> RunFiles::pieces() {
   return all;
 }
 
+Seed seed_of(const RunDefinition& definition) { return {definition.seed(), definition.salt()}; }
+
 Settings settings_of(const RunDefinition& definition) {
   return {definition.settings().begin(), definition.settings().end()};
 }

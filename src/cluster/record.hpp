@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "agents/model.hpp"
+#include "agents/seed.hpp"
 #include "checkpoint/placement.hpp"
 #include "cluster/record.pb.h"
 
@@ -51,6 +52,7 @@ struct RunFiles {
   std::vector<Piece*> pieces();
 };
 
+Seed seed_of(const RunDefinition& definition);
 Settings settings_of(const RunDefinition& definition);
 /// What the run asks for when `nodes` nodes can hold copies.
 Redundancy redundancy_of(const RunDefinition& definition, size_t nodes);

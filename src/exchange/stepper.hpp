@@ -34,7 +34,7 @@ namespace halo {
 struct StepperSettings {
   uint64_t run = 0;
   uint64_t epoch = 0;
-  uint64_t seed = 0;
+  Seed seed;
   NodeIndex self = 0;
   HaloCodec codec = HaloCodec::automatic;
   size_t block_agents = 0;              ///< about how many agents a block should hold; 0 for the default

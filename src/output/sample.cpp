@@ -163,7 +163,7 @@ void check_sample(SavedRun& run, const ModelPtr& rules, const SampleOrder& order
     };
   };
   Stretch stretch{rules,
-                  run.definition().seed(),
+                  seed_of(run.definition()),
                   earlier == nullptr ? 0 : earlier->id.step,
                   later.id.step,
                   earlier == nullptr ? ParcelSource() : source_of(*earlier),

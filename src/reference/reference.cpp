@@ -29,12 +29,12 @@ class Reference::Founders final : public detail::Nursery {
   Reference& reference_;
 };
 
-Reference::Reference(ModelPtr model, uint64_t seed, Search search)
+Reference::Reference(ModelPtr model, Seed seed, Search search)
     : Reference(model, seed, std::vector{model->domain.box()}) {
   search_ = search;
 }
 
-Reference::Reference(ModelPtr model, uint64_t seed, std::vector<Box> part)
+Reference::Reference(ModelPtr model, Seed seed, std::vector<Box> part)
     : model_(std::move(model)), seed_(seed), part_(std::move(part)), observations_(model_->world) {
   const World& world = model_->world;
   for (const Schema& schema : world.kinds) kinds_.push_back({.record_bytes = schema.bytes});
@@ -56,7 +56,7 @@ void Reference::generate(bool agents, uint64_t most_agents) {
     if (!std::ranges::any_of(part_, touches)) continue;
     try {
       const ModelCall call(model, 0, plot);
-      model.rules->populate(model.world, seed_, plot, founders);
+      model.rules->populate(model.world, seed_.value, plot, founders);
       check_float_mode();
     } catch (const std::bad_alloc&) {
       throw;

@@ -26,10 +26,10 @@ class Reference {
   };
 
   /// Starts at step 0, with no agents and with grids of zeros.
-  Reference(ModelPtr model, uint64_t seed, Search search = Search::cells);
+  Reference(ModelPtr model, Seed seed, Search search = Search::cells);
   /// Holds only what starts in `part`, which are boxes that do not overlap. What happens within reach of
   /// their edges is then wrong, and it is for the caller to look no farther out than is right.
-  Reference(ModelPtr model, uint64_t seed, std::vector<Box> part);
+  Reference(ModelPtr model, Seed seed, std::vector<Box> part);
 
   /// Makes the first state: the grids, and with `agents` the model's own population. Throws ModelFailure.
   /// Gives up, between plots, once there are more than `most_agents`.
@@ -61,7 +61,7 @@ class Reference {
   void drop_letters_to_the_dead();
 
   ModelPtr model_;
-  uint64_t seed_;
+  Seed seed_;
   Search search_ = Search::cells;
   std::vector<Box> part_;
   std::vector<Population> kinds_;

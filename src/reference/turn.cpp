@@ -56,7 +56,7 @@ std::span<std::byte> letters_to(Id recipient, std::span<std::byte> letters, size
 Reference::Turn::Turn(Reference& reference)
     : reference_(reference),
       model_(*reference.model_),
-      key_(detail::step_key(reference.seed_, reference.ledger_.step)),
+      key_(detail::step_key(reference.seed_.value, reference.seed_.salted(reference.ledger_.step))),
       kinds_(reference.kinds_.size()) {
   for (uint32_t index = 0; index < kinds_.size(); ++index) {
     const Population& agents = reference.kinds_[index];
@@ -86,7 +86,7 @@ void Reference::Turn::run_rule(uint32_t kind, uint32_t agent) {
                       .count = 1,
                       .step = self_.step - 1,
                       .key = key_,
-                      .seed = reference_.seed_,
+                      .seed = reference_.seed_.value,
                       .readings = reference_.moment_.readings.data(),
                       .met_in = reference_.moment_.met_in.data(),
                       .ids = &self_.id,

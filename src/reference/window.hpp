@@ -29,7 +29,7 @@ using ParcelSource =
 /// Two states of one run.
 struct Stretch {
   ModelPtr model;
-  uint64_t seed = 0;
+  Seed seed;
   uint64_t from_step = 0, to_step = 0;
   ParcelSource earlier;  ///< a save or an import; none for the model's own first state
   ParcelSource later;

@@ -68,7 +68,7 @@ class BlockStepper final : detail::Host {
   const StepRules& shared_;
   const Model& model_;
   Kernels kernels_;
-  uint64_t seed_;
+  Seed seed_;
   size_t letter_bytes_;
   double plainly_near_;
   Surroundings surroundings_;

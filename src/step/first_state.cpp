@@ -100,7 +100,7 @@ void FirstState::make_plot(uint64_t plot, detail::Nursery& nursery) const {
   const Model& model = *rules_.model;
   try {
     const ModelCall call(model, 0, plot);
-    model.rules->populate(model.world, rules_.seed, plot, nursery);
+    model.rules->populate(model.world, rules_.seed.value, plot, nursery);
     check_float_mode();
   } catch (const std::bad_alloc&) {
     throw;

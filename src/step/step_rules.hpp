@@ -12,10 +12,10 @@ namespace halo {
 
 struct StepRules {
   /// `block_agents` is about how many a block should hold; 0 for the default.
-  StepRules(ModelPtr model, uint64_t seed, NodeIndex self, size_t threads, size_t block_agents);
+  StepRules(ModelPtr model, Seed seed, NodeIndex self, size_t threads, size_t block_agents);
 
   const ModelPtr model;
-  const uint64_t seed;
+  const Seed seed;
   const NodeIndex self;
   const size_t threads, block_agents;
   const std::vector<RowFormat> formats;

@@ -70,7 +70,10 @@ def test_a_step_that_was_edited_does_not_make_an_export_continue(first, tmp_path
     file = export(first.folder, tmp_path / "grown.csv")
     provenance = tmp_path / "grown.provenance.json"
     provenance.write_text(json.dumps(json.loads(provenance.read_text()) | {"step": "5"}))
-    assert "other random numbers" in go_on(run_dir, 20, HERDS, "--seed=1", "--import", file, "--from-step=5").errors
+    assert (
+        "other random numbers"
+        in go_on(run_dir, 20, HERDS, "--seed=1", "--import", file, "--from-step=5").errors
+    )
 
 
 def test_an_import_gives_the_same_run_in_any_format_and_order(first, tmp_path):
@@ -119,16 +122,30 @@ def test_an_export_of_the_last_step_of_a_run_that_has_ended_makes_no_step(tmp_pa
     assert (again["step"], again["digest"]) == (ended["step"], ended["digest"])
 
 
-@pytest.mark.parametrize("way", ["branch", "csv", "hdf5"])
-def test_the_order_of_a_models_declarations_does_not_matter(first, tmp_path, run_dir, way):
-    start = ["--from", first.folder]
-    if way != "branch":
-        start = ["--import", export(first.folder, tmp_path / f"state.{way}", "--step", KEPT)]
-    go_on(run_dir, FIRST.steps, REORDERED, "--seed", 1, *start, "--from-step", KEPT, nodes=2)
-    export(first.folder, tmp_path / "first.csv")
-    for name in ("csv", "grids.csv"):
-        ours, theirs = ((tmp_path / f"{run}.{name}").read_text().splitlines() for run in ("run", "first"))
+def check_same_rows(a, b):
+    for suffix in (".csv", ".grids.csv"):
+        ours, theirs = (path.with_suffix(suffix).read_text().splitlines() for path in (a, b))
         assert sorted(ours) == sorted(theirs)
+
+
+def test_a_branch_may_declare_things_in_another_order(first, tmp_path, run_dir):
+    go_on(run_dir, FIRST.steps, REORDERED, "--from", first.folder, "--from-step", KEPT, nodes=2)
+    check_same_rows(run_dir, export(first.folder, tmp_path / "first.csv"))
+
+
+@FORMATS
+def test_an_import_may_be_into_a_model_that_declares_things_in_another_order(first, tmp_path, file_format):
+    """The export lacks a grid, so that neither run continues the first, and both draw alike."""
+    file = export(first.folder, tmp_path / f"state.{file_format}", "--step", KEPT)
+    if file_format == "csv":
+        grids = tmp_path / "state.grids.csv"
+        grids.write_text("".join(grids.read_text().splitlines(keepends=True)[:1]))
+    else:
+        with h5py.File(file, "a") as opened:
+            del opened["grids/grass"]
+    for model in (HERDS, REORDERED):
+        go_on(tmp_path / model.stem, FIRST.steps, model, "--seed=1", "--import", file, "--from-step", KEPT)
+    check_same_rows(tmp_path / HERDS.stem, tmp_path / REORDERED.stem)
 
 
 def test_a_branch_with_another_threshold_keeps_the_condition_that_was_met(first):

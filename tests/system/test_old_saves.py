@@ -52,6 +52,15 @@ def test_an_archive_is_read_and_continued(old, simd):
     assert halo("run", "--from", old / "archive", *options).done["digest"] == FORAGERS_DIGESTS[40]
 
 
+def test_an_old_plugin_that_imports_its_own_agents_repeats_no_id(old):
+    halo("export", old / "folder", "--format", "hdf5", "--out", old / "grown.h5")
+    again = [old / "folder" / "model.so", "--set=scale=0.002", "--seed=1", "--import", old / "grown.h5"]
+    halo("run", *again, "--steps", SAVED_STEP, "--threads", 1, "--dir", old / "new")
+    halo("export", old / "new", "--format", "csv", "--out", old / "new.csv")
+    ids = [line.split(",")[1] for line in (old / "new.csv").read_text().splitlines()]
+    assert len(set(ids)) == len(ids)
+
+
 @needs_root
 def test_a_cluster_goes_on_from_its_data_folders_and_then_outlives_its_record(old, make_cluster):
     cluster = make_cluster(NODES)

@@ -143,7 +143,7 @@ struct Batch {
   uint32_t links_own_kind = 0;
   size_t count = 0;
   uint64_t step = 0;  ///< the state that is read
-  uint64_t key = 0;   ///< step_key(seed, step + 1)
+  uint64_t key = 0;   ///< step_key(seed, step + salt + 1)
   uint64_t seed = 0;
   const double* readings = nullptr;  ///< for each of World::readings
   const uint64_t* met_in = nullptr;  ///< for each of World::conditions: the step in which it was first met
@@ -193,7 +193,7 @@ class Plugin {
   virtual void setup(World& world) = 0;
   /// `index` is below World::plots().count().
   virtual void populate(const World& world, uint64_t seed, uint64_t index, Nursery& nursery) const = 0;
-  /// Fills one plot of one of World::additions, in the step that reads state `step`.
+  /// Fills one plot of one of World::additions, in the step that reads state `step` less the run's salt.
   virtual void add_agents(const World& world, uint32_t addition, uint64_t seed, uint64_t step, uint64_t index,
                           Nursery& nursery) const = 0;
   virtual void step(const World& world, Batch& batch, Simd simd) const = 0;

@@ -97,7 +97,7 @@ void run_reference(const ReferenceOptions& options) {
   const ReportedPrinting printing(reporter);
   const Submission scenario = options.scenario.prepare(reporter, ScenarioOptions::Purpose::reference);
   const RunDefinition& definition = scenario.definition;
-  Reference reference(scenario.model, definition.seed());
+  Reference reference(scenario.model, seed_of(definition));
   reference.generate(!scenario.next_parcel);
   if (scenario.next_parcel) {
     for (Bytes parcel; !(parcel = scenario.next_parcel()).empty();) {

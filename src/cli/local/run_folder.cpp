@@ -191,7 +191,8 @@ std::vector<std::string> RunFolder::differences_from(const Submission& wanted) c
   if (!std::ranges::equal(held.plugin, wanted.plugin)) differences.emplace_back("model or version of it");
   if (settings_of(before) != settings_of(now)) differences.emplace_back("choice of parameters");
   if (before.seed() != now.seed()) differences.emplace_back("seed");
-  if (before.import_hash() != now.import_hash() || before.first_step() != now.first_step())
+  if (before.import_hash() != now.import_hash() || before.first_step() != now.first_step() ||
+      before.salt() != now.salt())
     differences.emplace_back("first state");
   return differences;
 }

@@ -46,25 +46,6 @@ Submission with_model(const ModelOptions& options, SavedRun* origin, ScenarioOpt
   return submission;
 }
 
-void start_from(Import import, uint64_t step, Submission& submission) {
-  if (submission.definition.steps() < step) {
-    throw BadInput(fmt::format("--steps is the last step, counted from 0, so it must be at least {}", step));
-  }
-  submission.definition.set_import_hash(import.hash);
-  submission.definition.set_first_step(step);
-  submission.next_parcel = std::move(import.next_parcel);
-}
-
-std::vector<GlobalValue> globals_of(SavedRun& run, const Manifest& state) {
-  std::vector<GlobalValue> values;
-  ParcelStream parcels(run, state.pieces, {origin_box});
-  for (Bytes parcel; !(parcel = parcels.next()).empty();) {
-    const ParcelView view = unpack(run.model()->world, parcel);
-    values.insert(values.end(), view.globals.begin(), view.globals.end());
-  }
-  return values;
-}
-
 /// The plug-in's hash is no sign of a branch, since each job may compile the same source anew.
 bool branches_from(const RunDefinition& origin, const RunDefinition& run) {
   return run.seed() != origin.seed() || settings_of(run) != settings_of(origin) ||
@@ -73,13 +54,11 @@ bool branches_from(const RunDefinition& origin, const RunDefinition& run) {
 
 /// A run that continues from a state at which the model ends it makes no step. A branch goes on.
 /// The state itself tells, so it does not matter what wrote it. `origin` is null for an imported file.
-void heed_ending(Submission& submission, SavedRun* origin, Reporter& reporter) {
+void heed_ending(Submission& submission, const SavedRun* origin, const std::vector<GlobalValue>& globals,
+                 Reporter& reporter) {
   const World& world = submission.model->world;
   RunDefinition& run = submission.definition;
   const uint64_t step = run.first_step();
-  if (world.endings.empty()) return;
-  std::vector<GlobalValue> globals;
-  if (origin != nullptr) globals = globals_of(*origin, origin->state(step));
   if (!is_last_state(world, step, globals)) return;
   const bool branches = origin != nullptr && branches_from(origin->definition(), run);
   if (run.steps() > step) {
@@ -89,6 +68,21 @@ void heed_ending(Submission& submission, SavedRun* origin, Reporter& reporter) {
   }
   if (!branches) end_at(run, step);
 }
+
+void start_from(Import import, uint64_t step, const SavedRun* origin, Submission& submission,
+                Reporter& reporter) {
+  if (submission.definition.steps() < step) {
+    throw BadInput(fmt::format("--steps is the last step, counted from 0, so it must be at least {}", step));
+  }
+  submission.definition.set_import_hash(import.hash);
+  submission.definition.set_first_step(step);
+  if (import.salt) submission.definition.set_salt(*import.salt);
+  submission.next_parcel = std::move(import.next_parcel);
+  if (!import.warning.empty()) reporter.warning(import.warning);
+  heed_ending(submission, origin, import.globals, reporter);
+}
+
+std::string refuse_empty(const std::string& path) { return path.empty() ? "the path is empty" : ""; }
 
 }  // namespace
 
@@ -104,12 +98,13 @@ void ScenarioOptions::add_to(CLI::App& command) {
   const std::string start = "Another first state than the model's own";
   CLI::Option* file =
       command.add_option("--import", import_path, "Agents from CSV or HDF5; see docs/files.md");
-  file->type_name("FILE")->group(start);
+  file->type_name("FILE")->check(refuse_empty)->group(start);
   command
       .add_option("--from", from,
                   "A saved step of an archive, a run's folder or a cluster file. Its model, seed and "
                   "parameters are used unless others are given")
       ->type_name("PATH")
+      ->check(refuse_empty)
       ->excludes(file)
       ->group(start);
   add_number(command, "--from-step", from_step, "Which step that is (default: the last saved; 0 for a file)",
@@ -132,11 +127,13 @@ Submission ScenarioOptions::prepare(Reporter& reporter, Purpose purpose) const {
   definition.set_engine_version(HALO_VERSION);
   if (origin) {
     const Manifest& state = origin->state(from_step);
-    start_from(import_state(submission.model, origin, state), state.id.step, submission);
+    start_from(import_state(submission.model, origin, state, definition.seed()), state.id.step, origin.get(),
+               submission, reporter);
   } else if (!import_path.empty()) {
-    start_from(import_file(submission.model, import_path), from_step.value_or(0), submission);
+    const uint64_t step = from_step.value_or(0);
+    start_from(import_file(submission.model, import_path, definition.seed(), step), step, nullptr, submission,
+               reporter);
   }
-  heed_ending(submission, origin.get(), reporter);
   return submission;
 }
 

@@ -26,7 +26,7 @@ struct ExportOrder {
 
 using Written = std::vector<std::filesystem::path>;
 
-/// Agents in `out`, with messages and grids beside it.
+/// Agents in `out`, with messages, grids and the provenance beside it.
 Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers);
 Written export_hdf5(SavedRun& run, const ExportOrder& order, Workers& workers);
 /// A time series of agents in `out`, with one of lines and one for each grid beside it.

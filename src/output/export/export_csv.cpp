@@ -5,6 +5,7 @@
 
 #include "output/export/export.hpp"
 #include "output/output_file.hpp"
+#include "output/tables/provenance.hpp"
 #include "output/tables/scalars.hpp"
 
 namespace halo {
@@ -63,6 +64,14 @@ class Sheet {
   std::vector<Part> parts_;
 };
 
+/// Such as a pipe or /dev/stdout, beside which no file belongs.
+bool is_stream(const std::filesystem::path& path) {
+  std::error_code absent;
+  const std::string whole = std::filesystem::absolute(path).lexically_normal();
+  return std::filesystem::is_other(path, absent) || whole.starts_with("/proc/") ||
+         whole.starts_with("/dev/std") || whole.starts_with("/dev/fd/");
+}
+
 std::string header_of(const SavedStep& saved) {
   std::string text = "step,agents,births,deaths";
   for (const SavedStep::Observable& observable : saved.observables()) {
@@ -88,6 +97,11 @@ Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers) {
     sheets.back().add(tables[number], number);
   }
   for (Sheet& sheet : sheets) sheet.file.write(sheet.header());
+  std::optional<OutputFile> provenance;
+  if (!is_stream(order.out)) {
+    provenance.emplace(provenance_beside(order.out));
+    provenance->write(Provenance::of(run, *order.states.at(0)).json());
+  }
 
   scan(run, *order.states.at(0), order.selection, workers, [&](const Rows& rows) {
     std::vector<std::string> texts;
@@ -99,6 +113,7 @@ Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers) {
   });
   Written written;
   for (Sheet& sheet : sheets) written.push_back(sheet.file.commit());
+  if (provenance) written.push_back(provenance->commit());
   return written;
 }
 

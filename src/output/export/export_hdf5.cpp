@@ -3,6 +3,7 @@
 #include "output/export/export.hpp"
 #include "output/output_file.hpp"
 #include "output/tables/hdf5.hpp"
+#include "output/tables/provenance.hpp"
 
 namespace halo {
 namespace {
@@ -89,6 +90,8 @@ Written export_hdf5(SavedRun& run, const ExportOrder& order, Workers& workers) {
   {
     StateFile file(path, world, chosen_tables(world, order.selection));
     describe(run.definition(), world, *order.states.at(0), file.root());
+    const std::string provenance = Provenance::of(run, *order.states.at(0)).json();
+    file.root().create_dataset("provenance", Scalar::u8).append(provenance.data(), provenance.size());
     scan(run, *order.states.at(0), order.selection, workers,
          [&](const Rows& rows) { return file.convert(rows); });
     file.root().flush();

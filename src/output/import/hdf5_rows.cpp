@@ -13,6 +13,7 @@ namespace halo {
 namespace {
 
 constexpr uint64_t batch_bytes = uint64_t{4} << 20;
+constexpr uint64_t most_provenance_bytes = uint64_t{256} << 20;
 
 class Hdf5Rows final : public RowSource {
  public:
@@ -184,6 +185,29 @@ class Hdf5Rows final : public RowSource {
 };
 
 }  // namespace
+
+std::optional<Provenance> hdf5_provenance(const std::filesystem::path& path) {
+  try {
+    const hdf5::Group root = hdf5::Group::open_file(path);
+    if (std::ranges::count(root.names(), "provenance") != 0) {
+      const hdf5::Dataset dataset = root.open_dataset("provenance", Scalar::u8);
+      const hdf5::Shape shape = dataset.shape();
+      if (shape.size() != 1 || shape[0] > most_provenance_bytes) throw hdf5::Error("/provenance is no text");
+      std::string text(shape[0], '\0');
+      dataset.read(0, shape[0], text.data());
+      return Provenance::parse(text, path.string() + ", /provenance");
+    }
+    // Exports of earlier versions have only attributes.
+    Provenance provenance{.digest = root.attribute("digest")};
+    const auto take = [&](const char* name, uint64_t& number) {
+      return parse_scalar(root.attribute(name), Scalar::u64, reinterpret_cast<std::byte*>(&number));
+    };
+    if (!take("seed", provenance.seed) || !take("step", provenance.step)) return std::nullopt;
+    return provenance;
+  } catch (const hdf5::Error& error) {
+    throw BadInput(fmt::format("{}, /: it cannot be read ({})", path.string(), error.what()));
+  }
+}
 
 std::unique_ptr<RowSource> hdf5_rows(const ImportTables& tables, const std::filesystem::path& path) {
   return std::make_unique<Hdf5Rows>(tables, path);

@@ -7,11 +7,30 @@
 #include "base/checksum.hpp"
 #include "output/import/parcel_maker.hpp"
 #include "output/output_file.hpp"
+#include "output/tables/provenance.hpp"
 
 namespace halo {
 namespace {
 
 namespace fs = std::filesystem;
+
+/// The salt for a run that starts anew with some ids. Their order does not matter.
+class FreshSalt {
+ public:
+  void add(Id id) {
+    sum_ += checksum(std::as_bytes(std::span(&id, 1)));
+    needed_ |= id.high != 0;
+  }
+  /// 0 if all are plain numbers, which no run makes.
+  uint64_t value() const { return needed_ ? checksum(std::as_bytes(std::span(&sum_, 1))) : 0; }
+
+ private:
+  uint64_t sum_ = 0;
+  bool needed_ = false;
+};
+
+/// Whether a run with this seed that starts from that very state may keep its salt.
+bool keeps_salt(const Provenance& origin, uint64_t seed) { return origin.salt || origin.seed == seed; }
 
 std::shared_ptr<std::istream> open_input(const fs::path& path) {
   std::error_code error;
@@ -36,53 +55,181 @@ bool is_hdf5(const fs::path& path) {
   return start == "\x89HDF";
 }
 
-/// The file of agents, and those beside it that the model has a use for.
-std::vector<CsvInput> csv_inputs(const World& world, const fs::path& path) {
-  std::vector<CsvInput> inputs;
-  for (const Table::Group group : {Table::Group::messages, Table::Group::agents, Table::Group::grids}) {
-    const fs::path file = group == Table::Group::agents ? path : beside(path, name_of(group));
-    if (!tables_of(world, group).empty() && fs::exists(file))
-      inputs.push_back({group, file, open_input(file)});
+/// An HDF5 file, or a CSV file with those beside it.
+class InputFiles {
+ public:
+  InputFiles(const ModelPtr& model, fs::path path)
+      : path_(std::move(path)), is_hdf5_(is_hdf5(path_)), tables_(model), hash_(current_hash()) {
+    if (is_hdf5_) {
+      provenance_ = hdf5_provenance(path_);
+    } else if (const fs::path file = provenance_beside(path_); fs::exists(file)) {
+      const std::string text(std::istreambuf_iterator<char>(*open_input(file)), {});
+      provenance_ = Provenance::parse(text, file);
+    }
+    if (provenance_) tables_.number_messages_as(provenance_->messages);
   }
-  return inputs;
+
+  const std::optional<Provenance>& provenance() const { return provenance_; }
+  const std::string& hash() const { return hash_; }
+
+  /// From the start. It must not outlive this.
+  std::unique_ptr<RowSource> rows() const {
+    return is_hdf5_ ? hdf5_rows(tables_, path_) : csv_rows(tables_, csv_inputs());
+  }
+
+  void check_unchanged() const {
+    if (current_hash() != hash_) throw BadInput(fmt::format("{} changed while it was read", path_.string()));
+  }
+
+ private:
+  /// The file of agents, and those beside it that the model has a use for.
+  std::vector<CsvInput> csv_inputs() const {
+    std::vector<CsvInput> inputs;
+    for (const Table::Group group : {Table::Group::messages, Table::Group::agents, Table::Group::grids}) {
+      const fs::path file = group == Table::Group::agents ? path_ : beside(path_, name_of(group));
+      if (!tables_of(tables_.model->world, group).empty() && fs::exists(file))
+        inputs.push_back({group, file, open_input(file)});
+    }
+    return inputs;
+  }
+
+  std::string current_hash() const {
+    if (is_hdf5_) return fmt::format("{:016x}", checksum_of_file(path_));
+    std::string hash;
+    for (const CsvInput& input : csv_inputs()) hash += fmt::format("{:016x}", checksum_of_file(input.name));
+    if (const fs::path file = provenance_beside(path_); fs::exists(file))
+      hash += fmt::format("{:016x}", checksum_of_file(file));
+    return hash;
+  }
+
+  fs::path path_;
+  bool is_hdf5_;
+  ImportTables tables_;
+  std::string hash_;
+  std::optional<Provenance> provenance_;
+};
+
+uint64_t fresh_salt_of(const InputFiles& files) {
+  FreshSalt salt;
+  const RowSource::Take take = [&](const RowSource::Row& row) {
+    if (row.table->group == Table::Group::agents) salt.add(load<AgentHead>(row.bytes.data()).id);
+  };
+  for (const std::unique_ptr<RowSource> rows = files.rows(); rows->read(take);) continue;
+  return salt.value();
 }
 
-bool reads_alike(const World& a, const World& b) {
-  constexpr auto name = &detail::ObservableSpec::name;
-  return a.readings.empty() == b.readings.empty() && a.conditions.size() == b.conditions.size() &&
-         std::ranges::equal(a.observables, b.observables, {}, name, name);
+void for_each_id(SavedRun& run, const Manifest& state, const std::function<void(Id)>& visit) {
+  const World& world = run.model()->world;
+  ParcelStream parcels(run, state.pieces);
+  for (Bytes parcel; !(parcel = parcels.next()).empty();) {
+    const ParcelView view = unpack(world, parcel);
+    for (const AgentColumns& agents : view.kinds) std::for_each_n(agents.ids, agents.count, visit);
+  }
+}
+
+/// Gives a parcel's kinds, messages and grids the numbers that they have in `world`. Leaves out its globals.
+Bytes renumbered(const World& world, const Renumbering& numbers, ParcelView parcel) {
+  const auto number_of = [&](Table::Group group, size_t index) {
+    return numbers[static_cast<size_t>(group)][index];
+  };
+  const std::vector<AgentColumns> kinds = parcel.kinds;
+  for (size_t kind = 0; kind < kinds.size(); ++kind)
+    parcel.kinds[number_of(Table::Group::agents, kind)] = kinds[kind];
+  Bytes letters(parcel.letters);
+  for (size_t at = 0; at < letters.size(); at += world.letter_bytes()) {
+    auto letter = load<Letter>(&letters[at]);
+    letter.type = number_of(Table::Group::messages, letter.type);
+    store(&letters[at], letter);
+  }
+  parcel.letters = letters;
+  for (GridPart& part : parcel.grids) part.grid = number_of(Table::Group::grids, part.grid);
+  parcel.globals = {};
+  return pack(world, parcel);
+}
+
+/// The parcels of `rest`, and before them one with the global values if there are any or it has no parcel.
+std::function<Bytes()> with_globals(ModelPtr model, std::vector<GlobalValue> globals,
+                                    std::function<Bytes()> rest) {
+  return [model = std::move(model), globals = std::move(globals), rest = std::move(rest),
+          begun = false]() mutable {
+    if (std::exchange(begun, true)) return rest();
+    Bytes parcel = globals.empty() ? rest() : Bytes();
+    return parcel.empty() ? pack_globals(model->world, globals) : std::move(parcel);
+  };
+}
+
+/// Opens the files when the first parcel is asked for.
+std::function<Bytes()> parcels_of(const ModelPtr& model, const std::shared_ptr<const InputFiles>& files) {
+  struct Reading {
+    std::shared_ptr<const InputFiles> files;
+    std::unique_ptr<RowSource> rows;
+    std::optional<ParcelMaker> maker;
+  };
+  const auto reading = std::make_shared<Reading>();
+  reading->files = files;
+  return [model, reading] {
+    if (!reading->maker) {
+      reading->rows = reading->files->rows();
+      reading->maker.emplace(*model, *reading->rows);
+    }
+    Bytes parcel = reading->maker->next();
+    if (parcel.empty()) reading->files->check_unchanged();
+    return parcel;
+  };
+}
+
+std::string digest_of(const World& world, const std::function<Bytes()>& next_parcel) {
+  Digest digest;
+  for (Bytes parcel; !(parcel = next_parcel()).empty();) digest += digest_of(world, unpack(world, parcel));
+  return digest.hex();
 }
 
 }  // namespace
 
-Import import_file(const ModelPtr& model, const fs::path& path) {
-  struct Reading {
-    ImportTables tables;
-    std::unique_ptr<RowSource> source;
-    std::unique_ptr<ParcelMaker> maker;
-  };
-  const auto reading = std::make_shared<Reading>(Reading{ImportTables(model)});
-  std::string hash;
-  if (is_hdf5(path)) {
-    hash = fmt::format("{:016x}", checksum_of_file(path));
-    reading->source = hdf5_rows(reading->tables, path);
-  } else {
-    const std::vector<CsvInput> inputs = csv_inputs(model->world, path);
-    for (const CsvInput& input : inputs) hash += fmt::format("{:016x}", checksum_of_file(input.name));
-    reading->source = csv_rows(reading->tables, inputs);
+Import import_file(const ModelPtr& model, const fs::path& path, uint64_t seed, uint64_t step) {
+  const World& world = model->world;
+  const auto files = std::make_shared<const InputFiles>(model, path);
+  const std::optional<Provenance>& origin = files->provenance();
+  const bool of_this_step = origin && origin->step == step;
+  Import import{.hash = files->hash()};
+  if (of_this_step) import.globals = origin->globals_in(world);
+  import.next_parcel = with_globals(model, import.globals, parcels_of(model, files));
+
+  const bool whole =
+      of_this_step &&
+      origin->digest == digest_of(world, with_globals(model, import.globals, parcels_of(model, files)));
+  import.salt = whole && keeps_salt(*origin, seed) ? origin->salt : fresh_salt_of(*files);
+  if (!whole && step != 0 && (origin || import.salt != 0 || !world.readings.empty())) {
+    import.warning = fmt::format(
+        "{} is not known to be a whole, unchanged export of step {}, so this run does not continue that one: "
+        "it may draw other random numbers{}. `--from` an archive or a run's folder continues a run.",
+        path.string(), step,
+        of_this_step || world.readings.empty() ? ""
+                                               : ", and it starts with no readings and no condition met");
   }
-  reading->maker = std::make_unique<ParcelMaker>(*model, *reading->source);
-  return {hash, [reading] { return reading->maker->next(); }};
+  return import;
 }
 
-Import import_state(const ModelPtr& model, std::shared_ptr<SavedRun> run, const Manifest& state) {
+Import import_state(const ModelPtr& model, std::shared_ptr<SavedRun> run, const Manifest& state,
+                    uint64_t seed) {
   const World& saved = run->model()->world;
-  std::string reason = difference_in_shape(saved, model->world);
+  Renumbering numbers;
+  std::string reason = match_tables(saved, model->world, numbers);
   if (saved.fixed_point_bits != model->world.fixed_point_bits) reason = "their positions differ in precision";
-  if (!saved.readings.empty() && !reads_alike(saved, model->world))
-    reason = "the saved step holds readings, so they must have the same observables and as many conditions";
   if (!reason.empty())
     throw BadInput("this model and these settings cannot go on from the saved ones: " + reason);
+
+  const Provenance origin = Provenance::of(*run, state);
+  Import import{.hash = origin.digest, .globals = origin.globals_in(model->world), .salt = origin.salt};
+  if (!origin.salt) {
+    if (const std::string repeated = find_repeated_id(*run, state); !repeated.empty())
+      throw BadInput(repeated);
+  }
+  if (!keeps_salt(origin, seed)) {
+    FreshSalt salt;
+    for_each_id(*run, state, [&](Id id) { salt.add(id); });
+    import.salt = salt.value();
+  }
 
   struct Reading {
     Reading(std::shared_ptr<SavedRun> from, const Manifest& state)
@@ -90,20 +237,31 @@ Import import_state(const ModelPtr& model, std::shared_ptr<SavedRun> run, const 
     std::shared_ptr<SavedRun> run;
     ParcelStream parcels;
     Digest digest;
-    bool begun = false;
   };
-  const auto next = [model, reading = std::make_shared<Reading>(std::move(run), state),
+  const auto next = [model, numbers, reading = std::make_shared<Reading>(std::move(run), state),
                      digest = state.digest] {
-    const World& world = model->world;
-    Bytes parcel = reading->parcels.next();
-    if (!std::exchange(reading->begun, true) && parcel.empty())
-      parcel = pack(world, {.kinds = std::vector<AgentColumns>(world.kinds.size())});
-    if (!parcel.empty()) reading->digest += digest_of(world, unpack(world, parcel));
+    const World& world = reading->run->model()->world;
+    const Bytes parcel = reading->parcels.next();
     if (parcel.empty() && reading->digest != digest)
       throw Corrupt("the saved step does not have its recorded digest");
-    return parcel;
+    if (parcel.empty()) return Bytes();
+    const ParcelView view = unpack(world, parcel);
+    reading->digest += digest_of(world, view);
+    return renumbered(model->world, numbers, view);
   };
-  return {state.digest.hex(), next};
+  import.next_parcel = with_globals(model, import.globals, next);
+  return import;
+}
+
+std::string find_repeated_id(SavedRun& run, const Manifest& state) {
+  DuplicateFinder finder;
+  for_each_id(run, state, [&](Id id) { finder.add({id}); });
+  const auto twice = std::move(finder).find();
+  if (!twice) return "";
+  return fmt::format(
+      "two agents of step {} have the id {}, so the run's results are wrong. An earlier version of halo did "
+      "that to runs that import another run's agents. Run it again from the imported file",
+      state.id.step, to_string(twice->first.id));
 }
 
 }  // namespace halo

@@ -1,4 +1,9 @@
 // A first state from a file, or from a saved step of another run. docs/files.md describes the formats.
+//
+// An id is a function of the parent, the step, the seed and the salt. So no id is made twice as long as those
+// of a state that were made with its run's salt were made in earlier steps. A run keeps a salt only if it
+// starts from a state of a run with that salt, at that state's step. Otherwise it takes a hash of the ids
+// that it starts with, none of which can have been made with that.
 #pragma once
 
 #include <filesystem>
@@ -11,14 +16,24 @@ struct Import {
   std::string hash;  ///< tells different imports apart
   /// Gives at least one parcel, and no bytes at the end. Throws BadInput, naming the line or the column.
   std::function<Bytes()> next_parcel;
+  std::vector<GlobalValue> globals;  ///< those in the parcels
+  std::optional<uint64_t> salt;      ///< for RunDefinition
+  std::string warning;               ///< if it seems meant to continue a run, and does not
 };
 
-/// Reads HDF5 if the file is that, and otherwise CSV. It holds about 200 MB, all messages, and a bit for
-/// each voxel. To find duplicate ids it writes 32 bytes for each agent to a temporary file. Throws BadInput.
-Import import_file(const ModelPtr& model, const std::filesystem::path& path);
+/// For a run with this seed that starts at this step. Reads HDF5 if the file is that, and otherwise CSV, once
+/// now and again for the parcels. It holds about 200 MB, all messages, and a bit for each voxel. To find
+/// duplicate ids it writes 32 bytes for each agent to a temporary file. Throws BadInput.
+Import import_file(const ModelPtr& model, const std::filesystem::path& path, uint64_t seed = 0,
+                   uint64_t step = 0);
 
-/// `model` may have other parameters or rules than the run's. Throws BadInput unless it has the same
-/// kinds, messages, grids and space.
-Import import_state(const ModelPtr& model, std::shared_ptr<SavedRun> run, const Manifest& state);
+/// `model` may have other parameters or rules than the run's, and declare things in another order. Throws
+/// BadInput unless it has the same kinds, messages, grids and space.
+Import import_state(const ModelPtr& model, std::shared_ptr<SavedRun> run, const Manifest& state,
+                    uint64_t seed = 0);
+
+/// Words for the user if two agents of the state have one id, as can be in a run with no known salt.
+/// Otherwise empty.
+std::string find_repeated_id(SavedRun& run, const Manifest& state);
 
 }  // namespace halo

@@ -25,13 +25,17 @@ Box box_around(Vec3 point) {
 }  // namespace
 
 ParcelMaker::ParcelMaker(const Model& model, RowSource& source)
-    : model_(model), source_(source), voxels_seen_(model.world.grids.size()) {}
+    : model_(model),
+      source_(source),
+      voxels_seen_(model.world.grids.size()),
+      substances_(substance_rules(model.world)) {}
 
 Bytes ParcelMaker::next() {
   while (ready_.empty() && !(ended_ && unpacked_.empty())) {
     unpacked_.empty() ? read_rows() : pack_next_agents();
     if (ended_ && unpacked_.empty()) check_the_whole();
   }
+  while (ready_.empty() && completed_grids_ < voxels_seen_.size()) add_first_values();
   if (ready_.empty()) return {};
   Bytes parcel = std::move(ready_.front());
   ready_.pop_front();
@@ -92,16 +96,43 @@ void ParcelMaker::take_voxel(const RowSource::Row& row) {
   if (seen[index]) fail(origin, "this voxel has been given before");
   if (!std::isfinite(given.value)) fail(origin, "a voxel's value must be finite");
   seen[index] = true;
+  add_voxel(grid, given.voxel, given.value);
+}
 
-  const auto [x, y, z] = given.voxel;
+/// Goes on until it has a parcel, or has come to the end of a grid.
+void ParcelMaker::add_first_values() {
+  const uint32_t grid = completed_grids_;
+  const GridSettings& settings = model_.world.grids[grid];
+  const SubstanceRule* substance = substance_of(substances_, grid);
+  const GridRule rule = grid_rule(model_.world, grid);
+  const auto first_value = [&](Voxel voxel) {
+    if (substance == nullptr) return initial_value(settings, rule, voxel);
+    return substance->handle.mean == grid ? 0 : substance->initial(voxel);
+  };
+  const size_t width = settings.voxels[0], depth = settings.voxels[1], height = settings.voxels[2];
+  const std::vector<bool>& seen = voxels_seen_[grid];
+  for (size_t& index = completed_voxels_; index < width * depth * height; ++index) {
+    if (!ready_.empty()) return;
+    if (!seen.empty() && seen[index]) continue;
+    const Voxel voxel{static_cast<int32_t>(index % width), static_cast<int32_t>(index / width % depth),
+                      static_cast<int32_t>(index / width / depth)};
+    add_voxel(grid, voxel, first_value(voxel));
+  }
+  flush_voxels();
+  completed_voxels_ = 0;
+  ++completed_grids_;
+}
+
+void ParcelMaker::add_voxel(uint32_t grid, Voxel voxel, double value) {
+  const auto [x, y, z] = voxel;
   const std::array<int32_t, 3> end_of_run_before{x, y + 1, z + 1};
   if (!voxel_runs_.empty() && voxel_runs_.back().grid == grid &&
       voxel_runs_.back().range.high == end_of_run_before) {
     ++voxel_runs_.back().range.high[0];
   } else {
-    voxel_runs_.push_back({grid, {given.voxel, {x + 1, y + 1, z + 1}}});
+    voxel_runs_.push_back({grid, {voxel, {x + 1, y + 1, z + 1}}});
   }
-  voxel_values_.push_back(given.value);
+  voxel_values_.push_back(value);
   if (voxel_values_.size() * sizeof(double) >= parcel_bytes) flush_voxels();
 }
 

@@ -1,10 +1,11 @@
 // Checks an import's rows, and packs them as parcels that are compact in space, so that each node will
-// need to read only a few.
+// need to read only a few. They hold a whole state: a voxel that no row gives has the model's first value.
 #pragma once
 
 #include <deque>
 #include <map>
 
+#include "agents/substance_rule.hpp"
 #include "output/import/duplicate_finder.hpp"
 #include "output/import/row_source.hpp"
 
@@ -36,6 +37,8 @@ class ParcelMaker {
   void take_letter(const RowSource::Row& row);
   void take_agent(const RowSource::Row& row);
   void take_voxel(const RowSource::Row& row);
+  void add_voxel(uint32_t grid, Voxel voxel, double value);
+  void add_first_values();
   void check_the_whole();
   [[noreturn]] void fail(const Origin& origin, const std::string& what) const;
 
@@ -56,6 +59,9 @@ class ParcelMaker {
   std::vector<std::span<Held>> unpacked_;  ///< parts of `held_`; no rows are read until all are packed
 
   std::vector<std::vector<bool>> voxels_seen_;
+  std::vector<SubstanceRule> substances_;
+  uint32_t completed_grids_ = 0;      ///< whose voxels that no row gave have been given their first values
+  size_t completed_voxels_ = 0;       ///< of the next
   std::vector<GridPart> voxel_runs_;  ///< each along x; their values are in `voxel_values_`
   Array<double> voxel_values_;
 };

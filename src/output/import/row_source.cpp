@@ -10,6 +10,18 @@ ImportTables::ImportTables(ModelPtr imported) : model(std::move(imported)) {
   }
 }
 
+void ImportTables::number_messages_as(const std::vector<std::string>& types) {
+  const std::vector<std::string> own = names_in(model->world, Table::Group::messages);
+  for (Table& table : tables) {
+    if (table.group != Table::Group::messages) continue;
+    if (const auto number = find_namesake(types, own, table.index)) {
+      table.name = "message" + std::to_string(*number);
+    } else if (table.index < types.size() && find_namesake(own, types, table.index)) {
+      table.name = own[table.index];  // its number is another's
+    }
+  }
+}
+
 Bytes ImportTables::default_row(const Table& table) const {
   Bytes row(table.row_bytes, std::byte{});
   if (table.group != Table::Group::agents) return row;

@@ -5,6 +5,7 @@
 #include <istream>
 #include <memory>
 
+#include "output/tables/provenance.hpp"
 #include "output/tables/table.hpp"
 
 namespace halo {
@@ -29,6 +30,9 @@ class RowSource {
 struct ImportTables {
   explicit ImportTables(ModelPtr model);
 
+  /// Names the messages' tables as an export did whose model had these types, in this order.
+  void number_messages_as(const std::vector<std::string>& types);
+
   /// A row with every field at its default.
   Bytes default_row(const Table& table) const;
   /// Whether a file must give this column. A position is not needed on a flat axis, nor is an id.
@@ -47,5 +51,8 @@ struct CsvInput {
 /// `tables` must outlive these. The inputs are read in the order given.
 std::unique_ptr<RowSource> csv_rows(const ImportTables& tables, std::vector<CsvInput> inputs);
 std::unique_ptr<RowSource> hdf5_rows(const ImportTables& tables, const std::filesystem::path& path);
+
+/// Nothing if the file is no export. Throws BadInput.
+std::optional<Provenance> hdf5_provenance(const std::filesystem::path& path);
 
 }  // namespace halo

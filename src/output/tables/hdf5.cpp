@@ -203,6 +203,21 @@ std::vector<std::string> Group::names() const {
   return names;
 }
 
+std::string Group::attribute(const std::string& name) const {
+  if (checked(H5Aexists(handle_, name.c_str())) == 0) return "";
+  const Handle attribute(H5Aopen(handle_, name.c_str(), H5P_DEFAULT)), type(H5Aget_type(attribute));
+  if (H5Sget_simple_extent_npoints(Handle(H5Aget_space(attribute))) != 1) return "";
+  if (H5Tequal(type, H5T_NATIVE_INT64) > 0) {
+    int64_t number = 0;
+    checked(H5Aread(attribute, type, &number));
+    return std::to_string(number);
+  }
+  if (H5Tget_class(type) != H5T_STRING || H5Tis_variable_str(type) != 0 || H5Tget_size(type) > 64) return "";
+  std::string text(H5Tget_size(type), '\0');
+  checked(H5Aread(attribute, type, text.data()));
+  return text;
+}
+
 Group Group::open_group(const std::string& name) const {
   return Group(open_within_file(H5Gopen2, H5P_GROUP_ACCESS, handle_, name));
 }

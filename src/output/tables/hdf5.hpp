@@ -77,6 +77,8 @@ class Group {
   void flush();
 
   std::vector<std::string> names() const;
+  /// An attribute that is one text of fixed length or one whole number, as text. Otherwise empty.
+  std::string attribute(const std::string& name) const;
   /// Both throw Elsewhere unless all of it is in this file.
   Group open_group(const std::string& name) const;
   Dataset open_dataset(const std::string& name, Scalar scalar) const;

@@ -112,17 +112,51 @@ void for_each_row(const World& world, const ParcelView& parcel, const Table& tab
   }
 }
 
-std::string difference_in_shape(const World& a, const World& b) {
+std::optional<uint32_t> find_namesake(const std::vector<std::string>& names,
+                                      const std::vector<std::string>& others, uint32_t index) {
+  const auto is_numbered = [](const auto& list) { return !list.empty() && list[0] == "message 0"; };
+  if (is_numbered(names) || is_numbered(others))
+    return index < names.size() ? std::optional(index) : std::nullopt;
+  auto earlier = std::count(others.begin(), others.begin() + index, others[index]);
+  for (uint32_t place = 0; place < names.size(); ++place) {
+    if (names[place] == others[index] && earlier-- == 0) return place;
+  }
+  return std::nullopt;
+}
+
+std::vector<std::string> names_in(const World& world, Table::Group group) {
+  std::vector<std::string> names;
+  for (const Table& table : tables_of(world, group))
+    names.push_back(group == Table::Group::messages ? world.messages[table.index].name : table.name);
+  return names;
+}
+
+std::string match_tables(const World& a, const World& b, Renumbering& numbers) {
   if (a.size != b.size || a.walls != b.walls) return "their worlds differ in size or walls";
   for (const Table::Group group : all_groups) {
-    if (!std::ranges::equal(tables_of(a, group), tables_of(b, group), same_fields)) {
-      return fmt::format("their {} differ in number or fields", name_of(group));
+    const std::vector<Table> here = tables_of(a, group), there = tables_of(b, group);
+    if (here.size() != there.size()) return fmt::format("their {} differ in number", name_of(group));
+    const std::vector<std::string> names = names_in(a, group), other_names = names_in(b, group);
+    for (const Table& table : here) {
+      const std::string& name = names[table.index];
+      const std::optional<uint32_t> twin = find_namesake(other_names, names, table.index);
+      if (!twin) return fmt::format("their {} differ in name: only one has '{}'", name_of(group), name);
+      if (!same_fields(table, there[*twin]))
+        return fmt::format("their {} differ in the fields of '{}'", name_of(group), name);
+      if (group == Table::Group::grids && a.grids[table.index].voxels != b.grids[*twin].voxels)
+        return fmt::format("their grids differ in the voxels of '{}'", name);
+      numbers[static_cast<size_t>(group)].push_back(*twin);
     }
   }
-  if (!std::ranges::equal(a.grids, b.grids, {}, &GridSettings::voxels, &GridSettings::voxels)) {
-    return "their grids differ in their voxels";
-  }
   return "";
+}
+
+std::string difference_in_shape(const World& a, const World& b) {
+  Renumbering numbers;
+  std::string difference = match_tables(a, b, numbers);
+  if (difference.empty() && !std::ranges::all_of(numbers, std::ranges::is_sorted))
+    return "they declare their kinds, messages or grids in different orders";
+  return difference;
 }
 
 std::vector<Column> columns_of(const Table& table) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -52,6 +53,19 @@ std::vector<Table> tables_of(const World& world, Table::Group group);
 void for_each_row(const World& world, const ParcelView& parcel, const Table& table,
                   const std::function<void(const std::byte* row)>& visit);
 
+/// For each group, the index that each table of one world has in another.
+using Renumbering = std::array<std::vector<uint32_t>, all_groups.size()>;
+
+/// Which of `names` is `others[index]`: the one that is spelt so, and as often before. The messages of
+/// earlier plug-ins have numbers for names, and are taken to be in the same order.
+std::optional<uint32_t> find_namesake(const std::vector<std::string>& names,
+                                      const std::vector<std::string>& others, uint32_t index);
+/// The names of the kinds, of the messages' types or of the grids.
+std::vector<std::string> names_in(const World& world, Table::Group group);
+
+/// Finds each table of `a` in `b` by its name. Returns the first difference in anything but their order, in
+/// words, or else nothing.
+std::string match_tables(const World& a, const World& b, Renumbering& numbers);
 /// Empty if states of one world are states of the other. Otherwise the first difference, in words.
 std::string difference_in_shape(const World& a, const World& b);
 

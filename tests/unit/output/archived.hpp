@@ -15,7 +15,7 @@ namespace halo {
 
 /// Saves a state of medley, cut into `slabs` parcels.
 inline SavedRun archived(const std::filesystem::path& folder, const medley::Case& one,
-                         const ParcelView& state, size_t slabs = 5) {
+                         const ParcelView& state, size_t slabs = 5, const RunDefinition& definition = {}) {
   const ModelPtr model = one.load();
   ArchiveWriter writer(folder, 1);
   RunFiles files{.model = writer.add_blob(read_file(HALO_BUILD_DIR "/lib/halo/test_models/medley.so"))};
@@ -27,6 +27,7 @@ inline SavedRun archived(const std::filesystem::path& folder, const medley::Case
     return parcel;
   }));
   RunRecord record;
+  *record.mutable_definition() = definition;
   record.mutable_definition()->mutable_settings()->insert(one.settings.begin(), one.settings.end());
   files.write_to(record);
   writer.finish(record);

@@ -1,0 +1,29 @@
+# W2: an import made ids twice
+
+**How it showed.** A run that imported an export with the same seed had a fifth of its ids or more twice. Each layout then gave other
+bits, and `verify` said intact. So did a `--from-step` below the export's, also with runs of other seeds between.
+
+**Cause.** A child's id is a function of its parent's id, the seed and the step. An import starts at step 0, so parents, and the plots of
+additions, made the ids that they had made before.
+
+**Fix.** A run has a *salt*, which is added to the step wherever a key is made from it ([semantics](../docs/semantics.md#random-numbers-and-ids)).
+The rule is in `src/output/import/import.hpp`: a salt is kept only by a run that starts from a state of a run with that salt, at that
+state's step. Every other import takes a hash of its ids, and no id can have been made with a hash of itself. The hash is of the ids and not of the file,
+so that the format and the order of the rows, which depends on the layout, change nothing. Plain numbers need no salt, since no run makes such ids.
+
+A file shows that it is such a state by its *provenance* (step, seed, salt and digest). The import computes the digest before it believes that.
+
+The salt travels in the step because a plug-in makes the keys of additions itself, from the seed and the step. So the plug-ins' interface
+is unchanged, and `seed()` is still the user's. A key has 48 bits of the salt, and 32 in the additions of an earlier plug-in.
+
+A run that began with an import before this has no salt, and goes on with its old bits. Nobody knows how its first agents were made,
+so a branch with another seed is salted, and `verify` and `--from` look for ids that are there twice.
+
+**Tests.** `tests/system/test_continuing.py`, `test_an_old_plugin_that_imports_its_own_agents_repeats_no_id`, and `UnsaltedRun` in `tests/unit/output`.
+
+**Cost.** An import reads its file twice, or three times if it is an export of its step that has been edited. Imports of ids that a run has made give other bits than before,
+unless they continue that run. An edited export, and a CSV export of an earlier version, no longer draw their run's random numbers, and say so.
+The definition has a new field, and the protocol's version is raised, since a node that ignored the salt would compute other bits.
+
+**What lost.** Salting the seed changes `seed()`, and with it a model's random landscape. Changing ids as the engine receives them
+breaks links, since the model has seen them. Counting steps on from the export's needs a file that tells its step, and a data frame does not.

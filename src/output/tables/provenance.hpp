@@ -1,0 +1,48 @@
+// What an export holds besides its tables: which step of which run it is, and the part of the state that
+// belongs to no place. Everything is named, so that it can be given to a model that is declared in another
+// order.
+#pragma once
+
+#include "output/saved_run.hpp"
+
+namespace halo {
+
+struct Provenance {
+  struct Observed {
+    std::string name;
+    uint64_t step = 0;
+    double value = 0;
+  };
+  /// A condition has no name, so it is known by what it compares.
+  struct Condition {
+    std::string test;     ///< such as "alive >= && radius >"
+    std::string numbers;  ///< the lags and thresholds, which a branch may change
+    std::optional<uint64_t> met_in;
+  };
+
+  uint64_t seed = 0, step = 0;
+  /// Absent if the run began with an import before there were salts. It then draws as with a salt of 0, and
+  /// nobody knows with which seeds and in which steps its imported agents were made.
+  std::optional<uint64_t> salt;
+  std::string digest;  ///< of the whole state; empty if any of the above has been edited
+
+  std::vector<std::string> messages;  ///< the names of their types, in order
+  std::vector<Observed> observed;
+  std::vector<Condition> conditions;
+
+  static Provenance of(SavedRun& run, const Manifest& state);
+  /// Throws BadInput, which names `file`.
+  static Provenance parse(std::string_view json, const std::string& file);
+  std::string json() const;
+
+  /// Numbered as in `world`. Throws BadInput if one has no place there.
+  std::vector<GlobalValue> globals_in(const World& world) const;
+};
+
+/// As Provenance::salt.
+std::optional<uint64_t> known_salt(const RunDefinition& definition);
+
+/// "cells.csv" gives "cells.provenance.json".
+std::filesystem::path provenance_beside(const std::filesystem::path& csv);
+
+}  // namespace halo
