@@ -41,7 +41,7 @@ halo_add_layer(checkpoint halo_agents halo_platform PkgConfig::zstd)
 
 halo_add_layer(cluster halo_model halo_exchange halo_balance halo_checkpoint halo_keeper PkgConfig::zstd)
 
-halo_add_layer(output halo_cluster halo_reference PkgConfig::hdf5 ${csv_library})
+halo_add_layer(output halo_cluster halo_reference PkgConfig::hdf5 PkgConfig::zlib ${csv_library})
 
 halo_add_layer(web halo_output PkgConfig::httplib PkgConfig::prometheus)
 halo_embed_folder(halo_web web/page)

@@ -1,3 +1,4 @@
+// The HDF5 library trusts what it reads, so it runs only in a child process, which leaves plain rows.
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
@@ -5,6 +6,7 @@
 #include <deque>
 #include <numeric>
 
+#include "output/import/apart.hpp"
 #include "output/import/row_source.hpp"
 #include "output/tables/hdf5.hpp"
 #include "output/tables/scalars.hpp"
@@ -15,9 +17,19 @@ namespace {
 constexpr uint64_t batch_bytes = uint64_t{4} << 20;
 constexpr uint64_t most_provenance_bytes = uint64_t{256} << 20;
 
-class Hdf5Rows final : public RowSource {
+/// What each row follows in the child's output.
+struct RowHead {
+  uint64_t table = 0;  ///< in ImportTables::tables
+  uint64_t number = 0;
+};
+
+std::string path_of(const Table& table) { return fmt::format("/{}/{}", name_of(table.group), table.name); }
+
+class Hdf5Reader {
  public:
-  Hdf5Rows(const ImportTables& tables, const std::filesystem::path& path)
+  using Take = RowSource::Take;
+
+  Hdf5Reader(const ImportTables& tables, const std::filesystem::path& path)
       : tables_(tables), file_name_(path) {
     explaining([&] {
       const hdf5::Group root = hdf5::Group::open_file(path);
@@ -29,7 +41,7 @@ class Hdf5Rows final : public RowSource {
     });
   }
 
-  bool read(const Take& take) override {
+  bool read(const Take& take) {
     while (!inputs_.empty() && inputs_.front().next == inputs_.front().rows) inputs_.pop_front();
     if (inputs_.empty()) return false;
     Input& input = inputs_.front();
@@ -39,8 +51,18 @@ class Hdf5Rows final : public RowSource {
     return true;
   }
 
-  std::string where(const Table& table, uint64_t number) const override {
-    return fmt::format("{}, {}, row {}", file_name_, path_of(table), number);
+  /// Of all rows, with their heads.
+  double bytes() const {
+    double bytes = 0;
+    for (const Input& input : inputs_) {
+      auto rows = static_cast<double>(input.rows);
+      if (input.table->group == Table::Group::grids) {
+        const auto& voxels = tables_.model->world.grids[input.table->index].voxels;
+        rows *= static_cast<double>(voxels[0]) * voxels[1];
+      }
+      bytes += rows * static_cast<double>(sizeof(RowHead) + input.table->row_bytes);
+    }
+    return bytes;
   }
 
  private:
@@ -55,10 +77,6 @@ class Hdf5Rows final : public RowSource {
     uint64_t rows = 0, next = 0;  ///< of a grid: planes
     bool numbered = false;        ///< there are no ids, so agents get 1, 2, 3 and so on
   };
-
-  static std::string path_of(const Table& table) {
-    return fmt::format("/{}/{}", name_of(table.group), table.name);
-  }
 
   [[noreturn]] void fail(const std::string& what) const {
     throw BadInput(fmt::format("{}, {}: {}", file_name_, place_, what));
@@ -129,7 +147,7 @@ class Hdf5Rows final : public RowSource {
     return input;
   }
 
-  Bytes read_values(const Input& input, const Source& source, uint64_t count) {
+  Bytes read_values(const Input& input, Source& source, uint64_t count) {
     place_ = fmt::format("{}/{}", path_of(*input.table), source.field->name);
     Bytes values(count * source.field->bytes);
     if (source.plain_ids) {
@@ -149,7 +167,7 @@ class Hdf5Rows final : public RowSource {
     const Table& table = *input.table;
     const uint64_t count = std::min(input.rows - input.next, batch_bytes / table.row_bytes + 1);
     std::vector<Bytes> values;
-    for (const Source& source : input.sources) values.push_back(read_values(input, source, count));
+    for (Source& source : input.sources) values.push_back(read_values(input, source, count));
     Bytes row = tables_.default_row(table);
     for (uint64_t index = 0; index < count; ++index) {
       if (input.numbered) store(row.data(), Id{0, ++numbered_agents_});
@@ -184,33 +202,89 @@ class Hdf5Rows final : public RowSource {
   uint64_t numbered_agents_ = 0;
 };
 
+/// The rows that a child process has left in a file.
+class SpilledRows final : public RowSource {
+ public:
+  SpilledRows(const ImportTables& tables, std::string file_name, std::shared_ptr<std::FILE> rows)
+      : tables_(tables), file_name_(std::move(file_name)), rows_(std::move(rows)) {
+    if (std::fseek(rows_.get(), 0, SEEK_SET) != 0) fail();
+  }
+
+  bool read(const Take& take) override {
+    RowHead head;
+    if (std::fread(&head, sizeof head, 1, rows_.get()) != 1) {
+      if (std::ferror(rows_.get()) != 0) fail();
+      return false;
+    }
+    const Table& table = tables_.tables.at(head.table);
+    row_.resize(table.row_bytes);
+    if (std::fread(row_.data(), row_.size(), 1, rows_.get()) != 1) fail();
+    take({&table, row_, head.number});
+    return true;
+  }
+
+  std::string where(const Table& table, uint64_t number) const override {
+    return fmt::format("{}, {}, row {}", file_name_, path_of(table), number);
+  }
+
+ private:
+  [[noreturn]] static void fail() {
+    throw std::system_error(errno, std::generic_category(), "cannot read the imported rows' temporary file");
+  }
+
+  const ImportTables& tables_;
+  std::string file_name_;
+  std::shared_ptr<std::FILE> rows_;
+  Bytes row_;
+};
+
+/// Empty if the file has none.
+std::string provenance_text(const hdf5::Group& root) {
+  if (std::ranges::count(root.names(), "provenance") != 0) {
+    hdf5::Dataset dataset = root.open_dataset("provenance", Scalar::u8);
+    const hdf5::Shape shape = dataset.shape();
+    if (shape.size() != 1 || shape[0] > most_provenance_bytes) throw hdf5::Error("/provenance is no text");
+    std::string text(shape[0], '\0');
+    dataset.read(0, shape[0], text.data());
+    return text;
+  }
+  // Exports of earlier versions have only attributes.
+  Provenance provenance{.digest = root.attribute("digest")};
+  const auto take = [&](const char* name, uint64_t& number) {
+    return parse_scalar(root.attribute(name), Scalar::u64, reinterpret_cast<std::byte*>(&number));
+  };
+  return take("seed", provenance.seed) && take("step", provenance.step) ? provenance.json() : "";
+}
+
 }  // namespace
 
 std::optional<Provenance> hdf5_provenance(const std::filesystem::path& path) {
-  try {
-    const hdf5::Group root = hdf5::Group::open_file(path);
-    if (std::ranges::count(root.names(), "provenance") != 0) {
-      const hdf5::Dataset dataset = root.open_dataset("provenance", Scalar::u8);
-      const hdf5::Shape shape = dataset.shape();
-      if (shape.size() != 1 || shape[0] > most_provenance_bytes) throw hdf5::Error("/provenance is no text");
-      std::string text(shape[0], '\0');
-      dataset.read(0, shape[0], text.data());
-      return Provenance::parse(text, path.string() + ", /provenance");
+  const auto copy = [&](ApartOutput& out) {
+    try {
+      const std::string text = provenance_text(hdf5::Group::open_file(path));
+      out.write(text.data(), text.size());
+    } catch (const hdf5::Error& error) {
+      throw BadInput(fmt::format("{}, /: it cannot be read ({})", path.string(), error.what()));
     }
-    // Exports of earlier versions have only attributes.
-    Provenance provenance{.digest = root.attribute("digest")};
-    const auto take = [&](const char* name, uint64_t& number) {
-      return parse_scalar(root.attribute(name), Scalar::u64, reinterpret_cast<std::byte*>(&number));
-    };
-    if (!take("seed", provenance.seed) || !take("step", provenance.step)) return std::nullopt;
-    return provenance;
-  } catch (const hdf5::Error& error) {
-    throw BadInput(fmt::format("{}, /: it cannot be read ({})", path.string(), error.what()));
-  }
+  };
+  const std::string text = text_in(read_apart(path, copy).get());
+  if (text.empty()) return std::nullopt;
+  return Provenance::parse(text, path.string() + ", /provenance");
 }
 
-std::unique_ptr<RowSource> hdf5_rows(const ImportTables& tables, const std::filesystem::path& path) {
-  return std::make_unique<Hdf5Rows>(tables, path);
+std::function<std::unique_ptr<RowSource>()> hdf5_rows(const ImportTables& tables,
+                                                      const std::filesystem::path& path) {
+  const std::shared_ptr<std::FILE> rows = read_apart(path, [&](ApartOutput& out) {
+    Hdf5Reader reader(tables, path);
+    out.expect_room_for(reader.bytes());
+    const RowSource::Take take = [&](const RowSource::Row& row) {
+      const RowHead head{static_cast<uint64_t>(row.table - tables.tables.data()), row.number};
+      out.write(&head, sizeof head);
+      out.write(row.bytes.data(), row.bytes.size());
+    };
+    while (reader.read(take)) ApartOutput::show_progress();
+  });
+  return [&tables, path, rows] { return std::make_unique<SpilledRows>(tables, path, rows); };
 }
 
 }  // namespace halo

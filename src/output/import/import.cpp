@@ -67,14 +67,15 @@ class InputFiles {
       provenance_ = Provenance::parse(text, file);
     }
     if (provenance_) tables_.number_messages_as(provenance_->messages);
+    if (is_hdf5_) hdf5_rows_ = hdf5_rows(tables_, path_);
   }
 
   const std::optional<Provenance>& provenance() const { return provenance_; }
   const std::string& hash() const { return hash_; }
 
-  /// From the start. It must not outlive this.
+  /// From the start. It must not outlive this, nor be used after the next call.
   std::unique_ptr<RowSource> rows() const {
-    return is_hdf5_ ? hdf5_rows(tables_, path_) : csv_rows(tables_, csv_inputs());
+    return is_hdf5_ ? hdf5_rows_() : csv_rows(tables_, csv_inputs());
   }
 
   void check_unchanged() const {
@@ -107,6 +108,7 @@ class InputFiles {
   ImportTables tables_;
   std::string hash_;
   std::optional<Provenance> provenance_;
+  std::function<std::unique_ptr<RowSource>()> hdf5_rows_;
 };
 
 uint64_t fresh_salt_of(const InputFiles& files) {

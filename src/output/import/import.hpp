@@ -23,7 +23,8 @@ struct Import {
 
 /// For a run with this seed that starts at this step. Reads HDF5 if the file is that, and otherwise CSV, once
 /// now and again for the parcels. It holds about 200 MB, all messages, and a bit for each voxel. To find
-/// duplicate ids it writes 32 bytes for each agent to a temporary file. Throws BadInput.
+/// duplicate ids it writes 32 bytes for each agent to a temporary file, and the rows of HDF5 to another. Call
+/// it before any key is read. Throws BadInput.
 Import import_file(const ModelPtr& model, const std::filesystem::path& path, uint64_t seed = 0,
                    uint64_t step = 0);
 

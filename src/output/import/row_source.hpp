@@ -50,7 +50,10 @@ struct CsvInput {
 
 /// `tables` must outlive these. The inputs are read in the order given.
 std::unique_ptr<RowSource> csv_rows(const ImportTables& tables, std::vector<CsvInput> inputs);
-std::unique_ptr<RowSource> hdf5_rows(const ImportTables& tables, const std::filesystem::path& path);
+/// Reads the whole file now, into a temporary one. Each call of the result gives the rows from the start, and
+/// ends the use of the source before. Throws BadInput.
+std::function<std::unique_ptr<RowSource>()> hdf5_rows(const ImportTables& tables,
+                                                      const std::filesystem::path& path);
 
 /// Nothing if the file is no export. Throws BadInput.
 std::optional<Provenance> hdf5_provenance(const std::filesystem::path& path);

@@ -48,12 +48,14 @@ class Dataset {
   void append(const void* values, uint64_t count);
   void append(int64_t value) { append(&value, 1); }
   void write(const Shape& start, const Shape& count, const void* values);
-  /// Converts to this dataset's scalar, and fails for a number that does not fit.
-  void read(uint64_t first_row, uint64_t rows, void* values) const;
+  /// Converts to this dataset's scalar, and fails for a number that does not fit. Also fails unless the file
+  /// holds or defines every byte, since the library would give whatever is in memory for the rest.
+  void read(uint64_t first_row, uint64_t rows, void* values);
 
  private:
   Handle handle_;
   Scalar scalar_;
+  uint64_t checked_rows_ = 0;  ///< their chunks are known to be whole
 };
 
 class Group {

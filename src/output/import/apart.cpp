@@ -1,0 +1,102 @@
+#include "output/import/apart.hpp"
+
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/statvfs.h>
+#include <sys/time.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/error.hpp"
+#include "output/spill.hpp"
+
+namespace halo {
+namespace {
+
+constexpr time_t most_processor_seconds = 120;
+
+/// The first letter of a child's report. The rest is an error's text.
+enum Ending : char { done = 'd', bad_input = 'b', failed = 'f' };
+
+[[noreturn]] void fail_for_room(int error) {
+  throw std::system_error(
+      error, std::generic_category(),
+      "cannot keep the imported rows in a temporary file; set TMPDIR to a folder with room");
+}
+
+[[noreturn]] void be_child(const std::function<void(ApartOutput&)>& work, std::FILE* out, std::FILE* report) {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  const rlimit no_core{};
+  setrlimit(RLIMIT_CORE, &no_core);
+  for (const int signal : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT, SIGPROF}) std::signal(signal, SIG_DFL);
+  std::string text(1, done);
+  try {
+    ApartOutput output(out);
+    ApartOutput::show_progress();
+    work(output);
+    if (std::fflush(out) != 0) fail_for_room(errno);
+  } catch (const BadInput& error) {
+    text = fmt::format("{:c}{}", +bad_input, error.what());
+  } catch (const std::system_error& error) {
+    text = fmt::format("{:c}{}", +failed, error.what());
+  } catch (...) {
+    _exit(1);
+  }
+  _exit(ftruncate(fileno(out), text[0] == done ? ftello(out) : 0) != 0 ||
+        write(fileno(report), text.data(), text.size()) < 0);
+}
+
+}  // namespace
+
+void ApartOutput::write(const void* bytes, size_t count) {
+  if (count != 0 && std::fwrite(bytes, 1, count, file_) != count) fail_for_room(errno);
+}
+
+void ApartOutput::expect_room_for(double bytes) const {
+  struct statvfs disk {};
+  if (fstatvfs(fileno(file_), &disk) != 0 || disk.f_blocks == 0) return;
+  if (bytes > static_cast<double>(disk.f_bavail) * static_cast<double>(disk.f_frsize)) {
+    throw BadInput(fmt::format(
+        "the imported rows take {:.3g} GB in a temporary file; set TMPDIR to a folder with that room",
+        bytes / 1e9));
+  }
+}
+
+void ApartOutput::show_progress() {
+  const itimerval limit{.it_value = {.tv_sec = most_processor_seconds}};
+  setitimer(ITIMER_PROF, &limit, nullptr);
+}
+
+std::shared_ptr<std::FILE> read_apart(const std::string& file,
+                                      const std::function<void(ApartOutput&)>& work) {
+  std::shared_ptr<std::FILE> out = scratch_file();
+  const std::shared_ptr<std::FILE> report = scratch_file();
+  const pid_t child = fork();
+  if (child < 0)
+    throw std::system_error(errno, std::generic_category(), "cannot start a process to read " + file);
+  if (child == 0) be_child(work, out.get(), report.get());
+  while (waitpid(child, nullptr, 0) < 0 && errno == EINTR) continue;
+
+  const std::string text = text_in(report.get());
+  if (text.empty())
+    throw BadInput(file + " is damaged: the process that read it crashed, looped or ran out of memory");
+  if (text[0] == bad_input) throw BadInput(text.substr(1));
+  if (text[0] != done) throw std::runtime_error(text.substr(1));
+  return out;
+}
+
+std::string text_in(std::FILE* file) {
+  std::string text;
+  std::array<char, 65536> block;
+  while (true) {
+    const ssize_t count = pread(fileno(file), block.data(), block.size(), std::ssize(text));
+    if (count < 0) throw std::system_error(errno, std::generic_category(), "cannot read a temporary file");
+    if (count == 0) return text;
+    text.append(block.data(), count);
+  }
+}
+
+}  // namespace halo
