@@ -6,6 +6,7 @@
 
 #include "cli/commands/commands.hpp"
 #include "cli/local/run_folder.hpp"
+#include "keeper/cluster_file.hpp"
 #include "output/archive.hpp"
 
 namespace halo::cli {
@@ -25,6 +26,16 @@ SavedRun open_folder(const RunFolder& folder) {
     if (count_copies(run.state().pieces, run.holders()).copies >= copies) return run;
     if (status_of(folder.record().value_or(*record)).saved_step() == status_of(*record).saved_step())
       return run;
+  }
+}
+
+/// How many nodes the run last had. Failing its cluster file, it had as many as its last save had copies.
+size_t nodes_of(const RunFolder& folder, const SavedRun& run) {
+  try {
+    const ClusterFile file = read_cluster_file(folder.cluster_file());
+    return file.keepers.size() + file.other_nodes.size();
+  } catch (const std::runtime_error&) {
+    return run.record().last_saved().copies();
   }
 }
 
@@ -68,7 +79,9 @@ OpenedRun::OpenedRun(const SourceOptions& options, bool with_history) {
   if (is_archive(path)) {
     saved_ = std::make_shared<SavedRun>(open_archive(path));
   } else if (!std::filesystem::is_regular_file(path, unreadable)) {
-    saved_ = std::make_shared<SavedRun>(open_folder(RunFolder::existing(path)));
+    const RunFolder folder = RunFolder::existing(path);
+    saved_ = std::make_shared<SavedRun>(open_folder(folder));
+    nodes_ = nodes_of(folder, *saved_);
   } else {
     on_cluster_ = true;
     saved_ = open_on_cluster(options, with_history);
@@ -76,7 +89,7 @@ OpenedRun::OpenedRun(const SourceOptions& options, bool with_history) {
 }
 
 uint32_t OpenedRun::copies() const {
-  const size_t holders = saved_->holders().size();
+  const size_t holders = std::max(nodes_, saved_->holders().size());
   return on_cluster_ || holders > 1 ? redundancy_of(saved_->definition(), holders).copies : 1;
 }
 

@@ -30,6 +30,7 @@ class OpenedRun {
   void report_faults() const;
 
  private:
+  size_t nodes_ = 1;  ///< of a run in a folder, with those whose data is gone
   bool on_cluster_ = false;
   std::shared_ptr<SavedRun> saved_;
 };

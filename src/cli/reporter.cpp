@@ -4,6 +4,7 @@
 #include <google/protobuf/util/json_util.h>
 #include <poll.h>
 #include <unistd.h>
+#include <cmath>
 
 #include <nlohmann/json.hpp>
 #include <system_error>
@@ -30,6 +31,12 @@ Json ledger_of(const SavedStep& saved) {
   return rows;
 }
 
+/// JSON has no infinity, and null stands for NaN.
+Json number_of(double number) {
+  if (std::isinf(number)) return number > 0 ? "inf" : "-inf";
+  return number;
+}
+
 /// One series for each observable, with an entry for each row of the ledger.
 Json observables_of(const SavedStep& saved) {
   Json all = Json::object();
@@ -40,7 +47,7 @@ Json observables_of(const SavedStep& saved) {
     for (const LedgerRow& row : saved.ledger()) {
       if (end > row.observed_size()) throw Corrupt("a row of the ledger lacks an observable");
       const std::vector<double> numbers(row.observed().begin() + first, row.observed().begin() + end);
-      series.push_back(numbers.size() == 1 ? Json(numbers[0]) : Json(numbers));
+      series.push_back(numbers.size() == 1 ? number_of(numbers[0]) : Json(numbers));
     }
     first = end;
   }

@@ -109,12 +109,15 @@ std::string describe(Group group, const std::vector<Words>& first, const std::ve
 
 }  // namespace
 
+void require_comparable(SavedRun& a, SavedRun& b) {
+  const std::string reason = difference_in_shape(a.model()->world, b.model()->world);
+  if (!reason.empty()) throw BadInput("the two steps cannot be compared: " + reason);
+}
+
 Difference compare(SavedRun& a, const Manifest& state_a, SavedRun& b, const Manifest& state_b,
                    Workers& workers) {
   const World& world = a.model()->world;
-  if (const std::string reason = difference_in_shape(world, b.model()->world); !reason.empty()) {
-    throw BadInput("the two steps cannot be compared: " + reason);
-  }
+  require_comparable(a, b);
   const Side first{a, state_a}, second{b, state_b};
   uint64_t rows = state_a.agents + state_b.agents;
   for (uint32_t grid = 0; grid < world.grids.size(); ++grid)

@@ -12,6 +12,9 @@ struct Difference {
   std::string first;
 };
 
+/// Throws BadInput unless the runs have the same space, and the same kinds, messages and grids in one order.
+void require_comparable(SavedRun& a, SavedRun& b);
+
 /// Reads each state twice. Throws BadInput if they are not of the same kinds, fields and grids.
 Difference compare(SavedRun& a, const Manifest& state_a, SavedRun& b, const Manifest& state_b,
                    Workers& workers);

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "agents/parcel.hpp"
+#include "agents/seed.hpp"
 
 namespace halo {
 

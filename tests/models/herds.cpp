@@ -9,14 +9,16 @@
 struct Sheep {
   double weight = 1;
   uint64_t seed = 0;
+  int32_t age = 0;
   HALO_VISIBLE(weight)
-  HALO_PRIVATE(seed)
+  HALO_PRIVATE(seed, age)
 };
 struct Goat {
   double weight = 1;
   uint64_t seed = 0;
+  int32_t age = 0;
   HALO_VISIBLE(weight)
-  HALO_PRIVATE(seed)
+  HALO_PRIVATE(seed, age)
 };
 struct Push {};
 struct Pull {};

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
+#include <cmath>
 #include <csignal>
 
 #include "base/scratch_folder.hpp"
@@ -40,14 +42,37 @@ struct CheckOptions {
   std::string other_compiler;
 };
 
-/// The digest of each state, from the first. Also gives the warnings that a run would.
-std::vector<std::string> expected_digests(const Submission& submission, uint64_t most_agents,
-                                          Reporter& reporter) {
+/// What a run tells of one step.
+struct Result {
+  std::string digest;
+  uint64_t births = 0, deaths = 0;
+  std::vector<double> observed;
+
+  static Result of(const Reference& reference) {
+    const auto numbers = reference.observations().numbers();
+    return {reference.digest().hex(),
+            reference.ledger().births,
+            reference.ledger().deaths,
+            {numbers.begin(), numbers.end()}};
+  }
+
+  /// As in the digest, all NaNs are alike, and 0 is not -0.
+  bool operator==(const Result& other) const {
+    const auto bits = [](double number) {
+      return std::isnan(number) ? UINT64_MAX : std::bit_cast<uint64_t>(number);
+    };
+    return digest == other.digest && births == other.births && deaths == other.deaths &&
+           std::ranges::equal(observed, other.observed, {}, bits, bits);
+  }
+};
+
+/// The result of each step, from the first state on. Also gives the warnings that a run would.
+std::vector<Result> expected_results(const Submission& submission, uint64_t most_agents, Reporter& reporter) {
   const RunDefinition& definition = submission.definition;
   Reference reference(load_for_reference(submission.plugin, settings_of(definition), reporter),
                       definition.seed());
   reference.generate(true, most_agents);
-  std::vector<std::string> digests;
+  std::vector<Result> results;
   SavedStep steps;
   steps.set_agents(reference.ledger().agents);
   reporter.warn_of_result(steps);
@@ -57,18 +82,18 @@ std::vector<std::string> expected_digests(const Submission& submission, uint64_t
           "the model has over {} agents in step {}; make it smaller with --set, or raise --most-agents",
           most_agents, reference.ledger().step));
     }
-    digests.push_back(reference.digest().hex());
+    results.push_back(Result::of(reference));
     LedgerRow& row = *steps.add_ledger();
     row.set_step(reference.ledger().step);
     add_excess_uptake(reference.observations(), row);
     if (row.step() == definition.steps() || reference.ended()) break;
   }
   reporter.warn_of_result(steps);
-  return digests;
+  return results;
 }
 
 /// What went wrong, or nothing.
-std::string run_trial(const Trial& trial, Submission submission, const std::vector<std::string>& expected) {
+std::string run_trial(const Trial& trial, Submission submission, const std::vector<Result>& expected) {
   trial.engine.write_to(submission.definition);
   submission.definition.set_share_machines(true);
   const ScratchFolder scratch;
@@ -81,8 +106,19 @@ std::string run_trial(const Trial& trial, Submission submission, const std::vect
   }
 
   std::string problem;
+  uint64_t last_step = 0;
   const auto compare = [&](const SavedStep& saved) {
-    if (problem.empty() && saved.digest() != expected.at(saved.step())) {
+    last_step = saved.step();
+    if (!problem.empty()) return;
+    const bool known = saved.step() < expected.size();
+    const auto agrees = [&](const LedgerRow& row) {
+      const Result& wanted = expected[row.step()];
+      return wanted ==
+             Result{
+                 wanted.digest, row.births(), row.deaths(), {row.observed().begin(), row.observed().end()}};
+    };
+    if (!known || saved.digest() != expected[saved.step()].digest ||
+        !std::ranges::all_of(saved.ledger(), agrees)) {
       problem = fmt::format("first differs from the reference in step {}", saved.step());
     }
   };
@@ -92,6 +128,8 @@ std::string run_trial(const Trial& trial, Submission submission, const std::vect
         {.saved = compare, .recovery = [](const Rollback&) {}, .progress = [](uint64_t) {}, .ended = done});
   });
   if (problem.empty() && end.phase() != RUN_DONE) return "failed: " + end.reason();
+  if (problem.empty() && last_step + 1 != expected.size())
+    return fmt::format("ends early, in step {}", last_step);
   return problem;
 }
 
@@ -101,8 +139,8 @@ void print_row(const std::string& name, const std::string& verdict) {
 }
 
 /// Runs the reference on another compiler's build of the model. Returns false if the results differ.
-bool compilers_agree(const CheckOptions& options, Submission submission,
-                     const std::vector<std::string>& expected, Reporter& reporter) {
+bool compilers_agree(const CheckOptions& options, Submission submission, const std::vector<Result>& expected,
+                     Reporter& reporter) {
   const ModelOptions& model = options.scenario.model;
   const auto skip = [](const std::string& why) {
     print_row("another compiler", "not compared: " + why);
@@ -125,7 +163,7 @@ bool compilers_agree(const CheckOptions& options, Submission submission,
   try {
     Reference reference(submission.model, submission.definition.seed());
     reference.generate(true, options.most_agents);
-    while (reference.digest().hex() == expected[step] && ++step < expected.size()) reference.step();
+    while (Result::of(reference) == expected[step] && ++step < expected.size()) reference.step();
     if (step < expected.size()) problem = fmt::format("first differs from the reference in step {}", step);
   } catch (const ModelFailure& failure) {
     problem = fmt::format("failed: {}", failure.what());
@@ -137,7 +175,7 @@ bool compilers_agree(const CheckOptions& options, Submission submission,
 void check(const CheckOptions& options) {
   Reporter reporter(false);
   const Submission submission = options.scenario.prepare(reporter);
-  const std::vector<std::string> expected = expected_digests(submission, options.most_agents, reporter);
+  const std::vector<Result> expected = expected_results(submission, options.most_agents, reporter);
   bool all_agree = true;
   for (const Trial& trial : trials()) {
     const std::string problem = run_trial(trial, submission, expected);

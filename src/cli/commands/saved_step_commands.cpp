@@ -7,6 +7,7 @@
 #include "cli/opened_run.hpp"
 #include "output/archive.hpp"
 #include "output/diff.hpp"
+#include "output/verify.hpp"
 
 namespace halo::cli {
 namespace {
@@ -27,6 +28,14 @@ std::optional<uint64_t> common_step(const SavedRun& a, const SavedRun& b) {
   return step;
 }
 
+/// A recorded digest says nothing of a copy until that has been read.
+void require_intact(SavedRun& run, const Manifest& state, const SourceOptions& source) {
+  const Verdict verdict = verify_state(run, state, 1);
+  if (verdict.intact) return;
+  throw std::runtime_error(fmt::format("step {} of {} is not intact: {}", state.id.step, source.place.cluster,
+                                       verdict.problems.back()));
+}
+
 void diff(const DiffOptions& options) {
   const OpenedRun first(options.first), second(options.second);
   SavedRun &a = *first.saved(), &b = *second.saved();
@@ -36,6 +45,9 @@ void diff(const DiffOptions& options) {
   const std::string subject =
       fmt::format("step {} of {} and step {} of {}", here.id.step, options.first.place.cluster, there.id.step,
                   options.second.place.cluster);
+  require_comparable(a, b);
+  require_intact(a, here, options.first);
+  require_intact(b, there, options.second);
   if (here.digest == there.digest)
     return fmt::print("The same: {}, with digest {}\n", subject, here.digest.hex());
 

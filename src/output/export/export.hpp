@@ -26,6 +26,13 @@ struct ExportOrder {
 
 using Written = std::vector<std::filesystem::path>;
 
+/// For a file that would pass for a part of the export, and that the export does not replace.
+[[noreturn]] inline void refuse_leftover(const std::filesystem::path& path) {
+  throw BadInput(
+      path.string() +
+      " is not of this export, and would be taken for a part of it; remove it, or choose another --out");
+}
+
 /// Agents in `out`, with messages, grids and the provenance beside it.
 Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers);
 Written export_hdf5(SavedRun& run, const ExportOrder& order, Workers& workers);

@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 
 #include <list>
+#include <set>
 
 #include "output/export/export.hpp"
 #include "output/output_file.hpp"
@@ -23,7 +24,8 @@ class Sheet {
  public:
   explicit Sheet(const std::filesystem::path& path) : file(path) {}
 
-  void add(const Table& table, size_t number) {
+  /// `number` is its place in Rows::of_table. Without one it has columns, and no rows.
+  void add(const Table& table, std::optional<size_t> number) {
     Part& part = parts_.emplace_back(Part{number, table.row_bytes, quoted(table.name)});
     for (const Column& column : columns_of(table)) {
       const size_t place = std::ranges::find(names_, column.name) - names_.begin();
@@ -39,7 +41,8 @@ class Sheet {
   std::string lines(const Rows& rows) const {
     std::string text;
     for (const Part& part : parts_) {
-      const Bytes& bytes = rows.of_table[part.table];
+      if (!part.table) continue;
+      const Bytes& bytes = rows.of_table[*part.table];
       for (const std::byte* row = bytes.begin(); row != bytes.end(); row += part.row_bytes) {
         text += part.kind;
         for (const std::optional<Column>& column : part.columns) {
@@ -56,7 +59,8 @@ class Sheet {
 
  private:
   struct Part {
-    size_t table = 0, row_bytes = 0;
+    std::optional<size_t> table;
+    size_t row_bytes = 0;
     std::string kind;
     std::vector<std::optional<Column>> columns;
   };
@@ -72,14 +76,21 @@ bool is_stream(const std::filesystem::path& path) {
          whole.starts_with("/dev/std") || whole.starts_with("/dev/fd/");
 }
 
+/// An observable whose name is taken, or could be taken for a histogram's bin, gets underscores after it.
 std::string header_of(const SavedStep& saved) {
+  const std::set<std::string> reserved{"step", "agents", "births", "deaths", "seed"};
+  std::set<std::string> taken = reserved;
+  for (const SavedStep::Observable& observable : saved.observables()) taken.insert(observable.name());
   std::string text = "step,agents,births,deaths";
   for (const SavedStep::Observable& observable : saved.observables()) {
-    for (uint32_t bin = 0; bin < observable.numbers(); ++bin) {
-      text += ',';
-      text += quoted(observable.numbers() == 1 ? observable.name()
-                                               : fmt::format("{}.{}", observable.name(), bin));
+    std::string name = observable.name();
+    const size_t stem = name.find_last_not_of("0123456789");
+    if (reserved.contains(name) ||
+        (stem < name.size() - 1 && name[stem] == '.' && taken.contains(name.substr(0, stem)))) {
+      while (!taken.insert(name).second) name += '_';
     }
+    for (uint32_t bin = 0; bin < observable.numbers(); ++bin)
+      (text += ',') += quoted(observable.numbers() == 1 ? name : fmt::format("{}.{}", name, bin));
   }
   return text + '\n';
 }
@@ -95,6 +106,15 @@ Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers) {
       sheets.emplace_back(group == Table::Group::agents ? order.out : beside(order.out, name_of(group)));
     }
     sheets.back().add(tables[number], number);
+  }
+  for (const Table::Group group : {Table::Group::messages, Table::Group::grids}) {
+    const std::filesystem::path path = beside(order.out, name_of(group));
+    if (std::ranges::count(tables, group, &Table::group) != 0 || !std::filesystem::exists(path)) continue;
+    // An import would read it with this export.
+    const std::vector<Table> left_out = tables_of(run.model()->world, group);
+    if (left_out.empty()) refuse_leftover(path);
+    Sheet& empty = sheets.emplace_back(path);
+    for (const Table& table : left_out) empty.add(table, std::nullopt);
   }
   for (Sheet& sheet : sheets) sheet.file.write(sheet.header());
   std::optional<OutputFile> provenance;

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <set>
+
 #include "agents/moves.hpp"
 #include "output/export/skeleton.hpp"
 #include "output/output_file.hpp"
@@ -60,6 +62,14 @@ Written export_swc(SavedRun& run, const ExportOrder& order, Workers& workers) {
   std::vector<const Joint*> roots;
   for (const Joint& root : children_of(joints, Id{})) {
     if (!children_of(joints, root.id).empty()) roots.push_back(&root);
+  }
+
+  std::set<std::string> names;
+  for (const Joint* root : roots) names.insert(to_string(root->id));
+  for (const std::filesystem::path& file : std::filesystem::directory_iterator(order.out)) {
+    const std::string name = file.stem();
+    const bool is_id = name.size() == 32 && name.find_first_not_of("0123456789abcdef") == std::string::npos;
+    if (file.extension() == ".swc" && is_id && !names.contains(name)) refuse_leftover(file);
   }
 
   Written written(roots.size());

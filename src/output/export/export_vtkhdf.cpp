@@ -106,6 +106,19 @@ void add_lines(SavedRun& run, const Manifest& state, const ExportOrder& order, W
   file.end_step(state.id.step);
 }
 
+void refuse_other_grids(const std::filesystem::path& out, const World& world) {
+  const std::string start = out.stem().string() + ".grid.";
+  for (const std::filesystem::path& file :
+       std::filesystem::directory_iterator(std::filesystem::absolute(out).parent_path())) {
+    const auto is_its_file = [&](const GridSettings& grid) {
+      return beside(out, "grid." + grid.name).filename() == file.filename();
+    };
+    if (file.filename().string().starts_with(start) && file.extension() == out.extension() &&
+        std::ranges::none_of(world.grids, is_its_file))
+      refuse_leftover(file);
+  }
+}
+
 }  // namespace
 
 Written export_vtkhdf(SavedRun& run, const ExportOrder& order, Workers& workers) {
@@ -116,7 +129,10 @@ Written export_vtkhdf(SavedRun& run, const ExportOrder& order, Workers& workers)
   std::optional<VtkCells> lines;
   if (has_links(world, order.links) && order.selection.sample >= 1) {
     lines.emplace(beside(order.out, "lines"), steps, VtkCells::Cell::line, line_fields);
+  } else if (std::filesystem::exists(beside(order.out, "lines"))) {
+    refuse_leftover(beside(order.out, "lines"));
   }
+  refuse_other_grids(order.out, world);
   std::deque<VtkImage> grids;
   for (uint32_t grid = 0; grid < world.grids.size(); ++grid) {
     grids.emplace_back(beside(order.out, "grid." + world.grids[grid].name), steps, world, grid);
