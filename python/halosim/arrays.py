@@ -43,6 +43,11 @@ def numbers_of(values: ArrayLike, name: str) -> NDArray[Any]:
     return array.astype(np.uint8) if array.dtype.kind == "b" else array
 
 
+def escaped(name: str) -> str:
+    """A grid's name as that of a dataset."""
+    return "%2E" if name == "." else name.replace("/", "%2F")
+
+
 def write_first_state(state: FirstState, path: Path) -> None:
     """The command checks names, shapes and values against the model. Equal arrays give equal files."""
     with h5py.File(path, "w") as file:
@@ -57,7 +62,7 @@ def write_first_state(state: FirstState, path: Path) -> None:
                 group.create_dataset(name, data=numbers_of(values, f"{kind}'s {name!r}"), track_times=False)
         for name, values in state.grids.items():
             file.create_dataset(
-                f"grids/{name}", data=numbers_of(values, f"grid {name!r}").T, track_times=False
+                f"grids/{escaped(name)}", data=numbers_of(values, f"grid {name!r}").T, track_times=False
             )
 
 
@@ -65,8 +70,8 @@ def only_or_named(group: h5py.Group, name: str | None, what: str) -> h5py.Group 
     names = list(group)
     if name is None and len(names) == 1:
         return group[names[0]]
-    if name in names:
-        return group[name]
+    if name is not None and escaped(name) in names:
+        return group[escaped(name)]
     problem = f"say which {what}" if name is None else f"there is no {what} {name!r}"
     raise BadInput(f"{problem}; the model has {', '.join(names) or 'none'}")
 

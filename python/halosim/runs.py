@@ -253,7 +253,7 @@ class Run:
                 for axis, count, side in zip(AXES, values.shape, file.attrs["size"])
             }
             coordinates = {**centres, "step": int(np.ravel(file.attrs["step"])[0])}
-            return xr.DataArray(values, coordinates, dims=AXES, name=grid.name.rpartition("/")[2])
+            return xr.DataArray(values, coordinates, dims=AXES, name=name or grid.name.rpartition("/")[2])
 
     def frames(self, steps: Iterable[int] | None = None, **style: Unpack[Style]) -> Iterator[Frame]:
         """What `picture` and `animation` need of each of `steps`; by default of all that are kept.

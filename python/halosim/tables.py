@@ -36,8 +36,13 @@ class AgentFrame(pd.DataFrame):  # type: ignore[misc]
 def fields_in(columns: Iterable[Any]) -> dict[str, list[Any]]:
     """The columns of each field."""
     fields: dict[str, list[Any]] = {}
+    columns = list(columns)
+    present = set(columns)
     for column in columns:
         match = COMPONENT.fullmatch(str(column))
+        if match and match[3] and not all(str(column)[:-1] + axis in present for axis in AXES):
+            fields[str(column)] = [column]  # no vector, but a field that is called x, y or z
+            continue
         name = "position" if column in AXES else match[1] if match else ""
         fields.setdefault(name, []).append(column)
     return {name: sorted(parts, key=component_order) for name, parts in fields.items()}

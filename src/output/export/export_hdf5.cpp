@@ -18,7 +18,8 @@ class StateFile {
       const Table& table = tables_[number];
       if (table.group == Table::Group::grids) {
         const auto& voxels = world.grids[table.index].voxels;
-        grids_.push_back(groups.at(table.group).create_array(table.name, {voxels.rbegin(), voxels.rend()}));
+        grids_.push_back(
+            groups.at(table.group).create_array(hdf5::escaped(table.name), {voxels.rbegin(), voxels.rend()}));
         continue;
       }
       hdf5::Group group = groups.at(table.group).create_group(table.name);

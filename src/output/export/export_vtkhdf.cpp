@@ -111,7 +111,7 @@ void refuse_other_grids(const std::filesystem::path& out, const World& world) {
   for (const std::filesystem::path& file :
        std::filesystem::directory_iterator(std::filesystem::absolute(out).parent_path())) {
     const auto is_its_file = [&](const GridSettings& grid) {
-      return beside(out, "grid." + grid.name).filename() == file.filename();
+      return beside(out, "grid." + hdf5::escaped(grid.name)).filename() == file.filename();
     };
     if (file.filename().string().starts_with(start) && file.extension() == out.extension() &&
         std::ranges::none_of(world.grids, is_its_file))
@@ -135,7 +135,8 @@ Written export_vtkhdf(SavedRun& run, const ExportOrder& order, Workers& workers)
   refuse_other_grids(order.out, world);
   std::deque<VtkImage> grids;
   for (uint32_t grid = 0; grid < world.grids.size(); ++grid) {
-    grids.emplace_back(beside(order.out, "grid." + world.grids[grid].name), steps, world, grid);
+    grids.emplace_back(beside(order.out, "grid." + hdf5::escaped(world.grids[grid].name)), steps, world,
+                       grid);
   }
 
   for (const Manifest* state : order.states) {

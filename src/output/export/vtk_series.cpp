@@ -1,8 +1,26 @@
 #include "output/export/vtk_series.hpp"
 
+#include <algorithm>
 #include <numeric>
 
 namespace halo {
+namespace {
+
+hdf5::Shape shape_of(size_t steps, const GridSettings& grid) {
+  hdf5::Shape shape{steps};
+  shape.insert(shape.end(), grid.voxels.rbegin(), grid.voxels.rend());
+  return shape;
+}
+
+/// VTKHDF allows no dots or slashes.
+std::string array_name(const GridSettings& grid) {
+  std::string name = grid.name;
+  std::ranges::replace_if(
+      name, [](char letter) { return letter == '.' || letter == '/'; }, '_');
+  return name;
+}
+
+}  // namespace
 
 VtkSeries::VtkSeries(const std::filesystem::path& path, const std::string& type, size_t steps)
     : path_(path),
@@ -84,10 +102,9 @@ void VtkCells::end_step(uint64_t step) {
 
 VtkImage::VtkImage(const std::filesystem::path& path, size_t steps, const World& world, uint32_t grid)
     : VtkSeries(path, "ImageData", steps),
-      values_(
-          point_data_.create_dataset(world.grids[grid].name, Scalar::f64,
-                                     {world.grids[grid].voxels.rbegin(), world.grids[grid].voxels.rend()})),
-      step_offsets_(point_data_offsets_.create_dataset(world.grids[grid].name, Scalar::i64)) {
+      shape_(shape_of(steps, world.grids[grid])),
+      values_(point_data_.create_array(array_name(world.grids[grid]), without_single_axes(shape_))),
+      step_offsets_(point_data_offsets_.create_dataset(array_name(world.grids[grid]), Scalar::i64)) {
   std::vector<int64_t> extent;
   std::vector<double> origin, spacing;
   for (size_t axis = 0; axis < 3; ++axis) {
@@ -105,8 +122,25 @@ VtkImage::VtkImage(const std::filesystem::path& path, size_t steps, const World&
 
 void VtkImage::begin_step(uint64_t step) {
   add_time(step);
-  time_ = values_.grow(1);
-  step_offsets_.append(static_cast<int64_t>(time_));
+  step_offsets_.append(static_cast<int64_t>(steps_begun_++));
+}
+
+void VtkImage::add(const GridPart& part) {
+  hdf5::Shape start{steps_begun_ - 1}, count{1};
+  for (const size_t axis : {2, 1, 0}) {
+    start.push_back(part.range.low[axis]);
+    count.push_back(part.range.high[axis] - part.range.low[axis]);
+  }
+  values_.write(without_single_axes(start), without_single_axes(count), part.values);
+}
+
+hdf5::Shape VtkImage::without_single_axes(const hdf5::Shape& all) const {
+  const bool is_one_voxel = shape_[1] * shape_[2] * shape_[3] == 1;
+  hdf5::Shape kept;
+  for (size_t axis = 0; axis < all.size(); ++axis) {
+    if (shape_[axis] > 1 || (is_one_voxel && axis == 3)) kept.push_back(all[axis]);
+  }
+  return kept;
 }
 
 }  // namespace halo

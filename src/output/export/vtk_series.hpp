@@ -54,11 +54,15 @@ class VtkImage : public VtkSeries {
   VtkImage(const std::filesystem::path& path, size_t steps, const World& world, uint32_t grid);
 
   void begin_step(uint64_t step);
-  void add(const GridPart& part) { hdf5::write_voxels(values_, part, {time_}); }
+  void add(const GridPart& part);
 
  private:
+  /// VTK wants no axis, of time or space, that has one entry. This leaves those out of {time, z, y, x}.
+  hdf5::Shape without_single_axes(const hdf5::Shape& all) const;
+
+  hdf5::Shape shape_;  ///< time, z, y, x
   hdf5::Dataset values_, step_offsets_;
-  uint64_t time_ = 0;
+  uint64_t steps_begun_ = 0;
 };
 
 }  // namespace halo

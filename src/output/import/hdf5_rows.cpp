@@ -99,7 +99,7 @@ class Hdf5Reader {
       const size_t before = inputs_.size();
       for (const Table& table : tables_.tables) {
         if (table.group == group) known.push_back(table.name);
-        if (table.group != group || table.name != name) continue;
+        if (table.group != group || hdf5::escaped(table.name) != name) continue;
         inputs_.push_back(group == Table::Group::grids ? open_grid(table, parent)
                                                        : open_table(table, parent.open_group(name)));
       }
@@ -111,7 +111,8 @@ class Hdf5Reader {
     const auto& voxels = tables_.model->world.grids[table.index].voxels;
     const hdf5::Shape shape(voxels.rbegin(), voxels.rend());
     Input input{.table = &table, .rows = shape[0]};
-    input.sources.push_back({table.find("value"), parent.open_dataset(table.name, Scalar::f64)});
+    input.sources.push_back(
+        {table.find("value"), parent.open_dataset(hdf5::escaped(table.name), Scalar::f64)});
     if (input.sources[0].dataset.shape() != shape)
       fail(fmt::format("its shape must be ({}): z, y, x", fmt::join(shape, ", ")));
     return input;

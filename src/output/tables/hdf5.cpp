@@ -259,7 +259,9 @@ void Dataset::read(uint64_t first_row, uint64_t rows, void* values) {
 Group Group::create_file(const PendingPath& path) {
   set_up_library();
   const unsigned access = path.is_direct() ? H5F_ACC_TRUNC : H5F_ACC_EXCL;
-  return Group(Handle(H5Fcreate(path.temporary().c_str(), access, H5P_DEFAULT, H5P_DEFAULT)));
+  const Handle properties(H5Pcreate(H5P_FILE_ACCESS));
+  checked(H5Pset_libver_bounds(properties, H5F_LIBVER_V18, H5F_LIBVER_V18));  // for attributes over 64 KB
+  return Group(Handle(H5Fcreate(path.temporary().c_str(), access, H5P_DEFAULT, properties)));
 }
 
 Group Group::open_file(const std::filesystem::path& path) {
@@ -276,11 +278,7 @@ Dataset Group::create_dataset(const std::string& name, Scalar scalar, const Shap
   shape.insert(shape.end(), row_shape.begin(), row_shape.end());
   Extent most = extent_of(shape), chunk = most;
   most[0] = H5S_UNLIMITED;
-  if (row_shape.size() < 2) {
-    chunk[0] = std::max<hsize_t>(1, chunk_values / (row_shape.empty() ? 1 : row_shape[0]));
-  } else {
-    for (hsize_t& side : chunk) side = std::clamp<hsize_t>(side, 1, 32);
-  }
+  chunk[0] = std::max<hsize_t>(1, chunk_values / (row_shape.empty() ? 1 : row_shape[0]));
   const Handle properties = fill_with_nan(scalar);
   checked(H5Pset_chunk(properties, static_cast<int>(chunk.size()), chunk.data()));
   return {Handle(H5Dcreate2(handle_, name.c_str(), type_of(scalar), space_of(shape, most.data()), H5P_DEFAULT,
@@ -366,8 +364,15 @@ Bytes gather(ByteView rows, size_t row_bytes, const Field& field) {
   return values;
 }
 
-void write_voxels(Dataset& dataset, const GridPart& part, const Shape& before) {
-  Shape start = before, count(before.size(), 1);
+std::string escaped(const std::string& name) {
+  if (name == ".") return "%2E";
+  std::string text;
+  for (const char letter : name) text += letter == '/' ? "%2F" : std::string(1, letter);
+  return text;
+}
+
+void write_voxels(Dataset& dataset, const GridPart& part) {
+  Shape start, count;
   for (const size_t axis : {2, 1, 0}) {
     start.push_back(part.range.low[axis]);
     count.push_back(part.range.high[axis] - part.range.low[axis]);

@@ -98,7 +98,10 @@ inline uint64_t width_of(const Field& field) { return field.count * (field.scala
 /// One field of each of the rows, side by side.
 Bytes gather(ByteView rows, size_t row_bytes, const Field& field);
 
-/// Writes a part of a grid into an array of [z][y][x], or of [time][z][y][x] if `before` is {time}.
-void write_voxels(Dataset& dataset, const GridPart& part, const Shape& before = {});
+/// Writes a part of a grid into an array of [z][y][x].
+void write_voxels(Dataset& dataset, const GridPart& part);
+
+/// A table's name as that of a dataset or a file, in which a slash is written as %2F.
+std::string escaped(const std::string& name);
 
 }  // namespace halo::hdf5
