@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "agents/moves.hpp"
 #include "base/checksum.hpp"
 #include "output/import/parcel_maker.hpp"
 #include "output/output_file.hpp"
