@@ -5,7 +5,7 @@ from vtkmodules.vtkIOHDF import vtkHDFReader
 
 import halosim
 from harness import HALO, Scenario, halo, run
-from known_bugs import expect, known_bug
+from known_bugs import expect
 from small_model import write_model
 
 REFUSED = 2
@@ -16,7 +16,6 @@ def grid(name="food", voxels="4"):
     return f'world.grid({{.name = "{name}", .voxels = {voxels}, .initial = {seven}}});'
 
 
-@known_bug("H8")
 @pytest.mark.parametrize(
     ("setup", "options"),
     [(grid(), []), ("world.size.z = 0;" + grid(voxels="{4, 5, 1}"), ["--all-steps"])],
@@ -33,7 +32,6 @@ def test_vtk_finds_the_values_of_a_grid(run_dir, tmp_path, setup, options):
     expect(food is not None and food.GetRange() == (7, 7), "VTK finds no values")
 
 
-@known_bug("H8")
 @pytest.mark.parametrize(
     "parts",
     [
@@ -54,7 +52,6 @@ def test_a_model_that_was_accepted_can_be_exported_as_hdf5(run_dir, tmp_path, pa
     expect(export.code == 0, export.errors)
 
 
-@known_bug("H8")
 def test_a_frame_can_be_given_back_although_a_field_is_called_x(run_dir, tmp_path, monkeypatch):
     monkeypatch.setenv("HALO", str(HALO))
     source = write_model(tmp_path, fields="int32_t x = 3; HALO_PRIVATE(x)")
