@@ -33,6 +33,7 @@ def test_verify_reads_every_copy_and_export_reads_around_damage(run_dir, tmp_pat
     assert "missing" in halo("verify", run_dir, code=1).errors
     flip_a_bit(second)
     (tmp_path / "cells.csv").unlink()
+    (tmp_path / "cells.provenance.json").unlink()
     assert not halo("verify", run_dir, "--json", code=1).events("verified")[0]["intact"]
     assert "no sound copy" in halo(*export, code=1).errors
     assert not list(tmp_path.glob("cells*"))
