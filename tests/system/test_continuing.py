@@ -1,4 +1,4 @@
-"""Runs that start from another run's state: no id comes twice, and no part of the state is lost or swapped."""
+"""Runs that start from another run's state: no id comes twice, and none of the state is lost or swapped."""
 
 import csv
 import json
