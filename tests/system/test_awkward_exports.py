@@ -61,3 +61,12 @@ def test_a_frame_can_be_given_back_although_a_field_is_called_x(run_dir, tmp_pat
         halosim.run(source, seed=2, steps=0, dir=tmp_path / "back", threads=1, first_state=state)
     except halosim.BadInput as error:
         expect(False, f"a frame with {list(cells.columns)} is refused: {error}")
+
+
+def test_fields_called_x_y_and_z_are_not_taken_for_a_vector(run_dir, tmp_path, monkeypatch):
+    monkeypatch.setenv("HALO", str(HALO))
+    source = write_model(tmp_path, fields="int32_t x = 3, y = 4, z = 5; HALO_PRIVATE(x, y, z)")
+    cells = halosim.run(source, seed=1, steps=1, dir=run_dir, threads=1).agents("Cell")
+    state = halosim.FirstState({"Cell": cells.assign(**{"field.y": 9})[:2]})
+    back = halosim.run(source, seed=2, steps=0, dir=tmp_path / "back", threads=1, first_state=state)
+    assert back.agents("Cell")["field.y"].tolist() == [9, 9]

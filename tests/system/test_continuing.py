@@ -76,6 +76,26 @@ def test_a_step_that_was_edited_does_not_make_an_export_continue(first, tmp_path
     )
 
 
+def test_an_export_that_has_lost_its_provenance_is_not_taken_for_an_earlier_versions(tmp_path, run_dir):
+    start = ["--import", tmp_path / "state.hdf5"]
+    run(Scenario("epidemic", 2), tmp_path / "a", "--threads", 1)
+    export(tmp_path / "a", start[1])
+    run(Scenario("epidemic", 1), run_dir, *start, "--threads", 1)
+    with h5py.File(export(run_dir, start[1]), "a") as file:
+        del file["provenance"]
+    again = halo("reference", *Scenario("epidemic", 2).arguments(), *start, "--from-step=1")
+    assert "other random numbers" in again.errors
+
+
+def test_no_agent_may_have_the_id_under_which_a_plot_adds_agents(tmp_path, run_dir):
+    """Its children would have the ids of the added ones."""
+    (tmp_path / "one.csv").write_text(f"kind,id,x,y,z\nSheep,{2**40},1,2,3\n")
+    words = [HERDS, "--steps=4", "--set=division=1", "--import", tmp_path / "one.csv"]
+    assert "another --seed" in halo("reference", *words, "--seed=0", code=2).errors
+    halo("run", *words, "--seed=1", "--dir", run_dir, "--threads", 1)
+    assert "another --seed" in halo("reference", "--from", run_dir, "--steps=8", "--seed=0", code=2).errors
+
+
 def test_an_import_gives_the_same_run_in_any_format_and_order(first, tmp_path):
     lines = export(first.folder, tmp_path / "a.csv").read_text().splitlines(keepends=True)
     export(first.folder, tmp_path / "b.csv").write_text("".join([lines[0], *reversed(lines[1:])]))
@@ -107,7 +127,7 @@ def test_an_export_of_an_earlier_version_goes_on_or_says_that_it_does_not(tmp_pa
     scenario = Scenario("epidemic", 10)
     whole = run(scenario, run_dir, "--keep", 5, "--threads", 1).done["digest"]
     with h5py.File(export(run_dir, tmp_path / "old.hdf5", "--step", 5), "a") as file:
-        del file["provenance"]
+        del file["provenance"], file.attrs["salt"]
     export(run_dir, tmp_path / "old.csv", "--step", 5)
     (tmp_path / "old.provenance.json").unlink()
     words = ["reference", *scenario.arguments(), "--from-step", 5, "--json", "--import"]
