@@ -16,6 +16,8 @@ A file shows that it is such a state by its *provenance* (step, seed, salt and d
 The salt travels in the step because a plug-in makes the keys of additions itself, from the seed and the step. So the plug-ins' interface
 is unchanged, and `seed()` is still the user's. A key has 48 bits of the salt, and 32 in the additions of an earlier plug-in.
 
+A plot of an addition acts as a parent with an id that is no hash, so a file could give it to an agent. That is refused.
+
 A run that began with an import before this has no salt, and goes on with its old bits. Nobody knows how its first agents were made,
 so a branch with another seed is salted, and `verify` and `--from` look for ids that are there twice.
 

@@ -33,15 +33,16 @@ class AgentFrame(pd.DataFrame):  # type: ignore[misc]
         return super().__getitem__(key)
 
 
-def fields_in(columns: Iterable[Any]) -> dict[str, list[Any]]:
-    """The columns of each field."""
+def fields_in(columns: Iterable[Any], known: Collection[str] = ()) -> dict[str, list[Any]]:
+    """The columns of each field. Those that are `known` to be fields are no parts of others."""
     fields: dict[str, list[Any]] = {}
     columns = list(columns)
     present = set(columns)
     for column in columns:
         match = COMPONENT.fullmatch(str(column))
-        if match and match[3] and not all(str(column)[:-1] + axis in present for axis in AXES):
-            fields[str(column)] = [column]  # no vector, but a field that is called x, y or z
+        is_lone_axis = match and match[3] and not all(str(column)[:-1] + axis in present for axis in AXES)
+        if column in known or is_lone_axis:
+            fields[str(column)] = [column]
             continue
         name = "position" if column in AXES else match[1] if match else ""
         fields.setdefault(name, []).append(column)
@@ -84,7 +85,9 @@ def frame_of(arrays: dict[str, NDArray[Any]], ids: Collection[str], vectors: Col
         stems = [name] if items == 1 else [f"{name}.{item}" for item in range(items)]
         names = AXES if name == "position" else [stem + suffix for stem in stems for suffix in suffixes]
         columns.update(zip(names, values.T))
-    return AgentFrame(columns)
+    frame = AgentFrame(columns)
+    frame.attrs["fields_named_like_axes"] = [name for name in arrays if name.endswith((".x", ".y", ".z"))]
+    return frame
 
 
 def arrays_of(frame: pd.DataFrame) -> dict[str, NDArray[Any]]:
@@ -92,7 +95,7 @@ def arrays_of(frame: pd.DataFrame) -> dict[str, NDArray[Any]]:
     if any(axis in frame.columns for axis in AXES):
         frame = frame.assign(**{axis: 0.0 for axis in AXES if axis not in frame.columns})
     arrays = {}
-    for name, columns in fields_in(frame.columns).items():
+    for name, columns in fields_in(frame.columns, frame.attrs.get("fields_named_like_axes", ())).items():
         values = frame[columns].to_numpy()
         if is_text(values) and all(isinstance(value, str) and len(value) == 32 for value in values[:1].flat):
             values = numbers_of_ids(values).reshape(len(frame), 2 * len(columns))

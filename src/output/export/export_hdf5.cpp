@@ -78,6 +78,7 @@ void describe(const RunDefinition& definition, const World& world, const Manifes
   root.set("model", definition.model_name());
   root.set("model_hash", definition.model_hash());
   root.set("seed", std::to_string(definition.seed()));
+  root.set("salt", std::to_string(definition.salt()));
   root.set("engine_version", definition.engine_version());
   hdf5::Group settings = root.create_group("settings");
   for (const auto& [key, value] : settings_of(definition)) settings.set(key, value);

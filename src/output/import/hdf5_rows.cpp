@@ -249,7 +249,8 @@ std::string provenance_text(const hdf5::Group& root) {
     dataset.read(0, shape[0], text.data());
     return text;
   }
-  // Exports of earlier versions have only attributes.
+  // Exports of earlier versions have only attributes, and no salt among them.
+  if (!root.attribute("salt").empty()) return "";
   Provenance provenance{.digest = root.attribute("digest")};
   const auto take = [&](const char* name, uint64_t& number) {
     return parse_scalar(root.attribute(name), Scalar::u64, reinterpret_cast<std::byte*>(&number));

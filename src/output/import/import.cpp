@@ -161,6 +161,29 @@ std::function<Bytes()> with_globals(ModelPtr model, std::vector<GlobalValue> glo
   };
 }
 
+/// The same parcels. An agent with the id of an addition's plot is refused, since both would make the same
+/// ids.
+std::function<Bytes()> without_ids_of_plots(const ModelPtr& model, uint64_t seed,
+                                            std::function<Bytes()> next) {
+  return [model, seed, next = std::move(next)] {
+    const World& world = model->world;
+    const auto check = [&](Id id) {
+      const uint64_t addition = (id.low >> 40) - 1, plot = id.low % (uint64_t{1} << 40);
+      if (id.high != seed || addition >= world.additions.size()) return;
+      if (plot >= detail::Plots{world.additions[addition].box, world.plot_side}.count()) return;
+      throw BadInput(
+          fmt::format("with this seed, world.add_agents needs the id {}, which an agent has; give that agent "
+                      "another id, or the run another --seed",
+                      to_string(id)));
+    };
+    Bytes parcel = next();
+    if (parcel.empty() || world.additions.empty()) return parcel;
+    const ParcelView view = unpack(world, parcel);
+    for (const AgentColumns& agents : view.kinds) std::for_each_n(agents.ids, agents.count, check);
+    return parcel;
+  };
+}
+
 /// Opens the files when the first parcel is asked for.
 std::function<Bytes()> parcels_of(const ModelPtr& model, const std::shared_ptr<const InputFiles>& files) {
   struct Reading {
@@ -196,7 +219,8 @@ Import import_file(const ModelPtr& model, const fs::path& path, uint64_t seed, u
   const bool of_this_step = origin && origin->step == step;
   Import import{.hash = files->hash()};
   if (of_this_step) import.globals = origin->globals_in(world);
-  import.next_parcel = with_globals(model, import.globals, parcels_of(model, files));
+  import.next_parcel =
+      with_globals(model, import.globals, without_ids_of_plots(model, seed, parcels_of(model, files)));
 
   const bool whole =
       of_this_step &&
@@ -252,7 +276,7 @@ Import import_state(const ModelPtr& model, std::shared_ptr<SavedRun> run, const 
     reading->digest += digest_of(world, view);
     return renumbered(model->world, numbers, view);
   };
-  import.next_parcel = with_globals(model, import.globals, next);
+  import.next_parcel = with_globals(model, import.globals, without_ids_of_plots(model, seed, next));
   return import;
 }
 
