@@ -38,7 +38,8 @@ std::vector<std::string> differences_between(const RunDefinition& one, const Run
   std::vector<std::string> differences;
   if (settings_of(one) != settings_of(other)) differences.emplace_back("choice of parameters");
   if (one.seed() != other.seed()) differences.emplace_back("seed");
-  if (one.import_hash() != other.import_hash() || one.first_step() != other.first_step())
+  if (one.import_hash() != other.import_hash() || one.first_step() != other.first_step() ||
+      one.salt() != other.salt())
     differences.emplace_back("first state");
   return differences;
 }

@@ -26,7 +26,14 @@ struct ExportOrder {
 
 using Written = std::vector<std::filesystem::path>;
 
-/// Agents in `out`, with messages and grids beside it.
+/// For a file that would pass for a part of the export, and that the export does not replace.
+[[noreturn]] inline void refuse_leftover(const std::filesystem::path& path) {
+  throw BadInput(
+      path.string() +
+      " is not of this export, and would be taken for a part of it; remove it, or choose another --out");
+}
+
+/// Agents in `out`, with messages, grids and the provenance beside it.
 Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers);
 Written export_hdf5(SavedRun& run, const ExportOrder& order, Workers& workers);
 /// A time series of agents in `out`, with one of lines and one for each grid beside it.

@@ -2,9 +2,11 @@
 #include <fmt/ranges.h>
 
 #include <list>
+#include <set>
 
 #include "output/export/export.hpp"
 #include "output/output_file.hpp"
+#include "output/tables/provenance.hpp"
 #include "output/tables/scalars.hpp"
 
 namespace halo {
@@ -22,7 +24,8 @@ class Sheet {
  public:
   explicit Sheet(const std::filesystem::path& path) : file(path) {}
 
-  void add(const Table& table, size_t number) {
+  /// `number` is its place in Rows::of_table. Without one it has columns, and no rows.
+  void add(const Table& table, std::optional<size_t> number) {
     Part& part = parts_.emplace_back(Part{number, table.row_bytes, quoted(table.name)});
     for (const Column& column : columns_of(table)) {
       const size_t place = std::ranges::find(names_, column.name) - names_.begin();
@@ -38,7 +41,8 @@ class Sheet {
   std::string lines(const Rows& rows) const {
     std::string text;
     for (const Part& part : parts_) {
-      const Bytes& bytes = rows.of_table[part.table];
+      if (!part.table) continue;
+      const Bytes& bytes = rows.of_table[*part.table];
       for (const std::byte* row = bytes.begin(); row != bytes.end(); row += part.row_bytes) {
         text += part.kind;
         for (const std::optional<Column>& column : part.columns) {
@@ -55,7 +59,8 @@ class Sheet {
 
  private:
   struct Part {
-    size_t table = 0, row_bytes = 0;
+    std::optional<size_t> table;
+    size_t row_bytes = 0;
     std::string kind;
     std::vector<std::optional<Column>> columns;
   };
@@ -63,14 +68,29 @@ class Sheet {
   std::vector<Part> parts_;
 };
 
+/// Such as a pipe or /dev/stdout, beside which no file belongs.
+bool is_stream(const std::filesystem::path& path) {
+  std::error_code absent;
+  const std::string whole = std::filesystem::absolute(path).lexically_normal();
+  return std::filesystem::is_other(path, absent) || whole.starts_with("/proc/") ||
+         whole.starts_with("/dev/std") || whole.starts_with("/dev/fd/");
+}
+
+/// An observable whose name is taken, or could be taken for a histogram's bin, gets underscores after it.
 std::string header_of(const SavedStep& saved) {
+  const std::set<std::string> reserved{"step", "agents", "births", "deaths", "seed"};
+  std::set<std::string> taken = reserved;
+  for (const SavedStep::Observable& observable : saved.observables()) taken.insert(observable.name());
   std::string text = "step,agents,births,deaths";
   for (const SavedStep::Observable& observable : saved.observables()) {
-    for (uint32_t bin = 0; bin < observable.numbers(); ++bin) {
-      text += ',';
-      text += quoted(observable.numbers() == 1 ? observable.name()
-                                               : fmt::format("{}.{}", observable.name(), bin));
+    std::string name = observable.name();
+    const size_t stem = name.find_last_not_of("0123456789");
+    if (reserved.contains(name) ||
+        (stem < name.size() - 1 && name[stem] == '.' && taken.contains(name.substr(0, stem)))) {
+      while (!taken.insert(name).second) name += '_';
     }
+    for (uint32_t bin = 0; bin < observable.numbers(); ++bin)
+      (text += ',') += quoted(observable.numbers() == 1 ? name : fmt::format("{}.{}", name, bin));
   }
   return text + '\n';
 }
@@ -87,7 +107,21 @@ Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers) {
     }
     sheets.back().add(tables[number], number);
   }
+  for (const Table::Group group : {Table::Group::messages, Table::Group::grids}) {
+    const std::filesystem::path path = beside(order.out, name_of(group));
+    if (std::ranges::count(tables, group, &Table::group) != 0 || !std::filesystem::exists(path)) continue;
+    // An import would read it with this export.
+    const std::vector<Table> left_out = tables_of(run.model()->world, group);
+    if (left_out.empty()) refuse_leftover(path);
+    Sheet& empty = sheets.emplace_back(path);
+    for (const Table& table : left_out) empty.add(table, std::nullopt);
+  }
   for (Sheet& sheet : sheets) sheet.file.write(sheet.header());
+  std::optional<OutputFile> provenance;
+  if (!is_stream(order.out)) {
+    provenance.emplace(provenance_beside(order.out));
+    provenance->write(Provenance::of(run, *order.states.at(0)).json());
+  }
 
   scan(run, *order.states.at(0), order.selection, workers, [&](const Rows& rows) {
     std::vector<std::string> texts;
@@ -99,6 +133,7 @@ Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers) {
   });
   Written written;
   for (Sheet& sheet : sheets) written.push_back(sheet.file.commit());
+  if (provenance) written.push_back(provenance->commit());
   return written;
 }
 
