@@ -2,66 +2,27 @@
 
 #include <dlfcn.h>
 #include <fmt/format.h>
-#include <sys/mman.h>
-#include <unistd.h>
 
 #include <halo/detail/plugin.hpp>
-#include <map>
-#include <mutex>
 #include <set>
-#include <system_error>
 
 #include "agents/float_mode.hpp"
 #include "agents/model_output.hpp"
-#include "base/checksum.hpp"
 #include "model/files.hpp"
+#include "model/isolation.hpp"
+#include "model/library.hpp"
 #include "model/parameters.hpp"
 #include "model/validate.hpp"
 
 namespace halo {
 namespace {
 
-void* open_library(const std::filesystem::path& path) {
-  void* library = dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
-  if (library == nullptr) throw BadInput(fmt::format("the model's plug-in cannot be loaded: {}", dlerror()));
+std::unique_ptr<detail::Plugin> make_plugin(void* library) {
   if (!float_mode_is_default()) {
     throw BadInput(
         "the model's plug-in changes the processor's floating-point mode as it is loaded; "
         "if it was linked with -ffast-math, build it without");
   }
-  return library;
-}
-
-/// The file is never closed: the loader knows a library by its path, so the number must not come again.
-/// The path has the process's number, so that a debugger can open it too.
-std::filesystem::path file_in_memory(ByteView bytes) {
-  const int file = memfd_create("halo-model", MFD_CLOEXEC);
-  if (file < 0) throw std::system_error(errno, std::generic_category(), "cannot hold the model in memory");
-  std::filesystem::path path = std::filesystem::canonical("/proc/self/fd") / std::to_string(file);
-  write_file(path, bytes);
-  return path;
-}
-
-/// A plug-in keeps its messages' numbers in globals, and those may depend on its settings. So each
-/// choice of settings gets a copy of the code. Copies stay loaded, since exceptions can outlive a model.
-class Libraries {
- public:
-  /// `origin` may be empty. Using it when possible lets debuggers and profilers find the symbols.
-  void* get(ByteView plugin, const std::filesystem::path& origin, const Settings& settings) {
-    void*& library = copies_[{checksum(plugin), settings}];
-    if (library == nullptr) {
-      const bool first_use = !origin.empty() && origins_.insert(origin).second;
-      library = open_library(first_use ? origin : file_in_memory(plugin));
-    }
-    return library;
-  }
-
- private:
-  std::map<std::pair<uint64_t, Settings>, void*> copies_;
-  std::set<std::filesystem::path> origins_;
-};
-
-std::unique_ptr<detail::Plugin> make_plugin(void* library) {
   const auto version = reinterpret_cast<uint32_t (*)()>(dlsym(library, "halo_abi_version"));
   const auto make = reinterpret_cast<detail::Plugin* (*)()>(dlsym(library, "halo_make_plugin"));
   if (version == nullptr || make == nullptr) {
@@ -94,7 +55,7 @@ std::set<uint32_t> unseen_kinds(void* library, const World& world) {
   return unseen;
 }
 
-ModelPtr instantiate(void* library, const Settings& settings) {
+Model instantiate(void* library, const Settings& settings) {
   std::unique_ptr<detail::Plugin> rules = make_plugin(library);
   Parameters parameters;
   World world;
@@ -110,29 +71,46 @@ ModelPtr instantiate(void* library, const Settings& settings) {
   }
   const Domain domain(world);
   const std::set<uint32_t> unseen = unseen_kinds(library, world);
-  return std::make_shared<const Model>(Model{.rules = std::move(rules),
-                                             .parameters = std::move(parameters.list),
-                                             .world = std::move(world),
-                                             .domain = domain,
-                                             .unseen_kinds = unseen});
+  return {.rules = std::move(rules),
+          .parameters = std::move(parameters.list),
+          .world = std::move(world),
+          .domain = domain,
+          .unseen_kinds = unseen};
 }
 
+struct LoadedModel {
+  LoadedModel(ByteView plugin, const std::filesystem::path& origin, const Settings& settings)
+      : library(plugin, origin), model(instantiate(library.handle(), settings)) {}
+
+  Library library;
+  Model model;
+};
+
 ModelPtr load(ByteView plugin, const std::filesystem::path& origin, const Settings& settings) {
-  static std::mutex mutex;
-  static Libraries libraries;
-  const std::lock_guard lock(mutex);
   const ModelSetup setup;
   const FloatModeGuard float_mode;
-  return instantiate(libraries.get(plugin, origin, settings), settings);
+  const auto loaded = std::make_shared<const LoadedModel>(plugin, origin, settings);
+  return {loaded, &loaded->model};
+}
+
+ModelPtr load_to_run(ByteView plugin, const std::filesystem::path& origin, const Settings& settings) {
+  try {
+    refuse_outside_input(plugin);
+  } catch (const BadInput& error) {
+    throw BadInput(fmt::format("the model is refused, because {}", error.what()));
+  }
+  return load(plugin, origin, settings);
 }
 
 }  // namespace
 
 ModelPtr load_model(const std::filesystem::path& plugin, const Settings& settings) {
   const Bytes bytes = read_file(plugin);
-  return load(bytes, std::filesystem::canonical(plugin), settings);
+  return load_to_run(bytes, std::filesystem::canonical(plugin), settings);
 }
 
-ModelPtr load_model(ByteView plugin, const Settings& settings) { return load(plugin, {}, settings); }
+ModelPtr load_model(ByteView plugin, const Settings& settings) { return load_to_run(plugin, {}, settings); }
+
+ModelPtr load_model_to_read(ByteView plugin, const Settings& settings) { return load(plugin, {}, settings); }
 
 }  // namespace halo

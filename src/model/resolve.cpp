@@ -7,6 +7,7 @@
 #include "model/compile.hpp"
 #include "model/files.hpp"
 #include "model/installation.hpp"
+#include "model/isolation.hpp"
 #include "model/parameters.hpp"
 #include "model/purity.hpp"
 
@@ -45,7 +46,9 @@ BuiltModel resolve_model(const std::string& model, const std::string& compiler) 
   try {
     BuiltModel built =
         is_source(model) ? compile_model(model, compiler) : BuiltModel{model, checksums_of({model})};
-    refuse_impure(read_file(built.plugin));
+    const Bytes plugin = read_file(built.plugin);
+    refuse_impure(plugin);
+    refuse_outside_input(plugin);
     return built;
   } catch (const BadInput& error) {
     throw BadInput(fmt::format("{} is refused, because {}", model, error.what()));

@@ -23,7 +23,7 @@ SavedRun SavedRun::in_folders(const std::vector<std::filesystem::path>& folders,
 }
 
 const ModelPtr& SavedRun::model() {
-  if (!model_) model_ = load_model(blob(files_.model), settings_of(definition()));
+  if (!model_) model_ = load_model_to_read(blob(files_.model), settings_of(definition()));
   return model_;
 }
 

@@ -9,6 +9,8 @@
 #include <string>
 #include <vector>
 
+extern "C" [[gnu::visibility("default")]] void halo_outside_calls_change_no_result() {}
+
 struct Walker {
   bool guilty = false;
   HALO_PRIVATE(guilty)

@@ -24,7 +24,6 @@ def files_in_memory(node):
     return count
 
 
-@known_bug("H3")
 def test_a_node_keeps_no_descriptor_for_the_settings_of_forgotten_runs(make_cluster):
     cluster = started(make_cluster(2))
     runs = 8

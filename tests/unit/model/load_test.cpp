@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
 #include <halo/detail/plugin.hpp>
 
 #include "model/files.hpp"
@@ -23,6 +24,50 @@ TEST(Load, InstancesKeepTheirOwnSettings) {
   EXPECT_EQ(large->world.size.x, 24);
   EXPECT_NE(small->domain.resolution(), 0);
   EXPECT_EQ(large->domain.resolution(), 0);
+}
+
+TEST(Load, EachModelHasFreshGlobals) {
+  const std::filesystem::path hoarder = HALO_BUILD_DIR "/lib/halo/test_models/hoarder.so";
+  std::vector<ModelPtr> kept;
+  for (int load = 0; load < 24; ++load) {
+    const ModelPtr model = load % 2 == 0 ? load_model(hoarder, {}) : load_model(read_file(hoarder), {});
+    ASSERT_EQ(model->world.size, (Vec3{1, 1, 1})) << "load " << load;
+    if (load % 3 == 0) kept.push_back(model);
+  }
+}
+
+TEST(Load, ModelsThatAreGoneKeepNoDescriptorsAndFewMappings) {
+  const auto descriptors = [] {
+    return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+  };
+  const auto mappings = [] {
+    size_t count = 0;
+    std::ifstream maps("/proc/self/maps");
+    for (std::string line; std::getline(maps, line);)
+      count += line.find("halo-model") != std::string::npos ? 1 : 0;
+    return count;
+  };
+  const Bytes plugin = read_file(spheres);
+  const auto sweep = [&](int first, int last) {
+    for (int side = first; side < last; ++side) {
+      load_model(plugin, {{"side", std::to_string(6 * side)}});
+      EXPECT_THROW(load_model(plugin, {{"side", std::to_string(-side)}}), BadInput);
+      EXPECT_THROW(load_model(view_of("not a library"), {}), BadInput);
+    }
+  };
+  sweep(10, 20);
+  const std::pair before(descriptors(), mappings());
+  sweep(20, 40);
+  EXPECT_EQ(std::pair(descriptors(), mappings()), before);
+}
+
+/// As a node gets it from a save of an earlier version, which had no such check.
+TEST(Load, APluginThatReadsTheEnvironmentIsLoadedOnlyToReadItsSaves) {
+  std::string plugin = string_of(read_file(HALO_BUILD_DIR "/lib/halo/test_models/runaway.so"));
+  EXPECT_NO_THROW(load_model(view_of(plugin), {}));
+  for (size_t at = 0; (at = plugin.find("halo_outside_calls", at)) != std::string::npos;) plugin[at] = 'x';
+  EXPECT_THAT([&] { load_model(view_of(plugin), {}); }, ThrowsMessage<BadInput>(HasSubstr("uses getenv")));
+  EXPECT_EQ(load_model_to_read(view_of(plugin), {})->world.size.x, 12);
 }
 
 TEST(Load, AKindIsUnseenIfNoRuleOrTermCanLookAtIt) {

@@ -1,0 +1,27 @@
+# W6: `setup` was not the same everywhere
+
+**How it showed.** A `setup` read its agents from a file, of which one node had an older copy. The run ended with 2,686 agents of 3,000, and exit code 0.
+A resume in another folder went on to other bits, and `--reuse` gave the result for the old file. A `setup` that changed a global gave wrong bits
+from a cluster's second run on. And each new setting left a descriptor open on every node (part of H3), until a long sweep failed.
+
+**Causes.** Nothing kept a model from reading its machine. And `load.cpp` kept one copy of the code for each plug-in and setting, for ever, and ran `setup` in it again.
+
+**The fix.**
+
+- Each model gets a fresh copy of the code (`model/library.hpp`). Its descriptor is closed with the model, and the code is unloaded a few models later, since
+  an exception may outlive its model. g++'s "unique" symbols, which the loader shares even between such copies, are made weak first.
+- A plug-in that can read from outside is refused (`model/isolation.hpp`), by the client and again by each node, so also when an earlier version saved it.
+  For the C library the list is of what is allowed, so a function that nobody thought of is refused. Commands that only read a save still load it.
+- A model can declare that its outside calls change no result. `runaway.cpp` does, since tests pace it through the environment.
+
+**Options that lost.** To compare the nodes' worlds misses what `setup` keeps in the model's own members, and those hold pointers, so they cannot be hashed.
+To record what `setup` reads needs a hook in every way of reading, and misses a table that a rule reads at its first call. A table that is included
+in the source is already hashed, sent to the nodes and saved.
+
+**Tests.** `test_impure_setup.py`, the descriptors in `test_long_sweeps.py`, and `Load.*` in `tests/unit/model`.
+
+**Cost.** A model that reads or writes files must be changed, and its earlier runs go on only as branches. Each load writes the plug-in to memory,
+which takes about a millisecond. No format has changed.
+
+**What halo still cannot see.** What another shared library does that the model links, and its globals; inline assembly; addresses and uninitialised memory.
+The C library keeps a copy mapped while a thread has a `thread_local` of it that needs a destructor, though without a descriptor.

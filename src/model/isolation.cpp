@@ -1,0 +1,151 @@
+#include "model/isolation.hpp"
+
+#include <cxxabi.h>
+#include <dlfcn.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <gelf.h>
+
+#include <algorithm>
+#include <cstddef>
+#include <memory>
+#include <set>
+#include <string>
+
+#include "base/error.hpp"
+
+namespace halo {
+namespace {
+
+using Names = std::initializer_list<std::string_view>;
+
+constexpr std::string_view exemption = "halo_outside_calls_change_no_result";
+
+// These compute, allocate, print, wait or end the process. The rest of the C library is refused.
+// clang-format off
+const Names harmless_families = {
+    "mem", "wmem", "str", "stp", "wcs", "ato", "ctype_", "cxa_", "assert", "stack_chk_", "pthread_mutex",
+    "pthread_cond", "pthread_rwlock", "pthread_key_", "pthread_attr_"};
+const Names harmless = {
+    "malloc", "calloc", "realloc", "reallocarray", "free", "aligned_alloc", "posix_memalign", "mmap", "mmap64",
+    "munmap", "mprotect", "madvise", "bcmp", "bcopy", "bzero", "explicit_bzero", "rawmemchr", "qsort", "qsort_r",
+    "bsearch", "abs", "labs", "llabs", "imaxabs", "div", "ldiv", "lldiv", "imaxdiv", "ffs", "ffsl", "ffsll",
+    "htonl", "htons", "ntohl", "ntohs", "isalnum", "isalpha", "isblank", "iscntrl", "isdigit", "isgraph",
+    "islower", "isprint", "ispunct", "isspace", "isupper", "isxdigit", "tolower", "toupper",
+    "printf", "fprintf", "sprintf", "snprintf", "asprintf", "dprintf", "vprintf", "vfprintf", "vsprintf",
+    "vsnprintf", "vasprintf", "swprintf", "vswprintf", "sscanf", "vsscanf", "puts", "fputs", "putc", "fputc",
+    "putchar", "fwrite", "fflush", "perror", "write", "overflow", "stdout", "stderr",
+    "sleep", "usleep", "nanosleep", "sched_yield", "abort", "raise", "exit", "_exit", "_Exit", "atexit",
+    "setjmp", "_setjmp", "longjmp", "errno_location", "tls_get_addr", "libc_single_threaded", "pthread_once",
+    "pthread_create", "pthread_join", "pthread_getspecific", "pthread_setspecific"};
+// clang-format on
+
+/// The parts of the C++ library that read from outside, or change the process for later models.
+const Names outside_in_cpp = {"std::basic_ifstream",
+                              "std::basic_ofstream",
+                              "std::basic_fstream",
+                              "std::basic_filebuf",
+                              "std::__basic_file",
+                              "std::filesystem",
+                              "std::cin",
+                              "std::wcin",
+                              "std::locale::global",
+                              "std::locale::locale(char const*)",
+                              "std::thread::hardware_concurrency"};
+
+/// Calls `visit(name, symbol, offset in the file)` for each symbol that the loader sees.
+void for_each_dynamic_symbol(ByteView plugin, const auto& visit) {
+  elf_version(EV_CURRENT);
+  Bytes image(plugin);
+  const std::unique_ptr<Elf, int (*)(Elf*)> elf(
+      elf_memory(reinterpret_cast<char*>(image.data()), image.size()), elf_end);
+  if (gelf_getclass(elf.get()) != ELFCLASS64) return;  // the loader refuses it, and says why
+  for (Elf_Scn* section = nullptr; (section = elf_nextscn(elf.get(), section)) != nullptr;) {
+    GElf_Shdr header;
+    if (gelf_getshdr(section, &header) == nullptr || header.sh_type != SHT_DYNSYM) continue;
+    Elf_Data* table = elf_getdata(section, nullptr);
+    GElf_Sym symbol;
+    for (int index = 0; gelf_getsym(table, index, &symbol) != nullptr; ++index) {
+      const char* name = elf_strptr(elf.get(), header.sh_link, symbol.st_name);
+      if (name != nullptr) visit(name, symbol, header.sh_offset + index * sizeof(Elf64_Sym));
+    }
+  }
+}
+
+bool is_in(const char* library_name, const char* symbol) {
+  void* library = dlopen(library_name, RTLD_LAZY);  // it stays open
+  return library != nullptr && dlsym(library, symbol) != nullptr;
+}
+
+/// Before glibc 2.34 the C library was several files. It has a few functions of libm too.
+bool is_in_c_library(const char* name) {
+  const auto has_it = [&](const char* library) { return is_in(library, name); };
+  return std::ranges::any_of(std::array{"libc.so.6", "libdl.so.2", "libpthread.so.0", "librt.so.1"}, has_it);
+}
+
+/// Such as "sscanf" for __isoc99_sscanf, and "printf" for __printf_chk.
+std::string_view as_written(std::string_view name) {
+  for (const std::string_view prefix : {"__", "isoc99_", "isoc23_"}) {
+    if (name.starts_with(prefix)) name.remove_prefix(prefix.size());
+  }
+  for (const std::string_view suffix : {"_chk", "_unlocked"}) {
+    if (name.ends_with(suffix)) name.remove_suffix(suffix.size());
+  }
+  return name;
+}
+
+bool is_harmless(std::string_view name) {
+  const auto begins = [&](std::string_view start) { return name.starts_with(start); };
+  const Names shared_with_libm = {"frexp",  "ldexp", "modf",  "scalbn", "copysign",
+                                  "finite", "isinf", "isnan", "signbit"};
+  return std::ranges::count(harmless, name) != 0 || std::ranges::any_of(harmless_families, begins) ||
+         std::ranges::any_of(shared_with_libm, begins);
+}
+
+/// What to call an imported symbol if it is refused; otherwise empty.
+std::string_view outside_call(const char* symbol) {
+  if (!std::string_view(symbol).starts_with("_Z")) {
+    if (symbol == std::string_view("__getauxval")) return "";  // on Arm, libgcc chooses its atomics by it
+    const std::string_view name = as_written(symbol);
+    return !is_harmless(name) && is_in_c_library(symbol) ? name : "";
+  }
+  const std::unique_ptr<char, void (*)(void*)> plain(abi::__cxa_demangle(symbol, nullptr, nullptr, nullptr),
+                                                     std::free);
+  const std::string_view name = plain ? plain.get() : "";
+  for (const std::string_view part : outside_in_cpp) {
+    if (name.find(part) != std::string_view::npos) return part;
+  }
+  return "";
+}
+
+}  // namespace
+
+void refuse_outside_input(ByteView plugin) {
+  std::set<std::string> calls;
+  bool is_exempt = false;
+  for_each_dynamic_symbol(plugin, [&](const char* name, const GElf_Sym& symbol, size_t) {
+    if (symbol.st_shndx != SHN_UNDEF) {
+      is_exempt |= name == exemption;
+    } else if (const std::string_view call = outside_call(name); !call.empty()) {
+      calls.emplace(call);
+    }
+  });
+  if (calls.empty() || is_exempt) return;
+  throw BadInput(fmt::format(
+      "it uses {}. Files, the environment and the like may differ between nodes and between runs: make such "
+      "a value a parameter, #include a table in the source, or give agents with --import. A run that was "
+      "saved with this model can go on with the corrected one, by `halo run MODEL --from RUN`",
+      fmt::join(calls, ", ")));
+}
+
+Bytes without_unique_symbols(ByteView plugin) {
+  Bytes result(plugin);
+  for_each_dynamic_symbol(plugin, [&](const char*, const GElf_Sym& symbol, size_t offset) {
+    if (GELF_ST_BIND(symbol.st_info) != STB_GNU_UNIQUE) return;
+    result.data()[offset + offsetof(Elf64_Sym, st_info)] =
+        static_cast<std::byte>(GELF_ST_INFO(STB_WEAK, GELF_ST_TYPE(symbol.st_info)));
+  });
+  return result;
+}
+
+}  // namespace halo

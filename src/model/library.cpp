@@ -1,0 +1,78 @@
+#include "model/library.hpp"
+
+#include <dlfcn.h>
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <deque>
+#include <mutex>
+#include <system_error>
+
+#include "base/error.hpp"
+#include "model/files.hpp"
+#include "model/isolation.hpp"
+
+namespace halo {
+namespace {
+
+constexpr size_t most_unused = 4;
+
+struct Loader {
+  std::mutex mutex;
+  uint64_t loads = 0;
+  std::deque<void*> unused;  ///< the oldest first
+};
+
+/// It is never destroyed, since a model may outlive main.
+Loader& loader() {
+  static auto* const the_one = new Loader;
+  return *the_one;
+}
+
+/// The loader knows a library by its path, and a descriptor's number comes again. So the path spells `serial`
+/// in binary, with separators that change nothing. It has the process's number, for a debugger.
+std::string unique_path_of(int file, uint64_t serial) {
+  std::string path = std::filesystem::canonical("/proc/self/fd").string() + "/";
+  for (; serial != 0; serial /= 2) path += serial % 2 == 0 ? "/" : "./";
+  return path + std::to_string(file);
+}
+
+void* open_library(const std::string& path) {
+  void* library = dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
+  if (library == nullptr) throw BadInput(fmt::format("the model's plug-in cannot be loaded: {}", dlerror()));
+  return library;
+}
+
+}  // namespace
+
+Library::Library(ByteView plugin, const std::filesystem::path& origin) {
+  Loader& all = loader();
+  const std::scoped_lock lock(all.mutex);
+  for (; all.unused.size() > most_unused; all.unused.pop_front()) dlclose(all.unused.front());
+  // Only a process's first library may keep its unique symbols, since no other has defined them yet.
+  const uint64_t serial = all.loads++;
+  if (serial == 0 && !origin.empty()) {
+    handle_ = open_library(origin);
+    return;
+  }
+  file_ = memfd_create("halo-model", MFD_CLOEXEC);
+  if (file_ < 0) throw std::system_error(errno, std::generic_category(), "cannot hold the model in memory");
+  try {
+    const std::string path = unique_path_of(file_, serial);
+    write_file(path, without_unique_symbols(plugin));
+    handle_ = open_library(path);
+  } catch (...) {
+    close(file_);
+    throw;
+  }
+}
+
+Library::~Library() {
+  Loader& all = loader();
+  const std::scoped_lock lock(all.mutex);
+  all.unused.push_back(handle_);
+  if (file_ >= 0) close(file_);
+}
+
+}  // namespace halo
