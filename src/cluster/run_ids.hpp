@@ -28,7 +28,9 @@ void abandon_upload(Record& record, uint64_t id);
 /// Abandons an upload of any branch, on its client's word that it has not handed it in, and never will.
 void withdraw_upload(Record& record, uint64_t id);
 
-/// Makes `run` the latest run, and active, in place of any upload or run with its id.
+/// Makes `run` the latest run, in place of any upload or run with its id.
+void make_latest(Record& record, RunRecord run);
+/// Makes it active too.
 void activate_run(Record& record, RunRecord run);
 
 /// The record need not have the run.

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <locale>
 #include <set>
 #include <string_view>
 #include <utility>
@@ -13,6 +12,7 @@
 #include "agents/grid_rule.hpp"
 #include "agents/substance_rule.hpp"
 #include "base/error.hpp"
+#include "base/utf8.hpp"
 
 namespace halo {
 namespace {
@@ -26,15 +26,6 @@ constexpr int64_t longest_lag = 10000;
 template <class... Values>
 void require(bool holds, fmt::format_string<Values...> complaint, Values&&... values) {
   if (!holds) throw BadInput(fmt::format(complaint, std::forward<Values>(values)...));
-}
-
-bool is_utf8(std::string_view text) {
-  using Decoder = std::codecvt<char32_t, char8_t, std::mbstate_t>;
-  const auto* const first = reinterpret_cast<const char8_t*>(text.data());
-  std::mbstate_t state{};
-  const int valid =
-      std::use_facet<Decoder>(std::locale::classic()).length(state, first, first + text.size(), text.size());
-  return std::cmp_equal(valid, text.size());
 }
 
 /// Names go into the cluster's record, which could not be read back if one were not UTF-8.
@@ -155,6 +146,15 @@ void validate_pair_sum(const World& world, size_t index) {
   }
 }
 
+/// Plug-ins of earlier versions give a bit-field an offset that is far outside its struct.
+void validate_offsets(const detail::Schema& schema) {
+  for (const detail::Field& field : schema.fields) {
+    require(uint64_t{field.offset} + field.bytes <= schema.bytes,
+            "the field '{}' of {} is a bit-field, a reference or static: make it an ordinary member",
+            field.name, schema.name);
+  }
+}
+
 void validate_observable(const detail::ObservableSpec& spec) {
   if (spec.type != detail::ObservableSpec::Type::histogram) return;
   require(spec.bins >= 1 && spec.bins <= most_bins, "histogram '{}' must have 1 to {} bins, not {}",
@@ -176,6 +176,8 @@ void validate_world(const World& world) {
   std::ranges::for_each(world.observables, validate_observable);
   require_unique_names(world.kinds, "kind");
   for (const detail::Schema& kind : world.kinds) require_unique_names(kind.fields, "field");
+  std::ranges::for_each(world.kinds, validate_offsets);
+  std::ranges::for_each(world.messages, validate_offsets);
   require_unique_names(world.grids, "grid");
   for (uint32_t grid = 0; grid < world.grids.size(); ++grid) grid_rule(world, grid);
   substance_rules(world);

@@ -31,6 +31,11 @@ TEST_P(RoundTrip, KeepsEveryBit) {
     EXPECT_EQ(imported.digest(), saved);
     imported.step();
     EXPECT_EQ(imported.digest(), original.digest());
+
+    import.read_again()();  // A reading may be broken off.
+    Reference again(model, 3);
+    load_import(again, model->world, {.next_parcel = import.read_again()}, one.steps);
+    EXPECT_EQ(again.digest(), saved);
   }
 }
 
