@@ -22,5 +22,6 @@ There, disks that "go back" now keep the import of the run that was confirmed, w
 **Cost.** An upload starts again if etcd is founded anew or the record is repaired during it. The first files are deleted, unless the client had already handed them in: then they stay until
 `halo forget` names them. Three messages have a new field, and nothing on disk changes.
 
-**A wrong guess.** The command first took a node for waiting only while it named an obstacle. Holding the word back ends that node's campaign, and so its obstacle for a moment, and the command then succeeded.
+**Wrong guesses.** A client at first started again whenever its id was no upload and not abandoned. So one whose answer was lost made anew a run that had been forgotten.
+The command first took a node for waiting only while it named an obstacle. Holding the word back ends that node's campaign, and so its obstacle for a moment, and the command then succeeded.
 Nodes now say whether they have a store.

@@ -32,6 +32,8 @@ uint64_t kept_saves(const RunDefinition& run) {
 
 /// For an id of which this branch makes no run.
 Response::Outcome turn_away(const Record& record, uint64_t id, Response& response) {
+  if (contains(record.forgotten(), id))
+    return say(response, Response::REFUSED, fmt::format("run {} has been forgotten meanwhile", id));
   if (!contains(record.abandoned_uploads(), id)) {
     response.set_needs_new_id(true);
     return Response::GRANTED;
