@@ -8,6 +8,7 @@ import json
 import os
 import re
 import shutil
+import stat
 import subprocess
 import tempfile
 import threading
@@ -23,6 +24,21 @@ Event = dict[str, Any]
 BAD_INPUT_CODE = 2
 
 
+def is_own_build(program: Path) -> bool:
+    """Whether no other user can have put CLONE/build/bin/halo there, as anyone could in /tmp."""
+    try:
+        statuses = [
+            status for path in (program, *program.parents[:3]) for status in (path.lstat(), path.stat())
+        ]
+    except OSError:
+        return False
+    return all(
+        status.st_uid in (0, os.geteuid())
+        and (stat.S_ISLNK(status.st_mode) or not status.st_mode & stat.S_IWOTH)
+        for status in statuses
+    )
+
+
 def find_halo() -> str:
     """The first of: what $HALO names, the wheel's own, the one on the PATH, that of the clone we are in."""
     if named := os.environ.get("HALO"):
@@ -31,8 +47,10 @@ def find_halo() -> str:
         raise HaloError(f"$HALO is {named!r}, which is no program; set it to the path of build/bin/halo")
     if (own := Path(__file__).parents[1] / "halosim_engine" / "bin" / "halo").exists():
         return str(own)
-    builds = [str(folder / "build" / "bin" / "halo") for folder in (Path.cwd(), *Path.cwd().parents)]
-    if found := next(filter(None, map(shutil.which, ["halo", *builds])), None):
+    builds = [folder / "build" / "bin" / "halo" for folder in (Path.cwd(), *Path.cwd().parents)]
+    if found := next(
+        filter(None, map(shutil.which, ["halo", *map(str, filter(is_own_build, builds))])), None
+    ):
         return found
     raise HaloError("cannot find the halo command; run scripts/build, and put build/bin on the PATH")
 

@@ -1,6 +1,8 @@
 #include "model/compile.hpp"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <cstdlib>
 #include <future>
@@ -58,11 +60,22 @@ fs::path cache_folder() {
   throw BadInput("there is nowhere to keep its plug-in: set HALO_CACHE to a folder");
 }
 
+/// Whoever could write there could have their code run.
+void refuse_shared_cache(const fs::path& cache) {
+  struct stat status {};
+  if (stat(cache.c_str(), &status) != 0) throw std::system_error(errno, std::generic_category());
+  if (status.st_uid == geteuid() && (status.st_mode & (S_IWGRP | S_IWOTH)) == 0) return;
+  throw BadInput(
+      fmt::format("another user could put code in {}: set HALO_CACHE to a folder of your own, in which only "
+                  "you can write",
+                  cache.string()));
+}
+
 ScratchFolder scratch_in(const fs::path& cache) {
   try {
-    // Whoever could write here could have their code run.
     if (fs::create_directories(cache)) fs::permissions(cache, fs::perms::owner_all);
-    return ScratchFolder(cache);
+    refuse_shared_cache(cache);
+    return ScratchFolder(fs::absolute(cache));
   } catch (const std::system_error&) {
     throw BadInput(fmt::format("cannot write in {}: set HALO_CACHE to another folder", cache.string()));
   }
@@ -89,8 +102,9 @@ void build_plain(const Compiler& compiler, const fs::path& text, const fs::path&
   compile_and_inspect(
       fmt::format("{} {} {} -w {}", compiler.command, compiler.plain_flags(), line_tables, for_shell(text)),
       assembly);
-  run_compiler(compiler.command,
-               fmt::format("-gz {} -Wl,-Bsymbolic {}", for_shell(assembly), link_flags(library)));
+  run_linker(compiler.command,
+             fmt::format("-gz {} -Wl,-Bsymbolic {}", for_shell(assembly), link_flags(library)),
+             library.parent_path());
 }
 
 /// Makes model.o from model.ii and plain.so from plain.ii, all in `scratch`, at once. Returns the compiler's
@@ -124,9 +138,10 @@ std::string build_plugin(const Compiler& compiler, const fs::path& source, const
     build_both(compiler, source, scratch);
   }
   write_file(embedding, view_of(assembly_that_embeds(scratch / "plain.so")));
-  return warnings +
-         run_compiler(compiler.command, fmt::format("-gz {} {} {}", for_shell(scratch / "model.o"),
-                                                    for_shell(embedding), link_flags(scratch / "model.so")));
+  return warnings + run_linker(compiler.command,
+                               fmt::format("-gz {} {} {}", for_shell(scratch / "model.o"),
+                                           for_shell(embedding), link_flags(scratch / "model.so")),
+                               text.parent_path());
 }
 
 /// Reads the line markers of preprocessed text, `# LINE "FILE" FLAGS`. Flag 3 marks a system header.

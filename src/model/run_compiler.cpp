@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cstdio>
+#include <regex>
 #include <system_error>
 
 #include "base/error.hpp"
@@ -20,16 +21,10 @@ namespace fs = std::filesystem;
 constexpr std::string_view compiler_environment = "LC_ALL=C PWD=/proc/self/cwd";
 constexpr int command_not_found = 127;
 
-}  // namespace
-
-std::string for_shell(const fs::path& path) {
-  std::string text = "'";
-  for (const char letter : path.string()) text += letter == '\'' ? "'\\''" : std::string(1, letter);
-  return text + "'";
-}
-
-std::string run_compiler(const std::string& compiler, const std::string& arguments, const fs::path& source) {
-  FILE* pipe = popen(fmt::format("{} {} {} 2>&1", compiler_environment, compiler, arguments).c_str(), "re");
+/// `before` is what the shell is given before the compiler's command.
+std::string run(const std::string& before, const std::string& compiler, const std::string& arguments,
+                const fs::path& source) {
+  FILE* pipe = popen(fmt::format("{}{} {} 2>&1", before, compiler, arguments).c_str(), "re");
   if (pipe == nullptr) throw std::system_error(errno, std::generic_category(), "cannot start the compiler");
   std::string output;
   std::array<char, 4096> buffer;
@@ -43,6 +38,26 @@ std::string run_compiler(const std::string& compiler, const std::string& argumen
     throw BadInput(fmt::format("there is no compiler '{}': install g++, or set CXX", compiler));
   }
   throw BadInput("it does not compile:\n" + (source.empty() ? output : with_hints(output, source)));
+}
+
+}  // namespace
+
+std::string for_shell(const fs::path& path) {
+  std::string text = "'";
+  for (const char letter : path.string()) text += letter == '\'' ? "'\\''" : std::string(1, letter);
+  return text + "'";
+}
+
+std::string run_compiler(const std::string& compiler, const std::string& arguments, const fs::path& source) {
+  return run(fmt::format("{} ", compiler_environment), compiler, arguments, source);
+}
+
+std::string run_linker(const std::string& compiler, const std::string& arguments, const fs::path& folder) {
+  static const std::regex relative_program(R"(^[\w.][\w.+-]*/)");
+  const std::string home =
+      std::regex_search(compiler, relative_program) ? for_shell(fs::current_path() / "") : "";
+  return run(fmt::format("cd {} && {} {}", for_shell(folder), compiler_environment, home), compiler,
+             arguments, {});
 }
 
 bool is_clang(const std::string& compiler) {

@@ -14,6 +14,11 @@ std::string for_shell(const std::filesystem::path& path);
 std::string run_compiler(const std::string& compiler, const std::string& arguments,
                          const std::filesystem::path& source = {});
 
+/// The same, but in `folder`, since the linker looks for some libraries in the working folder first. Paths in
+/// `arguments` must be absolute.
+std::string run_linker(const std::string& compiler, const std::string& arguments,
+                       const std::filesystem::path& folder);
+
 bool is_clang(const std::string& compiler);
 
 }  // namespace halo

@@ -8,7 +8,7 @@ import sys
 import pytest
 
 from harness import ROOT, halo
-from known_bugs import expect, known_bug
+from known_bugs import expect
 from small_model import write_model
 
 OTHER_USER = 65534
@@ -23,14 +23,12 @@ def plant_code(file, *options):
     return mark
 
 
-@known_bug("S1")
 def test_no_library_is_loaded_from_the_working_folder(tmp_path):
     mark = plant_code(tmp_path / "libcsv.so.3", "-shared")
     halo("--version", cwd=tmp_path, code=None)
     expect(not mark.exists(), "the code in ./libcsv.so.3 has been run")
 
 
-@known_bug("S1")
 def test_no_object_of_the_working_folder_is_linked_into_a_model(tmp_path):
     """The system's own library is loaded first, so that only the linker can find this one."""
     mark = plant_code(tmp_path / "libgcc_s.so.1", "-c")
@@ -41,7 +39,6 @@ def test_no_object_of_the_working_folder_is_linked_into_a_model(tmp_path):
 
 
 @as_root
-@known_bug("S1")
 def test_no_plugin_is_taken_from_another_users_cache(tmp_path):
     cache = tmp_path / "cache"
     model, env = write_model(tmp_path), {"HALO_CACHE": str(cache)}
@@ -56,7 +53,6 @@ def test_no_plugin_is_taken_from_another_users_cache(tmp_path):
 
 
 @as_root
-@known_bug("S1")
 def test_python_runs_no_program_that_another_user_has_put_in_a_folder_above(tmp_path):
     theirs, mark, mine = tmp_path / "build/bin/halo", tmp_path / "mark", tmp_path / "mine"
     theirs.parent.mkdir(parents=True)
@@ -71,3 +67,19 @@ def test_python_runs_no_program_that_another_user_has_put_in_a_folder_above(tmp_
     tried = subprocess.run([sys.executable, "-c", script], cwd=mine, env=env, capture_output=True, text=True)
     assert "imported" in tried.stdout, tried.stderr
     expect(not mark.exists(), "../build/bin/halo has been run")
+
+
+@pytest.mark.parametrize("mode", [0o777, 0o770])
+def test_a_cache_in_which_others_can_write_is_refused(mode, tmp_path):
+    cache = tmp_path / "cache"
+    cache.mkdir()
+    cache.chmod(mode)
+    assert (
+        "only you can write"
+        in halo("describe", write_model(tmp_path), env={"HALO_CACHE": str(cache)}, code=2).errors
+    )
+
+
+def test_a_compiler_and_a_cache_may_still_be_named_from_the_working_folder(tmp_path):
+    (tmp_path / "own++").symlink_to(shutil.which("g++"))
+    halo("describe", write_model(tmp_path), cwd=tmp_path, env={"HALO_CXX": "./own++", "HALO_CACHE": "cache"})
