@@ -48,12 +48,14 @@ class Dataset {
   void append(const void* values, uint64_t count);
   void append(int64_t value) { append(&value, 1); }
   void write(const Shape& start, const Shape& count, const void* values);
-  /// Converts to this dataset's scalar, and fails for a number that does not fit.
-  void read(uint64_t first_row, uint64_t rows, void* values) const;
+  /// Converts to this dataset's scalar, and fails for a number that does not fit. Also fails unless the file
+  /// holds or defines every byte, since the library would give whatever is in memory for the rest.
+  void read(uint64_t first_row, uint64_t rows, void* values);
 
  private:
   Handle handle_;
   Scalar scalar_;
+  uint64_t checked_rows_ = 0;  ///< their chunks are known to be whole
 };
 
 class Group {
@@ -77,6 +79,8 @@ class Group {
   void flush();
 
   std::vector<std::string> names() const;
+  /// An attribute that is one text of fixed length or one whole number, as text. Otherwise empty.
+  std::string attribute(const std::string& name) const;
   /// Both throw Elsewhere unless all of it is in this file.
   Group open_group(const std::string& name) const;
   Dataset open_dataset(const std::string& name, Scalar scalar) const;
@@ -94,7 +98,10 @@ inline uint64_t width_of(const Field& field) { return field.count * (field.scala
 /// One field of each of the rows, side by side.
 Bytes gather(ByteView rows, size_t row_bytes, const Field& field);
 
-/// Writes a part of a grid into an array of [z][y][x], or of [time][z][y][x] if `before` is {time}.
-void write_voxels(Dataset& dataset, const GridPart& part, const Shape& before = {});
+/// Writes a part of a grid into an array of [z][y][x].
+void write_voxels(Dataset& dataset, const GridPart& part);
+
+/// A table's name as that of a dataset or a file, in which a slash is written as %2F.
+std::string escaped(const std::string& name);
 
 }  // namespace halo::hdf5
