@@ -74,6 +74,12 @@ def test_prey_that_two_want_is_eaten_once():
     assert series["volume"] == pytest.approx(3 * VOLUME, rel=1e-6)
 
 
+def test_an_eater_that_is_eaten_passes_its_meal_on():
+    events = reference(Scenario(plugin_for_tests("food_chain"), 6)).events("state")
+    assert joined(events, "ledger")[-1]["agents"] == 1
+    assert joined(events, "observables")["volume"][-1] == pytest.approx(3 * VOLUME, rel=1e-6)
+
+
 @pytest.mark.parametrize("part", ["attack", "eating"])
 def test_nodes_agree_with_the_reference(part, run_dir):
     scenario = Scenario(ZOO, 20, f"part={part}")

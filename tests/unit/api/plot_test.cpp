@@ -65,5 +65,63 @@ TEST(Plot, EverySiteOfALatticeIsInExactlyOnePlot) {
   }
 }
 
+/// Each plot's share, as the first state or as an addition in a later step would get it.
+std::vector<uint64_t> shares(const detail::Plots& plots, uint64_t total, uint64_t seed, uint64_t step = 0,
+                             uint64_t addition = 0) {
+  NoNursery nursery;
+  std::vector<uint64_t> parts;
+  uint64_t before = 0;
+  for (uint64_t index = 0; index < plots.count(); ++index) {
+    const Plot plot(plots, index, {seed, index + (addition << 40)}, detail::step_key(seed, step), nursery);
+    EXPECT_EQ(plot.share_before(total), before);
+    before += parts.emplace_back(plot.share(total));
+  }
+  EXPECT_EQ(before, total);
+  return parts;
+}
+
+TEST(Plot, SharesAddUpAndDifferByAtMostOne) {
+  for (const double side : {1.0, 2.0, 3.0, 7.0}) {
+    const detail::Plots plots{{{}, {side, 3, side}}, 1};
+    for (const uint64_t total : {0ULL, 1ULL, 2ULL, 26ULL, 27ULL, 146ULL, 1000ULL, ~0ULL}) {
+      const auto [least, most] = std::ranges::minmax(shares(plots, total, 1));
+      EXPECT_LE(most - least, 1);
+    }
+  }
+}
+
+TEST(Plot, SharesFillEveryTenthOfEachAxis) {
+  const detail::Plots plots{{{}, {10, 10, 10}}, 1};
+  for (const uint64_t total : {100, 200, 500, 900, 1100}) {
+    const std::vector<uint64_t> parts = shares(plots, total, 1);
+    for (size_t axis = 0; axis < 3; ++axis) {
+      std::array<double, 10> tenths{};
+      for (uint64_t index = 0; index < parts.size(); ++index)
+        tenths.at(static_cast<size_t>(plots.box(index).low[axis])) += static_cast<double>(parts[index]);
+      // Four deviations of a hundred plots that each toss a coin.
+      for (const double count : tenths) EXPECT_NEAR(count, static_cast<double>(total) / 10, 20) << total;
+    }
+  }
+}
+
+TEST(Plot, EveryPlotIsAsLikelyToGetAnAgentWhateverTheSeedStepOrAddition) {
+  const detail::Plots plots{{{}, {3, 5, 1}}, 1};
+  constexpr uint64_t tries = 3000;
+  for (const uint64_t total : {1, 5, 14, 33}) {
+    std::array<std::array<double, 15>, 3> means{};
+    for (uint64_t n = 0; n < tries; ++n) {
+      const std::array ways{shares(plots, total, n), shares(plots, total, 1, n, 1),
+                            shares(plots, total, 1, 1, n)};
+      for (size_t way = 0; way < 3; ++way) {
+        for (size_t index = 0; index < 15; ++index)
+          means.at(way).at(index) += static_cast<double>(ways.at(way)[index]) / tries;
+      }
+    }
+    for (const auto& way : means) {
+      for (const double mean : way) EXPECT_NEAR(mean, static_cast<double>(total) / 15, 0.04) << total;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace halo

@@ -100,6 +100,35 @@ TEST(Random, ChancesOfZeroAndOneAreCertain) {
   EXPECT_TRUE(highest.chance(1));
 }
 
+/// The probability that `chance` is true, from the first three words for which it is.
+double probability_of_chance(double probability) {
+  double sum = 0;
+  RandomWords words{};
+  for (size_t place = 0; place < 3; ++place) {
+    std::fill(words.begin() + static_cast<ptrdiff_t>(place), words.end(), ~0U);
+    words.at(place) = 0;
+    for (uint32_t bit = 1U << 31; bit != 0; bit /= 2) {
+      RandomWords below = words;
+      below.at(place) += bit - 1;
+      const Id owner;
+      if (Random(&owner, 0, 0, &below).chance(probability)) words.at(place) += bit;
+    }
+    sum += std::ldexp(words.at(place), -32 * static_cast<int>(place + 1));
+  }
+  return sum;
+}
+
+TEST(Random, ChanceIsExactForTinyProbabilitiesToo) {
+  for (const double probability : {0.3, 1 - 1e-11, 1e-9, 3e-10, 1.1e-10, 1e-13, 0x1p-32, 0x1.8p-80})
+    EXPECT_EQ(probability_of_chance(probability), probability);
+}
+
+TEST(Random, ChanceDrawsOneWordUnlessThatLeavesItOpen) {
+  Draws one({1, 2}), other({1, 2});
+  for (int i = 0; i < 1000; ++i) ASSERT_EQ(one.chance(i / 999.0), other.uniform() < i / 999.0);
+  EXPECT_FALSE(one.chance(std::nan("")));
+}
+
 TEST(Random, ChildrenHaveDistinctIdsAndUseNoDraws) {
   std::set<Id> ids;
   for (uint64_t parent = 1; parent <= 100; ++parent) {
