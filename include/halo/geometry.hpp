@@ -52,6 +52,11 @@ Real length(Vector<Real> a) {
 /// The same direction with length 1, or zero for zero.
 template <class Real>
 Vector<Real> unit(Vector<Real> a) {
+  // A power of two first brings `a` to where its square neither loses digits nor overflows.
+  constexpr bool is_float = std::is_same_v<Real, float>;
+  constexpr auto least = Real(is_float ? 0x1p-100 : 0x1p-960), factor = Real(is_float ? 0x1p90 : 0x1p600);
+  const Real square = dot(a, a);
+  a *= square < least ? factor : square > 1 / least ? 1 / factor : 1;
   const Real size = length(a);
   const Vector<Real> scaled = a / size;  // not under the condition, so that a pair term can be vectorised
   return size > 0 ? scaled : Vector<Real>{};

@@ -39,7 +39,8 @@ struct LatticeSite {
 
 class Plot : public Random {
  public:
-  /// `owner` and `key` decide its random numbers and its agents' ids. The high half of `owner` is the seed.
+  /// `owner` and `key` decide its random numbers and its agents' ids. The high half of `owner` is the seed,
+  /// and its low half less `index` is the same for all plots of the box.
   Plot(const detail::Plots& plots, uint64_t index, Id owner, uint64_t key, detail::Nursery& nursery)
       : Random(owner, key),
         whole_(plots.whole),
@@ -47,6 +48,8 @@ class Plot : public Random {
         seed_(owner.high),
         index_(index),
         count_(plots.count()),
+        first_owner_(owner.low - index),
+        share_key_(key + detail::share_key),
         nursery_(nursery) {}
 
   const Box& box() const { return box_; }
@@ -57,6 +60,7 @@ class Plot : public Random {
   bool contains(Vec3 point) const { return spans(0, point.x) && spans(1, point.y) && spans(2, point.z); }
 
   /// This plot's part of `total`. The parts differ by at most one, and add up to `total` exactly.
+  /// Every plot is as likely as any other to get a larger part. Equal totals are dealt alike.
   uint64_t share(uint64_t total) const { return shares_of(index_ + 1, total) - shares_of(index_, total); }
   /// The sum of the earlier plots' parts. Counting on from it numbers the agents from 0 to `total` - 1.
   uint64_t share_before(uint64_t total) const { return shares_of(index_, total); }
@@ -123,9 +127,27 @@ class Plot : public Random {
     return at == box_.low[axis] || (box_.low[axis] < at && at < box_.high[axis]);
   }
 
+  /// The parts of the first `plots` together. What does not divide evenly is split between the two halves of
+  /// all plots, then between their halves, and so on. Each split is in proportion, and rounded up or down at
+  /// random, by a draw that is the same in every plot.
   uint64_t shares_of(uint64_t plots, uint64_t total) const {
     __extension__ using Wide = unsigned __int128;
-    return static_cast<uint64_t>(Wide{total} * plots / count_);
+    uint64_t sum = total / count_ * plots, extras = total % count_;
+    for (uint64_t low = 0, high = count_; extras != 0 && plots != low;) {
+      if (plots == high) return sum + extras;
+      const uint64_t size = high - low, middle = low + size / 2;
+      const uint64_t rounding = Random({total, first_owner_ + middle}, share_key_).pick(size);
+      const auto below = static_cast<uint64_t>((Wide{extras} * (middle - low) + rounding) / size);
+      if (plots < middle) {
+        high = middle;
+        extras = below;
+      } else {
+        low = middle;
+        sum += below;
+        extras -= below;
+      }
+    }
+    return sum;
   }
 
   // The divisions only bound the search. Each layer's own coordinate decides, alike in every plot.
@@ -146,7 +168,7 @@ class Plot : public Random {
   }
 
   Box whole_, box_;
-  uint64_t seed_, index_, count_;
+  uint64_t seed_, index_, count_, first_owner_, share_key_;
   detail::Nursery& nursery_;
 };
 

@@ -35,6 +35,8 @@ inline uint64_t step_key(uint64_t seed, uint64_t step) {
   return id_from(philox({seed, 0}, 0)).high + (step << 32);
 }
 inline constexpr uint64_t first_child_key = uint64_t{1} << 31;
+/// Added to a step's key for the draws of Plot::share. No owner's own draws get so far.
+inline constexpr uint64_t share_key = uint64_t{1} << 30;
 
 }  // namespace detail
 
@@ -64,7 +66,17 @@ class Random {
             uniform(-half_width, half_width)};
   }
 
-  bool chance(double probability) { return uniform() < probability; }
+  /// True with exactly this probability, however small. Words are the digits of a uniform number, and are
+  /// drawn until it is known to be below the probability or not. That takes one word, all but once in 2^32.
+  bool chance(double probability) {
+    while (true) {
+      const double scaled = probability * 0x1p32, digit = word();
+      if (digit + 1 <= scaled) return true;
+      if (!(digit < scaled)) [[likely]]
+        return false;
+      probability = scaled - digit;
+    }
+  }
 
   /// One of 0, 1, ..., count - 1.
   uint64_t pick(uint64_t count) {

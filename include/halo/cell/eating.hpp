@@ -2,7 +2,7 @@
 //
 //   1. An eater sends a Bite.
 //   2. The prey sends its body, as a Meal, to one of the biters that are still beside it, and is gone.
-//   3. That eater adds the meal to its own body.
+//   3. That eater adds the meal to its own body. If it is eaten in this step, the meal goes with it.
 //
 // The total volume is conserved, unless the eater is itself removed in the second of these steps.
 #pragma once
@@ -17,6 +17,18 @@ struct Meal {
   Body body;
   HALO_FIELDS(body)
 };
+
+/// Adds the meals that arrive in this step to `body`, and returns their number.
+template <class Kind>
+int swallow(const Agent<Kind>& self, Body& body) {
+  int meals = 0;
+  for (const auto meal : self.template messages<Meal>()) {
+    const double solid = double{meal->body.nuclear_solid} + meal->body.cytoplasmic_solid;
+    body = Body::of(body.fluid + meal->body.fluid, body.nuclear_solid, body.cytoplasmic_solid + solid);
+    ++meals;
+  }
+  return meals;
+}
 
 /// Call it in setup.
 inline void declare_eating(World& world) {
@@ -33,12 +45,7 @@ struct EatingModel {
   /// swallowed.
   template <class Prey, class Kind>
   int eat(Agent<Kind>& self, Body& body, double minutes, auto edible) const {
-    int meals = 0;
-    for (const auto meal : self.template messages<Meal>()) {
-      const double solid = double{meal->body.nuclear_solid} + meal->body.cytoplasmic_solid;
-      body = Body::of(body.fluid + meal->body.fluid, body.nuclear_solid, body.cytoplasmic_solid + solid);
-      ++meals;
-    }
+    const int meals = swallow(self, body);
     for (const Neighbour<Prey> prey : self.template neighbours<Prey>(range)) {
       if (edible(prey) && self.chance(minutes * rate)) self.send(prey, Bite{});
     }
@@ -46,8 +53,8 @@ struct EatingModel {
   }
 };
 
-/// The prey's part, first thing in every step. If it returns true the cell is gone, and its rule should
-/// return.
+/// The prey's part, first thing in every step, and so before `eat`. If it returns true the cell is gone, and
+/// its rule should return.
 template <class Eater, class Kind>
 [[nodiscard]] bool is_eaten(Agent<Kind>& self, const Body& body) {
   Found<Eater> winner;
@@ -57,7 +64,9 @@ template <class Eater, class Kind>
     if (biter && self.pick(++biters) == 0) winner = biter;  // so that each has the same chance
   }
   if (!winner) return false;
-  self.send(*winner, Meal{body});
+  Meal meal{body};
+  swallow(self, meal.body);
+  self.send(*winner, meal);
   self.die();
   return true;
 }

@@ -3,6 +3,8 @@
 // A model has one kind with a visible field `soma`, and one with a visible field `segment`.
 #pragma once
 
+#include <stdexcept>
+
 #include "halo/neurite/links.hpp"
 
 namespace halo::neurite {
@@ -72,6 +74,9 @@ struct Mechanics {
   /// A segment that is held farther than this from its shaft slowly takes the new shape.
   float yield_strain = 0.25;
   double longest_move = 2;
+  /// `move` sets each segment's diameter, so that its cross-section is in proportion to the tips that it
+  /// feeds. If false, the diameter is the model's to set, up to `thickest_segment`.
+  bool tapers = true;
   PairSum contact;
 
   /// Call it once the settings above are final. It sets world.radius and world.longest_move.
@@ -102,10 +107,13 @@ struct Mechanics {
       links.add(daughter.offset(), daughter->segment.shaft);
       tips += daughter->segment.tips;
     });
-    // Its cross-section is in proportion to the tips that it feeds.
     self->segment.tips = static_cast<uint16_t>(std::clamp(tips, 1, UINT16_MAX));
-    self->segment.diameter =
-        std::min(tip_diameter * sqrt(static_cast<float>(self->segment.tips)), thickest_segment);
+    if (tapers) {
+      self->segment.diameter =
+          std::min(tip_diameter * sqrt(static_cast<float>(self->segment.tips)), thickest_segment);
+    } else if (self->segment.diameter > thickest_segment) {
+      throw std::range_error("a segment is too thick for the range of contact: raise thickest_segment");
+    }
     const Vec3 growth = self->segment.is_cone ? grow() : Vec3{};
     self.move_by(allowed(links, growth + force(self, links)));
   }
