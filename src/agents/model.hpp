@@ -27,6 +27,9 @@ struct Model {
   World world;
   Domain domain;
   std::set<uint32_t> unseen_kinds;  ///< no rule or pair term can look at these, so they need no ghosts
+  /// Its plug-in is from before the solver bounded its errors. A save holds its plug-in, and must go on with
+  /// the same bits, so such a model keeps the earlier arithmetic.
+  bool has_earlier_solver = false;
 };
 
 using ModelPtr = std::shared_ptr<const Model>;

@@ -110,11 +110,13 @@ ModelPtr instantiate(void* library, const Settings& settings) {
   }
   const Domain domain(world);
   const std::set<uint32_t> unseen = unseen_kinds(library, world);
+  const bool earlier = !world.substances.empty() && dlsym(library, "halo_bounds_solver_errors") == nullptr;
   return std::make_shared<const Model>(Model{.rules = std::move(rules),
                                              .parameters = std::move(parameters.list),
                                              .world = std::move(world),
                                              .domain = domain,
-                                             .unseen_kinds = unseen});
+                                             .unseen_kinds = unseen,
+                                             .has_earlier_solver = earlier});
 }
 
 ModelPtr load(ByteView plugin, const std::filesystem::path& origin, const Settings& settings) {

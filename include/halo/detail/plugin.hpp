@@ -25,6 +25,7 @@
   extern "C" [[gnu::visibility("default")]] bool halo_looks_at(uint32_t kind) {          \
     return ::halo::detail::looks_at_kind<__VA_ARGS__>(kind);                             \
   }                                                                                      \
+  extern "C" [[gnu::visibility("default")]] void halo_bounds_solver_errors() {}          \
   extern "C" [[gnu::visibility("default")]] ::halo::detail::Plugin* halo_make_plugin() { \
     return new ::halo::detail::PluginOf<Model, __VA_ARGS__>(                             \
         #Model, {HALO_DETAIL_EACH(HALO_DETAIL_NAME, __VA_ARGS__)});                      \
