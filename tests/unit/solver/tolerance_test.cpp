@@ -1,0 +1,337 @@
+// Every voxel is within the tolerance of the equations' true answer, and nothing crosses a wall. The
+// reference takes the same path as the solver, so the truth here is elimination, or what a sealed place must
+// hold.
+#include <gmock/gmock.h>
+
+#include <cstdlib>
+#include <numeric>
+
+#include "base/error.hpp"
+#include "unit/solver/nodes.hpp"
+
+namespace halo {
+namespace {
+
+/// A world whose voxels have sides of 1.
+struct Dish {
+  Voxel voxels;
+  SubstanceSettings settings;
+  std::vector<AgentDeposit> agents;
+
+  ModelPtr model(bool has_earlier_solver = false) const {
+    World world{.size = {1.0 * voxels[0], 1.0 * voxels[1], 1.0 * voxels[2]}};
+    SubstanceSettings own = settings;
+    own.name = std::string("drug");
+    own.voxels = {voxels[0], voxels[1], voxels[2]};
+    own.sub_steps = 1;
+    world.substance(own);
+    return std::make_shared<const Model>(
+        Model{.world = world, .domain = Domain(world), .has_earlier_solver = has_earlier_solver});
+  }
+  size_t count() const { return VoxelRange{{}, voxels}.count(); }
+  size_t index(Vec3 at) const {
+    return static_cast<size_t>(at.x) +
+           voxels[0] * (static_cast<size_t>(at.y) + voxels[1] * static_cast<size_t>(at.z));
+  }
+  void for_each_centre(const std::function<void(Vec3)>& visit) const {
+    for_each_voxel({{}, voxels}, [&](Voxel at) { visit({at[0] + 0.5, at[1] + 0.5, at[2] + 0.5}); });
+  }
+
+  /// The solver's values on four nodes. The first step must also have the reference's bits.
+  std::vector<double> after(int steps) const {
+    const ModelPtr made = model();
+    Nodes nodes(made, halved(made->domain, 2));
+    nodes.generate();
+    nodes.step(agents);
+    PlainGrids plain(*made);
+    plain.step(0, agents);
+    EXPECT_EQ(nodes.digest(), plain.digest());
+    for (int step = 1; step < steps; ++step) nodes.step(agents);
+    std::vector<double> values(count());
+    nodes.for_each_value(0, [&](Vec3 at, double value) { values[index(at)] = value; });
+    return values;
+  }
+};
+
+/// One step by Gaussian elimination. It keeps each voxel's loss apart from its links, and so never subtracts.
+std::vector<double> eliminated(const Dish& dish) {
+  const SubstanceSettings& settings = dish.settings;
+  const size_t count = dish.count(),
+               band = (dish.voxels[2] == 1 ? 1 : dish.voxels[1]) * size_t{1} * dish.voxels[0];
+  std::vector links(count, std::vector<double>(band + 1));  // from each voxel to those after it
+  std::vector<double> loss(count), gain(count), values(count);
+  const auto relative = [&](Vec3 at) {
+    return settings.relative_diffusion ? settings.relative_diffusion(at) : 1;
+  };
+  const auto fixed = [&](Vec3 at) { return settings.fixed ? settings.fixed(at) : std::nullopt; };
+  for (const AgentDeposit& agent : dish.agents) {
+    gain[dish.index(agent.position)] += agent.amount;
+    loss[dish.index(agent.position)] += agent.uptake;
+  }
+  dish.for_each_centre([&](Vec3 at) {
+    const size_t own = dish.index(at);
+    const auto draw_towards = [&](double rate, double value) {
+      loss[own] += rate, gain[own] += rate * value;
+    };
+    if (const std::optional<double> held = fixed(at)) {
+      loss[own] = 1, gain[own] = *held;
+      return;
+    }
+    draw_towards(settings.steady ? 1e-100 : 1 / settings.time_step,
+                 settings.initial ? settings.initial(at) : 0);
+    draw_towards(settings.decay, 0);
+    if (settings.source) gain[own] += settings.source(at);
+    for (size_t face = 0; face < 6; ++face) {
+      const size_t axis = face / 2;
+      Vec3 next = at;
+      next[axis] += face % 2 == 0 ? -1 : 1;
+      if (next[axis] < 0 || next[axis] > dish.voxels[axis]) {
+        FaceCondition wall{static_cast<Face>(face), settings.walls[axis], settings.wall_value};
+        if (!settings.faces.empty() && settings.faces[0].face == wall.face) wall = settings.faces[0];
+        if (wall.wall == GridWall::fixed) draw_towards(2 * settings.diffusion * relative(at), wall.value);
+        continue;
+      }
+      const double link = settings.diffusion * 2 / (1 / relative(at) + 1 / relative(next));
+      if (const std::optional<double> held = fixed(next)) {
+        draw_towards(link, *held);
+      } else if (face % 2 == 1) {
+        links[own][dish.index(next) - own] = link;
+      }
+    }
+  });
+  std::vector<double> pivots = loss;
+  for (size_t own = 0; own < count; ++own) {
+    pivots[own] = std::accumulate(links[own].begin(), links[own].end(), loss[own]);
+    for (size_t near = 1; near <= band; ++near) {
+      if (links[own][near] == 0) continue;
+      const double share = links[own][near] / pivots[own];
+      loss[own + near] += share * loss[own];
+      gain[own + near] += share * gain[own];
+      for (size_t far = near + 1; far <= band; ++far)
+        links[own + near][far - near] += share * links[own][far];
+    }
+  }
+  for (size_t own = count; own-- > 0;) {
+    for (size_t near = 1; near <= band && own + near < count; ++near)
+      gain[own] += links[own][near] * values[own + near];
+    values[own] = gain[own] / pivots[own];
+  }
+  return values;
+}
+
+Dish random_dish(uint64_t seed) {
+  std::mt19937_64 bits(seed);
+  const auto one_of = [&](std::initializer_list<double> choices) {
+    return choices.begin()[bits() % choices.size()];
+  };
+  const auto below = [&](double high) { return high * 0x1p-53 * static_cast<double>(bits() >> 11); };
+  Dish dish{bits() % 2 == 0 ? Voxel{27, 24, 1} : Voxel{11, 12, 10}};
+  const Vec3 size{1.0 * dish.voxels[0], 1.0 * dish.voxels[1], 1.0 * dish.voxels[2]};
+  const auto in_shape = [size, shape = bits() % 4, salt = bits()](Vec3 at) {
+    const double out = length(at - size / 2) - 0.3 * size.x;
+    const uint64_t hash = detail::philox({salt, static_cast<uint64_t>(at.x + 99 * at.y + 9999 * at.z)}, 0)[0];
+    return std::array{std::abs(out) < 0.9, out < 0, hash % 3 == 0,
+                      int(at.x) % 6 == 3 || int(at.y) % 7 == 3}[shape];
+  };
+  SubstanceSettings& settings = dish.settings;
+  settings = {.diffusion = one_of({0.1, 10, 1e3, 1e5}),
+              .decay = one_of({0, 0.01, 1}),
+              .steady = bits() % 2 == 0,
+              .tolerance = one_of({0.1, 0.01, 0.01, 1e-4}),
+              .wall_value = one_of({0, 1})};
+  if (bits() % 2 == 0 || settings.decay == 0) settings.walls[0] = GridWall::fixed;
+  const double factor = one_of({0, 0, 1e-9, 1e-6, 1e-3, 0.1, 1e3});
+  const bool may_be_sealed = factor == 0 && settings.steady && settings.decay == 0;
+  if (bits() % 2 == 0) settings.initial = [size](Vec3 at) { return at.y / size.y; };
+  if (!may_be_sealed && bits() % 2 == 0) settings.source = [](Vec3 at) { return at.y < 6 ? 0.1 : 0; };
+  const uint64_t obstacle = bits() % 5;
+  if (obstacle < 2) settings.relative_diffusion = [=](Vec3 at) { return in_shape(at) ? factor : 1; };
+  if (obstacle == 2)
+    settings.fixed = [=, value = one_of({0, 1})](Vec3 at) {
+      return in_shape(at) ? std::optional(value) : std::nullopt;
+    };
+  const double clearance = one_of({1, 100, 1e9});
+  dish.for_each_centre([&](Vec3 at) {
+    if (obstacle == 3 && in_shape(at)) dish.agents.push_back({0, at, 0, clearance});
+  });
+  for (int left = 5; left > 0; --left)
+    dish.agents.push_back({0, {below(size.x), below(size.y), below(size.z)}, below(10), below(1)});
+  return dish;
+}
+
+class RandomDishes : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(RandomDishes, AreWithinTheirToleranceInEveryVoxel) {
+  const uint64_t dishes = std::getenv("HALO_LONG") != nullptr ? 1000 : 30;
+  for (uint64_t seed = GetParam() * dishes; seed < (GetParam() + 1) * dishes; ++seed) {
+    const Dish dish = random_dish(seed);
+    const std::vector<double> truth = eliminated(dish);
+    double worst = 0;
+    try {
+      const std::vector<double> values = dish.after(1);
+      for (size_t i = 0; i < truth.size(); ++i) worst = std::max(worst, std::abs(values[i] - truth[i]));
+    } catch (const ModelFailure& failure) {
+      ADD_FAILURE() << "seed " << seed << ": " << failure.what();
+    }
+    EXPECT_LE(worst, dish.settings.tolerance * std::ranges::max(truth)) << "seed " << seed;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Tolerance, RandomDishes, testing::Range<uint64_t>(0, 4));
+
+/// A wall parts the left, where agents make and use the drug, from the right, where none does.
+Dish two_chambers(double in_the_wall) {
+  return {{24, 8, 1},
+          {.diffusion = 100,
+           .faces = {{Face::x_low, GridWall::fixed, 10}},
+           .initial = [](Vec3 at) { return at.x < 12   ? 0
+                                           : at.x < 16 ? 3
+                                                       : 0; },
+           .relative_diffusion = [=](Vec3 at) { return at.x == 11.5 ? in_the_wall : 1; }},
+          {{0, {3, 3, 0.5}, 0, 1000}, {0, {9, 6, 0.5}, 500, 0}}};
+}
+
+void expect_on_the_right(const Dish& dish, int steps, double expected, double error) {
+  const std::vector<double> values = dish.after(steps);
+  dish.for_each_centre([&](Vec3 at) {
+    if (at.x > 12) {
+      ASSERT_NEAR(values[dish.index(at)], expected, error);
+    }
+  });
+}
+
+TEST(Walls, AnEmptyChamberStaysEmptyToTheBit) {
+  for (const bool steady : {false, true}) {
+    Dish dish = two_chambers(0);
+    dish.settings.steady = steady;
+    dish.settings.initial = nullptr;
+    expect_on_the_right(dish, 3, 0, 0);
+  }
+}
+
+TEST(Walls, AChamberKeepsItsMassOverManySteps) {
+  for (const double in_the_wall : {0.0, 1e-15}) expect_on_the_right(two_chambers(in_the_wall), 100, 1, 1e-9);
+}
+
+TEST(Walls, ASteadySubstanceWithNoWayOutLevelsOutAndKeepsItsMass) {
+  Dish dish = two_chambers(0);
+  dish.settings.steady = true;
+  expect_on_the_right(dish, 2, 1, 1e-11);
+
+  dish.agents.pop_back();
+  dish.settings.faces.clear();
+  expect_on_the_right(dish, 2, 1, 1e-11);  // nothing is supplied anywhere
+
+  dish.agents.clear();
+  dish.settings.relative_diffusion = nullptr;
+  expect_on_the_right(dish, 2, 0.5, 1e-11);  // the whole dish is one chamber
+}
+
+TEST(Walls, RoundingErrorsDoNotGrowInPlacesWithNoWayOut) {
+  for (uint64_t seed = 0; seed < (std::getenv("HALO_LONG") != nullptr ? 2000 : 40); ++seed) {
+    const auto draw = [=](Vec3 at) {
+      return Random({seed, static_cast<uint64_t>(at.x + 99 * at.y + 9999 * at.z)}, 0).uniform();
+    };
+    Dish dish{seed % 2 == 0 ? Voxel{27, 24, 1} : Voxel{11, 12, 10}};
+    dish.settings = {
+        .diffusion = 1000 * draw({}), .steady = true, .faces = {{Face::x_low, GridWall::fixed, 0.1}}};
+    dish.settings.initial = [=](Vec3 at) {
+      return std::array{0.7, draw(at), draw(at) < 0.01 ? 1e4 : 0}[seed % 3];
+    };
+    dish.settings.relative_diffusion = [=](Vec3 at) {
+      const double elsewhere = seed % 5 < 2                ? 0.3
+                               : at.x < 6 || seed % 5 == 2 ? 1e-3 + draw(-1 * at + Vec3{99, 99, 99})
+                                                           : 1;
+      return at.x == 6.5 || (seed % 7 < 3 && at.y == 4.5) ? 0 : elsewhere;
+    };
+    const std::vector<double> truth = eliminated(dish);
+    ASSERT_THAT(dish.after(3), testing::Pointwise(testing::DoubleNear(1e-9 * std::ranges::max(truth)), truth))
+        << seed;
+  }
+}
+
+TEST(Walls, ASteadySubstanceThatDoesNotDiffuseChangesOnlyWhereAgentsAre) {
+  const Dish dish{{24, 8, 1}, {.steady = true, .initial = [](Vec3) { return 1; }}, {{0, {3, 3, 0.5}, 0, 1}}};
+  expect_on_the_right(dish, 2, 1, 0);
+}
+
+TEST(Walls, ASteadySubstanceThatPilesUpInAChamberHasNoAnswerHoweverSlowlyItDoes) {
+  Dish dish = two_chambers(0);
+  dish.settings.steady = true;
+  dish.agents.push_back({0, {20, 4, 0.5}, 1e-20, 0});
+  EXPECT_THAT([&] { dish.after(1); },
+              testing::ThrowsMessage<ModelFailure>(testing::HasSubstr("give it decay")));
+  EXPECT_THROW(PlainGrids(*dish.model()).step(0, dish.agents), ModelFailure);
+}
+
+TEST(Walls, AWayOutIsFoundThroughAMazeThatCrossesAllNodes) {
+  const auto maze = [](Vec3 at) {
+    return int(at.x) % 2 == 0 || int(at.y) == (int(at.x) % 4 == 1 ? 15 : 0) ? 1 : 0;
+  };
+  const Dish dish{{23, 16, 1},
+                  {.diffusion = 1, .steady = true, .relative_diffusion = maze},
+                  {{0, {0.5, 0.5, 0.5}, 0, 1}, {0, {22.5, 0.5, 0.5}, 1, 0}}};
+  EXPECT_THAT(dish.after(1), testing::Pointwise(testing::DoubleNear(1e-7), eliminated(dish)));
+}
+
+TEST(Tolerance, AnAnswerIsFoundForATinyDoseAsForALargeOne) {
+  for (const double in_the_walls : {0.0, 1e-3}) {
+    const auto with_dose = [&](double dose) {
+      const auto chambers = [=](Vec3 at) {
+        return int(at.x) % 9 == 4 || int(at.y) % 9 == 4 ? in_the_walls : 1;
+      };
+      return Dish{{33, 33, 1},
+                  {.diffusion = 1e4,
+                   .decay = 0.5,
+                   .walls = {GridWall::no_flux, GridWall::fixed, GridWall::no_flux},
+                   .initial = [=](Vec3) { return dose; },
+                   .relative_diffusion = chambers},
+                  {{0, {8, 8, 0.5}, 0, 10}}};
+    };
+    const std::vector<double> truth = eliminated(with_dose(1));
+    for (const double dose : {1e-80, 1e-160, 1e-200, 1e-260, 1e-270}) {
+      std::vector<double> values = with_dose(dose).after(1);
+      for (size_t i = 0; i < truth.size(); ++i)
+        ASSERT_NEAR(values[i], dose * truth[i], 1e-6 * dose + 2 * GridRule::negligible) << dose;
+    }
+  }
+}
+
+TEST(Solver, ADepositOfNothingActsAlikeOnAllLayouts) {
+  World world{.size = {16, 16, 16}};
+  const Grid charge = world.grid({.name = "charge", .voxels = 15, .diffusion = 1});
+  world.change_grid(at_step(0), charge, {{}, world.size}, [](double, Vec3) { return -0.0; });
+  const ModelPtr model = model_of(world);
+  std::vector<AgentDeposit> agents;
+  for (int x = 0; x < 64; ++x) agents.push_back({0, {x / 4.0, x / 8.0, 1}, 0, 0});
+  PlainGrids plain(*model);
+  plain.step(0, agents);
+  Nodes nodes(model, halved(model->domain, 2));
+  nodes.generate();
+  nodes.step(agents);
+  EXPECT_EQ(nodes.digest(), plain.digest());
+}
+
+/// The digests are from before the solver bounded its errors. Do not compute them anew.
+TEST(Solver, AnEarlierPlugInKeepsItsBits) {
+  Digest all;
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    const Dish dish = random_dish(seed);
+    const ModelPtr earlier = dish.model(true);
+    Nodes nodes(earlier, halved(earlier->domain, 2));
+    nodes.generate();
+    PlainGrids plain(*earlier);
+    try {
+      for (uint64_t state = 0; state < 2; ++state) plain.step(state, dish.agents);
+    } catch (const ModelFailure&) {
+      continue;
+    }
+    for (uint64_t state = 0; state < 2; ++state) nodes.step(dish.agents);
+    EXPECT_EQ(nodes.digest(), plain.digest());
+    all += plain.digest();
+  }
+  EXPECT_EQ(all.hex(), "");
+}
+
+}  // namespace
+}  // namespace halo
