@@ -172,7 +172,7 @@ std::optional<double> evaluate(const SubstanceRule& rule, std::string_view name,
 
 }  // namespace
 
-std::vector<SubstanceRule> substance_rules(const World& world) {
+std::vector<SubstanceRule> substance_rules(const World& world, bool earlier) {
   std::vector<SubstanceRule> rules;
   for (const auto& [settings, handle] : world.substances) {
     check_settings(world, settings);
@@ -183,6 +183,12 @@ std::vector<SubstanceRule> substance_rules(const World& world) {
     rule.grid = grid_rule(world, handle.index);
     rule.faces = face_rules(world, settings, rule.grid);
     rule.varying = settings.fixed || settings.relative_diffusion;
+    rule.earlier = earlier;
+    const bool has_barriers = settings.relative_diffusion || settings.diffusion == 0;
+    rule.surveyed = !earlier && (has_barriers || (settings.steady && settings.decay == 0));
+    rule.allowed_error = has_barriers ? 0 : settings.tolerance / 2;
+    // Local corrections travel one voxel in a cycle.
+    if (!earlier) rule.most_cycles += 100 * (rule.grid.voxels[0] + rule.grid.voxels[1] + rule.grid.voxels[2]);
     double volume = 1;
     for (size_t axis = 0; axis < 3; ++axis) {
       const double spacing = rule.grid.spacing[axis];

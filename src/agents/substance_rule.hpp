@@ -13,7 +13,10 @@ namespace halo {
 struct SubstanceRule {
   /// Sums over the grid are taken over bricks of this many voxels a side, in a fixed order within each.
   static constexpr int32_t brick = 4;
-  static constexpr int most_cycles = 500;
+  /// After so many cycles multigrid is given up for local corrections, which are slow but sure.
+  static constexpr int most_multigrid_cycles = 100;
+  /// A residual of this share of a voxel's diagonal, times the largest value, may be mere rounding error.
+  static constexpr double rounding = 0x1p-48;
   /// A smaller total supply need not balance, since its voxels may all be rounded to 0.
   static constexpr double negligible_supply = 0x1p-800;
 
@@ -33,8 +36,19 @@ struct SubstanceRule {
   int sub_steps = 1;
   double storage = 0;    ///< 1 / a sub-step's time, or 0 if the substance is steady
   bool varying = false;  ///< it has fixed voxels, or diffusion that varies
+  bool earlier = false;  ///< see Model::has_earlier_solver
+  /// Some voxels may be cut off from others, or from any way out, so each sub-step begins with a survey.
+  bool surveyed = false;
+  /// The error, as a share of the largest value, that a voxel's residual may stand for. It is 0 where
+  /// diffusion varies, since behind a barrier the errors of all steps would add up.
+  double allowed_error = 0;
+  int most_cycles = 500;
   std::vector<Yield> yields;
   std::vector<Level> levels;
+
+  /// The power of two by which factors are multiplied if the values are about `size`, lest products
+  /// underflow.
+  double magnifier(double size) const { return size < 0x1p-300 && !earlier ? 0x1p500 : 1; }
 
   // Each calls the model's function at the voxel's centre, and throws ModelFailure if that throws or gives
   // what is negative or not finite.
@@ -57,8 +71,8 @@ struct SubstanceRule {
 };
 
 /// One for each of the world's substances. They point into it. Throws BadInput, naming the substance or the
-/// reaction and what to change.
-std::vector<SubstanceRule> substance_rules(const World& world);
+/// reaction and what to change. `earlier` is Model::has_earlier_solver.
+std::vector<SubstanceRule> substance_rules(const World& world, bool earlier = false);
 
 /// Whether the grid holds a substance's values or its means.
 bool belongs_to_substance(const World& world, uint32_t grid);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "agents/exact_total.hpp"
 #include "reference/plain_multigrid.hpp"
@@ -94,61 +95,160 @@ class Advance {
     return to_fixed;
   }
 
-  /// What `values` plus `correction` come to if that is near enough to the solution. Sets `had_demand` if
-  /// any of that is being removed.
-  std::optional<Cells> accept(const Cells& start, const Cells& gain, const Cells& values,
-                              const Cells& correction, bool& had_demand) const {
-    Cells result(voxels_);
-    double largest = 0, change = 0, last_change = 0;
-    for_each_voxel(all(), [&](Voxel voxel) {
-      result[voxel] = std::max(values[voxel] + correction[voxel], 0.0);
-      largest = std::max({largest, start[voxel], result[voxel]});
-      change = std::max(change, std::abs(result[voxel] - start[voxel]));
-      last_change = std::max(last_change, std::abs(correction[voxel]));
-    });
-    const double supply = grid_sum(voxels_, [&](Voxel voxel) { return gain[voxel]; });
-    const double demand = grid_sum(voxels_, [&](Voxel voxel) {
-      const double to_walls = equations_.over_faces(
-          voxel, [](const AxisCell& constants, size_t side, Voxel) { return constants.wall[side]; });
-      return (equations_.loss[voxel] + to_walls) * result[voxel];
-    });
-    had_demand |= demand > 0;
-    if (!std::isfinite(supply + demand)) rule_.fail_as_unsolved(state_, had_demand);
-    const double tolerance = rule_.settings->tolerance;
-    if (last_change > tolerance * (rule_.varying ? std::max(change, largest / 1024) : largest)) return {};
-    if (std::abs(supply - demand) > tolerance * demand && supply > SubstanceRule::negligible_supply)
-      return {};
-
-    const double scale = demand > 0 ? supply / demand : 1;
-    for_each_voxel(all(), [&](Voxel voxel) {
-      const double value = is_fixed(voxel) ? fixed_[voxel] : scale * result[voxel];
-      result[voxel] = value < GridRule::negligible ? 0 : value;
-    });
-    return result;
+  /// The rate at which a voxel's substance leaves the grid, or goes into the sub-step's store.
+  double removal(Voxel voxel) const {
+    return equations_.loss[voxel] + equations_.over_faces(voxel, [](const AxisCell& constants, size_t side,
+                                                                    Voxel) { return constants.wall[side]; });
   }
 
-  /// Flexible conjugate gradients, with a multigrid cycle as the preconditioner.
-  Cells solve(const Cells& start, const Cells& gain) const {
-    Cells values = start, direction(voxels_), residual(voxels_), response(voxels_);
-    double curvature = 0;
-    bool had_demand = false;
-    for (int cycle = 0; cycle < SubstanceRule::most_cycles; ++cycle) {
-      for_each_voxel(all(), [&](Voxel at) { residual[at] = gain[at] - equations_.apply(values, at); });
-      const Cells correction = plain_cycle(rule_.levels, 0, equations_, residual);
-      if (std::optional<Cells> result = accept(start, gain, values, correction, had_demand)) return *result;
+  /// 1 for each voxel that is fixed, or from which diffusion leads to one with removal.
+  Cells drained() const {
+    Cells marks(voxels_);
+    std::vector<Voxel> next;
+    for_each_voxel(all(), [&](Voxel voxel) {
+      if (is_fixed(voxel) || removal(voxel) > 0) next.push_back(voxel);
+    });
+    while (!next.empty()) {
+      Voxel voxel = next.back();
+      next.pop_back();
+      for (size_t axis = 0; axis < 3; ++axis) voxel[axis] = (voxel[axis] + voxels_[axis]) % voxels_[axis];
+      if (std::exchange(marks[voxel], 1) == 1) continue;
+      for (size_t face = 0; face < 6; ++face) {
+        const size_t axis = face / 2, side = face % 2;
+        if (rule_.levels[0].axes[axis][voxel[axis]].link[side] * equations_.openness[axis][side][voxel] > 0)
+          next.push_back(across(voxel, axis, side));
+      }
+    }
+    return marks;
+  }
 
-      for_each_voxel(all(), [&](Voxel at) { response[at] = equations_.apply(correction, at); });
-      const double slope = grid_sum(voxels_, [&](Voxel at) { return correction[at] * residual[at]; });
-      const double own = grid_sum(voxels_, [&](Voxel at) { return correction[at] * response[at]; });
-      const double overlap = grid_sum(voxels_, [&](Voxel at) { return direction[at] * response[at]; });
+  struct Survey {
+    bool is_sealed = false;  ///< some voxel exchanges with no other, or has no way out
+    double enclosed = 0;     ///< the largest diagonal of those with no way out
+    Cells inverse;           ///< a local correction is this times the residual
+  };
+
+  /// Fails if the equations have no answer, or none that rounding would leave within the tolerance.
+  Survey survey(const Cells& gain) const {
+    const Cells is_drained = drained();
+    Survey found{.inverse = Cells(voxels_)};
+    bool has_removal = false, piles_up = false;
+    double fastest = 0, slowest = 0;
+    for_each_voxel(all(), [&](Voxel voxel) {
+      if (is_fixed(voxel)) return;
+      const double diagonal = equations_.diagonal(voxel), diffusive = equations_.diffusive_loss(voxel);
+      found.is_sealed |= diffusive == 0 || is_drained[voxel] == 0;
+      has_removal |= removal(voxel) > 0;
+      piles_up |= is_drained[voxel] == 0 && gain[voxel] > 0;
+      if (is_drained[voxel] == 0) found.enclosed = std::max(found.enclosed, diagonal);
+      fastest = std::max(fastest, diffusive);
+      if (diagonal > 0) slowest = std::max(slowest, 1 / diagonal);
+    });
+    if (piles_up || SubstanceRule::rounding * (fastest * slowest) > rule_.settings->tolerance)
+      rule_.fail_as_unsolved(state_, has_removal);
+    for_each_voxel(all(), [&](Voxel voxel) {
+      const double diagonal = is_drained[voxel] == 0 ? found.enclosed : equations_.diagonal(voxel);
+      found.inverse[voxel] = diagonal > 0 ? 1 / diagonal : 0;
+    });
+    return found;
+  }
+
+  /// A guess plus its correction, and the numbers by which it is judged.
+  struct Candidate {
+    Cells values;
+    double supply = 0, demand = 0, largest = 0, change = 0, last_change = 0;
+    double size = 0;    ///< the value of which errors are a share
+    double excess = 0;  ///< the least size for which every voxel's residual is small enough
+  };
+
+  /// `left` is the residual after the correction.
+  Candidate candidate(const Cells& start, const Cells& gain, const Cells& values, const Cells& correction,
+                      const Cells& left, double enclosed) const {
+    Candidate next{Cells(voxels_)};
+    for_each_voxel(all(), [&](Voxel voxel) {
+      const double result = next.values[voxel] = std::max(values[voxel] + correction[voxel], 0.0);
+      next.largest = std::max({next.largest, start[voxel], result});
+      next.change = std::max(next.change, std::abs(result - start[voxel]));
+      next.last_change = std::max(next.last_change, std::abs(correction[voxel]));
+      next.size = std::max(next.size, result);
+      const double allowed = rule_.allowed_error * removal(voxel) +
+                             SubstanceRule::rounding * std::max(equations_.diagonal(voxel), enclosed);
+      if (left[voxel] != 0) next.excess = std::max(next.excess, std::abs(left[voxel]) / allowed);
+    });
+    next.supply = grid_sum(voxels_, [&](Voxel voxel) { return gain[voxel]; });
+    next.demand = grid_sum(voxels_, [&](Voxel voxel) { return removal(voxel) * next.values[voxel]; });
+    if (next.supply <= SubstanceRule::negligible_supply) next.size = next.largest;
+    next.size = std::max(next.size, GridRule::negligible);
+    return next;
+  }
+
+  bool is_solved(const Candidate& next) const {
+    const double tolerance = rule_.settings->tolerance;
+    if (next.last_change >
+        tolerance * (rule_.varying ? std::max(next.change, next.largest / 1024) : next.largest))
+      return false;
+    if (!rule_.earlier && next.excess > next.size) return false;
+    return std::abs(next.supply - next.demand) <= (rule_.earlier ? tolerance : tolerance / 2) * next.demand ||
+           next.supply <= SubstanceRule::negligible_supply;
+  }
+
+  Cells finished(Cells values, double scale) const {
+    for_each_voxel(all(), [&](Voxel voxel) {
+      const double value = is_fixed(voxel) ? fixed_[voxel] : scale * values[voxel];
+      values[voxel] = value < GridRule::negligible ? 0 : value;
+    });
+    return values;
+  }
+
+  /// Flexible conjugate gradients, with a multigrid cycle or a local correction as the preconditioner.
+  Cells solve(const Cells& start, const Cells& gain) const {
+    Cells values = start, direction(voxels_), residual(voxels_), correction(voxels_), response(voxels_),
+          left(voxels_);
+    Survey found = rule_.surveyed ? survey(gain) : Survey{};
+    double curvature = 0, length = 0, magnifier = 1, fresh_excess = 0;
+    bool is_local = found.is_sealed, is_fresh = true, had_demand = false;
+    for (int cycle = 0; cycle < rule_.most_cycles; ++cycle) {
+      if (cycle == SubstanceRule::most_multigrid_cycles && !is_local && !rule_.earlier) {
+        found = survey(gain);
+        is_local = true;
+        curvature = 0;
+      }
+      for_each_voxel(all(), [&](Voxel at) {
+        residual[at] = is_fresh ? gain[at] - equations_.apply(values, at)
+                                : residual[at] - length * equations_.apply(direction, at);
+      });
+      if (is_local) {
+        for_each_voxel(all(), [&](Voxel at) { correction[at] = found.inverse[at] * residual[at]; });
+      } else {
+        correction = plain_cycle(rule_.levels, 0, equations_, residual);
+      }
+      for_each_voxel(all(), [&](Voxel at) {
+        response[at] = equations_.apply(correction, at);
+        left[at] = residual[at] - response[at];
+      });
+      const Candidate next = candidate(start, gain, values, correction, left, found.enclosed);
+      had_demand |= next.demand > 0;
+      if (!std::isfinite(next.supply + next.demand)) break;
+      if (is_fresh && is_solved(next))
+        return finished(next.values, next.demand > 0 && !found.is_sealed ? next.supply / next.demand : 1);
+
+      const auto product = [&](const Cells& a, const Cells& b) {
+        return grid_sum(voxels_, [&](Voxel at) { return (magnifier * a[at]) * (magnifier * b[at]); });
+      };
+      const double overlap = product(direction, response);
       double kept = curvature > 0 ? overlap / curvature : 0;
-      curvature = own - kept * overlap;
-      double length = slope / curvature;
+      curvature = product(correction, response) - kept * overlap;
+      length = product(correction, residual) / curvature;
       if (!(curvature > 0 && std::isfinite(length))) kept = curvature = 0, length = 1;
       for_each_voxel(all(), [&](Voxel at) {
         direction[at] = correction[at] - kept * direction[at];
         values[at] += length * direction[at];
       });
+      if (std::exchange(magnifier, rule_.magnifier(next.size)) != rule_.magnifier(next.size)) curvature = 0;
+      if (!is_local) continue;
+      if (is_fresh) fresh_excess = next.excess;
+      is_fresh = next.excess <= std::min(fresh_excess, next.size) / 2;
+      if (is_fresh) curvature = 0;
     }
     rule_.fail_as_unsolved(state_, had_demand);
   }

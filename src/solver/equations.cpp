@@ -193,9 +193,23 @@ void Equations::set_residual(const TileArrays& start, const TileArrays& values) 
   }
 }
 
+void Equations::move_residual(const TileArrays& start, double length, const TileArrays& direction) {
+  for (size_t tile = 0; tile < rates_.size(); ++tile) {
+    with_constant(rule_.varying, [&](auto varying) {
+      processors_.for_each_row(rates_[tile].range, [&, length](Voxel first, size_t width) {
+        const Row<varying()> row(*this, tile, first, start);
+        const RowAndNeighbours rows = RowAndNeighbours::in(direction[tile], first);
+        double* const residual = multigrid_.finest().residual[tile].at(first);
+        HALO_INDEPENDENT
+        for (size_t i = 0; i < width; ++i) residual[i] -= length * row.stencil.apply(i, row.loss(i), rows);
+      });
+    });
+  }
+}
+
 template <bool varying>
 void Equations::measure_row(const Row<varying>& row, size_t width, const double* values,
-                            const RowAndNeighbours& correction, const double* direction,
+                            const RowAndNeighbours& correction, const double* direction, Scales scales,
                             double* columns) const {
   const size_t stride = round_up(width, SubstanceRule::brick);
   double* const maxima = columns + Totals::sum_count * stride;
@@ -212,18 +226,25 @@ void Equations::measure_row(const Row<varying>& row, size_t width, const double*
     raise(Totals::largest, i, start < result ? result : start);
     raise(Totals::change, i, std::abs(result - start));
     raise(Totals::last_change, i, std::abs(own));
+    raise(Totals::highest, i, result);
   }
+  const double allowed_error = rule_.allowed_error, magnifier = scales.magnifier, enclosed = scales.enclosed;
   HALO_INDEPENDENT
   for (size_t i = 0; i < width; ++i) {
-    const double response = row.stencil.apply(i, row.loss(i), correction);
-    columns[Totals::slope * stride + i] += correction.own[i] * row.residual[i];
-    columns[Totals::curvature * stride + i] += correction.own[i] * response;
-    columns[Totals::overlap * stride + i] += direction[i] * response;
+    const double loss = row.loss(i), response = row.stencil.apply(i, loss, correction);
+    const double own = magnifier * correction.own[i];
+    columns[Totals::slope * stride + i] += own * (magnifier * row.residual[i]);
+    columns[Totals::curvature * stride + i] += own * (magnifier * response);
+    columns[Totals::overlap * stride + i] += (magnifier * direction[i]) * (magnifier * response);
+    const double diagonal = loss + row.stencil.diffusive_loss(i);
+    const double allowed = allowed_error * (loss + row.stencil.loss_to_walls(i)) +
+                           SubstanceRule::rounding * (diagonal < enclosed ? enclosed : diagonal);
+    raise(Totals::excess, i, std::abs(row.residual[i] - response) / allowed);  // 0 / 0 raises nothing
   }
 }
 
 Totals Equations::measure(const TileArrays& start, const TileArrays& values, const TileArrays& correction,
-                          const TileArrays* direction) const {
+                          const TileArrays* direction, Scales scales) const {
   constexpr int32_t brick = SubstanceRule::brick;
   static_assert(tile_alignment % brick == 0);
   std::vector<Totals> by_thread(processors_.workers.threads());
@@ -240,7 +261,8 @@ Totals Equations::measure(const TileArrays& start, const TileArrays& values, con
             for_each_row(bricks, [&](Voxel first, size_t width) {
               const Row<varying()> row(*this, tile, first, start);
               measure_row(row, width, values[tile].at(first), RowAndNeighbours::in(correction[tile], first),
-                          direction != nullptr ? (*direction)[tile].at(first) : row.zeros, columns.data());
+                          direction != nullptr ? (*direction)[tile].at(first) : row.zeros, scales,
+                          columns.data());
             });
             add_bricks(columns, stride, totals);
           }
@@ -273,6 +295,24 @@ void Equations::finish(const TileArrays& values, double scale, TileArrays& corre
       }
     });
   }
+}
+
+void Equations::for_each_equation(const TileArrays& start, size_t tile, const VoxelRange& range,
+                                  const std::function<void(Voxel, const Terms&)>& visit) const {
+  with_constant(rule_.varying, [&](auto varying) {
+    for_each_row(range, [&](Voxel voxel, size_t width) {
+      const Row<varying()> row(*this, tile, voxel, start);
+      for (size_t i = 0; i < width; ++i, ++voxel[0]) {
+        const double loss = row.loss(i), diffusive = row.stencil.diffusive_loss(i);
+        visit(voxel, {.is_fixed = varying() && row.fixed[i] >= 0,
+                      .gain = row.gain(i),
+                      .removal = loss + row.stencil.loss_to_walls(i),
+                      .diffusive = diffusive,
+                      .diagonal = loss + diffusive,
+                      .open_faces = row.stencil.open_faces(i)});
+      }
+    });
+  });
 }
 
 uint64_t Equations::memory_bytes() const {

@@ -2,6 +2,7 @@
 // put in each voxel's, and the sums by which a solution is judged.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "solver/multigrid.hpp"
@@ -23,11 +24,29 @@ class Equations {
 
   /// `start` is where the sub-step began, and `values` are the latest guess at where it ends.
   void set_residual(const TileArrays& start, const TileArrays& values);
+  /// In place of that, if the guess has since moved by `length` times `direction`.
+  void move_residual(const TileArrays& start, double length, const TileArrays& direction);
+  struct Scales {
+    double magnifier = 1;  ///< see SubstanceRule::magnifier
+    double enclosed = 0;  ///< see Findings. Rounding errors of this size spread to all voxels with no way out
+  };
   /// Our part of the totals. `direction` is null in the first cycle.
   Totals measure(const TileArrays& start, const TileArrays& values, const TileArrays& correction,
-                 const TileArrays* direction) const;
+                 const TileArrays* direction, Scales scales) const;
   /// Turns the last correction into the sub-step's result, in all held voxels.
   void finish(const TileArrays& values, double scale, TileArrays& correction) const;
+
+  /// One voxel's equation. For a fixed voxel the numbers are 0.
+  struct Terms {
+    bool is_fixed = false;
+    double gain = 0;
+    double removal = 0;  ///< the rate of loss, other than to the next voxels
+    double diffusive = 0, diagonal = 0;
+    uint8_t open_faces = 0;  ///< bit 2 * axis + side is set if the voxel exchanges with the next one there
+  };
+  /// `range` is within Multigrid::margin of the tile.
+  void for_each_equation(const TileArrays& start, size_t tile, const VoxelRange& range,
+                         const std::function<void(Voxel, const Terms&)>& visit) const;
 
   uint64_t memory_bytes() const;
 
@@ -59,7 +78,8 @@ class Equations {
   void open_faces(size_t tile, Voxel voxel, const VoxelArray& relative);
   template <bool varying>
   void measure_row(const Row<varying>& row, size_t width, const double* values,
-                   const RowAndNeighbours& correction, const double* direction, double* columns) const;
+                   const RowAndNeighbours& correction, const double* direction, Scales scales,
+                   double* columns) const;
 
   const SubstanceRule& rule_;
   Mesh mesh_;

@@ -1,9 +1,9 @@
 // One node's part in a substance's sub-steps: flexible conjugate gradients, preconditioned by a multigrid
-// cycle. Each cycle ends with one round that carries both the correction's margins and the totals, from
-// which every node comes to the same verdict.
+// cycle, or by local corrections where that would cross a wall or is too slow. Each cycle ends with one round
+// that carries both the correction's margins and the totals, from which every node comes to the same verdict.
 #pragma once
 
-#include "solver/equations.hpp"
+#include "solver/survey.hpp"
 
 namespace halo {
 
@@ -33,8 +33,21 @@ class ImplicitGrid {
   uint64_t memory_bytes();
 
  private:
-  std::optional<double> scale_if_solved(const Totals& totals) const;
-  void descend(const Totals& totals, bool first, const TileArrays& from, const TileArrays& correction);
+  /// What one cycle of a sub-step leaves to the next. It is the same on all nodes.
+  struct Search {
+    bool is_sealed = false;   ///< see Findings
+    bool is_local = false;    ///< corrections are the survey's, and not the multigrid's
+    bool is_fresh = true;     ///< the residual is computed from the guess. Only then can that be accepted
+    double fresh_excess = 0;  ///< of the last such residual
+    double curvature = 0;     ///< along `direction_`; 0 to forget that
+    double length = 0;        ///< of the last move along it
+    Equations::Scales scales;
+  };
+
+  Task survey(Mail& mail, uint64_t state, const TileArrays& start);
+  bool is_solved(const Totals& totals) const;
+  void descend(const Totals& totals, const TileArrays& from, const TileArrays& correction);
+  void plan_next_cycle(const Totals& totals);
 
   const SubstanceRule& rule_;
   std::shared_ptr<const Partition> partition_;
@@ -42,8 +55,9 @@ class ImplicitGrid {
   size_t fan_out_;
   Multigrid multigrid_;
   Equations equations_;
+  Survey survey_;
   TileArrays guess_, direction_;  ///< none until a sub-step needs a second cycle
-  double curvature_ = 0;          ///< along `direction_`
+  Search search_;
 };
 
 }  // namespace halo

@@ -58,7 +58,7 @@ Partition::Partition(const GridShape& grid, Tiling owners, NodeIndex node, const
       tiles(std::move(owners)),
       held(with_ranges(tiles, [&](const VoxelRange& tile) { return grid.mesh.around(tile, grid.margin); })),
       own(ranges_of(tiles, self)),
-      margins(shape.mesh, tiles, held, self, true, shape.margin_precision),
+      margins(shape.mesh, tiles, held, self, true),
       spares_(last != nullptr && last->own == own ? last->spares_ : std::make_shared<Spares>()) {
   const Mesh& mesh = shape.mesh;
   for (const Tile& tile : tiles) {

@@ -15,9 +15,8 @@ struct GridShape {
   GridRule rule;
   FaceRules faces;
   Mesh mesh;
-  int32_t margin = 0;                            ///< of values, round a tile
-  int32_t deposit_margin = 0;                    ///< of the deposits that a tile needs
-  Precision margin_precision = Precision::full;  ///< a substance's margins are filled with corrections
+  int32_t margin = 0;          ///< of values, round a tile
+  int32_t deposit_margin = 0;  ///< of the deposits that a tile needs
 };
 
 /// The ghost beyond a wall, from the voxel within.

@@ -8,14 +8,15 @@ namespace halo {
 namespace {
 
 /// A deposit travels as a word, with 20 bits for each coordinate and a bit for each of its two numbers that
-/// is not 0, and then those numbers. A word with neither ends the list.
+/// is not 0, and then those numbers. A word of 0 ends the list. A deposit of nothing travels too, since it
+/// turns a voxel's -0 into 0.
 constexpr uint64_t has_amount = uint64_t{1} << 60, has_uptake = uint64_t{1} << 61,
-                   coordinate_mask = (1 << 20) - 1;
+                   is_deposit = uint64_t{1} << 62, coordinate_mask = (1 << 20) - 1;
 
 void write_deposit(const VoxelDeposit& deposit, Bytes& out) {
   const auto [x, y, z] = deposit.voxel;
   const uint64_t flags = (deposit.amount != 0 ? has_amount : 0) | (deposit.uptake != 0 ? has_uptake : 0);
-  if (flags != 0) put(out, flags | uint64_t(z) << 40 | uint64_t(y) << 20 | uint64_t(x));
+  put(out, is_deposit | flags | uint64_t(z) << 40 | uint64_t(y) << 20 | uint64_t(x));
   if (deposit.amount != 0) put(out, deposit.amount);
   if (deposit.uptake != 0) put(out, deposit.uptake);
 }

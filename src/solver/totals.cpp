@@ -10,12 +10,13 @@ void write(const Totals& totals, Bytes& out) {
   put(out, totals.maxima);
 }
 
-Totals read(Reader& in) {
-  Totals totals;
+void read(Reader& in, Totals& totals) {
   for (ExactTotal& sum : totals.sums) sum = ExactTotal::read(in);
   totals.maxima = in.get<decltype(totals.maxima)>();
-  return totals;
 }
+
+void write(const Findings& findings, Bytes& out) { put(out, findings.maxima); }
+void read(Reader& in, Findings& findings) { findings.maxima = in.get<decltype(findings.maxima)>(); }
 
 /// One round of the reduction, for one node.
 struct Exchange {
@@ -56,18 +57,28 @@ void Totals::merge(const Totals& other) {
   for (size_t i = 0; i < maxima.size(); ++i) maxima[i] = std::max(maxima[i], other.maxima[i]);
 }
 
-Task all_reduce(Mail& mail, const std::vector<NodeIndex>& nodes, size_t fan_out, Totals& totals) {
+void Findings::merge(const Findings& other) {
+  for (size_t i = 0; i < maxima.size(); ++i) maxima[i] = std::max(maxima[i], other.maxima[i]);
+}
+
+template <class Numbers>
+Task all_reduce(Mail& mail, const std::vector<NodeIndex>& nodes, size_t fan_out, Numbers& numbers) {
   const std::vector<Exchange> rounds =
       plan(nodes, std::ranges::lower_bound(nodes, mail.self()) - nodes.begin(), fan_out);
   for (const Exchange& round : rounds) {
-    for (const NodeIndex node : round.to) write(totals, mail.to(node));
+    for (const NodeIndex node : round.to) write(numbers, mail.to(node));
     for (const NodeIndex node : round.from) mail.expect(node);
     co_yield next_round;
     for (const NodeIndex node : round.from) {
-      if (round.replaces) totals = {};
-      totals.merge(read(mail.from(node)));
+      Numbers theirs;
+      read(mail.from(node), theirs);
+      if (round.replaces) numbers = {};
+      numbers.merge(theirs);
     }
   }
 }
+
+template Task all_reduce(Mail&, const std::vector<NodeIndex>&, size_t, Totals&);
+template Task all_reduce(Mail&, const std::vector<NodeIndex>&, size_t, Findings&);
 
 }  // namespace halo

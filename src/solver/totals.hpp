@@ -13,7 +13,7 @@ namespace halo {
 /// docs/semantics.md says what each is. None depends on the order in which parts are merged.
 struct Totals {
   enum Sum : uint8_t { supply, demand, slope, curvature, overlap, sum_count };
-  enum Maximum : uint8_t { largest, change, last_change, maximum_count };
+  enum Maximum : uint8_t { largest, change, last_change, highest, excess, maximum_count };
 
   std::array<ExactTotal, sum_count> sums;
   std::array<double, maximum_count> maxima{};
@@ -21,9 +21,28 @@ struct Totals {
   void merge(const Totals& other);
 };
 
+/// What a survey of the equations finds. Each is a maximum over the voxels, and the first four are 0 or 1.
+struct Findings {
+  enum Maximum : uint8_t {
+    grown,     ///< a voxel was found to have a way out, in the last pass
+    sealed,    ///< a voxel exchanges with no other, or has no way out
+    removes,   ///< a voxel loses substance other than to its neighbours
+    piles_up,  ///< a voxel gains, and has no way out
+    enclosed,  ///< the diagonal, among voxels with no way out
+    fastest,   ///< the diffusive part of the diagonal
+    slowest,   ///< 1 / the diagonal, where that is not 0
+    maximum_count
+  };
+
+  std::array<double, maximum_count> maxima{};
+
+  void merge(const Findings& other);
+};
+
 /// Turns each node's part into the whole. `nodes`, which include this one, form a tree in groups of
 /// `fan_out`. The top group all tell each other, so up to `fan_out` nodes take one round, and each further
-/// level two more.
-Task all_reduce(Mail& mail, const std::vector<NodeIndex>& nodes, size_t fan_out, Totals& totals);
+/// level two more. `Numbers` is Totals or Findings.
+template <class Numbers>
+Task all_reduce(Mail& mail, const std::vector<NodeIndex>& nodes, size_t fan_out, Numbers& numbers);
 
 }  // namespace halo

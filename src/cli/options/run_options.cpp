@@ -42,6 +42,12 @@ Submission with_model(const ModelOptions& options, SavedRun* origin, ScenarioOpt
   } else {
     submission.model = file.empty() ? load_model(submission.plugin, settings) : load_model(file, settings);
   }
+  if (submission.model->has_earlier_solver) {
+    reporter.warning(
+        "the model's plug-in is of an earlier version, and keeps that version's solver, which can miss a "
+        "substance's tolerance and let it through walls. For the present solver, name the model's source, "
+        "also with --from");
+  }
   submission.definition.mutable_settings()->insert(settings.begin(), settings.end());
   return submission;
 }

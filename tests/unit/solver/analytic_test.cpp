@@ -285,7 +285,7 @@ TEST(Analytic, AnImpermeableShellKeepsWhatIsMadeInIt) {
   nodes.for_each_value(
       0, [&](Vec3 at, double value) { inside += length(at - middle) < 0.3 ? value / 32768 : 0; });
   fmt::print("inside: {} of 10\n", inside);
-  EXPECT_NEAR(inside, 10, 0.1);
+  EXPECT_NEAR(inside, 10, 1e-11);
 }
 
 TEST(Analytic, SecretionApproachesItsSaturationAndAdvancesTakeTheTimeOfAllTheirSteps) {

@@ -113,10 +113,10 @@ TEST(Advice, ASealedPlaceIsToldOfDecayAndNotOfTheConsumersThatItHas) {
 
 TEST(Advice, AHugeContrastOfDiffusionIsNamedAndNotTheDecayThatIsThere) {
   SubstanceSettings settings{
-      .diffusion = 1, .decay = 0.01, .steady = true, .source = one, .relative_diffusion = in_a_ball(1e9)};
+      .diffusion = 1, .decay = 0.01, .steady = true, .source = one, .relative_diffusion = in_a_ball(1e15)};
   EXPECT_THAT(failure_of(settings, sinks(1)),
               AllOf(HasSubstr("relative_diffusion"), Not(HasSubstr("give it")), Not(HasSubstr("tolerance"))));
-  settings.relative_diffusion = in_a_ball(100);
+  settings.relative_diffusion = in_a_ball(1e9);
   EXPECT_EQ(failure_of(settings, sinks(1)), "");
 }
 
