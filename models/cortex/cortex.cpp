@@ -31,7 +31,7 @@ struct Cortex {
     world.longest_move = longest_move;
     world.fixed_point_bits = 16;
     world.populated = {{0, 0, sheet_height}, {tissue.side, tissue.side, tissue.layer_height(0) + 10}};
-    world.plot_side = 96;
+    world.plot_side = std::max(96.0, world.populated.size().z);  // each plot spans the whole height
 
     tissue.tuft_cue = tissue.undisturbed_cue(tuft_height);
     tissue.cue = world.grid(tissue.cue_settings());
