@@ -9,7 +9,7 @@ import subprocess
 
 import pytest
 
-from harness import halo
+from harness import halo, plugin_for_tests
 from networks import needs_root
 from old_saves import BUNDLE, KEPT_STEP, LATER_STEP, NODES, SAVED_STEP
 
@@ -50,6 +50,15 @@ def test_an_archive_is_read_and_continued(old, simd):
     assert verified(halo("verify", old / "archive", "--json")) == {20: FORAGERS_DIGESTS[20]}
     options = ["--steps", 40, "--nodes", 2, "--threads", 1, "--simd", simd, "--dir", old / "new", "--json"]
     assert halo("run", "--from", old / "archive", *options).done["digest"] == FORAGERS_DIGESTS[40]
+
+
+def test_a_substance_keeps_its_solver_with_a_warning_until_a_branch_names_the_source(old):
+    def warnings(*model):
+        outcome = halo("reference", *model, "--from", old / "archive", "--steps", 21, "--json")
+        return [event["text"] for event in outcome.events("warning") if "solver" in event["text"]]
+
+    assert "name the model's source" in warnings()[0]
+    assert warnings(plugin_for_tests("foragers")) == []
 
 
 @needs_root

@@ -127,7 +127,8 @@ Dish random_dish(uint64_t seed) {
   const auto below = [&](double high) { return high * 0x1p-53 * static_cast<double>(bits() >> 11); };
   Dish dish{bits() % 2 == 0 ? Voxel{27, 24, 1} : Voxel{11, 12, 10}};
   const Vec3 size{1.0 * dish.voxels[0], 1.0 * dish.voxels[1], 1.0 * dish.voxels[2]};
-  const auto in_shape = [size, shape = bits() % 4, salt = bits()](Vec3 at) {
+  const uint64_t shape = bits() % 4, salt = bits();
+  const auto in_shape = [=](Vec3 at) {
     const double out = length(at - size / 2) - 0.3 * size.x;
     const uint64_t hash = detail::philox({salt, static_cast<uint64_t>(at.x + 99 * at.y + 9999 * at.z)}, 0)[0];
     return std::array{std::abs(out) < 0.9, out < 0, hash % 3 == 0,
@@ -251,7 +252,7 @@ TEST(Walls, RoundingErrorsDoNotGrowInPlacesWithNoWayOut) {
 }
 
 TEST(Walls, ASteadySubstanceThatDoesNotDiffuseChangesOnlyWhereAgentsAre) {
-  const Dish dish{{24, 8, 1}, {.steady = true, .initial = [](Vec3) { return 1; }}, {{0, {3, 3, 0.5}, 0, 1}}};
+  const Dish dish{{24, 8, 1}, {.steady = true, .initial = [](Vec3) { return 1; }}, {{0, {3, 3, 0.5}, 0, 49}}};
   expect_on_the_right(dish, 2, 1, 0);
 }
 
@@ -302,8 +303,8 @@ TEST(Solver, ADepositOfNothingActsAlikeOnAllLayouts) {
   const Grid charge = world.grid({.name = "charge", .voxels = 15, .diffusion = 1});
   world.change_grid(at_step(0), charge, {{}, world.size}, [](double, Vec3) { return -0.0; });
   const ModelPtr model = model_of(world);
-  std::vector<AgentDeposit> agents;
-  for (int x = 0; x < 64; ++x) agents.push_back({0, {x / 4.0, x / 8.0, 1}, 0, 0});
+  // On either side of a cut, in voxels that it runs through.
+  const std::vector<AgentDeposit> agents{{0, {8.25, 1, 1}, 0, 0}, {0, {7.75, 12, 1}, 0, 0}};
   PlainGrids plain(*model);
   plain.step(0, agents);
   Nodes nodes(model, halved(model->domain, 2));
@@ -312,7 +313,7 @@ TEST(Solver, ADepositOfNothingActsAlikeOnAllLayouts) {
   EXPECT_EQ(nodes.digest(), plain.digest());
 }
 
-/// The digests are from before the solver bounded its errors. Do not compute them anew.
+/// The digest is from before the solver bounded its errors. Do not compute it anew.
 TEST(Solver, AnEarlierPlugInKeepsItsBits) {
   Digest all;
   for (uint64_t seed = 0; seed < 40; ++seed) {
@@ -330,7 +331,7 @@ TEST(Solver, AnEarlierPlugInKeepsItsBits) {
     EXPECT_EQ(nodes.digest(), plain.digest());
     all += plain.digest();
   }
-  EXPECT_EQ(all.hex(), "");
+  EXPECT_EQ(all.hex(), "5f0673b7834c261711e57cd06c729f5d");
 }
 
 }  // namespace
