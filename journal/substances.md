@@ -1,5 +1,7 @@
 # Substances: fast diffusion, and rates that act throughout a step
 
+When to stop, and what to do at walls, have since changed: see [W4](w4-substances-and-walls.md).
+
 ## The problem
 
 Oxygen diffuses at 100,000 µm²/min, on voxels of 20 µm, in steps of 0.1 min. A [grid](grids.md) then takes over 200 sub-steps, with a
@@ -168,7 +170,6 @@ that is nearly every step on a large cluster. Now only the nodes whose own tiles
 
 ## Not done
 
-- A region that diffuses a million times as fast as its surroundings often defeats the solver.
 - Reactions are explicit, so a fast one costs a solve for each of many sub-steps.
 - A node's tile follows its box, which is balanced for agents and voxels together, but the two are computed one after the other.
 - One node solves the coarse levels for each group, while the others wait.

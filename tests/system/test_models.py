@@ -25,7 +25,7 @@ PINNED = {
     Scenario("network", 220, "neurons=20"): "76b1c4549c1f58e5008477f6f93862df",
     Scenario(
         "spheroid", 120, "minutes=0.5 side=200 first_radius=50 therapy_radius=0 immune_cells=99"
-    ): "6f2e9e6d02caa6339ef4493ebe65a744",
+    ): "fe6e9ab3986237bbcd1f9f058c24009e",
     Scenario("wide_spheres", 10, "side=12"): "50df596575377f5807f2971a82b4a99f",
     Scenario("churning_spheres", 10, "side=12"): "dc09bb597f35fea4cc12f6a0d8f531f7",
     Scenario("plain_spheres", 10, "side=12"): "fa976650cc3120dd85a37d26852d508a",
@@ -54,7 +54,7 @@ def test_cortex_is_pinned_past_the_step_where_a_compiler_once_skipped_a_rounding
     """That was step 224. Smaller runs never showed it: see journal/skipped-rounding.md."""
     scenario = Scenario("cortex", 280, "scale=0.3", seed=3)
     outcome = run(scenario, run_dir, "--threads", 2, "--save-every", 0, "--simd", simd)
-    assert outcome.done["digest"] == "2b5b50238f9758feb159afcdec105fe9"
+    assert outcome.done["digest"] == "fe31210c23dc210639bce7a1031cc1b7"
 
 
 @pytest.mark.parametrize(
