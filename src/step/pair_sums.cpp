@@ -6,6 +6,23 @@
 #include "agents/model_call.hpp"
 
 namespace halo {
+namespace {
+
+/// The search also finds some pairs that are out of range. A term may rely on never being given one.
+void drop_distant(PairColumns& pairs) {
+  for (size_t i = pairs.count; i-- > 0;) {
+    if (pairs.kept[i] != 0) continue;
+    const size_t last = --pairs.count;
+    pairs.self[i] = pairs.self[last];
+    pairs.other[i] = pairs.other[last];
+    pairs.dx[i] = pairs.dx[last];
+    pairs.dy[i] = pairs.dy[last];
+    pairs.dz[i] = pairs.dz[last];
+    pairs.kept[i] = pairs.kept[last];
+  }
+}
+
+}  // namespace
 
 PairSums::PairSums(const Model& model, const Kernels& kernels, Surroundings& surroundings)
     : model_(model), kernels_(kernels), surroundings_(surroundings) {
@@ -90,10 +107,11 @@ void PairSums::add_batch(const Job& job, const uint32_t* self, const uint32_t* o
   count_ += count;
   ModelCall::note_progress();
   if (kernels_.measure(geometry, self, other, pairs)) orient_coincident(job.selves.ids.data());
-  job.term.evaluate(
-      {count, job.selves.crowd, job.others.crowd, pairs.self.data(), pairs.other.data(), pairs.dx.data(),
-       pairs.dy.data(), pairs.dz.data(), 1 / job.sum.quantum, pairs.x.data(), pairs.y.data(), pairs.z.data()},
-      kernels_.simd);
+  drop_distant(pairs);
+  job.term.evaluate({pairs.count, job.selves.crowd, job.others.crowd, pairs.self.data(), pairs.other.data(),
+                     pairs.dx.data(), pairs.dy.data(), pairs.dz.data(), 1 / job.sum.quantum, pairs.x.data(),
+                     pairs.y.data(), pairs.z.data()},
+                    kernels_.simd);
   check_float_mode();
   kernels_.accumulate(pairs, job.self_sums, job.sum.antisymmetric ? job.other_sums : nullptr);
 }

@@ -152,7 +152,7 @@ def test_cortex_breaks_no_link_at_its_highest_speeds():
     small_cortex("apical_speed=2 basal_speed=2 migration_speed=2 waver=1 signal_attraction=1 capture_range=8")
 
 
-@pytest.mark.parametrize("settings", ["first_layer=30", "first_layer=100", "first_layer=280 layer_spacing=0"])
+@pytest.mark.parametrize("settings", ["first_layer=30", "first_layer=280 layer_spacing=0"])
 def test_cortex_starts_at_any_height_of_its_first_layer(settings):
     reference(Scenario("cortex", 2, f"scale=0.01 {settings}"))
 

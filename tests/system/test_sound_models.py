@@ -11,7 +11,6 @@ def expect_success(outcome, known_error):
     assert outcome.code == 0, outcome.errors
 
 
-@known_bug("H6")
 def test_a_substance_may_decay_to_nothing(run_dir, tmp_path):
     source = write_model(
         tmp_path,
@@ -30,7 +29,6 @@ def test_a_substance_may_decay_to_nothing(run_dir, tmp_path):
     expect_success(run(Scenario(source, 1300), run_dir, code=None), "the solver found no answer")
 
 
-@known_bug("H6")
 def test_a_term_is_given_only_pairs_that_exist(run_dir, tmp_path):
     """On a lattice none has a distance of 0, by which this term would divide."""
     source = write_model(
@@ -52,7 +50,6 @@ def test_a_term_is_given_only_pairs_that_exist(run_dir, tmp_path):
     assert outcome.done["digest"] == right
 
 
-@known_bug("H6")
 def test_the_direction_of_a_faint_gradient_has_a_length_of_one(run_dir, tmp_path):
     source = write_model(
         tmp_path,
@@ -89,7 +86,6 @@ def test_a_branch_that_shortens_the_longest_move_keeps_its_meters_on_any_nodes(r
     assert plain.code != 0 or spread.done["digest"] == plain.done["digest"]
 
 
-@known_bug("H6")
 def test_cortex_runs_with_a_first_layer_that_is_in_its_range():
     scenario = Scenario("cortex", 2, "scale=0.01 first_layer=100")
     expect_success(halo("reference", *scenario.arguments(), code=None), "outside its plot")
