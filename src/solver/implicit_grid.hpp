@@ -3,7 +3,7 @@
 // that carries both the correction's margins and the totals, from which every node comes to the same verdict.
 #pragma once
 
-#include "solver/survey.hpp"
+#include "solver/grid_survey.hpp"
 
 namespace halo {
 
@@ -55,7 +55,7 @@ class ImplicitGrid {
   size_t fan_out_;
   Multigrid multigrid_;
   Equations equations_;
-  Survey survey_;
+  GridSurvey survey_;
   TileArrays guess_, direction_;  ///< none until a sub-step needs a second cycle
   Search search_;
 };

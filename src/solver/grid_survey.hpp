@@ -12,7 +12,7 @@
 
 namespace halo {
 
-class Survey {
+class GridSurvey {
  public:
   /// Gives all nodes the same findings, and prepares for `correct`.
   Task run(Mail& mail, const Partition& partition, size_t fan_out, const Equations& equations,

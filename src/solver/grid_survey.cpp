@@ -1,4 +1,4 @@
-#include "solver/survey.hpp"
+#include "solver/grid_survey.hpp"
 
 namespace halo {
 namespace {
@@ -58,8 +58,8 @@ void note(const Equations::Terms& terms, bool has_way_out, Findings& findings) {
 
 }  // namespace
 
-Task Survey::run(Mail& mail, const Partition& partition, size_t fan_out, const Equations& equations,
-                 const TileArrays& start, Findings& findings) {
+Task GridSurvey::run(Mail& mail, const Partition& partition, size_t fan_out, const Equations& equations,
+                     const TileArrays& start, Findings& findings) {
   const Mesh& mesh = partition.shape.mesh;
   factors_ = arrays_for(mesh, partition.held, partition.self);
   for (bool settled = false; !settled;) {
@@ -89,8 +89,8 @@ Task Survey::run(Mail& mail, const Partition& partition, size_t fan_out, const E
   }
 }
 
-void Survey::correct(const Partition& partition, const Processors& processors, const TileArrays& residual,
-                     TileArrays& correction) const {
+void GridSurvey::correct(const Partition& partition, const Processors& processors, const TileArrays& residual,
+                         TileArrays& correction) const {
   for (size_t tile = 0; tile < factors_.size(); ++tile) {
     processors.for_each_row(
         partition.shape.mesh.widened(partition.own[tile], 1), [&](Voxel first, size_t width) {
