@@ -1,0 +1,13 @@
+# H6: sound models that failed
+
+| What failed | Cause | Fix |
+| --- | --- | --- |
+| A substance that had decayed to 10^-160 | The solver's sums of products underflowed | [They are scaled](w4-substances-and-walls.md) |
+| A term that divides by a distance, on a lattice | Pairs that the search found beyond the range were evaluated with an offset of 0, and then ignored | They are dropped before the term is called |
+| A move by `unit` of a faint gradient | Its square lost digits, so the result was longer than 1. Below 10^-162 it was 0 | `unit` first scales a very short or long vector by a power of two |
+| `cortex` with a `first_layer` above 90 | The populated box became two plots high, and each placed agents at heights of the other | Plots span the box's height |
+
+**Tests.** `tests/system/test_sound_models.py`, `tests/unit/api/geometry_test.cpp`, and `Tolerance.AnAnswerIsFoundForATinyDoseAsForALargeOne`.
+
+**Cost.** One more pass over each batch of pairs, and one more dot product in `unit`. Neither was measured. Digests change only where `unit` was given a
+vector shorter than 10^-144, or 10^-15 for floats, or longer than the inverse of that.
