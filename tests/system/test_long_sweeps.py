@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from harness import Scenario, plugin_for_tests
-from known_bugs import expect, known_bug
+from known_bugs import expect
 from small_model import scattered, write_model
 
 
