@@ -130,6 +130,7 @@ TEST_F(InheritedUpload, ARunThatWasForgottenBeforeItsClientHeardOfItIsNotMadeAga
   submitter.resume();
   cluster.await([&] { return find_run(stored_record(), first_id) != nullptr; });
   submitter.faults.deaf = submitter.faults.mute = true;
+  cluster.await([&] { return find_run(stored_record())->phase() == RUN_DONE; });
   cluster.expect_right_ending(cluster.watch());
   cluster.ask<ClusterStatus>([](Client& client, auto done) { client.forget(0, done); });
   submitter.process().network().reset_connections(1);
