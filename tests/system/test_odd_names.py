@@ -33,3 +33,9 @@ def test_a_node_refuses_such_a_name(option, tmp_path):
     words = {"--address": "127.0.0.1:0", option: f"{LATIN_1}:1"}.items()
     node = ["node", "--cluster=cluster.toml", "--data=data", "--solo", *map("=".join, words)]
     assert "not UTF-8" in halo(*node, cwd=tmp_path, code=2).errors
+
+
+def test_recover_refuses_such_a_name(tmp_path):
+    halo("cluster", "init", "127.0.0.1:7400", "127.0.0.2:7400", "127.0.0.3:7400", cwd=tmp_path)
+    recover = ["cluster", "recover", "--cluster=cluster.toml", "--timeout=1", f"--gone={LATIN_1}"]
+    assert "not UTF-8" in halo(*recover, cwd=tmp_path, code=2).errors

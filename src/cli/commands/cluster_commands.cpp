@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "base/error.hpp"
+#include "base/utf8.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/connection.hpp"
 #include "keeper/recovery.hpp"
@@ -41,6 +42,10 @@ void recover(const RecoverOptions& options) {
   const ClusterFile file = read_cluster_file(options.cluster.cluster);
   std::vector<Address> contacts = options.cluster.via;
   for (const Address& contact : contacts) host_of(contact);
+  for (const std::string& name : options.gone) {
+    if (!is_utf8(name))
+      throw BadInput(fmt::format("'{}' is not UTF-8, so no machine has that name", to_utf8(name)));
+  }
   std::ranges::copy(file.contacts(), std::back_inserter(contacts));
 
   RealLoop loop;
