@@ -1,6 +1,8 @@
 // halo submit, watch, stop, drain and forget: what a user asks of a running cluster.
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
+#include "base/checksum.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/connection.hpp"
 #include "cli/local/run_folder.hpp"
@@ -18,6 +20,19 @@ struct SubmitOptions {
   uint32_t wait_for_nodes = 0;
   bool forget_earlier = false, watch = false, json = false;
 };
+
+/// Of all that the command gives, and nothing that it takes from the run that --from names.
+uint64_t fingerprint_of(const SubmitOptions& options, ByteView plugin) {
+  const ScenarioOptions& scenario = options.scenario;
+  const auto text = [](std::optional<uint64_t> number) { return number ? fmt::to_string(*number) : "-"; };
+  RunDefinition engine;
+  options.engine.write_to(engine);
+  const std::string given =
+      fmt::format("{} {} {} {} {} {} {} {} {}", scenario.model.model.empty() ? "-" : sha256_hex(plugin),
+                  scenario.model.settings(), text(scenario.seed), text(scenario.from_step), scenario.steps,
+                  text(scenario.save_every), options.wait_for_nodes, canonical_bytes(engine), options.name);
+  return checksum(view_of(given)) | 1;
+}
 
 /// The cluster answers a repeated submission with the run that it made, whatever has been done with that
 /// since.
@@ -48,6 +63,7 @@ void submit(const SubmitOptions& options) {
   submission.definition.set_name(options.name);
   submission.definition.set_wait_for_nodes(options.wait_for_nodes);
   submission.forget_earlier_runs = options.forget_earlier;
+  if (submission.origin != 0) submission.command = fingerprint_of(options, submission.plugin);
 
   Connection connection(options.cluster, reporter);
   const auto run = connection.ask<RunStatus>(

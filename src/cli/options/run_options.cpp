@@ -1,12 +1,10 @@
 #include "cli/options/run_options.hpp"
 
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 
 #include <map>
 
 #include "agents/feedback.hpp"
-#include "base/checksum.hpp"
 #include "base/utf8.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/opened_run.hpp"
@@ -93,13 +91,6 @@ void heed_ending(Submission& submission, SavedRun* origin, Reporter& reporter) {
   if (!branches) end_at(run, step);
 }
 
-/// See Submission::Origin.
-std::string given_in(const ScenarioOptions& options, const Submission& submission) {
-  const auto text = [](std::optional<uint64_t> number) { return number ? fmt::to_string(*number) : "-"; };
-  return fmt::format("{} {} {} {}", options.model.model.empty() ? "-" : sha256_hex(submission.plugin),
-                     options.model.settings(), text(options.seed), text(options.from_step));
-}
-
 }  // namespace
 
 void ScenarioOptions::add_to(CLI::App& command) {
@@ -136,6 +127,7 @@ Submission ScenarioOptions::prepare(Reporter& reporter, Purpose purpose) const {
   if (from_step && !origin && import_path.empty()) throw BadInput("--from-step needs --from or --import");
 
   Submission submission = with_model(model, origin.get(), purpose, reporter);
+  if (opened && opened->on_cluster()) submission.origin = origin->record().id();
   RunDefinition& definition = submission.definition;
   definition.set_seed(seed ? *seed : origin->definition().seed());
   definition.set_steps(steps);
@@ -147,8 +139,6 @@ Submission ScenarioOptions::prepare(Reporter& reporter, Purpose purpose) const {
   } else if (!import_path.empty()) {
     start_from(import_file(submission.model, import_path), from_step.value_or(0), submission);
   }
-  if (opened && opened->on_cluster())
-    submission.origin = {origin->record().id(), given_in(*this, submission)};
   heed_ending(submission, origin.get(), reporter);
   return submission;
 }

@@ -38,13 +38,9 @@ struct Submission {
   std::function<Bytes()> next_parcel;
   bool forget_earlier_runs = false;  ///< deletes their saved steps
 
-  /// For a first state that is taken from whichever run of a cluster is the latest.
-  struct Origin {
-    uint64_t run = 0;
-    /// Tells apart what users may give in place of that run's model, settings, seed and last saved step.
-    std::string given;
-  };
-  std::optional<Origin> origin;
+  /// If the first state is that of whichever run of a cluster is the latest: that run, and see
+  /// RunRecord::command.
+  uint64_t origin = 0, command = 0;
 };
 
 struct WatchOrder {

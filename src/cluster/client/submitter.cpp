@@ -12,19 +12,6 @@ constexpr uint32_t most_failures = 10;
 constexpr Duration pause_after_failure = 2s;
 constexpr Duration renewal_period = 3s;
 
-/// See RunRecord::command.
-uint64_t fingerprint_of_command(RunDefinition definition, const std::string& given) {
-  definition.set_steps(asked_steps_of(definition));
-  definition.clear_asked_steps();
-  definition.clear_model_name();
-  definition.clear_model_hash();
-  definition.clear_settings();
-  definition.clear_seed();
-  definition.clear_import_hash();
-  definition.clear_first_step();
-  return checksum(view_of(canonical_bytes(definition) + given)) | 1;
-}
-
 }  // namespace
 
 Submitter::Submitter(Loop& loop, Caller& caller, Vault& vault, Submission submission,
@@ -37,7 +24,7 @@ Submitter::Submitter(Loop& loop, Caller& caller, Vault& vault, Submission submis
   RunDefinition& definition = *run_.mutable_definition() = submission_.definition;
   definition.set_model_hash(sha256_hex(submission_.plugin));
   run_.set_fingerprint(checksum(view_of(canonical_bytes(definition))));
-  if (submission_.origin) run_.set_command(fingerprint_of_command(definition, submission_.origin->given));
+  run_.set_command(submission_.command);
   loop_.after({}, lifetime_.guard([this] { prepare(); }));
 }
 
@@ -65,7 +52,7 @@ void Submitter::ask_for_places(std::function<void()> next) {
   *request.mutable_prepare()->mutable_definition() = run_.definition();
   request.mutable_prepare()->set_fingerprint(run_.fingerprint());
   request.mutable_prepare()->set_command(run_.command());
-  if (submission_.origin) request.mutable_prepare()->set_origin(submission_.origin->run);
+  request.mutable_prepare()->set_origin(submission_.origin);
   request.mutable_prepare()->mutable_supplied()->Add(supplied_.begin(), supplied_.end());
   caller_.call(std::move(request),
                lifetime_.guard([this, next = std::move(next)](const Answer<wire::Response>& answer) {
