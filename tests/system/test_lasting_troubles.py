@@ -56,7 +56,6 @@ def test_a_world_too_small_to_lay_out_is_not_tried_for_ever(run_dir, tmp_path):
     expect_an_end(Scenario(source, 100), run_dir)
 
 
-@known_bug("H3")
 def test_a_history_larger_than_one_file_is_saved_or_refused(run_dir, tmp_path):
     source = write_model(
         tmp_path,

@@ -1,6 +1,7 @@
 """A cluster takes any number of runs, one after another."""
 
 import contextlib
+import random
 from pathlib import Path
 
 import pytest
@@ -50,3 +51,29 @@ def test_thirty_short_runs_do_not_fill_the_record(make_cluster, tmp_path):
             client.finish(code=None)
         expect(client.code == 0 or "too many saves" not in client.errors, f"run {seed}: {client.errors}")
         assert client.code == 0, client.errors
+
+
+@pytest.mark.long
+@known_bug("H3")
+def test_the_chapters_of_one_run_do_not_fill_the_record(make_cluster, tmp_path):
+    """It takes 17,000 in an empty record. Here earlier runs with long names have taken most of the room."""
+    cluster = started(make_cluster(2))
+    names = random.Random(1)
+    for _ in range(100):
+        name = f"--name={names.randbytes(20_000).hex()}"
+        with cluster.command(
+            "submit", *Scenario("spheres", 0, "side=12").arguments(), name, "--watch"
+        ) as client:
+            if client.finish(code=None).code != 0:
+                assert "no room" in client.errors
+                break
+    source = write_model(
+        tmp_path,
+        setup='for (const char* name : {"a", "b"}) world.histogram(name, 0, 20, 4096);',
+        populate=scattered(5),
+    )
+    scenario = Scenario(source, 3000)
+    with cluster.command("submit", *scenario.arguments(), "--save-every=1", "--watch") as client:
+        client.finish(code=None)
+    expect("too many saves" not in client.errors, client.errors)
+    assert client.code == 0, client.errors

@@ -8,6 +8,7 @@
 #include "base/utf8.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/opened_run.hpp"
+#include "cluster/history_size.hpp"
 #include "model/files.hpp"
 #include "model/load.hpp"
 #include "output/import/import.hpp"
@@ -42,6 +43,7 @@ Submission with_model(const ModelOptions& options, SavedRun* origin, ScenarioOpt
     submission.model = load_for_reference(submission.plugin, settings, reporter);
   } else {
     submission.model = file.empty() ? load_model(submission.plugin, settings) : load_model(file, settings);
+    require_savable(submission.model->world);
   }
   submission.definition.mutable_settings()->insert(settings.begin(), settings.end());
   return submission;

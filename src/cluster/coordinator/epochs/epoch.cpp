@@ -1,5 +1,7 @@
 #include "cluster/coordinator/epochs/epoch.hpp"
 
+#include "cluster/history_size.hpp"
+
 namespace halo {
 namespace {
 
@@ -57,6 +59,8 @@ Epoch::Epoch(const Services& services, const RunRecord& run, uint64_t number, La
       may_end_after_(launch.may_end_after),
       planned_step_(launch.opening.step),
       final_step_(run.definition().steps()),
+      torn_off_step_(std::max(launch.opening.step, launch.opening.announced_step) -
+                     launch.opening.pages.told.ledger_size()),
       first_step_(launch.opening.step),
       last_progress_(services.loop.now()) {
   for (const Capacity& node : launch.capacities) memory_budget_ += static_cast<double>(node.memory_bytes);
@@ -242,12 +246,13 @@ wire::Plan Epoch::next_plan() {
   const bool ends_with_save = save_ && save_->step == from_step && !save_->state.is_waypoint;
   if (halting_) final_step_ = std::min(final_step_, from_step + (ends_with_save ? 0 : 1));
   const double seconds_left = static_cast<double>(final_step_ - from_step) * lead_.step_seconds();
-  const bool save_now =
-      halting_ || ledger_.is_full() || schedule_.is_due(time_of_planned_step(), seconds_left);
+  const bool save_now = halting_ || schedule_.is_due(time_of_planned_step(), seconds_left);
   const uint64_t wanted_step =
       look_ahead(halting_ ? final_step_ : lead_.through_step(reached_step_.value_or(first_step_), from_step));
   while (planned_step_ < wanted_step) {
-    const uint64_t next_named = schedule_.next_after(planned_step_);
+    const uint64_t full_step =
+        std::max(planned_step_ + 1, torn_off_step_ + most_steps_between_saves(model_->world));
+    const uint64_t next_named = std::min(schedule_.next_after(planned_step_), full_step);
     const uint64_t next_save = (save_now || needs_waypoint()) && !save_ ? planned_step_ + 1 : next_named;
     const uint64_t step = std::min(next_save, wanted_step);
     const bool saves = step == next_save || step == final_step_;
@@ -259,6 +264,7 @@ wire::Plan Epoch::next_plan() {
     if (saves) {
       plan_save(plan, step);
       save_->state.is_waypoint = !save_now && step != next_named && step != final_step_;
+      if (!save_->state.is_waypoint) torn_off_step_ = std::max(torn_off_step_, step);
     }
     planned_step_ = step;
   }

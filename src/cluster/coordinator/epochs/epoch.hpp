@@ -135,7 +135,8 @@ class Epoch {
 
   uint64_t plans_ = 0;
   uint64_t planned_step_;
-  uint64_t final_step_;  ///< the last step, or the one to halt at once that is planned
+  uint64_t final_step_;     ///< the last step, or the one to halt at once that is planned
+  uint64_t torn_off_step_;  ///< the ledger has rows only of later steps, once the planned saves are made
   uint64_t hurry_step_ = 0;
   std::optional<uint64_t> reached_step_;
   const uint64_t first_step_;

@@ -6,11 +6,6 @@
 #include "cluster/excess_uptake.hpp"
 
 namespace halo {
-namespace {
-
-constexpr size_t most_row_bytes = size_t{16} << 20;
-
-}  // namespace
 
 std::optional<std::string> Ledger::enter(const StepTotal& step) {
   const wire::StepSum& sum = step.sum;
@@ -49,7 +44,6 @@ void Ledger::add_row(const StepTotal& step) {
     observable.set_numbers(static_cast<uint32_t>(value.numbers.size()));
   }
   add_excess_uptake(step.observations, row);
-  row_bytes_ += row.ByteSizeLong();
 }
 
 void Ledger::add_costs_of(const wire::StepSum& sum) {
@@ -64,13 +58,6 @@ void Ledger::add_costs_of(const wire::StepSum& sum) {
   if (whole_window && sum.window_compute() > 0) {
     count_imbalance(costs, sum.window_slowest() * opening_.nodes / sum.window_compute());
   }
-}
-
-bool Ledger::is_full() const { return row_bytes_ > most_row_bytes; }
-
-Pages Ledger::tear_off() {
-  row_bytes_ = 0;
-  return std::exchange(pages_, {});
 }
 
 }  // namespace halo

@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "cluster/record.pb.h"
 #include "cluster/tree.hpp"
@@ -36,10 +37,8 @@ class Ledger {
 
   uint64_t agents() const { return agents_; }
   CostSums& costs() { return pages_.costs; }
-  /// Whether a save is needed to keep the rows small enough for one message.
-  bool is_full() const;
   const Pages& pages() const { return pages_; }
-  Pages tear_off();
+  Pages tear_off() { return std::exchange(pages_, {}); }
 
  private:
   void add_row(const StepTotal& step);
@@ -47,7 +46,6 @@ class Ledger {
 
   Opening opening_;
   Pages pages_;
-  size_t row_bytes_ = 0;
   uint64_t agents_ = 0;
 };
 
