@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Scenario, plugin_for_tests
+from harness import Scenario, plugin_for_tests, wait_until
 from known_bugs import expect, known_bug
 from small_model import scattered, write_model
 
@@ -74,6 +74,10 @@ def test_the_chapters_of_one_run_do_not_fill_the_record(make_cluster, tmp_path):
     )
     scenario = Scenario(source, 3000)
     with cluster.command("submit", *scenario.arguments(), "--save-every=1", "--watch") as client:
+        for saves in range(100, scenario.steps, 100):
+            wait_until(
+                lambda n=saves: len(client.lines) > n or client.popen.poll() is not None, "saved steps"
+            )
         client.finish(code=None)
     expect("too many saves" not in client.errors, client.errors)
     assert client.code == 0, client.errors
