@@ -39,7 +39,7 @@ class RunFolder {
   bool in_use() const;
 
   /// What the nodes' disks say was agreed, also while they run. Nothing if the run was never submitted.
-  /// Throws BadInput if any of them cannot be read, or is not of the run in run.json.
+  /// Throws BadInput if any of them cannot be read, or if they are not all of the run in run.json.
   std::optional<RunRecord> record() const;
   /// For a folder that has no record. Throws BadInput if starting anew would delete a saved step.
   void refuse_if_saved_without_record() const;
