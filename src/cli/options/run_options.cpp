@@ -1,15 +1,14 @@
 #include "cli/options/run_options.hpp"
 
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 
 #include <map>
 
 #include "agents/feedback.hpp"
-#include "base/checksum.hpp"
 #include "base/utf8.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/opened_run.hpp"
+#include "cluster/history_size.hpp"
 #include "model/files.hpp"
 #include "model/load.hpp"
 #include "output/import/import.hpp"
@@ -44,6 +43,7 @@ Submission with_model(const ModelOptions& options, SavedRun* origin, ScenarioOpt
     submission.model = load_for_reference(submission.plugin, settings, reporter);
   } else {
     submission.model = file.empty() ? load_model(submission.plugin, settings) : load_model(file, settings);
+    require_savable(submission.model->world);
   }
   if (submission.model->has_earlier_solver) {
     reporter.warning(
@@ -76,13 +76,6 @@ void heed_ending(Submission& submission, const SavedRun* origin, const std::vect
                                           : "so no step is made. `halo resume --steps` can go further"));
   }
   if (!branches) end_at(run, step);
-}
-
-/// See Submission::Origin.
-std::string given_in(const ScenarioOptions& options, const Submission& submission) {
-  const auto text = [](std::optional<uint64_t> number) { return number ? fmt::to_string(*number) : "-"; };
-  return fmt::format("{} {} {} {}", options.model.model.empty() ? "-" : sha256_hex(submission.plugin),
-                     options.model.settings(), text(options.seed), text(options.from_step));
 }
 
 void start_from(Import import, uint64_t step, const SavedRun* origin, Submission& submission,
@@ -138,6 +131,7 @@ Submission ScenarioOptions::prepare(Reporter& reporter, Purpose purpose) const {
   if (from_step && !origin && import_path.empty()) throw BadInput("--from-step needs --from or --import");
 
   Submission submission = with_model(model, origin.get(), purpose, reporter);
+  if (opened && opened->on_cluster()) submission.origin = origin->record().id();
   RunDefinition& definition = submission.definition;
   definition.set_seed(seed ? *seed : origin->definition().seed());
   definition.set_steps(steps);
@@ -152,8 +146,6 @@ Submission ScenarioOptions::prepare(Reporter& reporter, Purpose purpose) const {
     start_from(import_file(submission.model, import_path, definition.seed(), step), step, nullptr, submission,
                reporter);
   }
-  if (opened && opened->on_cluster())
-    submission.origin = {origin->record().id(), given_in(*this, submission)};
   return submission;
 }
 
