@@ -2,6 +2,11 @@
 
 namespace halo {
 
+Duration rule_timeout_of(const RunDefinition& definition) {
+  const uint32_t seconds = definition.rule_timeout_seconds();
+  return seconds != 0 ? std::chrono::seconds(seconds) : 30s;
+}
+
 bool ModelCache::load(uint64_t run, std::string_view plugin, const RunDefinition& definition) {
   ModelPtr model = attempt(run, plugin, definition);
   if (!model) return false;
@@ -23,12 +28,16 @@ void ModelCache::try_out(const wire::LoadTrial& trial, bool may_keep) {
 ModelPtr ModelCache::attempt(uint64_t run, std::string_view plugin, const RunDefinition& definition) {
   result_.Clear();
   result_.set_run(run);
+  if (run == run_) return model_;
+  ModelPtr model;
   try {
-    return run == run_ ? model_ : loader_(view_of(plugin), settings_of(definition));
+    if (watcher_) watcher_({run, rule_timeout_of(definition)});
+    model = loader_(view_of(plugin), settings_of(definition));
   } catch (const std::exception& error) {
     result_.set_failure(fit_for_record(error.what()));
-    return nullptr;
   }
+  if (watcher_) watcher_({});
+  return model;
 }
 
 }  // namespace halo

@@ -7,16 +7,29 @@
 
 #include "cluster/record.hpp"
 #include "cluster/wire.pb.h"
+#include "platform/loop.hpp"
 
 namespace halo {
 
 /// Throws BadInput or Corrupt.
 using ModelLoader = std::function<ModelPtr(ByteView plugin, const Settings& settings)>;
 
+/// A call of the loader, which runs the model's `parameters` and `setup`.
+struct ModelLoad {
+  uint64_t run = 0;  ///< 0 if the call has ended
+  Duration rule_timeout{};
+};
+
+/// Is told before and after each. Before, it may throw BadInput, and the load then fails for that reason.
+using LoadWatcher = std::function<void(const ModelLoad&)>;
+
+Duration rule_timeout_of(const RunDefinition& definition);
+
 /// Holds the model of the latest run.
 class ModelCache {
  public:
-  explicit ModelCache(ModelLoader loader) : loader_(std::move(loader)) {}
+  explicit ModelCache(ModelLoader loader, LoadWatcher watcher = {})
+      : loader_(std::move(loader)), watcher_(std::move(watcher)) {}
 
   /// 0 if there is none.
   uint64_t run() const { return run_; }
@@ -34,6 +47,7 @@ class ModelCache {
   ModelPtr attempt(uint64_t run, std::string_view plugin, const RunDefinition& definition);
 
   ModelLoader loader_;
+  LoadWatcher watcher_;
   uint64_t run_ = 0;
   std::string plugin_;
   ModelPtr model_;

@@ -4,8 +4,8 @@ import dataclasses
 
 import pytest
 
-from harness import Scenario, halo, reference, run, wait_until
-from known_bugs import expect, known_bug
+from harness import Scenario, halo, plugin_for_tests, reference, run, wait_until
+from known_bugs import expect
 from small_model import write_model
 
 REFUSED = 2
@@ -107,7 +107,6 @@ def test_a_table_can_be_included_and_then_is_part_of_the_model(run_dir, tmp_path
 
 
 @pytest.mark.long
-@known_bug("H4", race=True)
 def test_a_setup_that_crashes_only_on_the_nodes_fails_the_run_and_not_the_cluster(make_cluster, tmp_path):
     """Dead nodes are started again, as by systemd."""
     head = EXEMPT + "#include <csignal>\n#include <cstdlib>"
@@ -130,3 +129,56 @@ def test_a_setup_that_crashes_only_on_the_nodes_fails_the_run_and_not_the_cluste
 
         wait_until(restart_until_it_fails, "the run to fail")
         assert "the run has failed" in client.finish(code=1).errors
+
+
+def failing_on_nodes(folder):
+    """In the way that a node's FAULT names."""
+    head = """#include <cstdlib>
+        bool has(std::string fault) { return std::getenv("FAULT") && std::getenv("FAULT") == fault; }
+        const bool loaded = !has("global") || (std::abort(), true);"""
+    setup = """
+        if (has("crash")) std::abort();
+        if (has("exit")) std::exit(1);
+        for (volatile bool loops = has("loop"); loops;) {}"""
+    return Scenario(write_model(folder, head=EXEMPT + head, setup=setup), 4)
+
+
+def start_with(cluster, faults):
+    for node, fault in zip(cluster.nodes, faults, strict=True):
+        node.env = {"FAULT": fault}
+        node.start()
+
+
+def test_a_setup_that_fails_on_every_node_fails_the_run_and_the_cluster_takes_the_next(
+    make_cluster, tmp_path
+):
+    told = {
+        "crash": "crashed (Aborted) at",
+        "exit": "called exit",
+        "loop": "has not returned",
+        "global": "crashed",
+    }
+    cluster = make_cluster(len(told))
+    start_with(cluster, told)
+    arguments = [*failing_on_nodes(tmp_path).arguments(), "--rule-timeout=1", "--nodes", len(told), "--watch"]
+    with cluster.command("submit", *arguments) as client:
+        wait_until(
+            lambda: client.popen.poll() is not None or not all(node.running() for node in cluster.nodes),
+            "an end",
+        )
+        assert all(node.running() for node in cluster.nodes)
+        assert "cannot load the model: its setup" in client.finish(code=1).errors
+    for node, words in zip(cluster.nodes, told.values(), strict=True):
+        assert node.log.read_text().count(f"the model's setup {words}") == 1
+    sound = Scenario(plugin_for_tests("runaway"), 4)
+    cluster.submit(sound)
+    assert cluster.watch().finish().done["digest"] == reference(sound).done["digest"]
+
+
+@pytest.mark.long
+def test_a_node_on_which_setup_crashes_is_left_out(make_cluster, tmp_path):
+    cluster, scenario = make_cluster(3), failing_on_nodes(tmp_path)
+    start_with(cluster, ["", "crash", ""])
+    cluster.submit(scenario)
+    assert cluster.watch().finish().done["digest"] == reference(scenario).done["digest"]
+    assert cluster.nodes[1].running()

@@ -68,6 +68,7 @@ std::string host_to_bind(const Options& options, const Address& address) {
   NodeOptions node_options = with_defaults(options.node);
   RuleWatchdog watchdog(options.data_folder, node_options);
   node_options.last_death = watchdog.last_death();
+  node_options.watch_load = [&watchdog](const ModelLoad& load) { watchdog.note_load(load); };
   node_options.model_work = [&watchdog, latest_run = uint64_t{0}](const ModelWork& work) mutable {
     watchdog.note(work);
     if (work.run != 0 && std::exchange(latest_run, work.run) != work.run)

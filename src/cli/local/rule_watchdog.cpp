@@ -7,8 +7,10 @@
 
 #include <csignal>
 #include <fstream>
+#include <future>
 #include <thread>
 
+#include "agents/model_output.hpp"
 #include "cluster/memory.hpp"
 #include "model/source_lines.hpp"
 
@@ -29,11 +31,16 @@ constexpr Duration least_time_of_hog = 20ms;
 constexpr uint64_t least_bytes_of_hog = uint64_t{64} << 20;
 
 constexpr const char* death_variable = "HALO_LAST_DEATH";
+constexpr const char* load_variable = "HALO_FAILED_LOAD";
 constexpr int stop_signal = SIGUSR2;
 
 std::atomic<int> crash_signal = 0;
 std::atomic<const ThreadCalls*> crashed_thread = nullptr;
 std::atomic<bool> ending = false;
+constexpr int exit_call = -1;
+/// A signal, or exit_call. The stack is complete once this is set.
+std::atomic<int> end_of_setup = 0;
+CallStack stack_of_setup;
 
 [[noreturn]] void sleep_for_ever() {
   while (true) pause();
@@ -50,17 +57,35 @@ void stop_in_model(int) {
   if (ending && own_call() != nullptr) sleep_for_ever();
 }
 
+void wait_for_watchdog() {
+  for (unsigned left = 10; left != 0;) left = sleep(left);  // in case it cannot act
+}
+
+void leave_setup_to_watchdog(int cause) {
+  stack_of_setup.capture();
+  end_of_setup = cause;
+  wait_for_watchdog();
+}
+
+/// `exit` destroys its thread's objects first, while the rest of the process is still whole.
+struct ExitTrap {
+  ~ExitTrap() {
+    if (ModelSetup::is_running()) leave_setup_to_watchdog(exit_call);
+  }
+};
+
 void report_crash(int signal, siginfo_t* cause, void*) {
   CallStack::escape_from_capture();
   const bool own_fault = cause->si_code > 0 || cause->si_pid == getpid();
   constexpr std::string_view last_words = "halo: this node has crashed\n";
   std::ignore = write(STDERR_FILENO, last_words.data(), last_words.size());
+  if (own_fault && ModelSetup::is_running()) leave_setup_to_watchdog(signal);
   const ThreadCalls* call = own_call();
   // Outside the model, a crash of a thread that computes may still be due to memory that the model damaged.
   if (own_fault && (call != nullptr || gettid() != getpid())) {
     if (call != nullptr) crashed_thread = call;
     crash_signal = signal;
-    for (unsigned left = 10; left != 0;) left = sleep(left);  // in case the watchdog cannot act
+    wait_for_watchdog();
   }
   std::signal(signal, SIG_DFL);
   std::raise(signal);
@@ -72,9 +97,9 @@ uint64_t resident_bytes() {
   return resident_pages * sysconf(_SC_PAGESIZE);
 }
 
-Duration cpu_time_of(const ThreadCalls& thread) {
+Duration time_of(clockid_t clock) {
   timespec time{};
-  clock_gettime(thread.cpu_clock(), &time);
+  clock_gettime(clock, &time);
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
@@ -115,6 +140,8 @@ RuleWatchdog::RuleWatchdog(const std::filesystem::path& data_folder, const NodeO
   prctl(PR_GET_PDEATHSIG, &signal_at_parents_death_);
   if (std::optional<Death> death = take_over()) last_death_ = std::move(death);
   if (last_death_) spdlog::warn("the last process of this node ended thus: {}", last_death_->text());
+  if (const char* text = std::getenv(load_variable))
+    google::protobuf::TextFormat::ParseFromString(text, &failed_load_);
 }
 
 void RuleWatchdog::start(std::function<void(const Death&)> dying) {
@@ -136,10 +163,51 @@ void RuleWatchdog::note(const ModelWork& work) {
   work.traced ? trace_.begin(work) : trace_.end();
 }
 
+void RuleWatchdog::note_load(const ModelLoad& load) {
+  [[maybe_unused]] thread_local const ExitTrap trap;
+  const std::scoped_lock lock(mutex_);
+  load_.reset();
+  if (load.run == 0) return;
+  if (load.run == failed_load_.run()) throw BadInput(failed_load_.text());
+  clockid_t clock = 0;
+  pthread_getcpuclockid(pthread_self(), &clock);
+  load_ = {
+      load.rule_timeout, load.run, clock, {.cpu_time = time_of(clock), .resident_bytes = resident_bytes()}};
+}
+
+void RuleWatchdog::watch_load(Duration interval) {
+  const std::scoped_lock lock(mutex_);
+  if (!load_) return;
+  if (const int cause = end_of_setup) {
+    // A constructor of a global runs under the loader's lock, for which this would wait for ever.
+    auto lookup = std::async(std::launch::async, source_lines_of, std::cref(stack_of_setup));
+    const std::string lines = lookup.wait_for(time_to_tell) == std::future_status::ready ? lookup.get() : "";
+    end_load(fmt::format("{}{}{}",
+                         cause == exit_call ? "called exit" : fmt::format("crashed ({})", strsignal(cause)),
+                         lines.empty() ? "" : " at ", lines));
+  }
+  load_->call.waited += interval;
+  if (const auto what =
+          excess_of(load_->call, time_of(load_->cpu_clock), resident_bytes(), load_->rule_timeout))
+    end_load(*what);
+}
+
+void RuleWatchdog::end_load(const std::string& what) {
+  Death failure;
+  failure.set_run(load_->run);
+  failure.set_text(
+      fit_for_record(fmt::format("its setup {}. That node tries it again only after a restart", what)));
+  setenv(load_variable, failure.ShortDebugString().c_str(), 1);
+  trace_.end();
+  spdlog::error("the model's setup {}; this node will start again", what);
+  start_again({}, signal_at_parents_death_);
+}
+
 /// Intervals are added up, and no clock is read, so that a pause of the process is not held against a call.
 void RuleWatchdog::watch() {
   for (Duration interval = usual_interval;;) {
     std::this_thread::sleep_for(interval);
+    watch_load(interval);
     if (const int signal = crash_signal)
       end_process(crashed_thread, Death::CRASHED, fmt::format("crashed ({})", strsignal(signal)));
     std::unique_lock lock(mutex_);
@@ -152,12 +220,12 @@ void RuleWatchdog::watch() {
       if (progress.subject == nullptr) return;
       if (!resident) resident = resident_bytes();
       if (progress != sighting.progress) {
-        sighting = {progress, cpu_time_of(thread), *resident};
+        sighting = {progress, time_of(thread.cpu_clock()), *resident};
         return;
       }
       long_call = true;
       sighting.waited += interval;
-      if (std::optional<std::string> what = judge(sighting, cpu_time_of(thread), *resident))
+      if (std::optional<std::string> what = judge(sighting, time_of(thread.cpu_clock()), *resident))
         runaway.emplace(&thread, std::move(*what));
     });
     lock.unlock();
@@ -168,16 +236,21 @@ void RuleWatchdog::watch() {
 
 std::optional<std::string> RuleWatchdog::judge(const Sighting& call, Duration cpu_time,
                                                uint64_t resident_bytes) const {
-  const Duration used = cpu_time - call.cpu_time;
   if (!work_.model || !call.progress.is_in(*work_.model)) {
     if (call.waited < longest_overstay) return std::nullopt;
     return "has not returned, and its run is over";
   }
-  if (used > work_.rule_timeout || call.waited > timeouts_while_blocked * work_.rule_timeout) {
+  return excess_of(call, cpu_time, resident_bytes, work_.rule_timeout);
+}
+
+std::optional<std::string> RuleWatchdog::excess_of(const Sighting& call, Duration cpu_time,
+                                                   uint64_t resident_bytes, Duration rule_timeout) const {
+  const Duration used = cpu_time - call.cpu_time;
+  if (used > rule_timeout || call.waited > timeouts_while_blocked * rule_timeout) {
     return fmt::format(
         "has not returned after {:.0f} s: look for a loop that never ends or, if it needs so long, start "
         "the run with a larger --rule-timeout",
-        seconds_of(work_.rule_timeout));
+        seconds_of(rule_timeout));
   }
   const uint64_t grown = resident_bytes - std::min(resident_bytes, call.resident_bytes);
   if (resident_bytes <= memory_limit_bytes_ || grown < least_bytes_of_hog || used < least_time_of_hog)

@@ -3,6 +3,9 @@
 // A thread cannot safely be taken out of foreign code. So the threads in the model are stopped where they
 // are, the node is given a moment to tell the coordinator, and the process is replaced by a new one, which
 // repeats the message. That needs no supervisor, and gives back whatever the model had taken.
+//
+// `setup` runs on the loop, so a node that is lost in it can tell nobody. Its next process refuses that
+// run's model without loading it, and is then like any node that cannot load a model.
 #pragma once
 
 #include <mutex>
@@ -27,6 +30,8 @@ class RuleWatchdog {
   void start(std::function<void(const Death&)> dying);
   /// See NodeOptions::model_work.
   void note(const ModelWork& work);
+  /// A LoadWatcher. Call it on the thread that loads.
+  void note_load(const ModelLoad& load);
 
  private:
   /// A call that has been seen at each look since the figures here were taken.
@@ -37,20 +42,34 @@ class RuleWatchdog {
     Duration waited{};
   };
 
+  struct Load {
+    Duration rule_timeout{};
+    uint64_t run = 0;
+    clockid_t cpu_clock = 0;
+    Sighting call;
+  };
+
   [[noreturn]] void watch();
+  void watch_load(Duration interval);
   /// What is wrong with the call, if anything.
   std::optional<std::string> judge(const Sighting& call, Duration cpu_time, uint64_t resident_bytes) const;
+  std::optional<std::string> excess_of(const Sighting& call, Duration cpu_time, uint64_t resident_bytes,
+                                       Duration rule_timeout) const;
+  /// The mutex must be held.
+  [[noreturn]] void end_load(const std::string& what);
   [[noreturn]] void end_process(const ThreadCalls* culprit, Death::Cause cause, const std::string& what);
 
   const uint64_t memory_limit_bytes_;
   int signal_at_parents_death_ = 0;
   CallTrace trace_;
   std::optional<Death> last_death_;
+  Death failed_load_;  ///< the latest that made this node start again; its run is 0 if none has
   std::function<void(const Death&)> dying_;
   std::map<const ThreadCalls*, Sighting> sightings_;
 
   std::mutex mutex_;
   ModelWork work_;
+  std::optional<Load> load_;
 };
 
 }  // namespace halo::cli
