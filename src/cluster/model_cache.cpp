@@ -4,7 +4,7 @@ namespace halo {
 
 Duration rule_timeout_of(const RunDefinition& definition) {
   const uint32_t seconds = definition.rule_timeout_seconds();
-  return seconds != 0 ? std::chrono::seconds(seconds) : 30s;
+  return std::chrono::seconds(seconds != 0 ? seconds : 30);
 }
 
 bool ModelCache::load(uint64_t run, std::string_view plugin, const RunDefinition& definition) {
