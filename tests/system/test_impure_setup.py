@@ -153,7 +153,7 @@ def test_a_setup_that_fails_on_every_node_fails_the_run_and_the_cluster_takes_th
     make_cluster, tmp_path
 ):
     told = {
-        "crash": "crashed (Aborted) at",
+        "crash": "crashed (Aborted)",
         "exit": "called exit",
         "loop": "has not returned",
         "global": "crashed",
@@ -168,11 +168,15 @@ def test_a_setup_that_fails_on_every_node_fails_the_run_and_the_cluster_takes_th
         )
         assert all(node.running() for node in cluster.nodes)
         assert "cannot load the model: its setup" in client.finish(code=1).errors
-    for node, words in zip(cluster.nodes, told.values(), strict=True):
-        assert node.log.read_text().count(f"the model's setup {words}") == 1
+    wanted = [
+        (node.log, f"the model's setup {words}")
+        for node, words in zip(cluster.nodes, told.values(), strict=True)
+    ]
+    wait_until(lambda: all(words in log.read_text() for log, words in wanted), "each node to say why")
     sound = Scenario(plugin_for_tests("runaway"), 4)
     cluster.submit(sound)
     assert cluster.watch().finish().done["digest"] == reference(sound).done["digest"]
+    assert all(log.read_text().count(words) == 1 for log, words in wanted)
 
 
 @pytest.mark.long
