@@ -5,7 +5,7 @@ from vtkmodules.vtkIOHDF import vtkHDFReader
 
 import halosim
 from harness import HALO, Scenario, halo, run
-from known_bugs import expect, known_bug
+from known_bugs import expect
 from small_model import write_model
 
 REFUSED = 2
@@ -16,7 +16,6 @@ def grid(name="food", voxels="4"):
     return f'world.grid({{.name = "{name}", .voxels = {voxels}, .initial = {seven}}});'
 
 
-@known_bug("H8")
 @pytest.mark.parametrize(
     ("setup", "options"),
     [(grid(), []), ("world.size.z = 0;" + grid(voxels="{4, 5, 1}"), ["--all-steps"])],
@@ -33,7 +32,6 @@ def test_vtk_finds_the_values_of_a_grid(run_dir, tmp_path, setup, options):
     expect(food is not None and food.GetRange() == (7, 7), "VTK finds no values")
 
 
-@known_bug("H8")
 @pytest.mark.parametrize(
     "parts",
     [
@@ -54,7 +52,6 @@ def test_a_model_that_was_accepted_can_be_exported_as_hdf5(run_dir, tmp_path, pa
     expect(export.code == 0, export.errors)
 
 
-@known_bug("H8")
 def test_a_frame_can_be_given_back_although_a_field_is_called_x(run_dir, tmp_path, monkeypatch):
     monkeypatch.setenv("HALO", str(HALO))
     source = write_model(tmp_path, fields="int32_t x = 3; HALO_PRIVATE(x)")
@@ -64,3 +61,12 @@ def test_a_frame_can_be_given_back_although_a_field_is_called_x(run_dir, tmp_pat
         halosim.run(source, seed=2, steps=0, dir=tmp_path / "back", threads=1, first_state=state)
     except halosim.BadInput as error:
         expect(False, f"a frame with {list(cells.columns)} is refused: {error}")
+
+
+def test_fields_called_x_y_and_z_are_not_taken_for_a_vector(run_dir, tmp_path, monkeypatch):
+    monkeypatch.setenv("HALO", str(HALO))
+    source = write_model(tmp_path, fields="int32_t x = 3, y = 4, z = 5; HALO_PRIVATE(x, y, z)")
+    cells = halosim.run(source, seed=1, steps=1, dir=run_dir, threads=1).agents("Cell")
+    state = halosim.FirstState({"Cell": cells.assign(**{"field.y": 9})[:2]})
+    back = halosim.run(source, seed=2, steps=0, dir=tmp_path / "back", threads=1, first_state=state)
+    assert back.agents("Cell")["field.y"].tolist() == [9, 9]

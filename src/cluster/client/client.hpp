@@ -37,6 +37,14 @@ struct Submission {
   ModelPtr model;
   std::function<Bytes()> next_parcel;
   bool forget_earlier_runs = false;  ///< deletes their saved steps
+
+  /// For a first state that is taken from whichever run of a cluster is the latest.
+  struct Origin {
+    uint64_t run = 0;
+    /// Tells apart what users may give in place of that run's model, settings, seed and last saved step.
+    std::string given;
+  };
+  std::optional<Origin> origin;
 };
 
 struct WatchOrder {
@@ -85,17 +93,21 @@ class Client {
   ~Client();
 
   /// Succeeds once the definition, the model and any import are stored with the run's redundancy.
-  /// If the cluster already has this very run, that one is the answer, whatever its phase.
+  /// If the cluster already has this very run, that one is the answer, whatever its phase. So is an origin
+  /// that the same submission has made.
   void submit(Submission submission, Done<RunStatus> done);
   void watch(WatchOrder order);
   void status(Done<ClusterStatus> done);
 
-  /// Answers once the run has saved the step that it had reached, and stopped.
+  /// Answers once the run has saved the step that it had reached, and stopped. Like a resume, it acts once:
+  /// if it is answered late, the run may have been resumed since.
   /// `at_once` saves nothing more, for a model whose step never ends.
   void stop(uint64_t run, Done<RunStatus> done, bool at_once = false);
   /// Goes on from the last saved step, to `steps` unless that is 0. A run that its model has ended goes on
   /// only if `past_ending` is the step at which it did.
   void resume(uint64_t run, uint64_t steps, Done<RunStatus> done, uint64_t past_ending = 0);
+  /// Makes this the run that 0 names, unless another is active. See RunStatus::latest_run.
+  void make_latest(uint64_t run, Done<RunStatus> done);
   /// Deletes a run that is not active, with its saved steps.
   void forget(uint64_t run, Done<ClusterStatus> done);
   /// Answers once the node with this name or address has no region, and no copy that is needed.

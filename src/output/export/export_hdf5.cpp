@@ -3,6 +3,7 @@
 #include "output/export/export.hpp"
 #include "output/output_file.hpp"
 #include "output/tables/hdf5.hpp"
+#include "output/tables/provenance.hpp"
 
 namespace halo {
 namespace {
@@ -17,7 +18,8 @@ class StateFile {
       const Table& table = tables_[number];
       if (table.group == Table::Group::grids) {
         const auto& voxels = world.grids[table.index].voxels;
-        grids_.push_back(groups.at(table.group).create_array(table.name, {voxels.rbegin(), voxels.rend()}));
+        grids_.push_back(
+            groups.at(table.group).create_array(hdf5::escaped(table.name), {voxels.rbegin(), voxels.rend()}));
         continue;
       }
       hdf5::Group group = groups.at(table.group).create_group(table.name);
@@ -76,6 +78,7 @@ void describe(const RunDefinition& definition, const World& world, const Manifes
   root.set("model", definition.model_name());
   root.set("model_hash", definition.model_hash());
   root.set("seed", std::to_string(definition.seed()));
+  root.set("salt", std::to_string(definition.salt()));
   root.set("engine_version", definition.engine_version());
   hdf5::Group settings = root.create_group("settings");
   for (const auto& [key, value] : settings_of(definition)) settings.set(key, value);
@@ -89,6 +92,8 @@ Written export_hdf5(SavedRun& run, const ExportOrder& order, Workers& workers) {
   {
     StateFile file(path, world, chosen_tables(world, order.selection));
     describe(run.definition(), world, *order.states.at(0), file.root());
+    const std::string provenance = Provenance::of(run, *order.states.at(0)).json();
+    file.root().create_dataset("provenance", Scalar::u8).append(provenance.data(), provenance.size());
     scan(run, *order.states.at(0), order.selection, workers,
          [&](const Rows& rows) { return file.convert(rows); });
     file.root().flush();
