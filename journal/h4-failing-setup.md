@@ -17,4 +17,4 @@ model without loading it. From there the rules for a node that cannot load a mod
 Each node that the model fails on restarts once, and tries that run again only after another restart. While `setup` loops, its node does not answer,
 and nodes that become coordinator can meet that one after another.
 
-**Not covered.** A `setup` that gets its process killed, or calls `_exit`, leaves no note for the next process.
+**Still open.** A `setup` that gets its process killed, or calls `_exit`, leaves no note for the next process. To count such deaths as those of a rule needs a trace of each load. A test expects the failure.

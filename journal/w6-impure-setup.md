@@ -11,7 +11,8 @@ from a cluster's second run on. And each new setting left a descriptor open on e
 - Each model gets a fresh copy of the code (`model/library.hpp`). Its descriptor is closed with the model, and the code is unloaded a few models later, since
   an exception may outlive its model. g++'s "unique" symbols, which the loader shares even between such copies, are made weak first.
 - A plug-in that can read from outside is refused (`model/isolation.hpp`), by the client and again by each node, so also when an earlier version saved it.
-  For the C library the list is of what is allowed, so a function that nobody thought of is refused. Commands that only read a save still load it.
+  For the C library the list is of what is allowed, so a function that nobody thought of is refused. So is a shared library other than the compiler's, which could
+  read files, differ between nodes or keep globals. Commands that only read a save still load such a plug-in.
 - A model can declare that its outside calls change no result. `runaway.cpp` does, since tests pace it through the environment.
 
 **Options that lost.** To compare the nodes' worlds misses what `setup` keeps in the model's own members, and those hold pointers, so they cannot be hashed.
@@ -20,8 +21,8 @@ in the source is already hashed, sent to the nodes and saved.
 
 **Tests.** `test_impure_setup.py`, the descriptors in `test_long_sweeps.py`, and `Load.*` in `tests/unit/model`.
 
-**Cost.** A model that reads or writes files must be changed, and its earlier runs go on only as branches. Each load writes the plug-in to memory,
+**Cost.** A model that reads or writes files, or links a shared library, must be changed, and its earlier runs go on only as branches. Each load writes the plug-in to memory,
 which takes about a millisecond. No format has changed.
 
-**What halo still cannot see.** What another shared library does that the model links, and its globals; inline assembly; addresses and uninitialised memory.
+**What halo still cannot see.** Inline assembly, addresses and uninitialised memory.
 The C library keeps a copy mapped while a thread has a `thread_local` of it that needs a destructor, though without a descriptor.

@@ -20,6 +20,8 @@ namespace {
 using Names = std::initializer_list<std::string_view>;
 
 constexpr std::string_view exemption = "halo_outside_calls_change_no_result";
+constexpr std::string_view how_to_go_on =
+    "A run that was saved with this model can go on with the corrected one, by `halo run MODEL --from RUN`";
 
 // These compute, allocate, print, wait or end the process. The rest of the C library is refused.
 // clang-format off
@@ -53,23 +55,48 @@ const Names outside_in_cpp = {"std::basic_ifstream",
                               "std::locale::locale(char const*)",
                               "std::thread::hardware_concurrency"};
 
-/// Calls `visit(name, symbol, offset in the file)` for each symbol that the loader sees.
-void for_each_dynamic_symbol(ByteView plugin, const auto& visit) {
+/// How the names of the compilers' and halo's own libraries begin. Calls into them are judged by name.
+const Names runtime_libraries = {"libc.",     "libm.",    "libmvec.",   "libdl.",    "libpthread.",
+                                 "librt.",    "ld-linux", "libstdc++.", "libgcc_s.", "libatomic.",
+                                 "libsleef.", "libasan.", "libubsan.",  "libtsan.",  "libclang_rt."};
+
+/// Calls `visit(elf, header, data)` for each section of that type.
+void for_each_section(ByteView library, uint32_t type, const auto& visit) {
   elf_version(EV_CURRENT);
-  Bytes image(plugin);
+  Bytes image(library);
   const std::unique_ptr<Elf, int (*)(Elf*)> elf(
       elf_memory(reinterpret_cast<char*>(image.data()), image.size()), elf_end);
   if (gelf_getclass(elf.get()) != ELFCLASS64) return;  // the loader refuses it, and says why
   for (Elf_Scn* section = nullptr; (section = elf_nextscn(elf.get(), section)) != nullptr;) {
     GElf_Shdr header;
-    if (gelf_getshdr(section, &header) == nullptr || header.sh_type != SHT_DYNSYM) continue;
-    Elf_Data* table = elf_getdata(section, nullptr);
+    if (gelf_getshdr(section, &header) != nullptr && header.sh_type == type)
+      visit(elf.get(), header, elf_getdata(section, nullptr));
+  }
+}
+
+/// Calls `visit(name, symbol, offset in the file)` for each symbol that the loader sees.
+void for_each_dynamic_symbol(ByteView library, const auto& visit) {
+  for_each_section(library, SHT_DYNSYM, [&](Elf* elf, const GElf_Shdr& header, Elf_Data* table) {
     GElf_Sym symbol;
     for (int index = 0; gelf_getsym(table, index, &symbol) != nullptr; ++index) {
-      const char* name = elf_strptr(elf.get(), header.sh_link, symbol.st_name);
+      const char* name = elf_strptr(elf, header.sh_link, symbol.st_name);
       if (name != nullptr) visit(name, symbol, header.sh_offset + index * sizeof(Elf64_Sym));
     }
-  }
+  });
+}
+
+std::set<std::string> foreign_libraries_of(ByteView plugin) {
+  std::set<std::string> names;
+  for_each_section(plugin, SHT_DYNAMIC, [&](Elf* elf, const GElf_Shdr& header, Elf_Data* table) {
+    GElf_Dyn entry;
+    for (int index = 0; gelf_getdyn(table, index, &entry) != nullptr; ++index) {
+      const char* name =
+          entry.d_tag == DT_NEEDED ? elf_strptr(elf, header.sh_link, entry.d_un.d_val) : nullptr;
+      const auto begins = [&](std::string_view start) { return std::string_view(name).starts_with(start); };
+      if (name != nullptr && std::ranges::none_of(runtime_libraries, begins)) names.insert(name);
+    }
+  });
+  return names;
 }
 
 bool is_in(const char* library_name, const char* symbol) {
@@ -130,12 +157,18 @@ void refuse_outside_input(ByteView plugin) {
       calls.emplace(call);
     }
   });
-  if (calls.empty() || is_exempt) return;
+  if (is_exempt) return;
+  if (const std::set<std::string> libraries = foreign_libraries_of(plugin); !libraries.empty()) {
+    throw BadInput(fmt::format(
+        "it needs {}. A shared library is not saved with the run, may differ between nodes, and keeps its "
+        "globals from one run to the next: link it statically. {}",
+        fmt::join(libraries, ", "), how_to_go_on));
+  }
+  if (calls.empty()) return;
   throw BadInput(fmt::format(
       "it uses {}. Files, the environment and the like may differ between nodes and between runs: make such "
-      "a value a parameter, #include a table in the source, or give agents with --import. A run that was "
-      "saved with this model can go on with the corrected one, by `halo run MODEL --from RUN`",
-      fmt::join(calls, ", ")));
+      "a value a parameter, #include a table in the source, or give agents with --import. {}",
+      fmt::join(calls, ", "), how_to_go_on));
 }
 
 Bytes without_unique_symbols(ByteView plugin) {

@@ -7,7 +7,8 @@
 namespace halo {
 
 /// Throws BadInput, which names the calls, if the plug-in can read files, the environment or anything else of
-/// the machine or the process, unless it defines `halo_outside_calls_change_no_result`.
+/// the machine or the process, or needs a shared library of its own, unless it defines
+/// `halo_outside_calls_change_no_result`.
 void refuse_outside_input(ByteView plugin);
 
 /// The loader gives all libraries one instance of each "unique" symbol, which g++ makes of an inline variable

@@ -1,11 +1,12 @@
 """`setup` runs on every node and for every run. What it reads or changes must not change the result."""
 
 import dataclasses
+import subprocess
 
 import pytest
 
-from harness import Scenario, halo, plugin_for_tests, reference, run, wait_until
-from known_bugs import expect
+from harness import ROOT, Scenario, halo, plugin_for_tests, reference, run, wait_until
+from known_bugs import expect, known_bug
 from small_model import write_model
 
 REFUSED = 2
@@ -92,6 +93,16 @@ def test_each_way_to_read_from_outside_is_refused_by_name(tmp_path):
     assert [name for name in ways if name not in errors] == []
 
 
+def test_a_shared_library_is_refused_since_it_is_no_part_of_the_plugin(tmp_path):
+    library, plugin = tmp_path / "libsetups.so", tmp_path / "cells.so"
+    code = "int setups(void) { static int count; return ++count; }"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=code, text=True, check=True)
+    source = write_model(tmp_path, head='extern "C" int setups();', setup="world.radius = setups();")
+    flags = ["-std=c++20", "-fPIC", "-shared", "-ffp-contract=off", f"-I{ROOT}/include"]
+    subprocess.run(["g++", *flags, source, library, "-lsleef", "-o", plugin], check=True)
+    assert f"it needs {library}" in halo("describe", plugin, code=REFUSED).errors
+
+
 def test_a_table_can_be_included_and_then_is_part_of_the_model(run_dir, tmp_path):
     source = write_model(
         tmp_path,
@@ -107,10 +118,13 @@ def test_a_table_can_be_included_and_then_is_part_of_the_model(run_dir, tmp_path
 
 
 @pytest.mark.long
-def test_a_setup_that_crashes_only_on_the_nodes_fails_the_run_and_not_the_cluster(make_cluster, tmp_path):
+@pytest.mark.parametrize("signal", ["SIGSEGV", pytest.param("SIGKILL", marks=known_bug("H4", race=True))])
+def test_a_setup_that_crashes_only_on_the_nodes_fails_the_run_and_not_the_cluster(
+    make_cluster, tmp_path, signal
+):
     """Dead nodes are started again, as by systemd."""
     head = EXEMPT + "#include <csignal>\n#include <cstdlib>"
-    source = write_model(tmp_path, head=head, setup='if (std::getenv("ON_A_NODE")) std::raise(SIGSEGV);')
+    source = write_model(tmp_path, head=head, setup=f'if (std::getenv("ON_A_NODE")) std::raise({signal});')
     cluster = make_cluster(3)
     for node in cluster.nodes:
         node.env, node.wrapper = {"ON_A_NODE": "1"}, ["prlimit", "--core=0"]
