@@ -56,9 +56,10 @@ const Names outside_in_cpp = {"std::basic_ifstream",
                               "std::thread::hardware_concurrency"};
 
 /// How the names of the compilers' and halo's own libraries begin. Calls into them are judged by name.
-const Names runtime_libraries = {"libc.",     "libm.",    "libmvec.",   "libdl.",    "libpthread.",
-                                 "librt.",    "ld-linux", "libstdc++.", "libgcc_s.", "libatomic.",
-                                 "libsleef.", "libasan.", "libubsan.",  "libtsan.",  "libclang_rt."};
+const Names runtime_libraries = {"libc.",       "libm.",      "libmvec.",     "libdl.",
+                                 "libpthread.", "librt.",     "ld-linux",     "libstdc++.",
+                                 "libgcc_s.",   "libatomic.", "libsleef.",    "libasan.",
+                                 "libubsan.",   "libtsan.",   "libclang_rt.", "libhalo-glibc."};
 
 /// Calls `visit(elf, header, data)` for each section of that type.
 void for_each_section(ByteView library, uint32_t type, const auto& visit) {
@@ -100,14 +101,15 @@ std::set<std::string> foreign_libraries_of(ByteView plugin) {
 }
 
 bool is_in(const char* library_name, const char* symbol) {
-  void* library = dlopen(library_name, RTLD_LAZY);  // it stays open
+  void* library = dlopen(library_name, RTLD_LAZY | RTLD_NOLOAD);  // it stays open anyway
   return library != nullptr && dlsym(library, symbol) != nullptr;
 }
 
-/// Before glibc 2.34 the C library was several files. It has a few functions of libm too.
+/// Before glibc 2.34 the C library was several files, and the package adds what those lack.
 bool is_in_c_library(const char* name) {
   const auto has_it = [&](const char* library) { return is_in(library, name); };
-  return std::ranges::any_of(std::array{"libc.so.6", "libdl.so.2", "libpthread.so.0", "librt.so.1"}, has_it);
+  return std::ranges::any_of(
+      std::array{"libc.so.6", "libdl.so.2", "libpthread.so.0", "librt.so.1", "libhalo-glibc.so"}, has_it);
 }
 
 /// Such as "sscanf" for __isoc99_sscanf, and "printf" for __printf_chk.
