@@ -79,12 +79,12 @@ void require_utf8(const std::string& name, const char* option) {
   NodeOptions node_options = with_defaults(options.node);
   RuleWatchdog watchdog(options.data_folder, node_options);
   node_options.last_death = watchdog.last_death();
-  node_options.watch_load = [&watchdog](const ModelLoad& load) { watchdog.note_load(load); };
   node_options.model_work = [&watchdog, latest_run = uint64_t{0}](const ModelWork& work) mutable {
     watchdog.note(work);
     if (work.run != 0 && std::exchange(latest_run, work.run) != work.run)
       show_model_output();  // a fresh limit
   };
+  node_options.watch_load = [&watchdog](const ModelLoad& load) { watchdog.note_load(load); };
 
   use_huge_pages();
   RealLoop loop;

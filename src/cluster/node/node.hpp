@@ -44,9 +44,9 @@ struct NodeOptions {
   ModelLoader load_model;                 ///< by default, load_model
   double modelled_seconds_per_agent = 0;  ///< see StepperSettings
 
+  LoadWatcher watch_load;                            ///< may be empty
   std::function<void(const ModelWork&)> model_work;  ///< is told before the model is called, if given
   std::optional<Death> last_death;                   ///< of the process before this one
-  LoadWatcher watch_load;                            ///< may be empty
 };
 
 class Node {
