@@ -1,6 +1,8 @@
 import contextlib
 import os
 import shutil
+import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -32,6 +34,20 @@ def run_dir(tmp_path, request):
     yield tmp_path / "run"
     if not hasattr(request.node, "has_failed"):
         shutil.rmtree(tmp_path)
+
+
+@pytest.fixture(scope="session")
+def odd_disk(tmp_path_factory):
+    """Gives the environment for one of the modes of odd_disk.c."""
+    library = tmp_path_factory.mktemp("odd_disk") / "odd_disk.so"
+    source = Path(__file__).with_name("odd_disk.c")
+    subprocess.run(["cc", "-shared", "-fPIC", source, "-o", library], check=True)
+    return lambda mode, name="": {
+        "LD_PRELOAD": str(library),
+        "ODD_DISK": mode,
+        "ODD_NAME": name,
+        "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0",
+    }
 
 
 @pytest.fixture

@@ -1,0 +1,66 @@
+// For LD_PRELOAD: has every file system behave like one on a network. $ODD_DISK is one of
+//   no_folder_locks   flock is not supported
+//   no_locks          nor is any other lock
+//   nfs               a folder's lock binds nobody, as between two hosts
+//   fails_at_close    the first write to a file with $ODD_NAME in its path is lost, and only close says so
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <stdarg.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/file.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#define REAL(name) ((__typeof__(&name))dlsym(RTLD_NEXT, #name))
+
+static int is(const char* mode) { return strcmp(getenv("ODD_DISK"), mode) == 0; }
+static int fail(int error) { return errno = error, -1; }
+
+int flock(int file, int how) {
+  if (is("no_folder_locks") || is("no_locks")) return fail(ENOSYS);
+  return is("nfs") ? 0 : REAL(flock)(file, how);
+}
+
+int fcntl(int file, int command, ...) {
+  va_list rest;
+  va_start(rest, command);
+  void* argument = va_arg(rest, void*);
+  va_end(rest);
+  if (is("no_locks") && (command == F_OFD_SETLK || command == F_OFD_GETLK)) return fail(ENOSYS);
+  return REAL(fcntl)(file, command, argument);
+}
+
+int fstatfs(int file, struct statfs* system) {
+  const int result = REAL(fstatfs)(file, system);
+  if (is("nfs")) system->f_type = NFS_SUPER_MAGIC;
+  return result;
+}
+
+static _Atomic int has_lost, lost_in = -1;
+
+ssize_t pwrite(int file, const void* bytes, size_t count, off_t at) {
+  char link[40], path[4096] = {0};
+  sprintf(link, "/proc/self/fd/%d", file);
+  if (is("fails_at_close") && readlink(link, path, sizeof path - 1) > 0 && strstr(path, getenv("ODD_NAME")) &&
+      has_lost++ == 0) {
+    lost_in = file;
+    return count;
+  }
+  return REAL(pwrite)(file, bytes, count, at);
+}
+
+ssize_t pwrite64(int file, const void* bytes, size_t count, off64_t at) {
+  return pwrite(file, bytes, count, at);
+}
+
+int close(int file) {
+  const int was_lost = file == lost_in;
+  if (was_lost) lost_in = -1;
+  const int result = REAL(close)(file);
+  return was_lost ? fail(EDQUOT) : result;
+}

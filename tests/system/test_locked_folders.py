@@ -1,0 +1,65 @@
+"""A process writes only into the folder that it has locked, whatever comes to have its name."""
+
+import os
+import signal
+
+import pytest
+
+from harness import Scenario, halo, processes_using, reference, run, start_run, wait_until
+
+SMALL = Scenario("epidemic", 10, "scale=0.1", seed=2)
+ENDLESS = Scenario("epidemic", 10**9, "scale=0.1")
+
+
+def contents(folder):
+    return {file: file.is_file() and file.read_bytes() for file in folder.rglob("*")}
+
+
+def test_a_node_leaves_alone_a_disk_that_comes_after_its_start_and_ends(make_cluster, tmp_path):
+    cluster = make_cluster(1)
+    (node,) = cluster.nodes
+    node.start()
+    cluster.ask("submit", *ENDLESS.arguments(), "--save-every=1", "--copies=1")
+    wait_until(node.pieces, "a save")
+    with node.frozen():
+        node.data.rename(tmp_path / "hidden")
+        (node.data / "keeper/etcd").mkdir(parents=True)
+        (node.data / "keeper/state").write_text("the real record")
+        before = contents(node.data)
+    wait_until(lambda: not node.running() or contents(node.data) != before, "the node to end")
+    assert contents(node.data) == before
+    assert node.process.returncode == 1
+    assert "no longer the folder" in node.log.read_text()
+
+
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_a_run_whose_folder_is_taken_away_leaves_the_next_one_there_alone(run_dir, tmp_path, nodes):
+    with start_run(ENDLESS, run_dir, "--save-every=1", "--nodes", nodes) as first:
+        first.wait_for("saved")
+        pids = [first.popen.pid, *processes_using(run_dir)]
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        run_dir.rename(tmp_path / "removed")
+        run(SMALL, run_dir)
+        before = contents(run_dir)
+        for pid in reversed(pids):
+            os.kill(pid, signal.SIGCONT)
+        wait_until(lambda: first.popen.poll() is not None or contents(run_dir) != before, "its end")
+        assert contents(run_dir) == before
+        assert "no longer the folder" in first.finish(code=1).errors
+    assert run(SMALL, run_dir, "--reuse").done["digest"] == reference(SMALL).done["digest"]
+
+
+@pytest.mark.parametrize("mode", ["no_folder_locks", "nfs"])
+def test_a_folder_has_one_user_where_only_files_can_be_locked(run_dir, odd_disk, mode):
+    env = odd_disk(mode)
+    with start_run(ENDLESS, run_dir, env=env) as first:
+        first.wait_for("progress")
+        assert "another halo process" in run(SMALL, run_dir, "--overwrite", code=2, env=env).errors
+        halo("stop", run_dir, env=env)
+        first.finish(code=1)
+    run(SMALL, run_dir, "--overwrite", env=env)
+
+
+def test_no_run_begins_where_nothing_can_be_locked(run_dir, odd_disk):
+    assert "cannot lock" in run(SMALL, run_dir, code=2, env=odd_disk("no_locks")).errors
