@@ -21,7 +21,7 @@ class ClusterKeeper final : public Keeper {
  public:
   ClusterKeeper(RealLoop& loop, Network& network, const ClusterFile& file, const KeeperOptions& options)
       : file_(file),
-        disk_(loop, options.data_folder),
+        disk_(loop, options.pinned_folder),
         etcd_(loop, network.address(), file, options),
         protocol_(make_agreed_keeper(loop, network, disk_, etcd_, file, fresh_seed(), options.machine)) {}
 

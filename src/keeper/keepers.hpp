@@ -19,6 +19,8 @@ struct KeeperOptions {
   EtcdPorts etcd;                     ///< unless zero, these override the cluster file's
   std::string listen_host;            ///< the IP address that etcd binds, if not the advertised one
   std::string machine;                ///< as in NodeOptions
+  /// The name by which this process writes there, which leads to the same folder for as long as it lives.
+  std::filesystem::path pinned_folder = data_folder;
 };
 
 /// For every node of a cluster. The node's address is `network`'s. etcd is found by $HALO_ETCD, then

@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <random>
+#include <thread>
 
 #include "agents/model_output.hpp"
 #include "base/allocator.hpp"
@@ -52,6 +53,21 @@ std::string host_to_bind(const Options& options, const Address& address) {
   return is_ip_address(host) ? host : "0.0.0.0";
 }
 
+/// Whatever the node stored from then on would be out of its successor's reach. This looks on a thread of its
+/// own, since a disk may hang.
+[[nodiscard]] std::jthread end_when_displaced(const FolderLock& lock, RuleWatchdog& watchdog) {
+  return std::jthread([&](const std::stop_token& stop) {
+    try {
+      for (; !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(250)))
+        lock.expect_in_place();
+    } catch (const std::runtime_error& displaced) {
+      spdlog::error("{}; start this node again", displaced.what());
+      watchdog.note({});
+      _exit(EXIT_FAILURE);
+    }
+  });
+}
+
 [[noreturn]] void run_node(const Options& options) {
   ClusterFile cluster = read_cluster_file(options.cluster_file);
   for (const Address& node : options.via) host_of(node);
@@ -61,8 +77,7 @@ std::string host_to_bind(const Options& options, const Address& address) {
   const std::string port = address.substr(address.rfind(':'));
   create_only_private_files();
   const FolderLock lock(options.data_folder);
-  for (const char* part : {"vault", "keeper", "entries"})
-    close_to_others(std::filesystem::path(options.data_folder) / part);
+  for (const char* part : {"vault", "keeper", "entries"}) close_to_others(lock.pinned() / part);
   std::signal(SIGPIPE, SIG_IGN);
 
   NodeOptions node_options = with_defaults(options.node);
@@ -81,13 +96,15 @@ std::string host_to_bind(const Options& options, const Address& address) {
                             .advertise = port == ":0" ? "" : address,
                             .encrypt_bulk = cluster.encrypt_bulk,
                             .bulk_threads = bulk_threads(options.node)});
-  RealDisk disk(loop, options.data_folder);
+  RealDisk disk(loop, lock.pinned());
   const std::unique_ptr<Keeper> keeper =
       options.solo ? make_solo_keeper(loop, disk)
-                   : make_cluster_keeper(loop, network, cluster,
-                                         {options.data_folder, options.etcd, host, node_options.machine});
+                   : make_cluster_keeper(
+                         loop, network, cluster,
+                         {options.data_folder, options.etcd, host, node_options.machine, lock.pinned()});
   Node node(loop, network, disk, *keeper, std::move(node_options));
   watchdog.start([&](const Death& death) { loop.post([&node, death] { node.note_crash(death); }); });
+  const std::jthread lookout = end_when_displaced(lock, watchdog);
   spdlog::info("listening on {}, with data in {}", network.address(), options.data_folder);
 
   // A node must survive being killed at any moment, so it needs no other way to end.

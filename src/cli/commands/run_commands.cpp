@@ -23,10 +23,12 @@ constexpr auto printing_interval = std::chrono::milliseconds(250);
 
 class LocalRun {
  public:
-  LocalRun(const RunFolder& folder, LocalResources resources, bool json, bool with_earlier_lines = false)
-      : reporter_(json),
+  LocalRun(const RunFolder& folder, const FolderLock& lock, LocalResources resources, bool json,
+           bool with_earlier_lines = false)
+      : lock_(lock),
+        reporter_(json),
         printed_(folder, with_earlier_lines),
-        cluster_(folder, resources, reporter_),
+        cluster_(folder, lock, resources, reporter_),
         connection_(cluster_.file(), {.patience = local_patience}, reporter_) {
     reporter_.note("All nodes share this machine, so a saved step would not outlive the loss of its disk.");
     cluster_.supervise(connection_.loop());
@@ -61,6 +63,7 @@ class LocalRun {
       show_printed();  // the last lines before a failure matter most
       throw;
     }
+    lock_.expect_in_place();  // or the result is not where it will be looked for
   }
 
  private:
@@ -91,6 +94,7 @@ class LocalRun {
     });
   }
 
+  const FolderLock& lock_;
   Reporter reporter_;
   PrintedLines printed_;
   LocalCluster cluster_;
@@ -159,11 +163,11 @@ void resume_here(const ResumeOptions& options) {
   tell_what_resumes(folder.status_at_rest(), folder.edited_sources(), reporter);
   if (const std::optional<RunRecord> record = folder.record()) {
     const uint64_t ending = warn_of_passed_ending(record->definition(), options.steps, reporter);
-    LocalRun local(folder, resources, options.json);
+    LocalRun local(folder, lock, resources, options.json);
     return local.follow(local.resume(options.steps, ending), status_of(*record).announcements());
   }
   Submission submission = from_the_start(folder, options.steps);
-  LocalRun local(folder, resources, options.json);
+  LocalRun local(folder, lock, resources, options.json);
   local.follow(local.submit(std::move(submission)), 0);
 }
 
@@ -187,7 +191,7 @@ void reuse(const RunFolder& folder, const RunOptions& options, Reporter& reporte
     return watch_folder(folder.path(), options.json);
   }
   const FolderLock lock(folder.path());
-  LocalRun local(folder, options.resources, options.json, /*with_earlier_lines=*/true);
+  LocalRun local(folder, lock, options.resources, options.json, /*with_earlier_lines=*/true);
   local.follow(local.resume(0), 0);
 }
 
@@ -236,10 +240,10 @@ void run(const RunOptions& options) {
   if (reuses) reporter.folder(folder.path(), "nothing");
   folder.write_definition(submission);
   try {
-    LocalRun local(folder, options.resources, options.json);
+    LocalRun local(folder, lock, options.resources, options.json);
     local.follow(local.submit(std::move(submission)), 0);
   } catch (const BadInput&) {
-    if (!folder.record()) folder.clear();  // so that the corrected command can use it
+    if (!lock.is_displaced() && !folder.record()) folder.clear();  // so that the corrected command can use it
     throw;
   }
 }

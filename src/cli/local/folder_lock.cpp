@@ -2,7 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -16,44 +19,93 @@ namespace {
 
 constexpr auto patience = std::chrono::seconds(5);
 
-int open_folder(const std::filesystem::path& folder) {
-  return open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+constexpr const char* lock_file = "halo.lock";
+
+enum class Attempt : uint8_t { taken, busy, unsupported };
+
+Descriptor open_folder(const std::filesystem::path& folder) {
+  return Descriptor(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
 }
 
-/// On a file system that has no locks, nobody ever holds one.
-bool held_by_another(int descriptor, int kind) {
-  return flock(descriptor, kind | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+/// On these network file systems, a folder's lock binds only the host that takes it.
+bool has_local_folder_locks(const Descriptor& folder) {
+  struct statfs system {};
+  if (fstatfs(folder.number(), &system) != 0) return true;
+  const auto type = static_cast<uint32_t>(system.f_type);
+  return type == NFS_SUPER_MAGIC || type == CIFS_SUPER_MAGIC || type == SMB2_SUPER_MAGIC;
+}
+
+Attempt lock_folder(const Descriptor& folder, int kind) {
+  if (flock(folder.number(), kind | LOCK_NB) != 0)
+    return errno == EWOULDBLOCK ? Attempt::busy : Attempt::unsupported;
+  return has_local_folder_locks(folder) ? Attempt::unsupported : Attempt::taken;
+}
+
+Attempt lock_whole_file(const Descriptor& file, short kind) {
+  struct flock all {
+    .l_type = kind, .l_whence = SEEK_SET
+  };
+  if (fcntl(file.number(), F_OFD_SETLK, &all) == 0) return Attempt::taken;
+  return errno == EAGAIN || errno == EACCES ? Attempt::busy : Attempt::unsupported;
 }
 
 }  // namespace
 
-FolderLock::FolderLock(const std::filesystem::path& folder) {
+FolderLock::FolderLock(const std::filesystem::path& folder) : path_(folder) {
   std::error_code error;
   std::filesystem::create_directories(folder, error);
   for (const std::filesystem::path& name : {folder, folder / "."}) refuse_root_if_foreign(name);
-  descriptor_ = open_folder(folder);
-  if (descriptor_ < 0) {
+  folder_ = open_folder(folder);
+  if (!folder_.is_open()) {
     throw BadInput(fmt::format("cannot use the folder {}: {}", folder.string(),
                                error ? error.message() : std::strerror(errno)));
   }
+  const auto attempt = [this] {
+    if (const Attempt first = lock_folder(folder_, LOCK_EX); first != Attempt::unsupported) return first;
+    file_ = Descriptor(openat(folder_.number(), lock_file, O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+    return file_.is_open() ? lock_whole_file(file_, F_WRLCK) : Attempt::unsupported;
+  };
   const auto deadline = std::chrono::steady_clock::now() + patience;
-  while (held_by_another(descriptor_, LOCK_EX)) {
-    if (std::chrono::steady_clock::now() > deadline) {
-      close(descriptor_);
-      throw BadInput(fmt::format("another halo process is using {}; stop that one first", folder.string()));
+  for (Attempt last{}; (last = attempt()) != Attempt::taken;) {
+    if (last == Attempt::unsupported) {
+      throw BadInput(fmt::format(
+          "cannot lock {}, so another halo process may be using it: {}; choose a folder on a local "
+          "disk, or mount this one with locks",
+          folder.string(), std::strerror(errno)));
     }
+    if (std::chrono::steady_clock::now() > deadline)
+      throw BadInput(fmt::format("another halo process is using {}; stop that one first", folder.string()));
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
   }
+  expect_in_place();
 }
 
-FolderLock::~FolderLock() { close(descriptor_); }
+std::filesystem::path FolderLock::pinned() const { return fmt::format("/proc/self/fd/{}", folder_.number()); }
+
+// An error of the disk tells nothing of that.
+bool FolderLock::is_displaced() const {
+  struct stat named {
+  }, locked{};
+  if (stat(path_.c_str(), &named) != 0) return errno == ENOENT || errno == ENOTDIR;
+  if (fstat(folder_.number(), &locked) != 0) return errno == ESTALE;
+  return named.st_dev != locked.st_dev || named.st_ino != locked.st_ino;
+}
+
+void FolderLock::expect_in_place() const {
+  if (!is_displaced()) return;
+  throw std::runtime_error(fmt::format(
+      "{} is no longer the folder that this process began with: it has been removed or moved, or a disk has "
+      "been mounted over it",
+      path_.string()));
+}
 
 bool FolderLock::is_held(const std::filesystem::path& folder) {
-  const int descriptor = open_folder(folder);
-  if (descriptor < 0) return false;
-  const bool held = held_by_another(descriptor, LOCK_SH);
-  close(descriptor);
-  return held;
+  const Descriptor opened = open_folder(folder);
+  if (!opened.is_open()) return false;
+  if (const Attempt first = lock_folder(opened, LOCK_SH); first != Attempt::unsupported)
+    return first == Attempt::busy;
+  const Descriptor file(openat(opened.number(), lock_file, O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  return file.is_open() && lock_whole_file(file, F_RDLCK) == Attempt::busy;
 }
 
 }  // namespace halo::cli

@@ -6,7 +6,6 @@
 
 #include <fstream>
 
-#include "cli/local/folder_lock.hpp"
 #include "cli/local/machine.hpp"
 #include "keeper/keepers.hpp"
 #include "model/installation.hpp"
@@ -31,8 +30,13 @@ std::string last_line(const std::filesystem::path& file) {
 
 }  // namespace
 
-LocalCluster::LocalCluster(RunFolder folder, LocalResources resources, Reporter& reporter)
-    : folder_(std::move(folder)), resources_(resources), reporter_(reporter), seats_(resources.nodes) {
+LocalCluster::LocalCluster(RunFolder folder, const FolderLock& lock, LocalResources resources,
+                           Reporter& reporter)
+    : folder_(std::move(folder)),
+      lock_(lock),
+      resources_(resources),
+      reporter_(reporter),
+      seats_(resources.nodes) {
   if (resources.threads_per_node == 0) {
     resources_.threads_per_node = std::max<size_t>(1, usable_cores() / seats_.size());
   }
@@ -50,6 +54,7 @@ LocalCluster::~LocalCluster() {
   seats_.clear();
   while (wait(nullptr) > 0 || errno == EINTR) {
   }
+  if (lock_.is_displaced()) return;
   for (size_t node = 0; node < resources_.nodes; ++node) remove_etcd_files(folder_.data_folder(node));
 }
 
@@ -58,6 +63,7 @@ void LocalCluster::found() {
   for (const std::filesystem::path& data_folder : data_folders) {
     const FolderLock no_node_is_left(data_folder);
   }
+  lock_.expect_in_place();
   std::vector<Address> addresses;
   for (const Seat& seat : seats_) addresses.push_back(seat.port.address());
   file_ = found_local_cluster(folder_.cluster_file(), addresses, data_folders);
@@ -66,6 +72,7 @@ void LocalCluster::found() {
 }
 
 void LocalCluster::start(size_t node) {
+  lock_.expect_in_place();
   std::vector<std::string> command = {installation().program,
                                       "node",
                                       "--cluster=" + folder_.cluster_file().string(),
@@ -83,6 +90,7 @@ void LocalCluster::start(size_t node) {
 }
 
 void LocalCluster::supervise(Loop& loop) {
+  lock_.expect_in_place();
   stalled_for_ += check_interval;
   for (size_t node = 0; node < seats_.size(); ++node) check(loop, node);
   if (stalled_for_ > patience_with_paused_nodes) stalled_for_ = {};

@@ -8,6 +8,7 @@
 #include <deque>
 #include <optional>
 
+#include "cli/local/folder_lock.hpp"
 #include "cli/local/run_folder.hpp"
 #include "cli/reporter.hpp"
 #include "keeper/cluster_file.hpp"
@@ -27,7 +28,8 @@ struct LocalResources {
 class LocalCluster {
  public:
   /// Starts the nodes. They carry on from whatever the folder holds, on any number of nodes.
-  LocalCluster(RunFolder folder, LocalResources resources, Reporter& reporter);
+  /// `lock` is the folder's. Once its path leads elsewhere, nothing more is done there.
+  LocalCluster(RunFolder folder, const FolderLock& lock, LocalResources resources, Reporter& reporter);
   ~LocalCluster();
 
   const ClusterFile& file() const { return file_; }
@@ -49,6 +51,7 @@ class LocalCluster {
   void check(Loop& loop, size_t node);
 
   RunFolder folder_;
+  const FolderLock& lock_;
   LocalResources resources_;
   Reporter& reporter_;
   std::deque<Seat> seats_;

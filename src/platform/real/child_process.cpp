@@ -15,10 +15,11 @@ namespace {
 constexpr int cannot_execute = 127;
 
 /// Runs between vfork and exec, so it makes system calls and nothing else.
-[[noreturn]] void become(char* const* arguments, char* const* environment, int log, pid_t parent) {
+[[noreturn]] void become(char* const* arguments, char* const* environment, int log, const char* folder,
+                         pid_t parent) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() == parent && setpgid(0, 0) == 0 && dup2(log, STDOUT_FILENO) >= 0 &&
-      dup2(log, STDERR_FILENO) >= 0) {
+      dup2(log, STDERR_FILENO) >= 0 && (*folder == '\0' || chdir(folder) == 0)) {
     closefrom(STDERR_FILENO + 1);
     execve(arguments[0], arguments, environment);
   }
@@ -26,17 +27,17 @@ constexpr int cannot_execute = 127;
 }
 
 /// fork would make every page of a node's gigabytes copy-on-write, and may be refused for their size.
-[[gnu::noinline]] pid_t spawn(char* const* arguments, char* const* environment, int log) {
+[[gnu::noinline]] pid_t spawn(char* const* arguments, char* const* environment, int log, const char* folder) {
   const pid_t parent = getpid();
   const pid_t pid = vfork();  // NOLINT(clang-analyzer-security.insecureAPI.vfork)
-  if (pid == 0) become(arguments, environment, log, parent);  // NOLINT(clang-analyzer-unix.Vfork)
+  if (pid == 0) become(arguments, environment, log, folder, parent);  // NOLINT(clang-analyzer-unix.Vfork)
   return pid;
 }
 
 }  // namespace
 
 ChildProcess::ChildProcess(std::vector<std::string> command, const std::filesystem::path& log,
-                           Environment environment) {
+                           Environment environment, const std::filesystem::path& working_folder) {
   std::vector<char*> arguments;
   arguments.reserve(command.size() + 1);
   for (std::string& word : command) arguments.push_back(word.data());
@@ -45,7 +46,8 @@ ChildProcess::ChildProcess(std::vector<std::string> command, const std::filesyst
   const int output = open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
   if (output < 0) throw std::system_error(errno, std::generic_category(), log.string());
   char* const no_variables[] = {nullptr};
-  pid_ = spawn(arguments.data(), environment == Environment::empty ? no_variables : environ, output);
+  pid_ = spawn(arguments.data(), environment == Environment::empty ? no_variables : environ, output,
+               working_folder.c_str());
   const int error = errno;
   close(output);
   if (pid_ < 0) throw std::system_error(error, std::generic_category(), command[0]);

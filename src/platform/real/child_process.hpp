@@ -16,9 +16,10 @@ class ChildProcess {
 
   /// The child has its own process group, so that Ctrl-C leaves it running while the last step is saved.
   /// Its output is appended to the file `log`. The kernel kills it when the calling thread ends.
-  /// Throws std::system_error.
+  /// Without a `working_folder` it has this process's. Throws std::system_error.
   ChildProcess(std::vector<std::string> command, const std::filesystem::path& log,
-               Environment environment = Environment::empty);
+               Environment environment = Environment::empty,
+               const std::filesystem::path& working_folder = {});
   ChildProcess(const ChildProcess&) = delete;
   ChildProcess& operator=(const ChildProcess&) = delete;
   /// Kills it, and waits until it has let go of its ports.
