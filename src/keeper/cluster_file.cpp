@@ -142,7 +142,7 @@ ClusterFile init_cluster(const ClusterPlan& plan, const fs::path& path) {
   file.etcd_members = plan.etcd_members != 0 ? plan.etcd_members : (file.keepers.size() - 1) / 2 * 2 + 1;
   validate(file);
   for (const fs::path& taken : {path, file.keys}) {
-    if (fs::exists(fs::symlink_status(taken)))
+    if (!plan.replaces && fs::exists(fs::symlink_status(taken)))
       throw BadInput(taken.string() + " exists already: choose another folder, or remove it");
   }
 

@@ -49,10 +49,11 @@ struct ClusterPlan {
   size_t etcd_members = 0;     ///< 0: as many as there are keepers, rounded down to an odd number
   EtcdPorts etcd;              ///< of the first keeper on a host; the next ones there count up by two
   bool encrypt_bulk = true;
+  bool replaces = false;  ///< the file and the keys that are there
 };
 
 /// Writes a new cluster file at `path`, and new keys beside it.
-/// Throws BadInput if the plan cannot work, or if either exists already.
+/// Throws BadInput if the plan cannot work, or if either exists already and is not to be replaced.
 ClusterFile init_cluster(const ClusterPlan& plan, const std::filesystem::path& path);
 
 /// Throws BadInput. `keys` comes back as an absolute path.

@@ -43,6 +43,11 @@ std::optional<Anchor> newest_anchor(std::span<const std::filesystem::path> data_
 ClusterFile found_local_cluster(const std::filesystem::path& path, const std::vector<Address>& nodes,
                                 std::span<const std::filesystem::path> data_folders);
 
+/// Throws BadInput if there is a cluster file at `path` that found_local_cluster has not written.
+void expect_local_cluster(const std::filesystem::path& path);
+/// Does so, and then deletes the file and its keys.
+void remove_local_cluster(const std::filesystem::path& path);
+
 /// Deletes what etcd has left in a node's data folder, which nothing reads again. The node must have ended.
 void remove_etcd_files(const std::filesystem::path& data_folder);
 

@@ -17,8 +17,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view file_name = "known.toml";
-
 std::string to_toml(const std::string& identity, const KnownCluster& known) {
   return fmt::format(
       "# Nodes and clients keep this up to date. Copy it along with the keys.\n"
@@ -35,8 +33,8 @@ void KnownCluster::update(const KnownCluster& news) {
 }
 
 KnownCluster read_known_cluster(const fs::path& keys, const std::string& identity) {
-  if (!is_there(keys / file_name) || !fs::is_regular_file(keys / file_name)) return {};
-  const Bytes text = read_if_there(keys / file_name).value_or(Bytes());
+  if (!is_there(keys / known_cluster_name) || !fs::is_regular_file(keys / known_cluster_name)) return {};
+  const Bytes text = read_if_there(keys / known_cluster_name).value_or(Bytes());
   try {
     const toml::table table = toml::parse(text_of(text));
     if (table["identity"].value<std::string>() != identity) return {};
@@ -63,12 +61,13 @@ std::string update_known_cluster(const fs::path& keys, const std::string& identi
     after.update(news);
     // Whoever can use the cluster's key can read this file too.
     if (after != before)
-      replace_shared_file(keys / file_name, view_of(to_toml(identity, after)), keys_in(keys).private_key);
+      replace_shared_file(keys / known_cluster_name, view_of(to_toml(identity, after)),
+                          keys_in(keys).private_key);
     return "";
   } catch (const BadInput& unreadable) {
     return unreadable.what();
   } catch (const std::system_error& error) {
-    return fmt::format("cannot write {}: {}", (keys / file_name).string(), error.code().message());
+    return fmt::format("cannot write {}: {}", (keys / known_cluster_name).string(), error.code().message());
   }
 }
 

@@ -25,6 +25,8 @@ struct KnownCluster {
   bool operator==(const KnownCluster&) const = default;
 };
 
+constexpr const char* known_cluster_name = "known.toml";
+
 /// Knows nothing if the file is missing, damaged or of another cluster. Throws BadInput if it cannot be read.
 KnownCluster read_known_cluster(const std::filesystem::path& keys, const std::string& identity);
 

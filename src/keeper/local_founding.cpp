@@ -6,6 +6,7 @@
 #include "base/presence.hpp"
 #include "keeper/keepers.hpp"
 #include "keeper/protocol/record.hpp"
+#include "platform/real/keys.hpp"
 #include "platform/real/real_disk.hpp"
 
 namespace halo {
@@ -74,11 +75,40 @@ std::optional<Anchor> newest_anchor(std::span<const fs::path> data_folders) {
   return from_stored(newest.record().anchor());
 }
 
+void expect_local_cluster(const fs::path& path) {
+  if (!read_if_there(path)) return;
+  ClusterFile file;
+  try {
+    file = read_cluster_file(path);
+  } catch (const BadInput&) {
+    return;  // It is damaged, and of no use to any cluster.
+  }
+  const auto is_here = [](const ClusterFile::Keeper& keeper) { return keeper.address.starts_with("127."); };
+  if (!file.encrypt_bulk && file.etcd_members == 1 && std::ranges::all_of(file.keepers, is_here)) return;
+  throw BadInput(fmt::format(
+      "{} is a cluster's file, and a local run would replace it and its keys: give it as --cluster, or move "
+      "it and its keys elsewhere",
+      path.string()));
+}
+
+void remove_local_cluster(const fs::path& path) {
+  expect_local_cluster(path);
+  fs::remove(path);
+  const fs::path folder = path.parent_path() / keys_folder;
+  if (!fs::is_symlink(folder)) {
+    const Keys keys = keys_in(folder);
+    for (const fs::path& file : {keys.certificate, keys.private_key, folder / known_cluster_name})
+      fs::remove(file);
+  }
+  std::error_code has_other_files;
+  fs::remove(folder, has_other_files);
+}
+
 ClusterFile found_local_cluster(const fs::path& path, const std::vector<Address>& nodes,
                                 std::span<const fs::path> data_folders) {
-  fs::remove(path);
-  fs::remove_all(path.parent_path() / keys_folder);
-  ClusterFile file = init_cluster({.nodes = nodes, .etcd_members = 1, .encrypt_bulk = false}, path);
+  remove_local_cluster(path);
+  ClusterFile file =
+      init_cluster({.nodes = nodes, .etcd_members = 1, .encrypt_bulk = false, .replaces = true}, path);
   reseed(file, data_folders);
   return file;
 }

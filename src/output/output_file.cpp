@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cstring>
+#include <random>
 #include <utility>
 
 #include "base/error.hpp"
@@ -19,8 +20,9 @@ PendingPath::PendingPath(fs::path path) : path_(std::move(path)), temporary_(pat
   }
   const fs::file_status status = fs::symlink_status(path_, error);
   if (!fs::exists(status) || fs::is_regular_file(status)) {
-    temporary_ += ".partial";
-    fs::remove(temporary_, error);
+    std::random_device random;
+    temporary_.replace_filename(
+        fmt::format("{}.{:08x}{:08x}.partial", path_.filename().string().substr(0, 200), random(), random()));
   } else {
     refuse_root_if_foreign(path_);
   }

@@ -7,7 +7,7 @@
 
 namespace halo {
 
-/// A name to write under, which `commit` renames to the real one. Without that, the file is removed.
+/// A name of its own to write under, which `commit` renames to the real one. Otherwise the file is removed.
 /// A path that is a device, a pipe or a link is written directly, though not by root if it is another user's.
 class PendingPath {
  public:

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
+
 #include "checkpoint/server/shelf.hpp"
 
 namespace halo {
@@ -15,6 +17,13 @@ constexpr Duration longest_silence = std::chrono::minutes(5);
 std::string temporary_path(std::string name, uint64_t serial) {
   std::ranges::replace(name, '/', '+');
   return fmt::format("{}/{}.{}", incoming_folder, name, serial);
+}
+
+bool is_temporary(const std::string& path) {
+  const std::string name = final_path(path);
+  uint64_t serial = 0;
+  std::from_chars(path.data() + path.rfind('.') + 1, path.data() + path.size(), serial);
+  return id_in_name(name) && temporary_path(name, serial) == path;
 }
 
 Reply refusal(const std::string& reason) { return reply_of(Reply::REFUSED, reason); }
@@ -36,7 +45,20 @@ std::string final_path(std::string_view path) {
 }
 
 Intake::Intake(Calls& calls, Disk& disk, Shelf& shelf) : calls_(calls), disk_(disk), shelf_(shelf) {
-  disk_.remove(std::string(incoming_folder), [](std::error_code) {});
+  disk_.list(std::string(incoming_folder),
+             shelf_.from_disk([this](std::error_code error, const std::vector<Disk::Entry>& files) {
+               remove_leftovers(files);
+               may_have_leftovers_ = static_cast<bool>(error);
+             }));
+}
+
+/// The listing was the first operation, so no upload that has begun since can have ended.
+void Intake::remove_leftovers(const std::vector<Disk::Entry>& files) {
+  for (const Disk::Entry& file : files) {
+    const auto uses_it = [&](const auto& arrival) { return arrival.second.temporary == file.path; };
+    if (is_temporary(file.path) && std::ranges::none_of(arrivals_, uses_it))
+      disk_.remove(file.path, [](std::error_code) {});
+  }
 }
 
 void Intake::write(const Address& from, const std::string& name, const vault_wire::Write& write,
@@ -49,6 +71,7 @@ void Intake::write(const Address& from, const std::string& name, const vault_wir
     ++serials_;
     arrivals_[key] = {serials_, is_repeat ? "" : temporary_path(name, serials_),
                       is_repeat ? 0 : write.expected_bytes()};
+    if (!is_repeat && may_have_leftovers_) disk_.remove(arrivals_[key].temporary, [](std::error_code) {});
   }
   const auto found = arrivals_.find(key);
   if (found == arrivals_.end() || found->second.next_offset != write.offset()) {

@@ -22,7 +22,7 @@ std::string final_path(std::string_view path);
 
 class Intake {
  public:
-  /// Deletes the temporary files of an earlier process.
+  /// Deletes the temporary files of an earlier process, and nothing else in their folder.
   Intake(Calls& calls, Disk& disk, Shelf& shelf);
 
   void write(const Address& from, const std::string& name, const vault_wire::Write& write, Bytes payload,
@@ -45,6 +45,7 @@ class Intake {
   using Key = std::pair<std::string, Address>;
   using Arrivals = std::map<Key, Arrival>;
 
+  void remove_leftovers(const std::vector<Disk::Entry>& files);
   uint64_t room() const;
   void complete(const Key& key, uint64_t offset, Bytes tail, const Calls::Answer& answer);
   void publish(const std::string& temporary, const Piece& piece, const Calls::Answer& answer);
@@ -56,6 +57,7 @@ class Intake {
   Shelf& shelf_;
   Arrivals arrivals_;
   uint64_t serials_ = 0;
+  bool may_have_leftovers_ = true;    ///< which could have the name of a new temporary file
   std::set<std::string> publishing_;  ///< names that are being given to a temporary file
 };
 

@@ -155,6 +155,7 @@ void resume_here(const ResumeOptions& options) {
   create_only_private_files();
   const RunFolder folder = RunFolder::existing(options.folder);
   const FolderLock lock(options.folder);
+  folder.expect_local_run();
   LocalResources resources = options.resources;
   if (resources.nodes == 0) resources.nodes = folder.data_folders(1).size();
   if (resources.nodes > 1) keeping::find_etcd();
@@ -228,15 +229,14 @@ void run(const RunOptions& options) {
   }
 
   const FolderLock lock(path);
+  const RunFolder folder = replaces ? RunFolder::existing(path) : RunFolder::unused(path);
   if (replaces) {
-    const RunFolder held = RunFolder::existing(path);
     if (!options.overwrite) {
-      if (held.record()) held.refuse(submission);  // another command has got further meanwhile
-      held.refuse_if_saved_without_record();
+      if (folder.record()) folder.refuse(submission);  // another command has got further meanwhile
+      folder.refuse_if_saved_without_record();
     }
-    held.remove_files();
+    folder.remove_files();
   }
-  const RunFolder folder = RunFolder::unused(path);
   if (reuses) reporter.folder(folder.path(), "nothing");
   folder.write_definition(submission);
   try {

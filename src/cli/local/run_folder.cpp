@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <google/protobuf/util/json_util.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
@@ -26,6 +27,13 @@ namespace fs = std::filesystem;
 
 constexpr std::array own_names = {"run.json",     "nodes", "model.so", "sources.json",
                                   "cluster.toml", "keys",  "logs"};
+
+/// The number with which the text begins, or 0.
+size_t number_at(const std::string& text) {
+  uint16_t number = 0;
+  std::from_chars(text.data(), text.data() + text.size(), number);
+  return number;
+}
 
 /// The last step that was asked for, and those that are kept.
 std::string steps_text(const RunDefinition& run) {
@@ -122,10 +130,8 @@ fs::path RunFolder::log_file(size_t node) const { return path_ / "logs" / fmt::f
 
 std::vector<fs::path> RunFolder::data_folders(size_t nodes) const {
   for (const fs::path& entry : paths_in(path_ / "nodes")) {
-    const std::string name = entry.filename();
-    uint16_t index = 0;
-    std::from_chars(name.data(), name.data() + name.size(), index);
-    nodes = std::max(nodes, size_t{index} + 1);
+    const size_t index = number_at(entry.filename());
+    if (entry == data_folder(index)) nodes = std::max(nodes, index + 1);
   }
   std::vector<fs::path> folders(nodes);
   for (size_t node = 0; node < nodes; ++node) folders[node] = data_folder(node);
@@ -278,16 +284,34 @@ void RunFolder::shrink_to(size_t nodes) const {
   }
 }
 
-// run.json goes first, so that what an interruption leaves is not taken for a run.
+void RunFolder::expect_local_run() const {
+  if (!is_there(definition_file())) {
+    throw BadInput(
+        fmt::format("{0} has no run.json, so it may be a cluster's, and is left as it is: go on with `halo "
+                    "resume --cluster "
+                    "FILE`, or with `halo run --from {0} --steps N --dir NEW`",
+                    path_.string()));
+  }
+  expect_local_cluster(cluster_file());
+}
+
+// run.json goes before the nodes' files, so that what an interruption leaves is not taken for a run.
 void RunFolder::remove_files() const {
-  std::error_code ignored;
-  for (const char* name : own_names) fs::remove_all(path_ / name, ignored);
+  const std::vector<fs::path> folders = data_folders();
+  remove_local_cluster(cluster_file());
+  for (const fs::path& file : {definition_file(), plugin(), sources_file()}) fs::remove(file);
+  for (const fs::path& folder : folders) fs::remove_all(folder);
+  for (const fs::path& file : paths_in(path_ / "logs")) {
+    const std::string name = file.filename();
+    if (name.starts_with("node") && file == log_file(number_at(name.substr(4)))) fs::remove(file);
+  }
+  // These stay if the user has put files in them, or made them links.
+  for (const char* name : {"nodes", "logs"}) rmdir((path_ / name).c_str());
 }
 
 void RunFolder::clear() const {
   remove_files();
-  std::error_code ignored;
-  fs::remove(path_, ignored);
+  rmdir(path_.c_str());
 }
 
 }  // namespace halo::cli

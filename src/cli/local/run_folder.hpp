@@ -67,7 +67,9 @@ class RunFolder {
   /// No node may be running, and the keepers' records must have been moved already.
   void shrink_to(size_t nodes) const;
 
-  /// Removes all that is listed above.
+  /// Throws BadInput unless `halo run` has made the folder, so that its cluster's files may be replaced.
+  void expect_local_run() const;
+  /// Removes all that is listed above, and nothing that a user has put beside it.
   void remove_files() const;
   /// Does so, and removes the folder if that leaves it empty.
   void clear() const;
