@@ -146,7 +146,7 @@ ClusterFile init_cluster(const ClusterPlan& plan, const fs::path& path) {
       throw BadInput(taken.string() + " exists already: choose another folder, or remove it");
   }
 
-  fs::create_directories(file.keys);
+  make_folders(file.keys);
   generate_keys(file.keys);
   try {
     replace_file(path, view_of(to_toml(file)));

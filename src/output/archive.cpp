@@ -31,7 +31,7 @@ class PieceWriter {
 
   Piece finish() {
     file_.write(text_of(index_.serialise()));
-    sync_path(file_.commit());
+    file_.commit();
     return {name_, index_.file_bytes(), index_.seal(), index_.box()};
   }
 
@@ -78,8 +78,9 @@ SavedRun open_archive(const fs::path& folder) {
 }
 
 void write_archive(SavedRun& run, const Manifest& state, const fs::path& folder) {
+  const Bytes model = run.blob(run.files().model);
   ArchiveWriter writer(folder, run.record().id());
-  RunFiles files{.model = writer.add_blob(run.blob(run.files().model))};
+  RunFiles files{.model = writer.add_blob(model)};
   const World& world = run.model()->world;
   ParcelStream parcels(run, state.pieces);
   const Manifest& copy =
@@ -101,10 +102,11 @@ void write_archive(SavedRun& run, const Manifest& state, const fs::path& folder)
 }
 
 ArchiveWriter::ArchiveWriter(fs::path folder, uint64_t run) : folder_(fs::absolute(folder)), run_(run) {
-  std::error_code error;
-  if (fs::exists(folder_, error) && !(fs::is_directory(folder_) && fs::is_empty(folder_))) {
+  const bool is_free = !is_there(folder_) || (fs::is_directory(folder_) && fs::is_empty(folder_));
+  if (is_free) make_folder_for(folder_ / record_name);
+  // Of several commands that find the folder empty, only one can make this.
+  if (!is_free || !fs::create_directory(folder_ / vault_folder))
     throw BadInput(fmt::format("{} is not an empty folder; choose another for the archive", folder.string()));
-  }
 }
 
 Piece ArchiveWriter::add_blob(const Bytes& content) {
@@ -130,14 +132,14 @@ Manifest ArchiveWriter::add_state(const World& world, uint64_t step,
 }
 
 void ArchiveWriter::finish(const RunRecord& run) {
-  for (const fs::path& folder : {folder_ / run_folder(run_), folder_ / vault_folder, folder_})
-    sync_path(folder);
   Record record;
   *record.add_runs() = run;
   const Bytes bytes = with_checksum(view_of(encode_record(record)));
+  sync_name(folder_ / vault_folder);
   OutputFile file(folder_ / record_name);
   file.write(text_of(bytes));
-  for (const fs::path& path : {file.commit(), folder_, folder_ / ".."}) sync_path(path);
+  file.commit();
+  sync_name(folder_);
 }
 
 }  // namespace halo

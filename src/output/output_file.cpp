@@ -1,6 +1,9 @@
 #include "output/output_file.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/stat.h>
 
 #include <cstring>
 #include <random>
@@ -8,10 +11,40 @@
 
 #include "base/error.hpp"
 #include "base/ownership.hpp"
+#include "platform/real/files.hpp"
 
 namespace halo {
 
 namespace fs = std::filesystem;
+
+void make_folder_for(const fs::path& path) {
+  try {
+    make_folders(path.parent_path());
+  } catch (const std::system_error& error) {
+    throw BadInput(fmt::format("cannot make the folder for {}: {}", path.string(), error.code().message()));
+  }
+}
+
+// The holder removes the file while it has the lock, so a lock on a file that has lost its name is void.
+OutputLock::OutputLock(const fs::path& out) {
+  const fs::path name = out.has_filename() ? out : out.parent_path();
+  make_folder_for(name);
+  if (std::error_code unknown; fs::is_other(name, unknown)) return;  // a device or a pipe
+  path_ = name.parent_path() / fmt::format(".{}.halo-lock", name.filename().string().substr(0, 200));
+  while (!file_.is_open()) {
+    Descriptor file(open(path_.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, as_umask_allows));
+    if (!file.is_open()) return;
+    if (flock(file.number(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK)
+      throw BadInput(fmt::format("another halo process is writing {}; choose another --out", out.string()));
+    struct stat status {};
+    const bool is_void = fstat(file.number(), &status) == 0 && status.st_nlink == 0;
+    if (!is_void) file_ = std::move(file);
+  }
+}
+
+OutputLock::~OutputLock() {
+  if (file_.is_open()) unlink(path_.c_str());
+}
 
 PendingPath::PendingPath(fs::path path) : path_(std::move(path)), temporary_(path_) {
   std::error_code error;
@@ -26,9 +59,7 @@ PendingPath::PendingPath(fs::path path) : path_(std::move(path)), temporary_(pat
   } else {
     refuse_root_if_foreign(path_);
   }
-  fs::create_directories(fs::absolute(path_).parent_path(), error);
-  if (error)
-    throw BadInput(fmt::format("cannot make the folder for {}: {}", path_.string(), error.message()));
+  make_folder_for(path_);
 }
 
 PendingPath::~PendingPath() {
@@ -37,7 +68,13 @@ PendingPath::~PendingPath() {
 }
 
 const fs::path& PendingPath::commit() {
-  if (temporary_ != path_) fs::rename(temporary_, path_);
+  try {
+    if (fs::is_regular_file(temporary_)) sync_path(temporary_);
+    if (!is_direct()) fs::rename(temporary_, path_);
+    if (!is_direct()) sync_name(path_);
+  } catch (const std::system_error& error) {
+    throw std::system_error(error.code(), "cannot write " + path_.string());
+  }
   return temporary_ = path_;
 }
 

@@ -1,11 +1,29 @@
-// Files that appear whole or not at all.
+// Files that appear whole or not at all, and are synced when they do.
 #pragma once
 
 #include <cstdio>
 #include <filesystem>
 #include <string_view>
 
+#include "base/descriptor.hpp"
+
 namespace halo {
+
+/// Makes the folders above `path`, durably. Throws BadInput.
+void make_folder_for(const std::filesystem::path& path);
+
+/// Keeps two commands from mixing the files that belong to one `out`, by a hidden file beside it. Where that
+/// cannot be made or locked, each file is still one command's as a whole.
+class OutputLock {
+ public:
+  /// Throws BadInput if another process has it.
+  explicit OutputLock(const std::filesystem::path& out);
+  ~OutputLock();
+
+ private:
+  std::filesystem::path path_;
+  Descriptor file_;
+};
 
 /// A name of its own to write under, which `commit` renames to the real one. Otherwise the file is removed.
 /// A path that is a device, a pipe or a link is written directly, though not by root if it is another user's.

@@ -7,6 +7,7 @@
 #include "cli/local/machine.hpp"
 #include "cli/opened_run.hpp"
 #include "output/export/export.hpp"
+#include "output/output_file.hpp"
 
 namespace halo::cli {
 namespace {
@@ -65,6 +66,7 @@ void export_run(const ExportOptions& options) {
   const Selection selection = selection_of(options);
   OpenedRun run(options.source, /*with_history=*/options.format == "observables");
   const ExportOrder order{options.out, states_of(options, *run.saved()), selection, options.links};
+  const OutputLock lock(options.out);
   Workers workers(options.threads);
   const Written written = formats.at(options.format)(*run.saved(), order, workers);
   const uint64_t step = order.states.back()->id.step;

@@ -13,6 +13,7 @@
 
 #include "base/error.hpp"
 #include "base/ownership.hpp"
+#include "platform/real/files.hpp"
 
 namespace halo::cli {
 namespace {
@@ -22,6 +23,10 @@ constexpr auto patience = std::chrono::seconds(5);
 constexpr const char* lock_file = "halo.lock";
 
 enum class Attempt : uint8_t { taken, busy, unsupported };
+
+[[noreturn]] void refuse(const std::filesystem::path& folder, const std::string& why) {
+  throw BadInput(fmt::format("cannot use the folder {}: {}", folder.string(), why));
+}
 
 Descriptor open_folder(const std::filesystem::path& folder) {
   return Descriptor(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -52,14 +57,16 @@ Attempt lock_whole_file(const Descriptor& file, short kind) {
 }  // namespace
 
 FolderLock::FolderLock(const std::filesystem::path& folder) : path_(folder) {
-  std::error_code error;
-  std::filesystem::create_directories(folder, error);
+  try {
+    make_folders(folder);
+    // Whoever made it may not have synced it.
+    if (access((folder / "..").c_str(), R_OK | W_OK) == 0) sync_name(folder);
+  } catch (const std::system_error& error) {
+    refuse(folder, error.code().message());
+  }
   for (const std::filesystem::path& name : {folder, folder / "."}) refuse_root_if_foreign(name);
   folder_ = open_folder(folder);
-  if (!folder_.is_open()) {
-    throw BadInput(fmt::format("cannot use the folder {}: {}", folder.string(),
-                               error ? error.message() : std::strerror(errno)));
-  }
+  if (!folder_.is_open()) refuse(folder, std::strerror(errno));
   const auto attempt = [this] {
     if (const Attempt first = lock_folder(folder_, LOCK_EX); first != Attempt::unsupported) return first;
     file_ = Descriptor(openat(folder_.number(), lock_file, O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));

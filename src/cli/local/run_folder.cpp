@@ -172,10 +172,11 @@ RunStatus RunFolder::status_at_rest() const {
 }
 
 void RunFolder::write_definition(const Submission& submission) const {
-  write_file(plugin(), submission.plugin);
+  replace_file(plugin(), submission.plugin);
   const nlohmann::json sources = submission.sources;
-  write_file(sources_file(), view_of(sources.dump(2, ' ', false, nlohmann::json::error_handler_t::replace)));
-  write_file(definition_file(), view_of(json_of(submission.definition, /*indented=*/true)));
+  replace_file(sources_file(),
+               view_of(sources.dump(2, ' ', false, nlohmann::json::error_handler_t::replace)));
+  replace_file(definition_file(), view_of(json_of(submission.definition, /*indented=*/true)));
 }
 
 Submission RunFolder::read_definition() const {

@@ -91,7 +91,7 @@ Written export_hdf5(SavedRun& run, const ExportOrder& order, Workers& workers) {
     describe(run.definition(), world, *order.states.at(0), file.root());
     scan(run, *order.states.at(0), order.selection, workers,
          [&](const Rows& rows) { return file.convert(rows); });
-    file.root().flush();
+    file.root().close_file();
   }
   return {path.commit()};
 }

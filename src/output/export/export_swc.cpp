@@ -48,10 +48,7 @@ Written export_swc(SavedRun& run, const ExportOrder& order, Workers& workers) {
   if (order.selection.parts != 1 || order.selection.sample < 1) {
     throw BadInput("--part and --sample would cut trees apart; choose trees with --box");
   }
-  std::error_code error;
-  std::filesystem::create_directories(order.out, error);
-  if (error)
-    throw BadInput(fmt::format("cannot make the folder {}: {}", order.out.string(), error.message()));
+  make_folder_for(order.out / "");
 
   const Manifest& state = *order.states.at(0);
   Array<Joint> joints;

@@ -23,7 +23,7 @@ void VtkSeries::add_time(uint64_t step) {
 }
 
 std::filesystem::path VtkSeries::commit() {
-  file_.flush();
+  file_.close_file();
   return path_.commit();
 }
 

@@ -132,7 +132,9 @@ void Dataset::read(uint64_t first_row, uint64_t rows, void* values) const {
 Group Group::create_file(const PendingPath& path) {
   set_up_library();
   const unsigned access = path.is_direct() ? H5F_ACC_TRUNC : H5F_ACC_EXCL;
-  return Group(Handle(H5Fcreate(path.temporary().c_str(), access, H5P_DEFAULT, H5P_DEFAULT)));
+  const Handle closes_at_once(H5Pcreate(H5P_FILE_ACCESS));
+  checked(H5Pset_fclose_degree(closes_at_once, H5F_CLOSE_STRONG));
+  return Group(Handle(H5Fcreate(path.temporary().c_str(), access, H5P_DEFAULT, closes_at_once)));
 }
 
 Group Group::open_file(const std::filesystem::path& path) {
@@ -191,7 +193,10 @@ void Group::set(const std::string& attribute, const std::vector<double>& numbers
   set(attribute, H5T_NATIVE_DOUBLE, {numbers.size()}, numbers.data());
 }
 
-void Group::flush() { checked(H5Fflush(handle_, H5F_SCOPE_LOCAL)); }
+void Group::close_file() {
+  checked(H5Fflush(handle_, H5F_SCOPE_LOCAL));
+  checked(H5Fclose(handle_.release()));
+}
 
 std::vector<std::string> Group::names() const {
   std::vector<std::string> names;

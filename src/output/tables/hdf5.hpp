@@ -30,6 +30,7 @@ class Handle {
   explicit Handle(int64_t id);
   Handle(Handle&& other) noexcept : id_(std::exchange(other.id_, -1)) {}
   ~Handle();
+  int64_t release() { return std::exchange(id_, -1); }
   operator int64_t() const { return id_; }  // NOLINT(google-explicit-constructor): stands for it
 
  private:
@@ -58,7 +59,8 @@ class Dataset {
 
 class Group {
  public:
-  /// These give a file's root group. The file is closed when all that was opened in it is.
+  /// These give a file's root group. A created file is closed with its root, and an opened one when all that
+  /// was opened in it is.
   static Group create_file(const PendingPath& path);
   static Group open_file(const std::filesystem::path& path);
 
@@ -73,8 +75,8 @@ class Group {
   void set(const std::string& attribute, const std::string& text);
   void set(const std::string& attribute, const std::vector<int64_t>& numbers);
   void set(const std::string& attribute, const std::vector<double>& numbers);
-  /// Fails unless all that was written has reached the operating system.
-  void flush();
+  /// For the root of a file that was created. Closes all that is open in it, and fails if any write has.
+  void close_file();
 
   std::vector<std::string> names() const;
   /// Both throw Elsewhere unless all of it is in this file.

@@ -28,7 +28,12 @@ class File {
   File(const fs::path& path, int flags, mode_t mode = as_umask_allows)
       : descriptor_(checked(::open(path.c_str(), flags | O_CLOEXEC, mode))) {}
   File(const File&) = delete;
-  ~File() { ::close(descriptor_); }
+  ~File() {
+    if (descriptor_ >= 0) ::close(descriptor_);
+  }
+
+  /// A network file system may tell only now that a write has failed, and tells no other descriptor.
+  void close() { checked(::close(std::exchange(descriptor_, -1))); }
 
   void write(uint64_t offset, ByteView bytes) const {
     for (size_t done = 0; done < bytes.size();) {
@@ -50,6 +55,7 @@ class File {
     ::fchmod(descriptor_, from.st_mode & ACCESSPERMS);
   }
   void sync() const { checked(::fsync(descriptor_)); }
+  void sync_file_system() const { checked(::syncfs(descriptor_)); }
 
  private:
   int descriptor_;
@@ -71,12 +77,18 @@ File open_to_write(const fs::path& path, int flags) {
   }
 }
 
+void write_and_close(const fs::path& path, int flags, uint64_t offset, ByteView bytes) {
+  File file = open_to_write(path, flags);
+  file.write(offset, bytes);
+  file.close();
+}
+
 /// Writes whole pages from the front of `bytes`. Returns how many bytes: none where that is unsupported.
 size_t write_direct(const fs::path& path, uint64_t offset, ByteView bytes) {
   if (offset % page_bytes != 0 || bytes.size() < least_direct_bytes) return 0;
   const size_t whole = bytes.size() / page_bytes * page_bytes;
   try {
-    open_to_write(path, O_DIRECT).write(offset, bytes.first(whole));
+    write_and_close(path, O_DIRECT, offset, bytes.first(whole));
     return whole;
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::invalid_argument) throw;
@@ -87,7 +99,7 @@ size_t write_direct(const fs::path& path, uint64_t offset, ByteView bytes) {
 /// `bytes` must be aligned to a page.
 void write_aligned(const fs::path& path, uint64_t offset, ByteView bytes) {
   const size_t done = write_direct(path, offset, bytes);
-  if (done == 0 || done < bytes.size()) open_to_write(path, 0).write(offset + done, bytes.subspan(done));
+  if (done == 0 || done < bytes.size()) write_and_close(path, 0, offset + done, bytes.subspan(done));
 }
 
 BounceBuffer& bounce_buffer() {
@@ -154,14 +166,33 @@ void drop_cached_pages(const fs::path& path) { File(path, O_RDONLY).drop_cached_
 
 void sync_path(const fs::path& path) { File(path, O_RDONLY).sync(); }
 
+void sync_name(const fs::path& path) {
+  const fs::path whole = fs::canonical(path);
+  try {
+    sync_path(whole.parent_path());
+  } catch (const std::system_error& error) {
+    // A folder may let a user write, and not read. Some file systems sync no folders.
+    if (error.code() == std::errc::permission_denied) return File(whole, O_RDONLY).sync_file_system();
+    if (error.code() != std::errc::invalid_argument) throw;
+  }
+}
+
+void make_folders(const fs::path& folder) {
+  if (folder.empty() || fs::is_directory(folder)) return;
+  make_folders(folder.parent_path());
+  fs::create_directory(folder);
+  sync_name(folder);
+}
+
 void replace_file(const fs::path& path, ByteView bytes, mode_t mode) {
   const fs::path folder = fs::absolute(path).parent_path();
   const fs::path draft = fs::path(path).concat(draft_suffix);
-  fs::create_directories(folder);
+  make_folders(folder);
   ::unlink(draft.c_str());
-  const File file(draft, O_WRONLY | O_CREAT | O_EXCL, mode);
+  File file(draft, O_WRONLY | O_CREAT | O_EXCL, mode);
   file.write(0, bytes);
   file.sync();
+  file.close();
   fs::rename(draft, path);
   sync_path(folder);
 }
@@ -172,11 +203,12 @@ void replace_shared_file(const fs::path& path, ByteView bytes, const fs::path& l
   const fs::path folder = fs::absolute(path).parent_path();
   const fs::path draft =
       folder / ('.' + path.filename().string() + '-' + std::to_string(std::random_device()()));
-  const File file(draft, O_WRONLY | O_CREAT | O_EXCL, only_owner);
+  File file(draft, O_WRONLY | O_CREAT | O_EXCL, only_owner);
   try {
     file.write(0, bytes);
     file.copy_access(access);
     file.sync();
+    file.close();
     fs::rename(draft, path);
   } catch (const std::system_error&) {
     ::unlink(draft.c_str());

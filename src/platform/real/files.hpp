@@ -31,6 +31,12 @@ void drop_cached_pages(const std::filesystem::path& path);
 /// Syncs a file, or a folder's list of names.
 void sync_path(const std::filesystem::path& path);
 
+/// Makes durable the name that a file or folder has in its folder.
+void sync_name(const std::filesystem::path& path);
+
+/// Makes the folder and those above it if need be, and syncs the name of each that is new.
+void make_folders(const std::filesystem::path& folder);
+
 /// Replaces a file in one step, and syncs it and its folder. No link in that folder is followed.
 void replace_file(const std::filesystem::path& path, ByteView bytes, mode_t mode = as_umask_allows);
 

@@ -24,14 +24,6 @@ std::error_code error_of(const Loop::Task& operation) {
   }
 }
 
-/// Makes the folder, and syncs each folder that gained a name.
-void make_durably(const fs::path& folder) {
-  if (fs::exists(folder)) return;
-  make_durably(folder.parent_path());
-  fs::create_directory(folder);
-  sync_path(folder.parent_path());
-}
-
 /// Writes that follow each other in one file. They are joined until the disk gets to the first.
 class Streak {
  public:
@@ -160,7 +152,7 @@ struct RealDisk::State {
 };
 
 RealDisk::RealDisk(RealLoop& loop, const fs::path& folder) : state_(new State{loop, fs::absolute(folder)}) {
-  if (const std::error_code error = error_of([this] { make_durably(state_->root); })) {
+  if (const std::error_code error = error_of([this] { make_folders(state_->root); })) {
     throw BadInput("cannot make the data folder " + folder.string() + ": " + error.message());
   }
 }
