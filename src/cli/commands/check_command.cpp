@@ -73,7 +73,8 @@ std::string run_trial(const Trial& trial, Submission submission, const std::vect
   submission.definition.set_share_machines(true);
   const ScratchFolder scratch;
   Reporter reporter(false);
-  LocalCluster cluster(RunFolder::unused(scratch.path()), trial.resources, reporter);
+  const FolderLock lock(scratch.path());
+  LocalCluster cluster(RunFolder::unused(scratch.path()), lock, trial.resources, reporter);
   Connection connection(cluster.file(), {}, reporter);
   cluster.supervise(connection.loop());
   for (const int signal : {SIGINT, SIGTERM}) {
