@@ -27,9 +27,14 @@ void make_folder_for(const fs::path& path) {
 
 // The holder removes the file while it has the lock, so a lock on a file that has lost its name is void.
 OutputLock::OutputLock(const fs::path& out) {
-  const fs::path name = out.has_filename() ? out : out.parent_path();
+  fs::path name = out.has_filename() ? out : out.parent_path();
   make_folder_for(name);
   if (std::error_code unknown; fs::is_other(name, unknown)) return;  // a device or a pipe
+  if (struct stat link{}; lstat(name.c_str(), &link) == 0 && S_ISLNK(link.st_mode)) {
+    std::error_code leads_nowhere;
+    name = fs::canonical(name, leads_nowhere);
+    if (leads_nowhere || link.st_uid != geteuid()) return;  // Another user's link may lead anywhere.
+  }
   path_ = name.parent_path() / fmt::format(".{}.halo-lock", name.filename().string().substr(0, 200));
   while (!file_.is_open()) {
     Descriptor file(open(path_.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, as_umask_allows));

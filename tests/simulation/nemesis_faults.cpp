@@ -121,6 +121,30 @@ void Nemesis::list_disk_faults() {
                      }});
 }
 
+void Nemesis::list_failing_reads() {
+  const auto lack_handles = [this](Machine& victim) {
+    victim.faults.read_fails = [this, rate = std::min(1.0, 2 * random_.fraction())](const std::string&) {
+      return random_.chance(rate) ? make_error_code(std::errc::too_many_files_open) : std::error_code();
+    };
+  };
+  const auto mend = [](Machine& victim) { victim.faults.read_fails = nullptr; };
+  const auto everywhere = [this](auto change) {
+    return [this, change](Machine&) {
+      for (Machine* machine : cluster_.machines) change(*machine);
+    };
+  };
+  add("no file handles", 15, lack_handles, mend);
+  add("no file handles anywhere", 10, everywhere(lack_handles), everywhere(mend));
+  add(
+      "listings fail", 15,
+      [](Machine& victim) {
+        victim.faults.read_fails = [](const std::string& path) {
+          return path == vault_folder ? make_error_code(std::errc::io_error) : std::error_code();
+        };
+      },
+      mend);
+}
+
 /// None of these keeps a second node from the other witnesses.
 void Nemesis::list_other_faults() {
   add("etcd member killed", 2, [this](Machine& victim) { cluster_.etcd.kill_member(victim); }, {});

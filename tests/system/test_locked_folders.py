@@ -16,10 +16,10 @@ def contents(folder):
 
 
 def test_a_node_leaves_alone_a_disk_that_comes_after_its_start_and_ends(make_cluster, tmp_path):
-    cluster = make_cluster(1)
-    (node,) = cluster.nodes
-    node.start()
-    cluster.ask("submit", *ENDLESS.arguments(), "--save-every=1", "--copies=1")
+    cluster = make_cluster(2)
+    for node in cluster.nodes:
+        node.start()
+    cluster.ask("submit", *ENDLESS.arguments(), "--save-every=1")
     wait_until(node.pieces, "a save")
     with node.frozen():
         node.data.rename(tmp_path / "hidden")
