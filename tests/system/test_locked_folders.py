@@ -50,6 +50,20 @@ def test_a_run_whose_folder_is_taken_away_leaves_the_next_one_there_alone(run_di
     assert run(SMALL, run_dir, "--reuse").done["digest"] == reference(SMALL).done["digest"]
 
 
+def test_a_run_whose_folder_is_taken_away_as_it_begins_leaves_the_next_one_there_alone(run_dir, tmp_path):
+    """The first is stopped after its first file."""
+    renames = "rename,renameat,renameat2"
+    hold = ["strace", "-o", os.devnull, f"--trace={renames}", f"--inject={renames}:signal=STOP:when=1"]
+    with start_run(ENDLESS, run_dir, prefix=hold) as first:
+        wait_until((run_dir / "model.so").exists, "its first file")
+        run_dir.rename(tmp_path / "removed")
+        run(SMALL, run_dir)
+        before = contents(run_dir)
+        os.killpg(first.popen.pid, signal.SIGCONT)
+        assert "no longer the folder" in first.finish(code=1).errors
+    assert contents(run_dir) == before
+
+
 @pytest.mark.parametrize("mode", ["no_folder_locks", "nfs"])
 def test_a_folder_has_one_user_where_only_files_can_be_locked(run_dir, odd_disk, mode):
     env = odd_disk(mode)
