@@ -9,7 +9,7 @@
 - A node reaches its files through the descriptor that holds the lock (`FolderLock::pinned`, a name in `/proc/self/fd`). No mount, rename or removal
   can make that lead elsewhere. Its etcd has that folder as its working folder.
 - What such a node stores is out of its successor's reach, so it looks four times a second, and exits once its path leads elsewhere.
-- `halo run` and `halo resume` look before they found a cluster, start a node, clean up or report success, and ten times a second meanwhile.
+- `halo run` and `halo resume` change their folder in the same way (`RunFolder::change`). They look before they start a node or report success, and ten times a second meanwhile.
 - Where a folder's lock is unsupported, or binds one host only (NFS, SMB), a file `halo.lock` is locked with `fcntl`. With no locks at all, the folder is refused.
 
 `openat` throughout would do the same as the pinned name, but needs a second version of every call of `std::filesystem`.
@@ -18,5 +18,6 @@
 
 **What it cost.** A node whose folder is removed under it now exits, where it used to make the folder again. Lustre without `-o flock` is refused.
 
-**What remains.** The command that supervises a local run checks and then acts by path, so a folder that is swapped within those few milliseconds
-still gets its definition or cluster file. A node may confirm a write up to a quarter of a second after its folder was hidden; that is one lost disk.
+**A first version** had the local commands check and then act by path. A test that stops one between its first two files showed that to be too little.
+
+**Limits.** A node may confirm a write up to a quarter of a second after its folder was hidden; that is one lost disk.

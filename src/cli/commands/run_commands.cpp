@@ -235,15 +235,16 @@ void run(const RunOptions& options) {
       if (folder.record()) folder.refuse(submission);  // another command has got further meanwhile
       folder.refuse_if_saved_without_record();
     }
-    folder.remove_files();
+    folder.change(lock, &RunFolder::remove_files);
   }
   if (reuses) reporter.folder(folder.path(), "nothing");
-  folder.write_definition(submission);
+  folder.change(lock, [&](const RunFolder& locked) { locked.write_definition(submission); });
   try {
     LocalRun local(folder, lock, options.resources, options.json);
     local.follow(local.submit(std::move(submission)), 0);
   } catch (const BadInput&) {
-    if (!lock.is_displaced() && !folder.record()) folder.clear();  // so that the corrected command can use it
+    if (!lock.is_displaced() && !folder.record())
+      folder.clear(lock);  // so that the corrected command can use it
     throw;
   }
 }

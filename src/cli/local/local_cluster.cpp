@@ -43,7 +43,7 @@ LocalCluster::LocalCluster(RunFolder folder, const FolderLock& lock, LocalResour
   if (resources.memory_bytes_per_node == 0)
     resources_.memory_bytes_per_node = usable_memory_bytes() / seats_.size();
   prctl(PR_SET_CHILD_SUBREAPER, 1);  // etcd dies with its node, and this process can then wait for it
-  found();
+  folder_.change(lock_, [this](const RunFolder& locked) { found(locked); });
   for (size_t node = 0; node < seats_.size(); ++node) start(node);
 }
 
@@ -54,21 +54,23 @@ LocalCluster::~LocalCluster() {
   seats_.clear();
   while (wait(nullptr) > 0 || errno == EINTR) {
   }
-  if (lock_.is_displaced()) return;
-  for (size_t node = 0; node < resources_.nodes; ++node) remove_etcd_files(folder_.data_folder(node));
+  for (size_t node = 0; node < resources_.nodes; ++node) remove_etcd_files(pinned(folder_.data_folder(node)));
 }
 
-void LocalCluster::found() {
-  const std::vector<std::filesystem::path> data_folders = folder_.data_folders(seats_.size());
+std::filesystem::path LocalCluster::pinned(const std::filesystem::path& path) const {
+  return lock_.pinned() / path.lexically_relative(folder_.path());
+}
+
+void LocalCluster::found(const RunFolder& locked) {
+  const std::vector<std::filesystem::path> data_folders = locked.data_folders(seats_.size());
   for (const std::filesystem::path& data_folder : data_folders) {
     const FolderLock no_node_is_left(data_folder);
   }
-  lock_.expect_in_place();
   std::vector<Address> addresses;
   for (const Seat& seat : seats_) addresses.push_back(seat.port.address());
-  file_ = found_local_cluster(folder_.cluster_file(), addresses, data_folders);
-  folder_.shrink_to(seats_.size());
-  folder_.restore_model();
+  file_ = found_local_cluster(locked.cluster_file(), addresses, data_folders);
+  locked.shrink_to(seats_.size());
+  locked.restore_model();
 }
 
 void LocalCluster::start(size_t node) {
@@ -83,9 +85,10 @@ void LocalCluster::start(size_t node) {
                                       fmt::format("--memory-limit={}", resources_.memory_bytes_per_node),
                                       fmt::format("--expect-nodes={}", seats_.size())};
   if (seats_.size() == 1) command.emplace_back("--solo");
-  std::filesystem::create_directories(folder_.log_file(node).parent_path());
+  const std::filesystem::path log = pinned(folder_.log_file(node));
+  std::filesystem::create_directories(log.parent_path());
   const ChildProcess& process =
-      seats_[node].process.emplace(command, folder_.log_file(node), ChildProcess::Environment::inherited);
+      seats_[node].process.emplace(command, log, ChildProcess::Environment::inherited);
   reporter_.node(node, process.pid(), folder_.data_folder(node));
 }
 

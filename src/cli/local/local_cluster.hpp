@@ -46,7 +46,9 @@ class LocalCluster {
     int failures = 0;  ///< since the last saved step
   };
 
-  void found();
+  /// The name by which a path in the folder is written.
+  std::filesystem::path pinned(const std::filesystem::path& path) const;
+  void found(const RunFolder& locked);
   void start(size_t node);
   void check(Loop& loop, size_t node);
 

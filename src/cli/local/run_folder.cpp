@@ -171,6 +171,23 @@ RunStatus RunFolder::status_at_rest() const {
   return status;
 }
 
+void RunFolder::change(const FolderLock& lock, const std::function<void(const RunFolder&)>& change) const {
+  const std::string pinned = lock.pinned();
+  const auto plain_text = [&](const std::exception& error) {
+    lock.expect_in_place();
+    std::string text = error.what();
+    if (const size_t at = text.find(pinned); at != std::string::npos) text.replace(at, pinned.size(), path_);
+    return text;
+  };
+  try {
+    change(RunFolder(pinned));
+  } catch (const BadInput& error) {
+    throw BadInput(plain_text(error));
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(plain_text(error));
+  }
+}
+
 void RunFolder::write_definition(const Submission& submission) const {
   replace_file(plugin(), submission.plugin);
   const nlohmann::json sources = submission.sources;
@@ -310,9 +327,9 @@ void RunFolder::remove_files() const {
   for (const char* name : {"nodes", "logs"}) rmdir((path_ / name).c_str());
 }
 
-void RunFolder::clear() const {
-  remove_files();
-  rmdir(path_.c_str());
+void RunFolder::clear(const FolderLock& lock) const {
+  change(lock, &RunFolder::remove_files);
+  if (!lock.is_displaced()) rmdir(path_.c_str());
 }
 
 }  // namespace halo::cli

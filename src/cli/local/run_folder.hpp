@@ -9,12 +9,15 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <vector>
 
 #include "cluster/client/client.hpp"
 
 namespace halo::cli {
+
+class FolderLock;
 
 class RunFolder {
  public:
@@ -46,6 +49,10 @@ class RunFolder {
   /// Of a run that is not going on. One that was killed counts as stopped.
   RunStatus status_at_rest() const;
 
+  /// Calls `change` with the folder that `lock` holds, whatever has come to have its path. Every change to
+  /// the folder goes through this. Errors name the folder by its path.
+  void change(const FolderLock& lock, const std::function<void(const RunFolder&)>& change) const;
+
   void write_definition(const Submission& submission) const;
   /// Has no imported state. Throws BadInput.
   Submission read_definition() const;
@@ -72,7 +79,7 @@ class RunFolder {
   /// Removes all that is listed above, and nothing that a user has put beside it.
   void remove_files() const;
   /// Does so, and removes the folder if that leaves it empty.
-  void clear() const;
+  void clear(const FolderLock& lock) const;
 
  private:
   explicit RunFolder(const std::filesystem::path& path) : path_(std::filesystem::absolute(path)) {}
