@@ -24,7 +24,6 @@ def files_in_memory(node):
     return count
 
 
-@known_bug("H3")
 def test_a_node_keeps_no_descriptor_for_the_settings_of_forgotten_runs(make_cluster):
     cluster = started(make_cluster(2))
     runs = 8
@@ -36,7 +35,6 @@ def test_a_node_keeps_no_descriptor_for_the_settings_of_forgotten_runs(make_clus
 
 
 @pytest.mark.long
-@known_bug("H3")
 def test_thirty_short_runs_do_not_fill_the_record(make_cluster, tmp_path):
     source = write_model(
         tmp_path,

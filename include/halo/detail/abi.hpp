@@ -22,7 +22,8 @@ namespace detail {
 /// earlier saves can then no longer be read.
 inline constexpr uint32_t abi_version = 11;
 
-/// The instructions that a kernel may use. Every level gives the same bits.
+/// The instructions that the engine's kernels may use. Every level gives the same bits. Only plug-ins of
+/// earlier versions heed it: a model's code is the same on every processor.
 enum class Simd : uint8_t { scalar, avx2, avx512 };
 
 /// A position, padded so that one vector instruction can subtract two.
@@ -143,7 +144,7 @@ struct Batch {
   uint32_t links_own_kind = 0;
   size_t count = 0;
   uint64_t step = 0;  ///< the state that is read
-  uint64_t key = 0;   ///< step_key(seed, step + 1)
+  uint64_t key = 0;   ///< step_key(seed, step + salt + 1)
   uint64_t seed = 0;
   const double* readings = nullptr;  ///< for each of World::readings
   const uint64_t* met_in = nullptr;  ///< for each of World::conditions: the step in which it was first met
@@ -193,7 +194,7 @@ class Plugin {
   virtual void setup(World& world) = 0;
   /// `index` is below World::plots().count().
   virtual void populate(const World& world, uint64_t seed, uint64_t index, Nursery& nursery) const = 0;
-  /// Fills one plot of one of World::additions, in the step that reads state `step`.
+  /// Fills one plot of one of World::additions, in the step that reads state `step` less the run's salt.
   virtual void add_agents(const World& world, uint32_t addition, uint64_t seed, uint64_t step, uint64_t index,
                           Nursery& nursery) const = 0;
   virtual void step(const World& world, Batch& batch, Simd simd) const = 0;
@@ -211,21 +212,15 @@ class Plugin {
   }
 }
 
-// A model's plain build, which the reference runs, has only the instructions that every processor has.
-#if defined(__x86_64__) && !defined(HALO_PLAIN_BUILD)
-#define HALO_DETAIL_X86_VECTORS
-#endif
-
-// Runs `work`, and all that it calls, compiled for the given instructions.
-#if defined(HALO_DETAIL_X86_VECTORS)
-#define HALO_DETAIL_AVX512 gnu::target("avx512f,avx512vl,avx512dq,avx512bw,bmi,bmi2"), gnu::flatten
-#define HALO_DETAIL_AVX2 gnu::target("avx2,bmi,bmi2"), gnu::flatten
+// Runs `work`, and all that it calls, compiled for the given instructions. It is never given a model's code.
+#if defined(__x86_64__)
 template <class Work>
-[[HALO_DETAIL_AVX512]] void with_avx512(const Work& work) {
+[[gnu::target("avx512f,avx512vl,avx512dq,avx512bw,bmi,bmi2"), gnu::flatten]] void with_avx512(
+    const Work& work) {
   work();
 }
 template <class Work>
-[[HALO_DETAIL_AVX2]] void with_avx2(const Work& work) {
+[[gnu::target("avx2,bmi,bmi2"), gnu::flatten]] void with_avx2(const Work& work) {
   work();
 }
 #endif
@@ -244,7 +239,7 @@ inline Simd widest_simd() {
 
 template <class Work>
 void with_simd([[maybe_unused]] Simd simd, const Work& work) {
-#if defined(HALO_DETAIL_X86_VECTORS)
+#if defined(__x86_64__)
   if (simd == Simd::avx512) return with_avx512(work);
   if (simd == Simd::avx2) return with_avx2(work);
 #endif
