@@ -73,11 +73,13 @@ Model instantiate(void* library, const Settings& settings) {
   }
   const Domain domain(world);
   const std::set<uint32_t> unseen = unseen_kinds(library, world);
+  const bool earlier = !world.substances.empty() && dlsym(library, "halo_bounds_solver_errors") == nullptr;
   return {.rules = std::move(rules),
           .parameters = std::move(parameters.list),
           .world = std::move(world),
           .domain = domain,
-          .unseen_kinds = unseen};
+          .unseen_kinds = unseen,
+          .has_earlier_solver = earlier};
 }
 
 struct LoadedModel {
