@@ -25,7 +25,7 @@ def synced_by(trace, *arguments):
     """The files and folders that a command and its children sync, by their final names."""
     halo(*arguments, prefix=["strace", "-f", "-y", "--seccomp-bpf", "--trace=fsync,fdatasync", "-o", trace])
     paths = re.findall(r"sync\(\d+<([^>]*)>", trace.read_text())
-    return {Path(re.sub(r"\.(replacing|\w+\.partial)$", "", path)) for path in paths}
+    return {Path(re.sub(r"\.((unfinished\.)?replacing|\w+\.partial)$", "", path)) for path in paths}
 
 
 def test_a_run_syncs_its_definition_and_every_new_folders_name(tmp_path):

@@ -3,6 +3,8 @@
 import os
 import shutil
 
+import pytest
+
 from harness import BUILD, Process, Scenario, halo, run, wait_until
 from known_bugs import expect, known_bug
 from small_model import write_model
@@ -11,12 +13,19 @@ SMALL = Scenario("spheres", 2, "side=6")
 SPHERES = BUILD / "lib/halo/models/spheres.so"
 
 
-@known_bug("H9")
 def test_a_run_that_died_while_it_made_its_folder_can_be_given_again(tmp_path):
     words = ["run", *SMALL.arguments(), "--threads=1", "--dir-in", tmp_path]
     assert halo(*words, prefix=["prlimit", "--fsize=20000", "--core=0"], code=None).code != 0
     again = halo(*words, code=None)
     expect(again.code == 0, again.errors)
+
+
+@pytest.mark.parametrize("files", [1, 2, 3])
+def test_a_run_that_died_between_its_first_files_can_be_given_again(run_dir, files):
+    renames = "rename,renameat,renameat2"
+    kill = ["strace", "-o", os.devnull, f"--inject={renames}:error=EIO:signal=KILL:when={files + 1}"]
+    assert run(SMALL, run_dir, prefix=kill, code=None).code != 0
+    run(SMALL, run_dir, "--reuse")
 
 
 @known_bug("H9")

@@ -55,7 +55,7 @@ def test_a_run_whose_folder_is_taken_away_as_it_begins_leaves_the_next_one_there
     renames = "rename,renameat,renameat2"
     hold = ["strace", "-o", os.devnull, f"--trace={renames}", f"--inject={renames}:signal=STOP:when=1"]
     with start_run(ENDLESS, run_dir, prefix=hold) as first:
-        wait_until((run_dir / "model.so").exists, "its first file")
+        wait_until((run_dir / "run.json.unfinished").exists, "its first file")
         run_dir.rename(tmp_path / "removed")
         run(SMALL, run_dir)
         before = contents(run_dir)

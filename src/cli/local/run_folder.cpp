@@ -28,6 +28,9 @@ namespace fs = std::filesystem;
 constexpr std::array own_names = {"run.json",     "nodes", "model.so", "sources.json",
                                   "cluster.toml", "keys",  "logs"};
 
+/// The definition has this name while the model is written. It tells that those files are not a user's.
+constexpr const char* unfinished_definition = "run.json.unfinished";
+
 /// The number with which the text begins, or 0.
 size_t number_at(const std::string& text) {
   uint16_t number = 0;
@@ -128,8 +131,9 @@ RunFolder RunFolder::unused(const fs::path& path) {
   if (holds_run(path))
     throw BadInput(fmt::format("{} already holds a run; choose another --dir", path.string()));
   if (is_archive(path)) throw BadInput(fmt::format("{} is an archive; choose another --dir", path.string()));
-  for (const char* name : own_names) {
-    if (!is_there(path / name)) continue;
+  const bool was_begun = is_there(path / unfinished_definition);
+  for (const std::string_view name : own_names) {
+    if (!is_there(path / name) || (was_begun && (name == "model.so" || name == "sources.json"))) continue;
     throw BadInput(fmt::format("{} would be overwritten; choose another --dir", (path / name).string()));
   }
   return RunFolder(path);
@@ -223,11 +227,13 @@ void RunFolder::change(const FolderLock& lock, const std::function<void(const Ru
 }
 
 void RunFolder::write_definition(const Submission& submission) const {
+  replace_file(path_ / unfinished_definition, view_of(json_of(submission.definition, /*indented=*/true)));
   replace_file(plugin(), submission.plugin);
   const nlohmann::json sources = submission.sources;
   replace_file(sources_file(),
                view_of(sources.dump(2, ' ', false, nlohmann::json::error_handler_t::replace)));
-  replace_file(definition_file(), view_of(json_of(submission.definition, /*indented=*/true)));
+  fs::rename(path_ / unfinished_definition, definition_file());
+  sync_path(path_);
 }
 
 Submission RunFolder::read_definition() const {
