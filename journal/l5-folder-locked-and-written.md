@@ -20,4 +20,6 @@
 
 **A first version** had the local commands check and then act by path. A test that stops one between its first two files showed that to be too little.
 
+**An attack** by someone else found that the lock kept a relative path, which followed a renamed working folder, while the nodes were given the absolute one. It now keeps that.
+
 **Limits.** A node may confirm a write up to a quarter of a second after its folder was hidden; that is one lost disk.

@@ -64,6 +64,18 @@ def test_a_run_whose_folder_is_taken_away_as_it_begins_leaves_the_next_one_there
     assert contents(run_dir) == before
 
 
+def test_a_run_with_a_relative_folder_ends_when_its_working_folder_is_replaced(tmp_path):
+    project = tmp_path / "project"
+    project.mkdir()
+    with start_run(ENDLESS, "a", cwd=project) as first:
+        first.wait_for("progress")
+        project.rename(tmp_path / "old")
+        project.mkdir()
+        wait_until(lambda: first.popen.poll() is not None or any(project.iterdir()), "its end")
+        assert not any(project.iterdir())
+        assert "no longer the folder" in first.finish(code=1).errors
+
+
 @pytest.mark.parametrize("mode", ["no_folder_locks", "nfs"])
 def test_a_folder_has_one_user_where_only_files_can_be_locked(run_dir, odd_disk, mode):
     env = odd_disk(mode)

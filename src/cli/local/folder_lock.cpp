@@ -56,7 +56,8 @@ Attempt lock_whole_file(const Descriptor& file, short kind) {
 
 }  // namespace
 
-FolderLock::FolderLock(const std::filesystem::path& folder) : path_(folder) {
+FolderLock::FolderLock(const std::filesystem::path& folder)
+    : path_(std::filesystem::absolute(folder.empty() ? "." : folder)) {
   try {
     make_folders(folder);
     // Whoever made it may not have synced it.
