@@ -6,14 +6,20 @@
 #include <vector>
 
 #include "agents/model.hpp"
+#include "agents/seed.hpp"
 #include "checkpoint/placement.hpp"
 #include "cluster/record.pb.h"
 
 namespace halo {
 
-/// The keepers take no larger anchor.
+/// Runs and saves are added to the record only up to these sizes, compressed and plain.
 constexpr size_t max_record_bytes = 1000 * 1000;
+constexpr size_t max_grown_plain_record_bytes = size_t{48} << 20;
+/// No larger one can be stored, or read. The difference is room to end, resume and forget the runs.
+constexpr size_t max_stored_record_bytes = 1500 * 1000;
 constexpr size_t max_plain_record_bytes = size_t{64} << 20;
+/// A run keeps so much of its latest history in the record, and the runs that have ended do so together.
+constexpr size_t max_recent_history_bytes = size_t{64} << 10;
 
 /// The same bytes for the same message: otherwise the order of a map differs from process to process.
 std::string canonical_bytes(const google::protobuf::MessageLite& message);
@@ -21,6 +27,7 @@ std::string canonical_bytes(const google::protobuf::MessageLite& message);
 /// A text from a model or a system call may be too long for the record, or not UTF-8. This makes it neither.
 std::string fit_for_record(std::string_view text);
 
+/// Throws Corrupt if the result could not be decoded.
 std::string encode_record(const Record& record);
 /// An empty value is a new cluster's record. Throws Corrupt.
 Record decode_record(const std::string& value);
@@ -51,12 +58,15 @@ struct RunFiles {
   std::vector<Piece*> pieces();
 };
 
+Seed seed_of(const RunDefinition& definition);
 Settings settings_of(const RunDefinition& definition);
 /// What the run asks for when `nodes` nodes can hold copies.
 Redundancy redundancy_of(const RunDefinition& definition, size_t nodes);
 bool keeps(const RunDefinition& definition, uint64_t step);
 /// Notes that the model ends the run at `step`.
 void end_at(RunDefinition& definition, uint64_t step);
+/// The last step that a user has asked for, whether or not the model has ended the run before it.
+uint64_t asked_steps_of(const RunDefinition& definition);
 
 std::optional<uint64_t> last_saved_step(const RunRecord& run);
 /// How many there have been.

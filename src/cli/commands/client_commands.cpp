@@ -19,6 +19,28 @@ struct SubmitOptions {
   bool forget_earlier = false, watch = false, json = false;
 };
 
+/// The cluster answers a repeated submission with the run that it made, whatever has been done with that
+/// since.
+void require_same_end(const RunStatus& run, uint64_t steps) {
+  const RunDefinition& now = run.definition();
+  if (asked_steps_of(now) == steps && !now.has_passed_ending()) return;
+  throw BadInput(fmt::format(
+      "the same command has made run {0}, but that has since been resumed to step {1}{2}: follow it with "
+      "`halo "
+      "watch --run {0}`, or give another --name for a new run",
+      run.run(), asked_steps_of(now), now.has_passed_ending() ? ", past the model's own ending" : ""));
+}
+
+/// The commands that follow a submission, such as `halo export`, mean the latest run.
+void make_latest(Connection& connection, uint64_t id, Reporter& reporter) {
+  const auto run =
+      connection.ask<RunStatus>([&](Client& client, auto done) { client.make_latest(id, done); });
+  if (!run.has_latest_run()) return;
+  reporter.warning(
+      fmt::format("run {} has begun since, and is the latest. For this one, give other commands --run {}.",
+                  run.latest_run(), id));
+}
+
 void submit(const SubmitOptions& options) {
   Reporter reporter(options.json);
   Submission submission = options.scenario.prepare(reporter);
@@ -30,6 +52,8 @@ void submit(const SubmitOptions& options) {
   Connection connection(options.cluster, reporter);
   const auto run = connection.ask<RunStatus>(
       [&](Client& client, auto done) { client.submit(std::move(submission), done); });
+  require_same_end(run, options.scenario.steps);
+  if (run.has_latest_run()) make_latest(connection, run.run(), reporter);
   reporter.submitted(run);
   reporter.expect(run.definition());
   if (options.watch) connection.follow({.run = run.run()});
@@ -59,7 +83,7 @@ void watch(const RunOptions& options) {
   try {
     watch_cluster(options, reporter, next_step);
   } catch (const RunAtRest&) {
-    const std::shared_ptr<SavedRun> run = OpenedRun({.place = options.cluster}).saved();
+    const std::shared_ptr<SavedRun> run = OpenedRun({.place = options.cluster, .run = options.run}).saved();
     reporter.expect(run->definition());
     run->for_each_saved_step([&](const SavedStep& saved) {
       if (saved.step() >= next_step) reporter.saved(saved);
@@ -72,8 +96,11 @@ void stop(const RunOptions& options) {
   Reporter reporter(options.json);
   try {
     Connection connection(options.cluster, reporter);
-    reporter.stopped(connection.ask<RunStatus>(
-        [&](Client& client, auto done) { client.stop(options.run, done, options.at_once); }));
+    const auto run = connection.ask<RunStatus>(
+        [&](Client& client, auto done) { client.stop(options.run, done, options.at_once); });
+    if (run.phase() == RUN_ACTIVE)
+      throw std::runtime_error(fmt::format("run {} did stop, but has been resumed since", run.run()));
+    reporter.stopped(run);
   } catch (const RunAtRest&) {
     reporter.stopped(RunFolder::existing(options.cluster.cluster).status_at_rest());
   }

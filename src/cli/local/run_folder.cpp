@@ -10,6 +10,7 @@
 #include <set>
 
 #include "base/checksum.hpp"
+#include "base/presence.hpp"
 #include "cli/local/folder_lock.hpp"
 #include "cli/reporter.hpp"
 #include "cluster/record_merge.hpp"
@@ -26,16 +27,21 @@ namespace fs = std::filesystem;
 constexpr std::array own_names = {"run.json",     "nodes", "model.so", "sources.json",
                                   "cluster.toml", "keys",  "logs"};
 
-bool is_there(const fs::path& path) {
-  std::error_code unreadable;
-  return fs::exists(path, unreadable);
-}
-
 /// The last step that was asked for, and those that are kept.
 std::string steps_text(const RunDefinition& run) {
   const std::set<uint64_t> kept(run.keep_steps().begin(), run.keep_steps().end());
-  return fmt::format("{} {} {}", run.has_asked_steps() ? run.asked_steps() : run.steps(), kept,
-                     run.keep_every());
+  return fmt::format("{} {} {}", asked_steps_of(run), kept, run.keep_every());
+}
+
+/// What makes the states of two runs of one model differ, in words.
+std::vector<std::string> differences_between(const RunDefinition& one, const RunDefinition& other) {
+  std::vector<std::string> differences;
+  if (settings_of(one) != settings_of(other)) differences.emplace_back("choice of parameters");
+  if (one.seed() != other.seed()) differences.emplace_back("seed");
+  if (one.import_hash() != other.import_hash() || one.first_step() != other.first_step() ||
+      one.salt() != other.salt())
+    differences.emplace_back("first state");
+  return differences;
 }
 
 /// True of two equal files, and of a copy that was cut off while it was being made.
@@ -64,22 +70,35 @@ bool rehome(const fs::path& file, const fs::path& name, std::span<const fs::path
                              [&](const fs::path& folder) { return is_prefix_of(file, folder / name); });
 }
 
-/// Those that can be read.
+/// Those that are not damaged.
 std::vector<Entry> entries_in(std::span<const fs::path> data_folders) {
   std::vector<Entry> entries;
   for (const fs::path& folder : data_folders) {
-    std::error_code has_none;
-    for (const fs::path& file : fs::directory_iterator(folder / entries_folder, has_none)) {
+    for (const fs::path& file : paths_in(folder / entries_folder)) {
+      const std::optional<uint64_t> run = run_of_entry_path(file.lexically_relative(folder).string());
+      const std::optional<Bytes> bytes = run ? read_if_there(file) : std::nullopt;
+      if (!bytes) continue;
       try {
-        Entry entry = decode_entry(read_file(file));
-        if (run_of_entry_path(file.lexically_relative(folder).string()) == entry.head().run())
-          entries.push_back(std::move(entry));
-      } catch (const std::runtime_error&) {
+        Entry entry = decode_entry(*bytes);
+        if (run == entry.head().run()) entries.push_back(std::move(entry));
+      } catch (const Corrupt&) {
         continue;
       }
     }
   }
   return entries;
+}
+
+/// The names of the pieces and blobs in a node's data folder.
+std::vector<std::string> copies_in(const fs::path& data_folder) {
+  std::vector<std::string> names;
+  for (const fs::path& run : paths_in(data_folder / vault_folder)) {
+    for (const fs::path& file : paths_in(run)) {
+      std::string name = file.lexically_relative(data_folder);
+      if (id_in_name(name)) names.push_back(std::move(name));
+    }
+  }
+  return names;
 }
 
 }  // namespace
@@ -100,6 +119,7 @@ RunFolder RunFolder::unused(const fs::path& path) {
   if (path.empty()) throw BadInput("--dir must name a folder");
   if (holds_run(path))
     throw BadInput(fmt::format("{} already holds a run; choose another --dir", path.string()));
+  if (is_archive(path)) throw BadInput(fmt::format("{} is an archive; choose another --dir", path.string()));
   for (const char* name : own_names) {
     if (!is_there(path / name)) continue;
     throw BadInput(fmt::format("{} would be overwritten; choose another --dir", (path / name).string()));
@@ -112,8 +132,7 @@ bool RunFolder::holds_run(const fs::path& path) { return !path.empty() && is_the
 fs::path RunFolder::log_file(size_t node) const { return path_ / "logs" / fmt::format("node{}.log", node); }
 
 std::vector<fs::path> RunFolder::data_folders(size_t nodes) const {
-  std::error_code none_yet;
-  for (const fs::path& entry : fs::directory_iterator(path_ / "nodes", none_yet)) {
+  for (const fs::path& entry : paths_in(path_ / "nodes")) {
     const std::string name = entry.filename();
     uint16_t index = 0;
     std::from_chars(name.data(), name.data() + name.size(), index);
@@ -133,7 +152,43 @@ std::optional<RunRecord> RunFolder::record() const {
   merge_entries(
       agreed, entries_in(data_folders()), [](const Manifest&) { return true; }, names_of_branches);
   const RunRecord* run = find_run(agreed);
-  return run == nullptr ? std::nullopt : std::optional(*run);
+  if (run == nullptr) return std::nullopt;
+  require_one_run(agreed);
+  return *run;
+}
+
+// The record may have the same run twice, if it was begun again while the nodes' folders were away.
+void RunFolder::require_one_run(const Record& record) const {
+  const RunDefinition& latest = find_run(record)->definition();
+  const auto is_another = [&](const RunRecord& run) {
+    return run.definition().model_hash() != latest.model_hash() ||
+           !differences_between(run.definition(), latest).empty();
+  };
+  RunDefinition written;
+  const bool is_written =
+      is_there(definition_file()) && google::protobuf::util::JsonStringToMessage(
+                                         std::string(text_of(read_file(definition_file()))), &written)
+                                         .ok();
+  if (std::ranges::none_of(record.runs(), is_another) &&
+      (!is_written || differences_between(written, latest).empty()))
+    return;
+  throw BadInput(
+      fmt::format("{} holds files of different runs, as after copying one run's folder over another's: copy "
+                  "it to a new folder",
+                  path_.string()));
+}
+
+// Only a run that was in the record can have had an epoch.
+void RunFolder::refuse_if_saved_without_record() const {
+  for (const fs::path& folder : data_folders()) {
+    for (const std::string& name : copies_in(folder)) {
+      if (id_in_name(name)->epoch == 0) continue;
+      throw BadInput(fmt::format(
+          "{} holds saved steps, but no record that lists them: put back the folders nodes/*/keeper or "
+          "nodes/*/entries, or start anew with `halo run --overwrite`",
+          path_.string()));
+    }
+  }
 }
 
 RunStatus RunFolder::status_at_rest() const {
@@ -186,20 +241,18 @@ std::string RunFolder::advice() const {
 
 std::vector<std::string> RunFolder::differences_from(const Submission& wanted) const {
   const Submission held = read_definition();
-  const RunDefinition &before = held.definition, &now = wanted.definition;
-  std::vector<std::string> differences;
-  if (!std::ranges::equal(held.plugin, wanted.plugin)) differences.emplace_back("model or version of it");
-  if (settings_of(before) != settings_of(now)) differences.emplace_back("choice of parameters");
-  if (before.seed() != now.seed()) differences.emplace_back("seed");
-  if (before.import_hash() != now.import_hash() || before.first_step() != now.first_step())
-    differences.emplace_back("first state");
+  const std::optional<RunRecord> run = record();
+  std::vector<std::string> differences = differences_between(held.definition, wanted.definition);
+  if ((run ? run->definition().model_hash() : sha256_hex(held.plugin)) != sha256_hex(wanted.plugin))
+    differences.emplace(differences.begin(), "model or version of it");
   return differences;
 }
 
 // The record has the last step, since `halo resume` may have changed that.
 bool RunFolder::holds_same(const Submission& wanted) const {
-  return differences_from(wanted).empty() &&
-         steps_text(status_at_rest().definition()) == steps_text(wanted.definition);
+  if (!differences_from(wanted).empty()) return false;
+  const RunDefinition held = status_at_rest().definition();
+  return steps_text(held) == steps_text(wanted.definition) && !held.has_passed_ending();
 }
 
 void RunFolder::refuse(const Submission& wanted) const {
@@ -244,12 +297,8 @@ void RunFolder::shrink_to(size_t nodes) const {
   const std::vector<fs::path> folders = data_folders(nodes);
   for (size_t node = nodes; node < folders.size(); ++node) {
     bool all_moved = true;
-    std::error_code has_none;
-    for (const fs::path& file : fs::recursive_directory_iterator(folders[node] / vault_folder, has_none)) {
-      if (!fs::is_regular_file(file)) continue;
-      all_moved &=
-          rehome(file, file.lexically_relative(folders[node]), std::span(folders).first(nodes), node);
-    }
+    for (const std::string& name : copies_in(folders[node]))
+      all_moved &= rehome(folders[node] / name, name, std::span(folders).first(nodes), node);
     for (const Entry& entry : entries_in(std::span(folders).subspan(node, 1))) {
       const auto is_as_new = [&](const Entry& own) {
         return own.head().run() == entry.head().run() && covers(own.head(), entry.head());

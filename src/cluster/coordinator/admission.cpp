@@ -14,7 +14,15 @@ constexpr Duration longest_silence_of_client = 5min;
 constexpr Duration time_to_connect_again = 15s;
 
 /// At best: a manifest takes more once each node's part has several pieces.
-uint64_t most_kept_saves(size_t nodes) { return max_record_bytes / (100 + 30 * nodes); }
+uint64_t manifest_bytes(size_t nodes) { return 100 + 30 * nodes; }
+
+/// What a run adds to the record beside its kept saves: its history and costs, and its last two saves.
+uint64_t working_bytes(size_t nodes) { return max_recent_history_bytes * 3 / 2 + 2 * manifest_bytes(nodes); }
+
+uint64_t most_kept_saves(size_t nodes) {
+  return (max_record_bytes - std::min<uint64_t>(max_record_bytes, working_bytes(nodes))) /
+         manifest_bytes(nodes);
+}
 
 uint64_t kept_saves(const RunDefinition& run) {
   return run.keep_steps_size() +
@@ -54,6 +62,11 @@ const RunRecord* Admission::find_same(uint64_t fingerprint) const {
   // A repaired record may have two: one that had been lost, and one that was submitted in its place.
   const auto found = std::ranges::find(runs.rbegin(), runs.rend(), fingerprint, &RunRecord::fingerprint);
   return found == runs.rend() ? nullptr : &*found;
+}
+
+const RunRecord* Admission::find_same(const Request::Prepare& request) const {
+  const RunRecord* origin = request.command() == 0 ? nullptr : find_run(registry_.record(), request.origin());
+  return origin && origin->command() == request.command() ? origin : find_same(request.fingerprint());
 }
 
 bool Admission::ask_for_model(const Request::Prepare& request, Response& response) {
@@ -125,6 +138,15 @@ Response::Outcome Admission::submit(const Address& client, const Request::Submit
   RunRecord run = request.run();
   Upload* upload = renew(client, run.id());
   if (!upload) return refuse_abandoned(response);
+  const auto& runs = registry_.record().runs();
+  if (const auto own = std::ranges::find(runs, run.command(), &RunRecord::command);
+      request.forget_earlier_runs() && run.command() != 0 && own != runs.end()) {
+    return say(
+        response, Response::BAD_INPUT,
+        fmt::format("the same command has made run {}, from another state, and would now delete it: if "
+                    "that is meant, forget that run first, or give another --name",
+                    own->id()));
+  }
   if (!std::exchange(upload->roll_called, true)) roster_.call_roll();
   if (!roster_.roll_answered() || !registry_.idle()) return Response::NOT_YET;
   const Crew crew = choose_crew(roster_, run.definition());
@@ -141,14 +163,16 @@ Response::Outcome Admission::submit(const Address& client, const Request::Submit
   }
   for (Piece* piece : files.pieces()) piece->holders.clear();
   files.write_to(run);
-  const bool fits = registry_.grow([&](Record& record) {
+  const auto admit = [&](Record& record) {
     while (request.forget_earlier_runs() && !record.runs().empty()) forget_run(record, record.runs(0).id());
     activate_run(record, run);
     while (!record.uploads().empty()) abandon_upload(record, record.uploads(0));
-  });
-  if (fits) return Response::NOT_YET;
+  };
+  const size_t nodes = crew.nodes.size();
+  if (registry_.grow(admit, {}, working_bytes(nodes) + kept_saves(run.definition()) * manifest_bytes(nodes)))
+    return Response::NOT_YET;
   return say(response, Response::REFUSED,
-             "the cluster's record has no room for the run: forget earlier runs");
+             "the cluster's record has no room for the run: forget earlier runs, or keep fewer steps");
 }
 
 void Admission::broken(const Address& peer) {
