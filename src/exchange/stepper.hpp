@@ -42,6 +42,7 @@ struct StepperSettings {
   uint64_t capture_bytes = UINT64_MAX;  ///< blocks wait to be captured while so many are not yet freed
   /// If not 0, compute times are worked out from this and not measured, so that a simulation replays.
   double modelled_seconds_per_agent = 0;
+  double meter_reach = 0;  ///< see SolverTuning
 };
 
 class Stepper {

@@ -12,6 +12,8 @@ struct SolverTuning {
   size_t gather_cells = size_t{1} << 17;  ///< see Multigrid
   size_t fan_out = 16;                    ///< see all_reduce
   size_t header_bytes = 0;  ///< room at the start of each message, so that framing it needs no copy
+  /// Meters can be read this far from their agents, or as far as the model's longest move if that is more.
+  double meter_reach = 0;
 };
 
 class ImplicitGrid {

@@ -8,18 +8,19 @@
 namespace halo {
 namespace {
 
-/// A meter is read where its agent was before its last move.
-int32_t margin_for_meters(const Model& model, const GridRule& rule) {
+/// A meter is read where its agent was before its last move, which another model may have made.
+int32_t margin_for_meters(const Model& model, const GridRule& rule, double meter_reach) {
+  const double reach = std::max(model.domain.longest_move(), meter_reach) + model.domain.slack();
   double voxels = 0;
   for (size_t axis = 0; axis < 3; ++axis) {
     if (rule.spacing[axis] == 0) continue;
-    const double moved = std::ceil((model.domain.longest_move() + model.domain.slack()) / rule.spacing[axis]);
+    const double moved = std::ceil(reach / rule.spacing[axis]);
     voxels = std::max(voxels, std::min<double>(moved, rule.voxels[axis]));
   }
   return Partition::agent_margin + static_cast<int32_t>(voxels);
 }
 
-GridShape shape_of(const Model& model, uint32_t grid, const SubstanceRule* substance) {
+GridShape shape_of(const Model& model, uint32_t grid, const SubstanceRule* substance, double meter_reach) {
   GridShape shape{grid, grid_rule(model.world, grid)};
   shape.mesh = Mesh(shape.rule, shape.rule.voxels);
   if (substance == nullptr) {
@@ -32,7 +33,7 @@ GridShape shape_of(const Model& model, uint32_t grid, const SubstanceRule* subst
   shape.faces = substance->faces;
   shape.margin = ImplicitGrid::margin;
   if (substance->settings->metered)
-    shape.margin = std::max(shape.margin, margin_for_meters(model, shape.rule));
+    shape.margin = std::max(shape.margin, margin_for_meters(model, shape.rule, meter_reach));
   shape.deposit_margin = Multigrid::margin;
   return shape;
 }
@@ -69,7 +70,7 @@ Solver::Solver(ModelPtr model, const Layout& layout, NodeIndex self, Processors 
   for (uint32_t grid = 0; grid < world_.grids.size(); ++grid) {
     if (!is_solved(world_, grid)) continue;
     Values::Entry& entry = next_.grids_[grid];
-    shapes_.push_back(shape_of(*next_.model_, grid, entry.substance));
+    shapes_.push_back(shape_of(*next_.model_, grid, entry.substance, tuning.meter_reach));
     entry.partition =
         std::make_shared<const Partition>(shapes_.back(), aligned_tiling(world_, grid, layout), self);
     entry.arrays = workspaces_[grid].next = entry.partition->new_arrays();

@@ -1,7 +1,7 @@
 """Models that keep every rule of the documents, and come near the edges of the engine. Each must run."""
 
 from harness import Scenario, halo, reference, run
-from known_bugs import expect, known_bug
+from known_bugs import expect
 from small_model import scattered, write_model
 
 
@@ -63,8 +63,8 @@ def test_the_direction_of_a_faint_gradient_has_a_length_of_one(run_dir, tmp_path
     expect_success(run(Scenario(source, 200), run_dir, code=None), "moved or gave birth")
 
 
-@known_bug("H6", race=True)
-def test_a_branch_that_shortens_the_longest_move_keeps_its_meters_on_any_nodes(run_dir, tmp_path):
+@pytest.mark.parametrize("start", ["--from", "--import"])
+def test_a_branch_that_shortens_the_longest_move_keeps_its_meters_on_any_nodes(start, run_dir, tmp_path):
     source = write_model(
         tmp_path,
         fields="double eaten = 0; halo::Meter meter; HALO_PRIVATE(eaten, meter)",
@@ -80,10 +80,13 @@ def test_a_branch_that_shortens_the_longest_move_keeps_its_meters_on_any_nodes(r
     )
     run(Scenario(source, 5), tmp_path / "first")
     words = ["--from", tmp_path / "first", "--set=speed=0.5", "--steps=8", "--json"]
-    plain = halo("reference", *words, code=None)
+    if start == "--import":
+        halo("export", tmp_path / "first", "--format", "csv", "--out", tmp_path / "first.csv")
+        words[:2] = [source, "--seed=1", "--import", tmp_path / "first.csv", "--from-step=5"]
+    plain = halo("reference", *words)
     spread = halo("run", *words, "--nodes=4", "--threads=1", "--dir", run_dir, code=None)
     expect(spread.code == plain.code, f"the reference: {plain.errors}; four nodes: {spread.errors}")
-    assert plain.code != 0 or spread.done["digest"] == plain.done["digest"]
+    assert spread.done["digest"] == plain.done["digest"]
 
 
 def test_cortex_runs_with_a_first_layer_that_is_in_its_range():

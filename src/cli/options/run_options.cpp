@@ -93,6 +93,8 @@ void start_from(Import import, uint64_t step, const SavedRun* origin, Submission
   submission.definition.set_import_hash(import.hash);
   submission.definition.set_first_step(step);
   if (import.salt) submission.definition.set_salt(*import.salt);
+  if (import.meter_reach > submission.model->domain.longest_move())
+    submission.definition.set_meter_reach(import.meter_reach);
   submission.next_parcel = std::move(import.next_parcel);
   if (!import.warning.empty()) reporter.warning(import.warning);
   heed_ending(submission, origin, import.globals, reporter);

@@ -23,6 +23,7 @@ uint64_t fingerprint_of_command(RunDefinition definition, const std::string& giv
   definition.clear_import_hash();
   definition.clear_first_step();
   definition.clear_salt();
+  definition.clear_meter_reach();
   return checksum(view_of(canonical_bytes(definition) + given)) | 1;
 }
 

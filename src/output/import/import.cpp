@@ -217,7 +217,7 @@ Import import_file(const ModelPtr& model, const fs::path& path, uint64_t seed, u
   const auto files = std::make_shared<const InputFiles>(model, path);
   const std::optional<Provenance>& origin = files->provenance();
   const bool of_this_step = origin && origin->step == step;
-  Import import{.hash = files->hash()};
+  Import import{.hash = files->hash(), .meter_reach = origin ? origin->meter_reach : 0};
   if (of_this_step) import.globals = origin->globals_in(world);
   import.next_parcel =
       with_globals(model, import.globals, without_ids_of_plots(model, seed, parcels_of(model, files)));
@@ -247,7 +247,10 @@ Import import_state(const ModelPtr& model, std::shared_ptr<SavedRun> run, const 
     throw BadInput("this model and these settings cannot go on from the saved ones: " + reason);
 
   const Provenance origin = Provenance::of(*run, state);
-  Import import{.hash = origin.digest, .globals = origin.globals_in(model->world), .salt = origin.salt};
+  Import import{.hash = origin.digest,
+                .globals = origin.globals_in(model->world),
+                .salt = origin.salt,
+                .meter_reach = origin.meter_reach};
   if (!origin.salt) {
     if (const std::string repeated = find_repeated_id(*run, state); !repeated.empty())
       throw BadInput(repeated);

@@ -19,6 +19,7 @@ struct Import {
   std::vector<GlobalValue> globals;  ///< those in the parcels
   std::optional<uint64_t> salt;      ///< for RunDefinition
   std::string warning;               ///< if it seems meant to continue a run, and does not
+  double meter_reach = 0;            ///< as in Provenance
 };
 
 /// For a run with this seed that starts at this step. Reads HDF5 if the file is that, and otherwise CSV, once

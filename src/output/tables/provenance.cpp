@@ -91,6 +91,11 @@ Provenance Provenance::of(SavedRun& run, const Manifest& state) {
                         .digest = state.digest.hex(),
                         .messages = names_in(world, Table::Group::messages),
                         .conditions = conditions_of(world)};
+  if (std::ranges::any_of(world.substances, [](const auto& one) { return one.settings.metered; })) {
+    const bool is_imported = state.id.step == run.definition().first_step();
+    provenance.meter_reach = is_imported ? run.definition().meter_reach() : 0;
+    provenance.meter_reach = std::max(run.model()->domain.longest_move(), provenance.meter_reach);
+  }
   if (world.readings.empty()) return provenance;
   ParcelStream parcels(run, state.pieces, {origin_box});
   for (Bytes parcel; !(parcel = parcels.next()).empty();) {
@@ -111,6 +116,7 @@ std::string Provenance::json() const {
   if (salt) all["salt"] = as_text(*salt);
   all["digest"] = digest;
   all["check"] = check_of(*this);
+  if (meter_reach > 0) all["meter_reach"] = as_text(meter_reach);
   all["messages"] = messages;
   all["observed"] = all["conditions"] = Json::array();
   for (const Observed& one : observed)
@@ -136,6 +142,7 @@ Provenance Provenance::parse(std::string_view json, const std::string& file) {
     if (all.contains("salt")) provenance.salt = number_at<uint64_t>(all, "salt");
     all.at("digest").get_to(provenance.digest);
     if (all.at("check") != check_of(provenance)) provenance.digest.clear();
+    if (all.contains("meter_reach")) provenance.meter_reach = number_at<double>(all, "meter_reach");
     all.at("messages").get_to(provenance.messages);
     for (const Json& one : all.at("observed")) {
       provenance.observed.push_back({one.at("name").get<std::string>(), number_at<uint64_t>(one, "step"),

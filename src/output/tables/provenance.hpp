@@ -25,6 +25,8 @@ struct Provenance {
   /// nobody knows with which seeds and in which steps its imported agents were made.
   std::optional<uint64_t> salt;
   std::string digest;  ///< of the whole state; empty if any of the above has been edited
+  /// How far an agent may be from the place of its meter. It is 0 unless a substance is metered.
+  double meter_reach = 0;
 
   std::vector<std::string> messages;  ///< the names of their types, in order
   std::vector<Observed> observed;
