@@ -1,5 +1,7 @@
 """Models that keep every rule of the documents, and come near the edges of the engine. Each must run."""
 
+import pytest
+
 from harness import Scenario, halo, reference, run
 from known_bugs import expect
 from small_model import scattered, write_model
