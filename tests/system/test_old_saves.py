@@ -52,15 +52,6 @@ def test_an_archive_is_read_and_continued(old, simd):
     assert halo("run", "--from", old / "archive", *options).done["digest"] == FORAGERS_DIGESTS[40]
 
 
-def test_a_substance_keeps_its_solver_with_a_warning_until_a_branch_names_the_source(old):
-    def warnings(*model):
-        outcome = halo("reference", *model, "--from", old / "archive", "--steps", 21, "--json")
-        return [event["text"] for event in outcome.events("warning") if "solver" in event["text"]]
-
-    assert "name the model's source" in warnings()[0]
-    assert warnings(plugin_for_tests("foragers")) == []
-
-
 def test_an_old_plugin_that_imports_its_own_agents_repeats_no_id(old):
     halo("export", old / "folder", "--format", "hdf5", "--out", old / "grown.h5")
     again = [old / "folder" / "model.so", "--set=scale=0.002", "--seed=1", "--import", old / "grown.h5"]
@@ -68,6 +59,15 @@ def test_an_old_plugin_that_imports_its_own_agents_repeats_no_id(old):
     halo("export", old / "new", "--format", "csv", "--out", old / "new.csv")
     ids = [line.split(",")[1] for line in (old / "new.csv").read_text().splitlines()]
     assert len(set(ids)) == len(ids)
+
+
+def test_a_substance_keeps_its_solver_with_a_warning_until_a_branch_names_the_source(old):
+    def warnings(*model):
+        outcome = halo("reference", *model, "--from", old / "archive", "--steps", 21, "--json")
+        return [event["text"] for event in outcome.events("warning") if "solver" in event["text"]]
+
+    assert "name the model's source" in warnings()[0]
+    assert warnings(plugin_for_tests("foragers")) == []
 
 
 @needs_root
