@@ -82,3 +82,8 @@ def test_one_failed_sync_of_a_sound_copy_does_not_hide_it_for_good(run_dir):
     (model,) = run_dir.rglob("*.blob")
     fault = ["strace", "-f", "-o", os.devnull, "-P", model, "--inject=fsync:error=EIO:when=1"]
     halo("resume", run_dir, "--steps=20", "--threads=1", prefix=fault)
+
+
+def test_reading_a_sound_run_warns_of_nothing(run_dir):
+    run(SMALL, run_dir)
+    assert "cannot" not in halo("verify", run_dir).errors
