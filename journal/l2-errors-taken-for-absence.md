@@ -27,4 +27,8 @@ copy of a piece while the node could not list its disk, as when it had no file h
 newest. A witness with a bad sector in its record stays out until someone removes the file, where it used to catch up as if empty.
 A run whose step is really lost waits five minutes longer if some node cannot list its disk.
 
+**A bug of the fix.** Commands that read a folder use a disk that refused every listing, which now drew a warning about a sound run. It lists nothing instead.
+
+**An attack** by someone else, with dangling links, emptied records and empty mount points, lost nothing.
+
 **Not changed.** A copy whose *read* fails with `EIO` or `EACCES` counts as damaged, and is recomputed if it is the last. That gives the same bits, and the file stays.

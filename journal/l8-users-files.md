@@ -16,3 +16,5 @@ By the same habit, `--overwrite` took a user's files in `logs/`, `keys/` and `no
 **What it cost.** A folder that has lost its `run.json` cannot be resumed in place; `halo run --from` goes on from it. A killed export leaves its draft behind.
 
 **What counts as halo's.** All of `nodes/<number>/` in a run's folder, and of `keeper/` and `vault/<run>/` in a data folder.
+
+**An attack** by someone else, with files named like drafts, deleted none. A user's own `run.json.replacing` would be replaced.

@@ -17,3 +17,5 @@ synced, so a power cut could leave saved steps out of reach. Commands with one `
 **Tests.** `test_durable_writes.py`. It sees syncs with `strace`, and holds one command up to force each race.
 
 **What it cost.** About ten more syncs when a local run starts, and two for each exported file, so for each tree of an SWC export. Their time was not measured.
+
+**An attack** by someone else, with full output devices and traces of other commands' syncs, found nothing.
