@@ -1,17 +1,18 @@
 """A copy counts only while it is there and sound, and a sound one is never passed over."""
 
 import contextlib
+import os
+import resource
 
 import pytest
 
 from cluster import ENDLESS
 from harness import Process, Scenario, halo, plugin_for_tests, run, wait_until
-from known_bugs import expect, known_bug
 
 
-def damage(file):
+def damage(file, offset=500):
     with file.open("r+b") as stream:
-        stream.seek(500)
+        stream.seek(offset)
         stream.write(b"rot")
 
 
@@ -37,7 +38,6 @@ def copies(cluster):
     return {node: files[node] for node in sorted(ages, key=ages.get)}
 
 
-@known_bug("L3", race=True)
 def test_status_counts_no_copy_on_a_disk_that_has_come_back_empty(cluster):
     """An operator who replaces disks in turn on its word loses the import."""
 
@@ -52,11 +52,10 @@ def test_status_counts_no_copy_on_a_disk_that_has_come_back_empty(cluster):
         wait_until(lambda: len(cluster.status()["nodes"]) < 4, "the node to be missed")
         node.start()
         wait_until(looks_whole, "all nodes, and two copies")
-        expect(len(copies(cluster)) >= 2, "only one disk has the import")
+        assert len(copies(cluster)) >= 2, "only one disk has the import"
 
 
 @pytest.mark.long
-@known_bug("L3", race=True)
 def test_a_disk_that_damages_every_copy_is_not_given_the_next(cluster):
     *_, (bad, file) = copies(cluster).items()
     content = file.read_bytes()
@@ -75,10 +74,9 @@ def test_a_disk_that_damages_every_copy_is_not_given_the_next(cluster):
         wait_until(lambda: len(sound_holders()) >= 2, "another copy")
         if bad not in sound_holders():
             return
-    expect(False, "two other disks have room, and the copy went to the bad one four times")
+    pytest.fail("two other disks have room, and the copy went to the bad one four times")
 
 
-@known_bug("L3", race=True)
 def test_a_run_that_is_resumed_on_fewer_nodes_reads_the_sound_copy_of_two(run_dir, tmp_path):
     run(Scenario("spheres", 1, "side=12"), tmp_path / "origin")
     halo("run", "--from", tmp_path / "origin", "--steps=10", "--nodes=3", "--threads=1", "--dir", run_dir)
@@ -88,8 +86,80 @@ def test_a_run_that_is_resumed_on_fewer_nodes_reads_the_sound_copy_of_two(run_di
     with Process("resume", run_dir, "--nodes=1", "--threads=1") as resumed:
 
         def has_ended():
-            expect("the machines that hold the imported state" not in resumed.errors, resumed.errors)
+            assert "the machines that hold the imported state" not in resumed.errors
             return resumed.popen.poll() is not None
 
         wait_until(has_ended, "its end")
         resumed.finish()
+
+
+@pytest.fixture
+def only_an_import(run_dir, tmp_path):
+    """The two copies of a piece that a run on three nodes can only be resumed from, and its true ending."""
+    run(Scenario("spheres", 1, "side=12"), tmp_path / "origin")
+    words = ["--from", tmp_path / "origin", "--steps=10", "--nodes=3", "--threads=1", "--json"]
+    digest = halo("run", *words, "--dir", run_dir).events("done")[0]["digest"]
+    for file in run_dir.glob("nodes/*/vault/*/10-*.piece"):
+        file.unlink()
+    return sorted(run_dir.glob("nodes/*/vault/*/1-0-0-0.piece")), digest
+
+
+@pytest.mark.parametrize(
+    ("nodes", "offsets"), [(1, [500]), (1, [None, 500]), (1, [500, 900]), (3, [900, 500])]
+)
+def test_resume_makes_a_sound_copy_of_what_the_copies_hold(only_an_import, run_dir, nodes, offsets):
+    files, digest = only_an_import
+    content = files[0].read_bytes()
+    for file, offset in zip(files, offsets, strict=False):
+        if offset:
+            damage(file, offset)
+    resumed = halo("resume", run_dir, f"--nodes={nodes}", "--steps=10", "--threads=1", "--json")
+    assert resumed.events("done")[0]["digest"] == digest
+    halo("export", run_dir, "--step=1", "--out", run_dir.parent / "first.csv")
+    if nodes == 1:
+        assert [file.read_bytes() for file in run_dir.glob("nodes/*/vault/*/1-0-0-0.piece")] == [content]
+
+
+def test_a_drained_node_stays_drained_until_its_mark_is_removed(cluster):
+    def state():
+        return {node["name"]: node.get("state") for node in cluster.status()["nodes"]}.get(
+            leaver.name, "gone"
+        )
+
+    def restart():
+        leaver.kill()
+        wait_until(lambda: state() == "gone", "the node to be missed")
+        leaver.start()
+        wait_until(lambda: state() != "gone", "its return")
+
+    leaver, _ = copies(cluster)
+    cluster.ask("drain", leaver.name)
+    restart()
+    assert state() in ("DRAINING", "DRAINED")
+    (leaver.data / "drained").unlink()
+    restart()
+    assert state() not in ("DRAINING", "DRAINED")
+
+
+def blocks_read_by(who):
+    return resource.getrusage(who).ru_inblock
+
+
+def cache(files):
+    """Returns how many bytes they have. Skips the test on a file system that tells of no reads."""
+    with files[0].open("rb") as stream:
+        os.posix_fadvise(stream.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    before = blocks_read_by(resource.RUSAGE_SELF)
+    total = sum(len(file.read_bytes()) for file in files)
+    if blocks_read_by(resource.RUSAGE_SELF) == before:
+        pytest.skip("this file system does not count what is read from its medium")
+    return total
+
+
+def test_verify_reads_a_folder_from_the_disk_and_not_from_the_page_cache(run_dir):
+    run(Scenario("spheres", 1, "side=12"), run_dir)
+    halo("verify", run_dir)
+    total = cache(list(run_dir.glob("nodes/*/vault/*/*")))
+    before = blocks_read_by(resource.RUSAGE_CHILDREN)
+    halo("verify", run_dir)
+    assert (blocks_read_by(resource.RUSAGE_CHILDREN) - before) * 512 >= total

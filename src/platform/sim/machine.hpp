@@ -79,6 +79,8 @@ class Machine {
     std::function<bool(const std::string& path)> disk_fails;
     /// If set, gives the error of each read and listing, or an empty code.
     std::function<std::error_code(const std::string& path)> read_fails;
+    /// What the medium has of some files. Reads give it only once the file is dropped from the cache.
+    std::map<std::string, Bytes> beneath_cache;
     double clock_rate = 1;  ///< of the processes that start from now on
   };
 

@@ -40,6 +40,11 @@ void SimDisk::read(const std::string& path, uint64_t offset, uint64_t count,
   });
 }
 
+void SimDisk::drop_from_cache(const std::string& path) {
+  if (auto medium = process_.machine().faults.beneath_cache.extract(path))
+    HALO_CHECK(!drive_.replace(path, std::move(medium.mapped())));
+}
+
 void SimDisk::list(const std::string& folder, std::function<void(std::error_code, std::vector<Entry>)> done) {
   enqueue(0, [this, folder, done = std::move(done)] {
     const std::error_code error = injected_read_error(folder);

@@ -23,6 +23,7 @@ class SimDisk final : public Disk {
   void rename(const std::string& from, const std::string& to, Done done) override;
   void read(const std::string& path, uint64_t offset, uint64_t count,
             std::function<void(std::error_code, Bytes)> done) override;
+  void drop_from_cache(const std::string& path) override;
   void list(const std::string& folder,
             std::function<void(std::error_code, std::vector<Entry>)> done) override;
   void remove(const std::string& path, Done done) override;

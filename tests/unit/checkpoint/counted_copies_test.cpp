@@ -146,5 +146,36 @@ TEST_F(CountedCopies, ARepeatedUploadIsNotConfirmedByADamagedCopy) {
   EXPECT_THAT(vaults.verify(again.part.pieces).faults, IsEmpty());
 }
 
+TEST_F(CountedCopies, CopiesThatAreDamagedInOneEntryAreReadTogether) {
+  const Digest digest = vaults.restore(vaults.client(), {piece}).digest;
+  for (size_t offset = 0; offset < 12; ++offset)
+    vaults.damage(piece, offset / 3 % 2,
+                  [&](Bytes& bytes) { bytes[offset * 2 + offset / 3 * 9] ^= std::byte{1}; });
+  const Restored restored = vaults.restore(vaults.client(), {piece});
+  EXPECT_EQ(restored.result.failure, "");
+  EXPECT_EQ(restored.digest, digest);
+  EXPECT_THAT(vaults.verify({piece}).faults, testing::SizeIs(2));
+}
+
+TEST_F(CountedCopies, CopiesThatAreDamagedInTheSameByteAreLost) {
+  flip_a_bit();
+  vaults.damage(piece, 1, [](Bytes& bytes) { bytes[0] ^= std::byte{2}; });
+  EXPECT_TRUE(vaults.restore(vaults.client(), {piece}).result.lost);
+}
+
+TEST_F(CountedCopies, VerifyAndTheScrubberFindDamageBeneathThePageCache) {
+  const auto rot_beneath_the_cache = [&](const Piece& one, size_t from_end) {
+    Bytes bytes = *drive().find(one.name);
+    bytes[bytes.size() - from_end] ^= std::byte{1};
+    vaults.machine(0).faults.beneath_cache[one.name] = std::move(bytes);
+  };
+  rot_beneath_the_cache(piece, piece.bytes);
+  EXPECT_THAT(vaults.verify({piece}).faults, testing::SizeIs(1));
+  piece = part.pieces[0];
+  rot_beneath_the_cache(piece, 1);
+  vaults.world.run_for(30s);  // for the first pass
+  EXPECT_FALSE(is_listed());
+}
+
 }  // namespace
 }  // namespace halo

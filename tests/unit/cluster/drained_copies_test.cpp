@@ -90,5 +90,22 @@ TEST_F(DrainedCopies, TheDrainedNodesOwnDamagedCopyIsReplacedFirst) {
   expect_two_sound_copies_after_the_drain();
 }
 
+TEST_F(DrainedCopies, ADrainedNodeThatRestartsIsGivenNothing) {
+  sim::Machine& leaver = holder(0);
+  ASSERT_FALSE(drain(leaver).refusal);
+  for (size_t node = 0; node < 4; ++node) cluster.machine(node).cut_power();
+  for (size_t node = 0; node < 4; ++node) cluster.machine(node).start();
+  const size_t files = leaver.drive().list(std::string(vault_folder)).size();
+  cluster.expect_right_ending(cluster.run_until_saved(gossips(20), 20));
+  EXPECT_LE(leaver.drive().list(std::string(vault_folder)).size(), files);
+  const ClusterStatus status = cluster.status();
+  EXPECT_EQ(std::ranges::count(status.nodes(), NodeStatus::DRAINED, &NodeStatus::state), 1);
+}
+
+TEST_F(DrainedCopies, ANodeWhoseDiskTakesNoWritesIsDrained) {
+  holder(0).faults.disk_fails = [](const std::string& path) { return !id_in_name(path); };
+  expect_two_sound_copies_after_the_drain();
+}
+
 }  // namespace
 }  // namespace halo
