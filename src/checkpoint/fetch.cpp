@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "checkpoint/splice.hpp"
+
 namespace halo {
 namespace {
 
@@ -132,7 +134,11 @@ Box Fetch::wanted_part(const Box& box) const {
 void Fetch::ask(Batch batch) {
   if (!done_) return;
   const Holder* holder = choose_holder(batch);
-  if (holder == nullptr) return fail(batch);
+  if (holder == nullptr) {
+    if (batch.count > 1 || batch.unfit.size() < 2 || std::exchange(batch.is_spliced, true))
+      return fail(batch);
+    return gather_versions(batch, {batch.unfit.begin(), batch.unfit.end()}, {});
+  }
   Standing& standing = standing_[holder->name];
   ++standing.unanswered;
   auto answer = [this, batch, &standing, name = holder->name, strikes = standing.strikes](
@@ -255,6 +261,59 @@ void Fetch::retry_elsewhere(Batch batch, const std::string& holder, CopyFault::K
     ++single.first;
     single.offset += entry.stored_bytes;
   }
+}
+
+/// Asks each of the holders for what it has in the place of the batch's one entry, or of the index.
+void Fetch::gather_versions(Batch batch, std::vector<std::string> holders, std::vector<Bytes> versions) {
+  if (!done_) return;
+  if (holders.empty()) return splice(std::move(batch), std::move(versions));
+  const Piece& piece = *batch.from->piece;
+  const auto bytes =
+      static_cast<uint32_t>(batch.count == 0 ? bytes_around_index(piece) : batch.entries()[0].stored_bytes);
+  vault_wire::Request request;
+  request.set_piece(piece.name);
+  vault_wire::Read& read = *request.mutable_read();
+  read.set_want(vault_wire::Read::UNCHECKED);
+  read.set_offset(batch.count == 0 ? piece.bytes - bytes : batch.offset);
+  vault_wire::Read::Entry& asked = *read.add_entries();
+  asked.set_stored_bytes(bytes);
+  asked.set_plain_bytes(bytes);
+  const Holder& holder = *find_holder(*order_.holders, holders.back());
+  auto answer = [this, batch = std::move(batch), holders = std::move(holders),
+                 versions = std::move(versions)](const Reply& reply, Bytes payload) mutable {
+    if (reply.status() == Reply::DONE) versions.push_back(std::move(payload));
+    if (reply.status() == Reply::SILENT || reply.status() == Reply::REFUSED)
+      batch.unfit.erase(holders.back());
+    holders.pop_back();
+    gather_versions(std::move(batch), std::move(holders), std::move(versions));
+  };
+  calls_.call(holder, std::move(request), {}, lifetime_.guard(std::move(answer)));
+}
+
+void Fetch::splice(Batch batch, std::vector<Bytes> versions) {
+  if (versions.size() < 2) return fail(batch);
+  const std::optional<IndexEntry> entry = batch.count == 0 ? std::nullopt : std::optional(batch.entries()[0]);
+  const size_t bytes = versions.front().size();
+  auto work = [piece = *batch.from->piece, entry, versions = std::move(versions)] {
+    if (entry) {
+      if (std::optional<Bytes> stored = splice_entry(*entry, versions)) return std::move(*stored);
+    } else if (const std::optional<PieceIndex> index = splice_index(piece, versions)) {
+      return index->serialise();
+    }
+    throw Corrupt("the copies are damaged in the same place");
+  };
+  auto done = [this, entry, batch = std::move(batch)](std::optional<Bytes> sound) {
+    if (!done_) return;
+    if (!sound) return fail(batch);
+    const std::string& holder = *batch.unfit.begin();
+    if (!entry) return take_index(batch, holder, *sound);
+    Reply reply;
+    Reply::Item& item = *reply.add_items();
+    item.set_stored_bytes(entry->stored_bytes);
+    item.set_plain_bytes(entry->plain_bytes);
+    take_entries(batch, holder, std::move(reply), std::move(*sound));
+  };
+  in_background(calls_, bytes, std::move(work), lifetime_.guard(std::move(done)));
 }
 
 void Fetch::note(const CopyFault& fault) {

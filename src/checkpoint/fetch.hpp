@@ -1,5 +1,6 @@
 // Reads entries of pieces from whichever holders can give them, many at once and within a bound on memory.
 // Of the holders that answer it asks the nearest, and among equals the one that has the least to do for it.
+// What is damaged in every copy is put together from them all, if it can be (splice.hpp).
 #pragma once
 
 #include <list>
@@ -54,6 +55,7 @@ class Fetch : public VaultJob {
     size_t first = 0, count = 0;
     uint64_t offset = 0;
     std::set<std::string> unfit;  ///< holders whose copy of this is damaged or missing
+    bool is_spliced = false;
 
     std::span<const IndexEntry> entries() const { return std::span(from->entries).subspan(first, count); }
   };
@@ -78,6 +80,8 @@ class Fetch : public VaultJob {
   void release(const IndexEntry& entry);
 
   void retry_elsewhere(Batch batch, const std::string& holder, CopyFault::Kind kind);
+  void gather_versions(Batch batch, std::vector<std::string> holders, std::vector<Bytes> versions);
+  void splice(Batch batch, std::vector<Bytes> versions);
   void note(const CopyFault& fault);
   void fail(const Batch& batch);
 

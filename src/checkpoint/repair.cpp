@@ -20,12 +20,14 @@ void describe(const Holder& holder, vault_wire::Copy::Source& source) {
 }  // namespace
 
 Repair::Repair(Calls& calls, std::vector<Piece> pieces, HoldersPtr holders, Redundancy redundancy,
-               std::vector<std::string> shunned, double bytes_per_second, Vault::Done<RepairResult> done)
+               std::vector<std::string> shunned, double bytes_per_second, Vault::Done<RepairResult> done,
+               Sources sources)
     : VaultJobOf(calls),
       holders_(std::move(holders)),
       redundancy_(redundancy),
       shunned_(std::move(shunned)),
       bytes_per_second_(bytes_per_second),
+      sources_(sources),
       done_(std::move(done)),
       result_{.pieces = std::move(pieces)} {
   pump();
@@ -40,7 +42,9 @@ void Repair::pump() {
   const size_t most = hurried_ || bytes_per_second_ == 0 ? most_under_way(*holders_) : 1;
   while (under_way_ < most && next_piece_ < result_.pieces.size()) {
     ++under_way_;
-    advance({.piece = next_piece_++, .refused = shunned_});
+    Work work{.piece = next_piece_++, .refused = shunned_};
+    if (sources_ == Sources::damaged) work.damaged.swap(result_.pieces[work.piece].holders);
+    advance(std::move(work));
   }
   if (under_way_ == 0) tell(std::move(done_), std::move(result_));
 }
@@ -52,7 +56,7 @@ void Repair::advance(Work work) {
     if (const Holder* holder = find_holder(*holders_, name)) present.push_back(*holder);
   }
   if (count_copies({piece}, present).meets(redundancy_)) return end(work, true);
-  if (present.empty()) {
+  if (present.empty() && work.damaged.empty()) {
     work.reason = "none of its holders is there";
     return end(work, false);
   }
@@ -75,7 +79,7 @@ void Repair::ask(const Work& work, const Holder& target, bool again) {
   copy.set_hurry(hurried_);
   copy.set_bytes_per_second(bytes_per_second_);
   describe(target, *copy.mutable_target());
-  for (const std::string& name : piece.holders) {
+  for (const std::string& name : work.damaged.empty() ? piece.holders : work.damaged) {
     if (const Holder* holder = find_holder(*holders_, name)) describe(*holder, *copy.add_sources());
   }
   calls_.call(

@@ -98,6 +98,14 @@ Vault::JobPtr Vault::repair(std::vector<Piece> pieces, HoldersPtr holders, Redun
                                   std::vector<std::string>(), 0, std::move(done));
 }
 
+Vault::JobPtr Vault::salvage(std::vector<Piece> pieces, HoldersPtr holders, Done<RepairResult> done) {
+  auto job =
+      std::make_unique<Repair>(parts_->calls, std::move(pieces), std::move(holders), Redundancy{.copies = 1},
+                               std::vector<std::string>(), 0, std::move(done), Repair::Sources::damaged);
+  job->hurry();
+  return job;
+}
+
 Vault::JobPtr Vault::verify(std::vector<Piece> pieces, ModelPtr model, HoldersPtr holders,
                             Done<CheckResult> done) {
   Fetch::Order order{std::move(pieces), std::move(holders), Fetch::Want::digest};

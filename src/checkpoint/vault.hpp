@@ -177,6 +177,10 @@ class Vault {
   [[nodiscard]] JobPtr repair(std::vector<Piece> pieces, HoldersPtr holders, Redundancy redundancy,
                               Done<RepairResult> done);
 
+  /// The same for pieces whose holders all have damaged copies: has one sound copy made of each, from what is
+  /// left of those. The result lists only the new holders.
+  [[nodiscard]] JobPtr salvage(std::vector<Piece> pieces, HoldersPtr holders, Done<RepairResult> done);
+
   /// Has every byte of every copy read, and the digest recomputed. `model` is null for blobs.
   [[nodiscard]] JobPtr verify(std::vector<Piece> pieces, ModelPtr model, HoldersPtr holders,
                               Done<CheckResult> done);

@@ -4,6 +4,8 @@
 #include <fstream>
 #include <map>
 
+#include "platform/real/files.hpp"
+
 namespace halo {
 namespace {
 
@@ -60,6 +62,14 @@ class ReadOnlyDisk final : public Disk {
       bytes.resize(file.gcount());
       done(file.bad() ? make_error_code(std::errc::io_error) : std::error_code(), std::move(bytes));
     });
+  }
+
+  void drop_from_cache(const std::string& path) override {
+    try {
+      drop_cached_pages(folder_ / path);
+    } catch (const std::system_error&) {
+      return;  // Reading tells what is wrong.
+    }
   }
 
   void write(const std::string&, uint64_t, std::shared_ptr<const Bytes>, Done done) override { refuse(done); }

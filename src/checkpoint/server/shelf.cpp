@@ -54,6 +54,7 @@ Bytes wanted_part(const World& world, const ParcelView& parcel, const Read& read
 
 /// Checks the entries, and makes of them what was asked for. Throws Corrupt.
 Served serve(const Read& read, Bytes stored, const Model* model) {
+  if (read.want() == Read::UNCHECKED) return {.payload = std::move(stored)};
   Served served;
   Digest digest;
   const bool digesting = model != nullptr && read.want() == Read::DIGEST;
@@ -148,8 +149,6 @@ void Shelf::read(const std::string& name, Read read, ModelPtr model, Calls::Answ
     if (!served) return answer(report(name, Reply::DAMAGED), {});
     answer(std::move(served->reply), std::move(served->payload));
   });
-  // Whoever wants nothing of the entries wants to know whether the medium still has them.
-  if (read.want() == Read::NOTHING && read.offset() == 0) disk_.drop_from_cache(name);
   disk_.read(name, read.offset(), stored_bytes, from_disk([=, this](std::error_code error, Bytes stored) {
                if (error) return answer(report(name, status_of(error)), {});
                if (computing_++ == 0) show_progress_while_computing();
@@ -171,7 +170,9 @@ void Shelf::show_progress_while_computing() {
   }));
 }
 
+/// Every reading of a copy begins here, so each tells what the medium has, and not what it once had.
 void Shelf::load_index(const std::string& name, uint64_t file_bytes, IndexDone done) {
+  disk_.drop_from_cache(name);
   const auto parse = from_disk([this, name, done](std::error_code error, const Bytes& tail) {
     if (error) return done(status_of(error), {});
     PieceIndex index;

@@ -8,6 +8,7 @@
 
 #include "cli/local/folder_lock.hpp"
 #include "cli/local/machine.hpp"
+#include "cluster/node/drain_mark.hpp"
 #include "keeper/keepers.hpp"
 #include "model/installation.hpp"
 
@@ -57,6 +58,7 @@ void LocalCluster::found() {
   const std::vector<std::filesystem::path> data_folders = folder_.data_folders(seats_.size());
   for (const std::filesystem::path& data_folder : data_folders) {
     const FolderLock no_node_is_left(data_folder);
+    std::filesystem::remove(data_folder / drain_mark_path);  // This command chooses the nodes anew.
   }
   std::vector<Address> addresses;
   for (const Seat& seat : seats_) addresses.push_back(seat.port.address());

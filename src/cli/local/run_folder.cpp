@@ -11,6 +11,7 @@
 
 #include "base/checksum.hpp"
 #include "base/presence.hpp"
+#include "checkpoint/splice.hpp"
 #include "cli/local/folder_lock.hpp"
 #include "cli/reporter.hpp"
 #include "cluster/record_merge.hpp"
@@ -58,6 +59,27 @@ bool rehome(const fs::path& file, const fs::path& name, std::span<const fs::path
   }
   return std::ranges::any_of(folders,
                              [&](const fs::path& folder) { return is_prefix_of(file, folder / name); });
+}
+
+/// If the folders' copies of the piece differ, and a sound one can be had from them, replaces the others.
+void mend(const Piece& piece, std::span<const fs::path> folders) {
+  std::vector<fs::path> paths;
+  std::vector<Bytes> copies;
+  for (const fs::path& folder : folders) {
+    if (!is_there(folder / piece.name)) continue;
+    paths.push_back(folder / piece.name);
+    try {
+      copies.push_back(read_at(paths.back(), 0, piece.bytes + 1));
+    } catch (const std::system_error&) {
+      copies.emplace_back();
+    }
+  }
+  const auto equals_first = [&](const Bytes& copy) { return std::ranges::equal(copy, copies.front()); };
+  if (std::ranges::all_of(copies, equals_first)) return;
+  const std::optional<Bytes> sound = splice_file(piece, copies);
+  for (size_t copy = 0; sound && copy < copies.size(); ++copy) {
+    if (!std::ranges::equal(copies[copy], *sound)) replace_file(paths[copy], *sound, only_owner);
+  }
 }
 
 /// Those that are not damaged.
@@ -263,6 +285,11 @@ void RunFolder::restore_model() const {
 
 void RunFolder::shrink_to(size_t nodes) const {
   const std::vector<fs::path> folders = data_folders(nodes);
+  if (const std::optional<RunRecord> run = folders.size() > nodes ? record() : std::nullopt) {
+    RunFiles files = RunFiles::of(*run);
+    for (const Piece* piece : files.pieces()) mend(*piece, folders);
+    for (const Piece& piece : files.previous.value_or(Manifest()).pieces) mend(piece, folders);
+  }
   for (size_t node = nodes; node < folders.size(); ++node) {
     bool all_moved = true;
     for (const std::string& name : copies_in(folders[node]))

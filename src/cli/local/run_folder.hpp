@@ -63,7 +63,8 @@ class RunFolder {
   /// No node may be running.
   void restore_model() const;
 
-  /// Moves the saved files of later nodes to the first `nodes`, and removes their folders.
+  /// Moves the saved files of later nodes to the first `nodes`, and removes their folders. Where a
+  /// copy is damaged, a sound one takes its place first.
   /// No node may be running, and the keepers' records must have been moved already.
   void shrink_to(size_t nodes) const;
 

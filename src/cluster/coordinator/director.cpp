@@ -95,7 +95,8 @@ void Director::supervise() {
   job_->steer(*epoch_);
   if (!goes_on()) return;
   if (std::optional<StoredState> state = epoch_->take_stored()) {
-    context_.custodian.credit(state->manifest.pieces);
+    // The holders are nodes of the epoch, which would have ended had one of them restarted.
+    context_.custodian.credit(state->manifest.pieces, context_.services.loop.now());
     test_links_if_calls_failed();
     job_->take(*epoch_, std::move(*state));
     if (!goes_on()) return;

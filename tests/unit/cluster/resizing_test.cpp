@@ -1,4 +1,5 @@
 // Nodes that join and leave an epoch while it runs. All times are simulated.
+#include "cluster/node/drain_mark.hpp"
 #include "cluster/wire.hpp"
 #include "exchange/frame.hpp"
 #include "small_cluster.hpp"
@@ -69,6 +70,11 @@ class Resizing : public testing::Test {
     cluster->await([&] { return draining == 0; });
   }
 
+  static void put_back_into_service(sim::Machine& machine) {
+    machine.drive().remove(std::string(drain_mark_path));
+    machine.start();
+  }
+
   /// Also for a while after a drained machine has gone.
   void expect_undisturbed_ending() {
     ASSERT_FALSE(told->ending) << "the run was too short to show anything";
@@ -122,12 +128,12 @@ TEST_F(Resizing, NoOtherNodeWaitsLongerThanItDoesAnyway) {
   expect_undisturbed_ending();
 }
 
-TEST_F(Resizing, ADrainedNodeThatRestartsJoinsTheSameEpochAgain) {
+TEST_F(Resizing, ADrainedNodeThatIsPutBackJoinsTheSameEpochAgain) {
   begin(4, long_run(900));
   sim::Machine& node = *cluster->followers()[0];
   drain({&node});
   cluster->world.run_for(6s);
-  node.start();
+  put_back_into_service(node);
   await_agents(node, 40);
   expect_undisturbed_ending();
 }
@@ -146,7 +152,7 @@ class ResizingAfterAReturn : public Resizing {
     drain({nodes[0]});
     cluster->world.run_for(6s);
     nodes[0]->faults.lag[static_cast<size_t>(Lane::bulk)] = 100ms;  // so that the others are first to send
-    nodes[0]->start();
+    put_back_into_service(*nodes[0]);
     return nodes;
   }
 };
@@ -189,7 +195,7 @@ TEST_F(Resizing, ALateOrderToLeaveDoesNotDrainANodeThatHasRestarted) {
   };
   drain({&node});
   cluster->world.run_for(6s);
-  node.start();
+  put_back_into_service(node);
   cluster->world.run_for(1s);
   coordinator.process().network().send(node.address(), Lane::control, Bytes(order));
   await_agents(node, 40);

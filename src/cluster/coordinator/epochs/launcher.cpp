@@ -323,6 +323,15 @@ bool Launcher::may_fall_back(const RunRecord& run, const Source& source, Verdict
         fmt::format("{}: waiting up to {:.0f} s before recomputing it", loss, seconds_of(time_for_holders));
     return false;
   }
+  const RunFiles files = custodian_.files_of(run);
+  const auto may_be_salvaged = [this](const Piece& piece) {
+    return !custodian_.salvage_sources(piece).empty();
+  };
+  if (!files.saves.empty() && std::ranges::any_of(files.saves.back().pieces, may_be_salvaged) &&
+      now - *missing_since_ < time_for_disks) {
+    verdict.waiting = fmt::format("putting saved step {} together from damaged copies", *saved_step);
+    return false;
+  }
   for (const auto& [name, member] : roster_.members()) {
     if (member.inventory.doubt().empty() || now - *missing_since_ >= time_for_disks) continue;
     verdict.waiting = fmt::format("node {} may have part of saved step {}, but {}: waiting up to {:.0f} s",

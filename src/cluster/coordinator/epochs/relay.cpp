@@ -42,6 +42,7 @@ void Relay::copy_some(const Manifest& state, const Crew& crew) {
     if (!is_in(unfit, target)) places.emplace_back(member.as_holder()).leaving = false;
   }
   services_.log("copying {} pieces from node {}, which not all nodes can reach", pieces.size(), name);
+  copying_since_ = services_.loop.now();
   copying_ = services_.vault.repair(std::move(pieces), std::make_shared<const Holders>(std::move(places)),
                                     {.copies = 1}, [this](RepairResult result) { take(std::move(result)); });
   copying_->hurry();
@@ -49,7 +50,7 @@ void Relay::copy_some(const Manifest& state, const Crew& crew) {
 
 void Relay::take(RepairResult result) {
   if (result.failure.empty()) {
-    custodian_.credit(result.pieces);
+    custodian_.credit(result.pieces, copying_since_);
     failing_since_.reset();
   } else {
     services_.log("cannot bring a piece within reach: {}", result.failure);

@@ -42,6 +42,7 @@ class Relay {
   std::function<void()> changed_;
 
   Vault::JobPtr copying_;
+  Duration copying_since_{};
   size_t failures_ = 0;
   std::optional<Duration> failing_since_;
   Duration not_before_{};

@@ -6,6 +6,7 @@ namespace halo {
 namespace {
 
 constexpr Duration credit_time = 8s;
+constexpr Duration pause_after_failed_salvage = 60s;
 
 std::string key_for(const std::string& name, uint32_t seal) { return fmt::format("{} {}", name, seal); }
 
@@ -29,8 +30,7 @@ bool Custodian::has_copy(const std::string& key) {
   index_copies();
   if (copies_.contains(key)) return true;
   const auto credit = credits_.find(key);
-  const auto is_member = [this](const std::string& name) { return roster_.find(name) != nullptr; };
-  return credit != credits_.end() && std::ranges::any_of(credit->second.holders, is_member);
+  return credit != credits_.end() && !credit->second.holders.empty();
 }
 
 HoldersPtr Custodian::holders() const {
@@ -46,6 +46,14 @@ void Custodian::index_copies() {
     for (const auto& copy : member.inventory.copies())
       copies_[key_for(copy.name(), copy.seal())].push_back(name);
   }
+  for (auto& [key, credit] : credits_) {
+    const auto listed = copies_.find(key);
+    std::erase_if(credit.holders, [&](const auto& holder) {
+      const Member* member = roster_.find(holder.first);
+      return !member || member->enrolment != holder.second ||
+             (listed != copies_.end() && std::ranges::count(listed->second, holder.first) > 0);
+    });
+  }
 }
 
 bool Custodian::locate(Piece& piece) {
@@ -55,9 +63,7 @@ bool Custodian::locate(Piece& piece) {
   piece.holders = listed == copies_.end() ? std::vector<std::string>() : listed->second;
   const auto credit = credits_.find(key);
   if (credit != credits_.end() && services_.loop.now() < credit->second.until) {
-    for (const std::string& name : credit->second.holders) {
-      if (roster_.find(name) && std::ranges::count(piece.holders, name) == 0) piece.holders.push_back(name);
-    }
+    for (const auto& [name, enrolment] : credit->second.holders) piece.holders.push_back(name);
   }
   return !piece.holders.empty();
 }
@@ -114,7 +120,7 @@ bool Custodian::can_spare(const std::string& node) {
   for (const RunRecord& run : registry_.record().runs()) {
     RunFiles files = files_of(run);
     for (const Piece* piece : files.pieces()) {
-      if (piece->holders.empty() && !hides_its_copies(member)) continue;
+      if (piece->holders.empty() && !hides_its_copies(member) && salvage_sources(*piece).empty()) continue;
       const bool enough = count(*piece).meets(redundancy_of(run.definition(), nodes));
       if (!enough && may_have(member, *piece)) return false;
     }
@@ -134,6 +140,20 @@ std::string Custodian::unreadable_last_copy(const Member& member) {
     }
   }
   return "";
+}
+
+std::vector<std::string> Custodian::salvage_sources(const Piece& piece) const {
+  std::vector<std::string> sources;
+  if (!piece.holders.empty() || unsalvageable_until_.contains(key_of(piece))) return sources;
+  for (const auto& [name, member] : roster_.members()) {
+    if (cannot_read(member, piece)) sources.push_back(name);
+  }
+  if (sources.size() < 2) sources.clear();
+  return sources;
+}
+
+void Custodian::note_failed_salvage(const Piece& piece) {
+  unsalvageable_until_[key_of(piece)] = services_.loop.now() + pause_after_failed_salvage;
 }
 
 /// The nodes of one machine may share a disk.
@@ -202,24 +222,33 @@ std::string Custodian::irreplaceable_loss(const RunRecord& run) {
          "the run has no saved step either, bring a machine back, or forget the run and submit it anew";
 }
 
-void Custodian::credit(Piece& piece) {
-  ++credit_changes_;
-  credits_[key_of(piece)] = {std::exchange(piece.holders, {}), services_.loop.now() + credit_time};
+void Custodian::credit(Piece& piece, Duration ordered) {
+  index_copies();
+  ++changes_;
+  const std::string key = key_of(piece);
+  const auto listed = copies_.find(key);
+  Credit& credit = credits_[key] = {.until = services_.loop.now() + credit_time};
+  for (const std::string& name : std::exchange(piece.holders, {})) {
+    const Member* member = roster_.find(name);
+    const bool is_listed = listed != copies_.end() && std::ranges::count(listed->second, name) > 0;
+    if (member && member->joined <= ordered && !is_listed) credit.holders[name] = member->enrolment;
+  }
 }
 
-void Custodian::credit(std::vector<Piece>& pieces) {
-  for (Piece& piece : pieces) credit(piece);
+void Custodian::credit(std::vector<Piece>& pieces, Duration ordered) {
+  for (Piece& piece : pieces) credit(piece, ordered);
 }
 
 void Custodian::forget_credits() {
-  credit_changes_ += credits_.size();
+  changes_ += credits_.size();
   credits_.clear();
 }
 
 uint64_t Custodian::version() {
   const Duration now = services_.loop.now();
-  credit_changes_ += std::erase_if(credits_, [&](const auto& entry) { return entry.second.until < now; });
-  return roster_.copies_version() + credit_changes_;
+  changes_ += std::erase_if(credits_, [&](const auto& entry) { return entry.second.until < now; });
+  changes_ += std::erase_if(unsalvageable_until_, [&](const auto& entry) { return entry.second < now; });
+  return roster_.copies_version() + changes_;
 }
 
 }  // namespace halo

@@ -37,6 +37,11 @@ class Custodian {
   /// "".
   std::string unreadable_last_copy(const Member& member);
 
+  /// If the located piece has no holder, the members whose damaged copies may together give a sound one.
+  std::vector<std::string> salvage_sources(const Piece& piece) const;
+  /// The piece then has no such sources for a while.
+  void note_failed_salvage(const Piece& piece);
+
   /// Whether the disks could take a save of which one copy is so large.
   /// The holders of `just_written` may not have told of the room that it takes.
   bool has_room_for(uint64_t bytes, const Redundancy& redundancy, std::span<const Piece> just_written = {});
@@ -50,9 +55,10 @@ class Custodian {
   std::string irreplaceable_loss(const RunRecord& run);
 
   /// Believes for a moment in copies that have just been synced, until the inventories show them.
-  /// Then takes their holders off the pieces, as the record wants them.
-  void credit(Piece& piece);
-  void credit(std::vector<Piece>& pieces);
+  /// Then takes their holders off the pieces, as the record wants them. A holder that has joined since the
+  /// copies were `ordered`, or joins again, may have another disk, and is believed only by its inventory.
+  void credit(Piece& piece, Duration ordered);
+  void credit(std::vector<Piece>& pieces, Duration ordered);
   /// For when a roll call has made the inventories fresh.
   void forget_credits();
 
@@ -64,7 +70,7 @@ class Custodian {
 
  private:
   struct Credit {
-    std::vector<std::string> holders;
+    std::map<std::string, uint64_t> holders;  ///< each with its Member::enrolment
     Duration until{};
   };
 
@@ -77,7 +83,8 @@ class Custodian {
   std::unordered_map<std::string, std::vector<std::string>> copies_;  ///< holders, by name and seal
   uint64_t indexed_version_ = 0;
   std::map<std::string, Credit> credits_;
-  uint64_t credit_changes_ = 0;
+  std::map<std::string, Duration> unsalvageable_until_;  ///< by name and seal
+  uint64_t changes_ = 0;                                 ///< of those two
 };
 
 }  // namespace halo

@@ -31,11 +31,12 @@ Announcer::Announcer(const Services& services, Custodian& custodian, const RunRe
   *chapter.mutable_entries() = run.history().recent();
   *chapter.add_entries() = announcement_;
   if (chapter.ByteSizeLong() <= most_recent_bytes) return;
+  const Duration ordered = services.loop.now();
   storing_ =
       services.vault.store_blob(state_.manifest.id, bytes_of(chapter.SerializeAsString()), std::move(holders),
-                                redundancy, [this, &custodian, changed](SaveResult result) {
+                                redundancy, [this, &custodian, changed, ordered](SaveResult result) {
                                   failure_ = result.failure;
-                                  custodian.credit(result.part.pieces);
+                                  custodian.credit(result.part.pieces, ordered);
                                   if (failure_.empty()) chapter_ = result.part.pieces.front();
                                   changed();
                                   storing_.reset();

@@ -182,6 +182,7 @@ void Historian::store_chapter(const RunRecord& run) {
     if (!bytes || !ending_) return put_off(impure, true);
     const Crew crew = launcher_.crew(run);
     if (!crew.lack.empty()) return put_off(crew.lack, false);
+    storing_since_ = services_.loop.now();
     storing_ = services_.vault.store_blob(ending_->manifest.id, std::move(*bytes), crew.holders,
                                           crew.redundancy, [this](SaveResult result) {
                                             stored_ = std::move(result);
@@ -191,7 +192,7 @@ void Historian::store_chapter(const RunRecord& run) {
   }
   if (!stored_->failure.empty()) return put_off(std::string(stored_->failure), false);
   Piece& blob = stored_->part.pieces.front();
-  custodian_.credit(blob);
+  custodian_.credit(blob, storing_since_);
   commit([&](RunRecord& mended) {
     mended.mutable_history()->mutable_chapters(*draft_->gap().chapter)->set_blob(string_of(serialise(blob)));
   });

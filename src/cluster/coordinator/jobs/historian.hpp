@@ -86,6 +86,7 @@ class Historian final : public Job {
   std::optional<StoredState> ending_;  ///< the state that completed it
   Duration unhindered_{};              ///< when the draft last had nothing to wait for
   Vault::JobPtr storing_;
+  Duration storing_since_{};
   std::optional<SaveResult> stored_;
 };
 

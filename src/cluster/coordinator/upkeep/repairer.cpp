@@ -55,7 +55,7 @@ std::pair<std::vector<Piece*>, unsigned> Repairer::without_entries(RunFiles& fil
   if (!files.imported) return found;
   for (Piece& piece : files.imported->pieces) {
     const auto copies = static_cast<unsigned>(std::ranges::count_if(
-        piece.holders, [&](const std::string& name) { return roster_.find(name)->as_holder().last_resort; }));
+        piece.holders, [&](const std::string& name) { return roster_.find(name)->entries.disk_fails(); }));
     if (copies != 0) found.first.push_back(&piece);
     found.second = std::max(found.second, copies);
   }
@@ -63,13 +63,20 @@ std::pair<std::vector<Piece*>, unsigned> Repairer::without_entries(RunFiles& fil
 }
 
 /// The model and the history are small, and the dearest to lose, so they go first and get one copy more.
-/// After a failure another shortfall has its turn.
+/// After a failure another shortfall has its turn. Pieces that have no sound copy go before all others.
 std::optional<Repairer::Shortfall> Repairer::find_shortfall() {
   const CopyCount most = custodian_.room();
   std::vector<Shortfall> shortfalls;
+  Shortfall salvage{.is_salvage = true};
+  auto was_given = std::exchange(given_to_, {});
   const auto& runs = registry_.record().runs();
   for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
     RunFiles files = custodian_.files_of(*run);
+    for (const Piece* piece : files.pieces()) {
+      if (!was_given.empty()) given_to_.insert(was_given.extract(Custodian::key_of(*piece)));
+      if (std::vector<std::string> sources = custodian_.salvage_sources(*piece); !sources.empty())
+        salvage.pieces.emplace_back(*piece).holders = std::move(sources);
+    }
     std::vector<Piece*> blobs{&files.model};
     for (Piece& chapter : files.chapters) blobs.push_back(&chapter);
     for (const auto& [pieces, extra] :
@@ -86,37 +93,63 @@ std::optional<Repairer::Shortfall> Repairer::find_shortfall() {
       shortfalls.push_back(std::move(shortfall));
     }
   }
+  if (!salvage.pieces.empty()) return salvage;
   if (shortfalls.empty()) return std::nullopt;
   return std::move(shortfalls[failed_repairs_ % shortfalls.size()]);
 }
 
-void Repairer::repair(Shortfall shortfall) {
-  services_.log("copying {} pieces that have fewer than {} copies", shortfall.pieces.size(),
-                shortfall.redundancy.copies);
-  const HoldersPtr places = custodian_.holders();
-  if (!shortfall.previous.empty())
-    shortfall.redundancy.used_pairs = std::make_shared<HolderPairs>(pairs_in(shortfall.previous, *places));
-  repair_ = services_.vault.repair(shortfall.pieces, places, shortfall.redundancy,
-                                   [this, before = shortfall.pieces](RepairResult result) {
-                                     credit_new_copies(before, result.pieces);
-                                     checked_version_ = 0;
-                                     if (!result.failure.empty()) {
-                                       services_.log("cannot make all copies: {}", result.failure);
-                                       ++failed_repairs_;
-                                       next_check_ = services_.loop.now() + pause_after_failed_repair;
-                                     }
-                                     repair_.reset();
-                                   });
+/// A node that was given one of the pieces, and no longer has it, may lose it again.
+HoldersPtr Repairer::places_for(const std::vector<Piece>& pieces) const {
+  std::set<std::string> losers;
+  for (const Piece& piece : pieces) {
+    const auto given = given_to_.find(Custodian::key_of(piece));
+    if (given == given_to_.end()) continue;
+    for (const std::string& name : given->second) {
+      if (std::ranges::count(piece.holders, name) == 0) losers.insert(name);
+    }
+  }
+  auto places = std::make_shared<Holders>(*custodian_.holders());
+  for (Holder& place : *places) place.last_resort |= losers.contains(place.name);
+  return places;
 }
 
-/// Credit for the old ones too would keep a lost copy listed for as long as repairs from it kept failing.
-void Repairer::credit_new_copies(const std::vector<Piece>& before, std::vector<Piece>& after) {
-  for (size_t index = 0; index < after.size(); ++index) {
-    std::erase_if(after[index].holders, [&](const std::string& name) {
-      return std::ranges::count(before[index].holders, name) > 0;
-    });
-    if (!after[index].holders.empty()) custodian_.credit(after[index]);
+void Repairer::repair(Shortfall shortfall) {
+  const HoldersPtr places = places_for(shortfall.pieces);
+  const auto done = [this, shortfall](RepairResult result) {
+    take(shortfall, std::move(result));
+    repair_.reset();
+  };
+  repairing_since_ = services_.loop.now();
+  if (shortfall.is_salvage) {
+    services_.log("putting {} pieces together, of which every copy is damaged", shortfall.pieces.size());
+    repair_ = services_.vault.salvage(shortfall.pieces, places, done);
+    return;
   }
+  services_.log("copying {} pieces that have fewer than {} copies", shortfall.pieces.size(),
+                shortfall.redundancy.copies);
+  if (!shortfall.previous.empty())
+    shortfall.redundancy.used_pairs = std::make_shared<HolderPairs>(pairs_in(shortfall.previous, *places));
+  repair_ = services_.vault.repair(shortfall.pieces, places, shortfall.redundancy, done);
+}
+
+/// Credit for the old copies too would keep a lost one listed for as long as repairs from it kept failing.
+void Repairer::take(const Shortfall& shortfall, RepairResult result) {
+  for (size_t index = 0; index < result.pieces.size(); ++index) {
+    Piece& piece = result.pieces[index];
+    std::erase_if(piece.holders, [&](const std::string& name) {
+      return !shortfall.is_salvage && std::ranges::count(shortfall.pieces[index].holders, name) > 0;
+    });
+    if (piece.holders.empty() && shortfall.is_salvage) custodian_.note_failed_salvage(piece);
+    if (piece.holders.empty()) continue;
+    given_to_[Custodian::key_of(piece)].insert(piece.holders.begin(), piece.holders.end());
+    custodian_.credit(piece, repairing_since_);
+  }
+  checked_version_ = 0;
+  if (result.failure.empty()) return;
+  services_.log("cannot make all copies: {}", result.failure);
+  if (shortfall.is_salvage) return;
+  ++failed_repairs_;
+  next_check_ = services_.loop.now() + pause_after_failed_repair;
 }
 
 }  // namespace halo

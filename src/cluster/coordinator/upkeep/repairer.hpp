@@ -22,12 +22,14 @@ class Repairer {
     std::vector<Piece> pieces;
     Redundancy redundancy;
     std::vector<Piece> previous;  ///< the run's previous save, whose holders are to be avoided
+    bool is_salvage = false;      ///< the pieces' holders have only damaged copies
   };
 
   std::pair<std::vector<Piece*>, unsigned> without_entries(RunFiles& files) const;
   std::optional<Shortfall> find_shortfall();
   void repair(Shortfall shortfall);
-  void credit_new_copies(const std::vector<Piece>& before, std::vector<Piece>& after);
+  HoldersPtr places_for(const std::vector<Piece>& pieces) const;
+  void take(const Shortfall& shortfall, RepairResult result);
 
   const Services& services_;
   const Registry& registry_;
@@ -39,7 +41,10 @@ class Repairer {
   bool confirming_ = false;
   bool urgent_ = false;
   size_t failed_repairs_ = 0;
+  /// The nodes that repairs have given each piece, by Custodian::key_of, while the record lists it.
+  std::map<std::string, std::set<std::string>> given_to_;
   Vault::JobPtr repair_;
+  Duration repairing_since_{};
 };
 
 }  // namespace halo

@@ -1,0 +1,26 @@
+// Puts sound bytes together from copies that are damaged in different places.
+//
+// Where two copies differ, one of them is wrong. Their differences are taken as a few stretches, and each
+// choice of a copy for each stretch is held against the checksum. So what comes out is never a guess.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "checkpoint/manifest.hpp"
+#include "checkpoint/piece_format.hpp"
+
+namespace halo {
+
+/// `versions` are what the copies have of the entry. They may be cut short.
+std::optional<Bytes> splice_entry(const IndexEntry& entry, std::span<const Bytes> versions);
+
+/// How many of a piece's last bytes `splice_index` needs.
+uint64_t bytes_around_index(const Piece& piece);
+/// `versions` are what the copies have of those.
+std::optional<PieceIndex> splice_index(const Piece& piece, std::span<const Bytes> versions);
+
+/// The same for whole files.
+std::optional<Bytes> splice_file(const Piece& piece, std::span<const Bytes> files);
+
+}  // namespace halo
