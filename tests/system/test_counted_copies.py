@@ -115,7 +115,7 @@ def test_resume_makes_a_sound_copy_of_what_the_copies_hold(only_an_import, run_d
             damage(file, offset)
     resumed = halo("resume", run_dir, f"--nodes={nodes}", "--steps=10", "--threads=1", "--json")
     assert resumed.events("done")[0]["digest"] == digest
-    halo("export", run_dir, "--step=1", "--out", run_dir.parent / "first.csv")
+    halo("export", run_dir, "--step=1", "--format=csv", "--out", run_dir.parent / "first.csv")
     if nodes == 1:
         assert [file.read_bytes() for file in run_dir.glob("nodes/*/vault/*/1-0-0-0.piece")] == [content]
 
