@@ -41,4 +41,4 @@ disk hangs. A new coordinator reads them again.
 ## What remains
 
 - Between two readings a copy that has rotted is counted. No design avoids that.
-- If *every* copy of a piece is damaged, each in another entry, none is listed, and the cluster does not put them together. The files stay.
+- A later review found more: [L3](l3-copies-that-are-not-there.md).

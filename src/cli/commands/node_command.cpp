@@ -7,11 +7,13 @@
 
 #include "agents/model_output.hpp"
 #include "base/allocator.hpp"
+#include "base/presence.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/local/folder_lock.hpp"
 #include "cli/local/machine.hpp"
 #include "cli/local/private_files.hpp"
 #include "cli/local/rule_watchdog.hpp"
+#include "cluster/node/drain_mark.hpp"
 #include "cluster/node/node.hpp"
 #include "keeper/keepers.hpp"
 #include "platform/real/real_disk.hpp"
@@ -68,6 +70,7 @@ std::string host_to_bind(const Options& options, const Address& address) {
   NodeOptions node_options = with_defaults(options.node);
   RuleWatchdog watchdog(options.data_folder, node_options);
   node_options.last_death = watchdog.last_death();
+  node_options.is_drained = is_there(std::filesystem::path(options.data_folder) / drain_mark_path);
   node_options.model_work = [&watchdog, latest_run = uint64_t{0}](const ModelWork& work) mutable {
     watchdog.note(work);
     if (work.run != 0 && std::exchange(latest_run, work.run) != work.run)

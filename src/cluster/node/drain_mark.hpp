@@ -1,4 +1,5 @@
-// The file that keeps a node drained when it restarts.
+// The file that keeps a node drained when it restarts. Whoever starts a node looks for it: see
+// NodeOptions::is_drained.
 //
 // A drained node may be wiped at any time. So it must not be given copies or duties again merely because
 // something has started it. Only wiping its folder, or removing the file, puts it back into service.
@@ -14,8 +15,7 @@ inline constexpr std::string_view drain_mark_path = "drained";
 
 class DrainMark {
  public:
-  /// Calls `found` if the file is there. That is before the disk ends any later operation, unless it fails.
-  DrainMark(const Services& services, Disk& disk, Loop::Task found);
+  DrainMark(const Services& services, Disk& disk) : services_(services), disk_(disk) {}
 
   /// Tries until it succeeds.
   void write();
@@ -23,11 +23,8 @@ class DrainMark {
   bool is_settled() const { return is_settled_; }
 
  private:
-  void look();
-
   const Services& services_;
   Disk& disk_;
-  Loop::Task found_;
   bool is_settled_ = false;
   Lifetime lifetime_;
 };

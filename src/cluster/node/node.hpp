@@ -46,6 +46,7 @@ struct NodeOptions {
 
   std::function<void(const ModelWork&)> model_work;  ///< is told before the model is called, if given
   std::optional<Death> last_death;                   ///< of the process before this one
+  bool is_drained = false;                           ///< the data folder has the file of drain_mark.hpp
 };
 
 class Node {

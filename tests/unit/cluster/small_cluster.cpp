@@ -1,5 +1,6 @@
 #include "small_cluster.hpp"
 
+#include "cluster/node/drain_mark.hpp"
 #include "model/load.hpp"
 #include "reference/reference.hpp"
 
@@ -49,6 +50,7 @@ sim::Machine& SmallCluster::add_node() {
   sim::Machine& machine = world.add_machine(fmt::format("m{}:1", machines_.size()));
   machines_.push_back(&machine);
   machine.install([this](sim::Process& process) {
+    options.is_drained = process.machine().drive().find(std::string(drain_mark_path)) != nullptr;
     options.incarnation = world.random().bits();
     auto& keeper = process.emplace<FixedKeeper>(process.loop(), process.store());
     keepers_[process.machine().address()] = &keeper;
