@@ -8,6 +8,7 @@
 #include <stdexcept>
 
 #include "halo/detail/abi.hpp"
+#include "halo/detail/padding.hpp"
 #include "halo/neighbours.hpp"
 #include "halo/plot.hpp"
 #include "halo/random.hpp"
@@ -26,6 +27,14 @@ template <class Kind>
 uint32_t index_to_look_at() {
   static_cast<void>(&looks_at<Kind>);
   return listed_index<Kind>();
+}
+
+template <class Message>
+uint32_t listed_message_index() {
+  if (message_index_of<Message> == unlisted) [[unlikely]] {
+    throw std::logic_error("name each message in world.message<...>(), also if it is a kind too");
+  }
+  return message_index_of<Message>;
 }
 
 }  // namespace detail
@@ -135,15 +144,16 @@ class Agent : public Random {
   template <class Child>
   Id give_birth_at(Child child, Vec3 place) {
     const Id child_id = next_child_id();
-    batch_.host->give_birth(index_, detail::listed_index<Child>(), child_id, place, &child);
+    batch_.host->give_birth(index_, detail::listed_index<Child>(), child_id, place,
+                            detail::ZeroPadded(child).bytes.data());
     return child_id;
   }
 
   /// The neighbour gets `message` in the next step, wherever it has moved, unless it has died.
   template <class Other, class Message>
   void send(const Neighbour<Other>& to, Message message) {
-    batch_.host->send({to.id(), id(), to.position(), sent_++, detail::listed_index<Message>()},
-                      std::as_bytes(std::span(&message, 1)));
+    batch_.host->send({to.id(), id(), to.position(), sent_++, detail::listed_message_index<Message>()},
+                      detail::ZeroPadded(message).bytes);
   }
 
   template <class Message>
