@@ -27,8 +27,18 @@ A review of 1c83617 showed the first three on real processes, and found the othe
 | Wait with the drain until the file is written | A failing disk is the usual reason for a drain, which would then never end |
 | Have the node read the file through its disk's queue | It then joins later on a slow disk, and its keeper starts before it knows. So the file is looked for before the node is made |
 
+## An independent attack
+
+Of 23 variants, seven broke, in three ways. None gave a wrong answer or deleted anything.
+
+| | Now |
+| --- | --- |
+| A reader of a local folder passed over a copy that was cut short, although the only other was damaged | It is read too, when at most one copy is whole |
+| Runs of zeros that met, one in each copy, were one stretch | Zeros are first filled from the other copy |
+| Eight wrong bytes, in turn in each copy, were too many stretches | Entries below 128 KiB get twelve |
+
 ## What remains
 
 - A machine that is replaced faster than its silence is noticed, which takes 5 to 15 s, is counted until then, as any dead machine is.
-- A drained node whose disk takes no writes is in service again if it is restarted on a disk that has recovered. Its log warns of that.
-- Within one entry, splicing tries six stretches, cut at the longest gaps between differences. An entry that gives `EIO` in every copy is lost.
+- A drained node whose disk takes no writes is in service again if it is restarted on a disk that has recovered. Its log warns of that, and a test that is expected to fail shows it.
+- Within one entry, splicing tries six to twelve stretches, cut at the longest gaps between differences. Beyond that the files stay, and the run waits as if their machines were away. An entry that gives `EIO` in every copy is lost.

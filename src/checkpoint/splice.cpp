@@ -1,6 +1,7 @@
 #include "checkpoint/splice.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <functional>
 #include <set>
 
@@ -9,12 +10,15 @@
 namespace halo {
 namespace {
 
-/// Each more doubles the number of checksums to take.
-constexpr size_t most_stretches = 6;
 /// Enough for 65,000 entries.
 constexpr uint64_t most_index_bytes = 4 << 20;
 
 using IsSound = std::function<bool(ByteView)>;
+
+/// Each more doubles the number of checksums to take, so a long entry gets fewer.
+size_t most_stretches(size_t bytes) {
+  return std::clamp(29 - static_cast<int>(std::bit_width(bytes)), 6, 12);
+}
 
 /// The bounds of the stretches: both ends, and the ends of the longest gaps between differences.
 std::vector<size_t> bounds_of_stretches(ByteView one, ByteView other) {
@@ -23,7 +27,7 @@ std::vector<size_t> bounds_of_stretches(ByteView one, ByteView other) {
   for (size_t at = 0; at < one.size(); ++at) {
     if (one[at] == other[at]) continue;
     if (last) gaps.emplace(at - *last, at);
-    if (gaps.size() == most_stretches) gaps.erase(gaps.begin());
+    if (gaps.size() == most_stretches(one.size())) gaps.erase(gaps.begin());
     last = at;
   }
   std::vector<size_t> bounds{0, one.size()};
@@ -33,6 +37,13 @@ std::vector<size_t> bounds_of_stretches(ByteView one, ByteView other) {
 }
 
 std::optional<Bytes> splice_two(ByteView one, ByteView other, const IsSound& is_sound) {
+  // Zeros are what a disk most often has in place of what it has lost.
+  Bytes filled(one);
+  for (size_t at = 0; at < one.size(); ++at) {
+    if (one[at] == std::byte{0}) filled[at] = other[at];
+  }
+  if (is_sound(filled)) return filled;
+
   const std::vector<size_t> bounds = bounds_of_stretches(one, other);
   const size_t stretches = bounds.size() - 1;
   for (size_t choice = 0; choice < size_t{1} << stretches; ++choice) {

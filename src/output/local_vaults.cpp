@@ -40,12 +40,13 @@ class ReadOnlyDisk final : public Disk {
  public:
   ReadOnlyDisk(Loop& loop, fs::path folder) : loop_(loop), folder_(std::move(folder)) {}
 
-  bool has(const Piece& piece, bool pin) {
+  enum class Has : uint8_t { nothing, beginning, all };
+  Has has(const Piece& piece, bool pin) {
     std::ifstream file(folder_ / piece.name, std::ios::binary | std::ios::ate);
-    if (!file) return errno != ENOENT;  // After another error, reading tells what is wrong.
-    if (static_cast<uint64_t>(file.tellg()) < piece.bytes) return false;
+    if (!file) return errno == ENOENT ? Has::nothing : Has::all;  // Reading tells what is wrong.
+    if (static_cast<uint64_t>(file.tellg()) < piece.bytes) return Has::beginning;
     if (pin) pinned_[piece.name] = std::move(file);
-    return true;
+    return Has::all;
   }
 
   void read(const std::string& path, uint64_t offset, uint64_t count,
@@ -57,6 +58,9 @@ class ReadOnlyDisk final : public Disk {
       if (!file.is_open()) return done({errno, std::generic_category()}, {});
       Bytes bytes(count);
       file.clear();
+      // What lies beyond the end of a file that is cut short is missing, and not damaged.
+      if (file.seekg(0, std::ios::end).tellg() < static_cast<std::streamoff>(offset))
+        return done(make_error_code(file ? std::errc::no_such_file_or_directory : std::errc::io_error), {});
       file.seekg(static_cast<std::streamoff>(offset));
       file.read(reinterpret_cast<char*>(bytes.data()), static_cast<std::streamsize>(count));
       bytes.resize(file.gcount());
@@ -132,9 +136,15 @@ HoldersPtr LocalVaults::holders() const {
 
 void LocalVaults::locate(Piece& piece, bool pin) {
   piece.holders.clear();
+  std::vector<std::string> beginnings;
   for (FolderVault& folder : parts_->folders) {
-    if (folder.disk.has(piece, pin)) piece.holders.push_back(folder.network.address());
+    const ReadOnlyDisk::Has has = folder.disk.has(piece, pin);
+    if (has == ReadOnlyDisk::Has::all) piece.holders.push_back(folder.network.address());
+    if (has == ReadOnlyDisk::Has::beginning) beginnings.push_back(folder.network.address());
   }
+  // These may have what is damaged in the last whole copy.
+  if (piece.holders.size() == 1)
+    piece.holders.insert(piece.holders.end(), beginnings.begin(), beginnings.end());
 }
 
 }  // namespace halo

@@ -8,6 +8,9 @@ import pytest
 
 from cluster import ENDLESS
 from harness import Process, Scenario, halo, plugin_for_tests, run, wait_until
+from known_bugs import expect, known_bug
+
+LEAVING = ("DRAINING", "DRAINED")
 
 
 def damage(file, offset=500):
@@ -120,25 +123,38 @@ def test_resume_makes_a_sound_copy_of_what_the_copies_hold(only_an_import, run_d
         assert [file.read_bytes() for file in run_dir.glob("nodes/*/vault/*/1-0-0-0.piece")] == [content]
 
 
+def test_a_copy_that_is_cut_short_gives_a_reader_what_is_damaged_in_the_other(only_an_import, run_dir):
+    (short, damaged), digest = only_an_import
+    os.truncate(short, short.stat().st_size // 2)
+    damage(damaged)
+    words = ["--from", run_dir, "--from-step=1", "--steps=10", "--json"]
+    assert halo("reference", *words).done["digest"] == digest
+
+
+def state_after_restart(cluster, node):
+    def states():
+        return {one["name"]: one["state"] for one in cluster.status()["nodes"]}
+
+    node.kill()
+    wait_until(lambda: node.name not in states(), "the node to be missed")
+    node.start()
+    return wait_until(lambda: states().get(node.name), "its return")
+
+
+@known_bug("L3")
+def test_a_drained_node_that_could_not_write_its_mark_stays_drained(cluster):
+    leaver, _ = copies(cluster)
+    (leaver.data / "drained.replacing").mkdir()
+    cluster.ask("drain", leaver.name)
+    expect(state_after_restart(cluster, leaver) in LEAVING, "it is in service again")
+
+
 def test_a_drained_node_stays_drained_until_its_mark_is_removed(cluster):
-    def state():
-        return {node["name"]: node.get("state") for node in cluster.status()["nodes"]}.get(
-            leaver.name, "gone"
-        )
-
-    def restart():
-        leaver.kill()
-        wait_until(lambda: state() == "gone", "the node to be missed")
-        leaver.start()
-        wait_until(lambda: state() != "gone", "its return")
-
     leaver, _ = copies(cluster)
     cluster.ask("drain", leaver.name)
-    restart()
-    assert state() in ("DRAINING", "DRAINED")
+    assert state_after_restart(cluster, leaver) in LEAVING
     (leaver.data / "drained").unlink()
-    restart()
-    assert state() not in ("DRAINING", "DRAINED")
+    assert state_after_restart(cluster, leaver) not in LEAVING
 
 
 def blocks_read_by(who):

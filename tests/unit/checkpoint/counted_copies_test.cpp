@@ -157,6 +157,19 @@ TEST_F(CountedCopies, CopiesThatAreDamagedInOneEntryAreReadTogether) {
   EXPECT_THAT(vaults.verify({piece}).faults, testing::SizeIs(2));
 }
 
+TEST_F(CountedCopies, RunsOfZerosThatMeetAreFilledFromTheOtherCopy) {
+  for (const size_t copy : {0, 1})
+    vaults.damage(piece, copy,
+                  [&](Bytes& bytes) { std::fill_n(&bytes[100 + copy * 200], 200, std::byte{0}); });
+  EXPECT_EQ(vaults.restore(vaults.client(), {piece}).result.failure, "");
+}
+
+TEST_F(CountedCopies, DamageMayPassFromOneCopyToTheOtherSeveralTimes) {
+  for (size_t place = 0; place < 10; ++place)
+    vaults.damage(piece, place % 2, [&](Bytes& bytes) { bytes[place * 10] ^= std::byte{1}; });
+  EXPECT_EQ(vaults.restore(vaults.client(), {piece}).result.failure, "");
+}
+
 TEST_F(CountedCopies, CopiesThatAreDamagedInTheSameByteAreLost) {
   flip_a_bit();
   vaults.damage(piece, 1, [](Bytes& bytes) { bytes[0] ^= std::byte{2}; });
