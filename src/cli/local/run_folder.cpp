@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <google/protobuf/util/json_util.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
@@ -27,6 +28,16 @@ namespace fs = std::filesystem;
 
 constexpr std::array own_names = {"run.json",     "nodes", "model.so", "sources.json",
                                   "cluster.toml", "keys",  "logs"};
+
+/// The definition has this name while the model is written. It tells that those files are not a user's.
+constexpr const char* unfinished_definition = "run.json.unfinished";
+
+/// The number with which the text begins, or 0.
+size_t number_at(const std::string& text) {
+  uint16_t number = 0;
+  std::from_chars(text.data(), text.data() + text.size(), number);
+  return number;
+}
 
 /// The last step that was asked for, and those that are kept.
 std::string steps_text(const RunDefinition& run) {
@@ -142,8 +153,9 @@ RunFolder RunFolder::unused(const fs::path& path) {
   if (holds_run(path))
     throw BadInput(fmt::format("{} already holds a run; choose another --dir", path.string()));
   if (is_archive(path)) throw BadInput(fmt::format("{} is an archive; choose another --dir", path.string()));
-  for (const char* name : own_names) {
-    if (!is_there(path / name)) continue;
+  const bool was_begun = is_there(path / unfinished_definition);
+  for (const std::string_view name : own_names) {
+    if (!is_there(path / name) || (was_begun && (name == "model.so" || name == "sources.json"))) continue;
     throw BadInput(fmt::format("{} would be overwritten; choose another --dir", (path / name).string()));
   }
   return RunFolder(path);
@@ -155,10 +167,8 @@ fs::path RunFolder::log_file(size_t node) const { return path_ / "logs" / fmt::f
 
 std::vector<fs::path> RunFolder::data_folders(size_t nodes) const {
   for (const fs::path& entry : paths_in(path_ / "nodes")) {
-    const std::string name = entry.filename();
-    uint16_t index = 0;
-    std::from_chars(name.data(), name.data() + name.size(), index);
-    nodes = std::max(nodes, size_t{index} + 1);
+    const size_t index = number_at(entry.filename());
+    if (entry == data_folder(index)) nodes = std::max(nodes, index + 1);
   }
   std::vector<fs::path> folders(nodes);
   for (size_t node = 0; node < nodes; ++node) folders[node] = data_folder(node);
@@ -221,11 +231,31 @@ RunStatus RunFolder::status_at_rest() const {
   return status;
 }
 
+void RunFolder::change(const FolderLock& lock, const std::function<void(const RunFolder&)>& change) const {
+  const std::string pinned = lock.pinned();
+  const auto plain_text = [&](const std::exception& error) {
+    lock.expect_in_place();
+    std::string text = error.what();
+    if (const size_t at = text.find(pinned); at != std::string::npos) text.replace(at, pinned.size(), path_);
+    return text;
+  };
+  try {
+    change(RunFolder(pinned));
+  } catch (const BadInput& error) {
+    throw BadInput(plain_text(error));
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(plain_text(error));
+  }
+}
+
 void RunFolder::write_definition(const Submission& submission) const {
-  write_file(plugin(), submission.plugin);
+  replace_file(path_ / unfinished_definition, view_of(json_of(submission.definition, /*indented=*/true)));
+  replace_file(plugin(), submission.plugin);
   const nlohmann::json sources = submission.sources;
-  write_file(sources_file(), view_of(sources.dump(2, ' ', false, nlohmann::json::error_handler_t::replace)));
-  write_file(definition_file(), view_of(json_of(submission.definition, /*indented=*/true)));
+  replace_file(sources_file(),
+               view_of(sources.dump(2, ' ', false, nlohmann::json::error_handler_t::replace)));
+  fs::rename(path_ / unfinished_definition, definition_file());
+  sync_path(path_);
 }
 
 Submission RunFolder::read_definition() const {
@@ -337,16 +367,34 @@ void RunFolder::shrink_to(size_t nodes) const {
   }
 }
 
-// run.json goes first, so that what an interruption leaves is not taken for a run.
-void RunFolder::remove_files() const {
-  std::error_code ignored;
-  for (const char* name : own_names) fs::remove_all(path_ / name, ignored);
+void RunFolder::expect_local_run() const {
+  if (!is_there(definition_file())) {
+    throw BadInput(
+        fmt::format("{0} has no run.json, so it may be a cluster's, and is left as it is: go on with `halo "
+                    "resume --cluster "
+                    "FILE`, or with `halo run --from {0} --steps N --dir NEW`",
+                    path_.string()));
+  }
+  expect_local_cluster(cluster_file());
 }
 
-void RunFolder::clear() const {
-  remove_files();
-  std::error_code ignored;
-  fs::remove(path_, ignored);
+// run.json goes before the nodes' files, so that what an interruption leaves is not taken for a run.
+void RunFolder::remove_files() const {
+  const std::vector<fs::path> folders = data_folders();
+  remove_local_cluster(cluster_file());
+  for (const fs::path& file : {definition_file(), plugin(), sources_file()}) fs::remove(file);
+  for (const fs::path& folder : folders) fs::remove_all(folder);
+  for (const fs::path& file : paths_in(path_ / "logs")) {
+    const std::string name = file.filename();
+    if (name.starts_with("node") && file == log_file(number_at(name.substr(4)))) fs::remove(file);
+  }
+  // These stay if the user has put files in them, or made them links.
+  for (const char* name : {"nodes", "logs"}) rmdir((path_ / name).c_str());
+}
+
+void RunFolder::clear(const FolderLock& lock) const {
+  change(lock, &RunFolder::remove_files);
+  if (!lock.is_displaced()) rmdir(path_.c_str());
 }
 
 }  // namespace halo::cli

@@ -124,6 +124,22 @@ TEST_F(InheritedUpload, ItsFilesStayIfTheFirstBranchMayHaveMadeARunOfIt) {
   EXPECT_EQ(copies_of_import(first_id), 2);
 }
 
+/// Its id is no longer an upload either.
+TEST_F(InheritedUpload, ARunThatWasForgottenBeforeItsClientHeardOfItIsNotMadeAgain) {
+  upload(import());
+  submitter.resume();
+  cluster.await([&] { return find_run(stored_record(), first_id) != nullptr; });
+  submitter.faults.deaf = submitter.faults.mute = true;
+  cluster.await([&] { return find_run(stored_record())->phase() == RUN_DONE; });
+  cluster.expect_right_ending(cluster.watch());
+  cluster.ask<ClusterStatus>([](Client& client, auto done) { client.forget(0, done); });
+  submitter.process().network().reset_connections(1);
+  submitter.faults = {};
+  cluster.await([&] { return answer.has_value(); });
+  EXPECT_THAT(answer.value().refusal.value_or(Refusal{}).text, HasSubstr("forgotten"));
+  EXPECT_EQ(cluster.status().runs_size(), 0);
+}
+
 TEST_F(InheritedUpload, AClientThatCannotReadItsInputAgainIsRefused) {
   Submission submission = import();
   submission.read_again = nullptr;
