@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from harness import BUILD, Process, Scenario, halo, run, wait_until
-from known_bugs import expect, known_bug
+from known_bugs import expect
 from small_model import write_model
 
 SMALL = Scenario("spheres", 2, "side=6")
@@ -28,7 +28,6 @@ def test_a_run_that_died_between_its_first_files_can_be_given_again(run_dir, fil
     run(SMALL, run_dir, "--reuse")
 
 
-@known_bug("H9")
 def test_a_run_is_resumed_on_fewer_nodes_where_there_are_no_hard_links(run_dir, tmp_path):
     source = tmp_path / "no_links.c"
     source.write_text(
@@ -41,14 +40,12 @@ def test_a_run_is_resumed_on_fewer_nodes_where_there_are_no_hard_links(run_dir, 
     expect(resumed.code == 0, resumed.errors)
 
 
-@known_bug("H9")
 def test_a_plugin_that_is_cut_short_is_refused(tmp_path):
     os.truncate(shutil.copy(SPHERES, tmp_path), 5000)
     code = halo("describe", tmp_path / SPHERES.name, prefix=["prlimit", "--core=0"], code=None).code
     expect(code == 2, f"it exited with {code}")
 
 
-@known_bug("H9")
 def test_a_plugin_that_is_cut_short_in_the_cache_is_built_again(tmp_path):
     source, env = write_model(tmp_path), {"HALO_CACHE": str(tmp_path / "cache")}
     halo("describe", source, env=env)
@@ -58,16 +55,20 @@ def test_a_plugin_that_is_cut_short_in_the_cache_is_built_again(tmp_path):
     expect(code == 0, f"it exited with {code}")
 
 
-@known_bug("H9")
 def test_the_live_page_may_start_before_its_run(run_dir):
     with Process("serve", run_dir, "--port=0") as serve:
         wait_until(lambda: serve.lines or serve.popen.poll() is not None, "its address")
         expect(serve.lines, serve.errors)
 
 
-@known_bug("H9")
 def test_a_key_that_is_nested_very_deeply_is_refused(tmp_path):
     (config := tmp_path / "deep.toml").write_text("a." * 200_000 + "a = 1\n")
     limits = ["prlimit", "--core=0", f"--stack={8 << 20}"]
     code = halo("reference", *SMALL.arguments(), "--config", config, prefix=limits, code=None).code
     expect(code == 2, f"it exited with {code}")
+
+
+@pytest.mark.parametrize("key", ["a.", '"=".', "'#' . "])
+def test_so_is_one_in_a_cluster_file(tmp_path, key):
+    (file := tmp_path / "deep.toml").write_text(f"[{key * 200_000}a]\n")
+    assert "line 1" in halo("status", file, prefix=["prlimit", "--core=0"], code=2).errors
