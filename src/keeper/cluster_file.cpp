@@ -10,7 +10,9 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "base/presence.hpp"
 #include "base/utf8.hpp"
+#include "keeper/toml_text.hpp"
 #include "platform/real/files.hpp"
 #include "platform/real/keys.hpp"
 
@@ -164,7 +166,7 @@ ClusterFile read_cluster_file(const fs::path& path) {
         fmt::format("there is no cluster file at {}: `halo cluster init` writes one", path.string()));
   }
   try {
-    ClusterFile file = from_toml(toml::parse_file(path.string()));
+    ClusterFile file = from_toml(parse_toml(text_of(read_if_there(path).value_or(Bytes()))));
     file.keys = fs::absolute(path).parent_path() / file.keys;
     file.known = read_known_cluster(file.keys, file.identity);
     return file;

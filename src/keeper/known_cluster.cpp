@@ -9,6 +9,7 @@
 #include "base/error.hpp"
 #include "base/presence.hpp"
 #include "keeper/cluster_file.hpp"
+#include "keeper/toml_text.hpp"
 #include "platform/real/files.hpp"
 #include "platform/real/keys.hpp"
 
@@ -36,7 +37,7 @@ KnownCluster read_known_cluster(const fs::path& keys, const std::string& identit
   if (!is_there(keys / known_cluster_name) || !fs::is_regular_file(keys / known_cluster_name)) return {};
   const Bytes text = read_if_there(keys / known_cluster_name).value_or(Bytes());
   try {
-    const toml::table table = toml::parse(text_of(text));
+    const toml::table table = parse_toml(text_of(text));
     if (table["identity"].value<std::string>() != identity) return {};
     KnownCluster known;
     const std::string founded = table["founded"].value_or("");

@@ -17,6 +17,7 @@
 #include "model/files.hpp"
 #include "model/inspect_build.hpp"
 #include "model/installation.hpp"
+#include "model/library.hpp"
 #include "model/optimiser_settings.hpp"
 #include "model/plain_build.hpp"
 #include "model/purity.hpp"
@@ -197,7 +198,7 @@ BuiltModel compile_model(const fs::path& source, const std::string& command) {
 
   // Warnings are kept beside the plug-in, so that they are shown every time and not only the first.
   const fs::path warnings = fs::path(built.plugin).replace_extension(".warnings");
-  if (fs::exists(built.plugin)) {
+  if (fs::exists(built.plugin) && !is_cut_short(read_file(built.plugin))) {
     if (fs::exists(warnings)) built.warnings = text_of(read_file(warnings));
     return built;
   }

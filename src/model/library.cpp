@@ -1,10 +1,12 @@
 #include "model/library.hpp"
 
 #include <dlfcn.h>
+#include <elf.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <cstring>
 #include <deque>
 #include <mutex>
 #include <system_error>
@@ -46,7 +48,17 @@ void* open_library(const std::string& path) {
 
 }  // namespace
 
+bool is_cut_short(ByteView plugin) {
+  Elf64_Ehdr header;
+  if (plugin.size() < sizeof header) return true;
+  std::memcpy(&header, plugin.data(), sizeof header);
+  return text_of(plugin).starts_with(ELFMAG) &&
+         header.e_shoff + uint64_t{header.e_shnum} * header.e_shentsize > plugin.size();
+}
+
 Library::Library(ByteView plugin, const std::filesystem::path& origin) {
+  if (is_cut_short(plugin))
+    throw BadInput("the model's plug-in cannot be loaded: it is cut short; build it again");
   Loader& all = loader();
   const std::scoped_lock lock(all.mutex);
   for (; all.unused.size() > most_unused; all.unused.pop_front()) dlclose(all.unused.front());

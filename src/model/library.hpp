@@ -7,6 +7,9 @@
 
 namespace halo {
 
+/// Whether the file ends before its table of sections does, which comes last. The loader would die of SIGBUS.
+bool is_cut_short(ByteView plugin);
+
 /// Each has globals of its own, with the values that the source gives them: `setup` may change them, and a
 /// plug-in keeps its messages' numbers there.
 ///

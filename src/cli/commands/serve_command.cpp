@@ -26,13 +26,13 @@ struct Options {
   uint64_t points = 100'000;
 };
 
-/// Later failures are shown on the page and may pass, but a wrong path never will.
-void check_source(const std::string& path) {
-  if (is_archive(path)) return;
-  if (std::filesystem::is_directory(path)) {
-    RunFolder::existing(path);
-  } else {
+/// Later failures are shown on the page and may pass, but a wrong cluster file never will.
+void check_source(const std::filesystem::path& path) {
+  if (is_archive(path) || RunFolder::holds_run(path)) return;
+  if (std::filesystem::is_regular_file(path) || path.extension() == ".toml") {
     read_cluster_file(path);
+  } else {
+    fmt::print(stderr, "{} holds no run yet. The page will show one when it begins.\n", path.string());
   }
 }
 

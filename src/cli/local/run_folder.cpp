@@ -61,9 +61,9 @@ bool is_prefix_of(const fs::path& part, const fs::path& whole) {
          text_of(read_file(whole)).starts_with(text_of(read_file(part)));
 }
 
-/// Links `file` into the first of `folders`, from `start` round, that has none of that name, or only a
-/// shorter beginning of it. False if all have one, and none has all its bytes: this copy may then be the
-/// only sound one.
+/// Links or copies `file` into the first of `folders`, from `start` round, that has none of that name, or
+/// only a shorter beginning of it. False if all have one, and none has all its bytes: this copy may then be
+/// the only sound one.
 bool rehome(const fs::path& file, const fs::path& name, std::span<const fs::path> folders, size_t start) {
   for (size_t i = 0; i < folders.size(); ++i) {
     const fs::path& folder = folders[(start + i) % folders.size()];
@@ -73,7 +73,9 @@ bool rehome(const fs::path& file, const fs::path& name, std::span<const fs::path
       fs::remove(target);
     }
     fs::create_directories(target.parent_path());
-    fs::create_hard_link(file, target);
+    std::error_code cannot_link;
+    fs::create_hard_link(file, target, cannot_link);
+    if (cannot_link) fs::copy_file(file, target);
     for (fs::path made = target; made != folder.parent_path(); made = made.parent_path()) sync_path(made);
     return true;
   }

@@ -4,6 +4,7 @@
 #include <toml++/toml.h>
 
 #include "cli/commands/commands.hpp"
+#include "keeper/toml_text.hpp"
 #include "model/files.hpp"
 #include "model/load.hpp"
 #include "model/plain_build.hpp"
@@ -36,7 +37,7 @@ void flatten(const toml::table& table, const std::string& prefix, const std::str
 Settings read_config(const std::string& file) {
   try {
     Settings settings;
-    flatten(toml::parse(text_of(read_file(file))), "", file, settings);
+    flatten(parse_toml(text_of(read_file(file))), "", file, settings);
     return settings;
   } catch (const toml::parse_error& error) {
     throw BadInput(fmt::format("{}, line {}: {}", file, error.source().begin.line, error.description()));
