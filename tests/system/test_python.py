@@ -241,6 +241,14 @@ def test_stop_and_resume_here(run_dir):
     assert not processes_using(run_dir)
 
 
+def test_waiting_fails_if_somebody_gives_a_submitted_run_another_end(cluster):
+    job = {"seed": 1, "steps": 10**9, "parameters": {"side": 48}, "save_every": 0}
+    run = halosim.submit("spheres", cluster=cluster, **job)
+    halosim.open_run(cluster).resume(steps=2).wait()
+    with pytest.raises(halosim.RunFailed, match="another last step"):
+        run.wait()
+
+
 def test_stop_and_resume_on_a_cluster(cluster):
     number = halosim.submit("epidemic", cluster=cluster, **ENDLESS).number
     run = halosim.open_run(cluster)

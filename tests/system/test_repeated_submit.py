@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import Scenario, plugin_for_tests, reference
+from harness import Scenario, halo, plugin_for_tests, reference, run
 
 
 @pytest.fixture
@@ -80,3 +80,21 @@ def test_the_run_of_a_repeated_submit_is_the_latest_again(cluster):
     again = cluster.ask("submit", *small(1).arguments())
     assert f"--run {first}" in again.errors
     assert runs_of(cluster) == [second, first, active]
+
+
+def test_a_submit_that_watches_is_not_done_when_somebody_gives_its_run_another_end(cluster):
+    endless = Scenario("spheres", 10**9, "side=48")
+    with cluster.command("submit", *endless.arguments(), "--save-every=0", "--watch", "--json") as client:
+        client.wait_for("submitted")
+        cluster.ask("resume", "--steps", 2)
+        assert "another last step" in client.finish(code=1).errors
+    assert not client.events("done")
+
+
+def test_a_repeat_does_not_delete_its_run_if_the_folder_to_start_from_has_gone_on(cluster, tmp_path):
+    run(small(1), tmp_path / "local")
+    further = ["--from", tmp_path / "local", "--steps", 8, "--forget-earlier"]
+    made, _ = finish(cluster, *further)
+    halo("resume", tmp_path / "local", "--steps", 6, "--threads=1")
+    assert f"has made run {made}" in refusal(cluster, *further)
+    assert runs_of(cluster) == [made]
