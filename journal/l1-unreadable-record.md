@@ -27,3 +27,5 @@ A tenth of the record is kept free, so a tenth fewer steps can be kept. No forma
 
 **What is left.** The record still has a size, so a sweep is refused after one or two thousand runs, until some are forgotten. The room for kept saves is an
 estimate: a run whose nodes each save many pieces can still fill the record, and then fails with its saved steps intact.
+
+**The attack.** Surrogates in `--name` and `--set`, and a name of 105 kB of unusual characters, each followed by a power cut, left the record readable.

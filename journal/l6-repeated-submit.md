@@ -16,3 +16,6 @@ which loses nothing. With `--forget-earlier` it is refused, and says what to do.
 **Test.** `test_going_on_from_the_clusters_latest_run_is_safe_to_repeat` in `test_repeated_submit.py`.
 
 **The cost.** A new field in a run's record, and two in a request. A run that an earlier version has made lacks it, so its command is not known again.
+
+**The attack.** Repeats held across a power cut, four at once, and with most options. But `--from` a local run's folder that had gone on still deleted the run that it had made.
+Every `--from` now has the fingerprint, so that is refused too. It has a test in the same file.

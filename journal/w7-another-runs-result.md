@@ -15,3 +15,8 @@
 
 **The cost.** A repeated `submit` of an earlier run makes one commit. A run that an earlier version resumed past its ending has no mark of that, and is still taken for the same.
 The runs of a sweep no longer know their source file, so `halo resume` does not warn if that has been edited.
+
+**The attack** found that `submit --watch` reported `done` if somebody gave its run another last step *while* it watched. That is now an error, also for `resume --watch`,
+`halo run`, and Python's `wait` on a run that it has submitted. The tests are in `test_repeated_submit.py` and `test_python.py`.
+
+That check needed one more change: while a step is hidden because its entry is on too few disks, clients were shown the last step from before a resume.

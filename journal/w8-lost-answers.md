@@ -15,3 +15,5 @@ dropped out of the list is refused. `src/cluster/orders.hpp` has the protocol. T
 
 **The cost.** One more round trip for a stop or a resume, and at most 256 bytes for each run in the record. The protocol has changed: a client of an earlier version
 cannot stop or resume a run, and is told so.
+
+**The attack** was by reading only: merged histories, requests that change nothing, and a repair during a stop. It found nothing.

@@ -116,7 +116,7 @@ def submit(
     arguments = [*scenario_flags(model, seed, steps, parameters), *option_flags(options)]
     with contextlib.ExitStack() as keep:
         arguments += [*flags(cluster=cluster, name=name), *import_flags(first_state, keep)]
-        return Run(cluster, events_of("submit", *arguments)[-1]["run"])
+        return Run(cluster, events_of("submit", *arguments)[-1]["run"], submitted_steps=int(steps))
 
 
 def open_run(path: PathLike, number: int | None = None) -> Run:

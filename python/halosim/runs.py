@@ -21,7 +21,7 @@ from halosim import pictures
 from halosim.arrays import Agents, names_in, only_or_named, read_rows, sorted_by_id
 from halosim.command import Background, Event, call
 from halosim.display import is_watched, progress_bar
-from halosim.errors import BadInput, HaloWarning
+from halosim.errors import BadInput, HaloWarning, RunFailed
 from halosim.frames import Frame
 from halosim.options import PathLike, flags
 from halosim.shapes import Style, check_style, fields_to_draw, slice_to_read
@@ -85,12 +85,14 @@ class Run:
         *,
         reused: bool = False,
         last_step: int | None = None,
+        submitted_steps: int | None = None,
     ) -> None:
         self.path = Path(path).absolute()  #: the run's folder, or the cluster file
         self.number = number  #: among a cluster's runs; None for a folder
         self.reused = reused  #: whether `start` or `run` found it finished, and computed nothing
         self._process = process
         self._last_step = last_step  # for the progress bar
+        self._submitted_steps = submitted_steps  # until this object resumes the run
 
     def __repr__(self) -> str:
         return f"Run({str(self.path)!r}, {self.number})"
@@ -155,6 +157,10 @@ class Run:
                     bar.total = event["step"]  # a model may end its run early
                 if event["event"] in ("progress", "saved", "done"):
                     bar.update(event["step"] - bar.n)
+        if self._submitted_steps is not None:
+            now = self._record()["definition"]
+            if int(now.get("asked_steps", now["steps"])) != self._submitted_steps or "passed_ending" in now:
+                raise RunFailed(f"run {self.number} was given another last step meanwhile: {now['steps']}")
         return self
 
     def stop(self) -> None:
@@ -166,6 +172,7 @@ class Run:
 
     def resume(self, *, steps: int | None = None, nodes: int | None = None) -> Self:
         """Goes on from the last saved step, in the background, to `steps` in all if that is given."""
+        self._submitted_steps = None
         self._last_step = steps or int(self._record()["definition"]["steps"])
         if self.number is None:
             self._process = start_local("resume", str(self.path), *flags(steps=steps, nodes=nodes))

@@ -91,7 +91,7 @@ RunStatus Connection::status_of_run(uint64_t number) {
   return unknown;
 }
 
-void Connection::follow(WatchOrder order) {
+void Connection::follow(WatchOrder order, const RunDefinition* asked) {
   order.saved = [this, also = order.saved](const SavedStep& saved) {
     reporter_.saved(saved);
     if (also) also(saved);
@@ -105,6 +105,12 @@ void Connection::follow(WatchOrder order) {
     order.ended = done;
     client.watch(order);
   });
+  const RunDefinition& now = run.definition();
+  if (asked != nullptr && run.phase() == RUN_DONE &&
+      (asked_steps_of(now) != asked_steps_of(*asked) || now.passed_ending() != asked->passed_ending())) {
+    throw std::runtime_error(fmt::format(
+        "run {} was given another last step meanwhile, and is done at step {}", run.run(), run.saved_step()));
+  }
   reporter_.ended(run);
 }
 

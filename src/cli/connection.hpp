@@ -61,8 +61,9 @@ class Connection {
   RunStatus status_of_run(uint64_t number);
 
   /// Reports the run's announcements and its end, and returns once it is done. Throws if it ends otherwise.
-  /// Any `saved` and `progress` in the order are called as well.
-  void follow(WatchOrder order);
+  /// Any `saved` and `progress` in the order are called as well. A run that somebody has meanwhile given
+  /// another end than that in `asked` does not count as done.
+  void follow(WatchOrder order, const RunDefinition* asked = nullptr);
 
  private:
   Connection(const ClusterOptions& options, Reporter& reporter, const ClusterFile& cluster);

@@ -22,16 +22,18 @@ struct SubmitOptions {
 };
 
 /// Of all that the command gives, and nothing that it takes from the run that --from names.
-uint64_t fingerprint_of(const SubmitOptions& options, ByteView plugin) {
+uint64_t fingerprint_of(const SubmitOptions& options, const Submission& submission) {
   const ScenarioOptions& scenario = options.scenario;
   const auto text = [](std::optional<uint64_t> number) { return number ? fmt::to_string(*number) : "-"; };
   RunDefinition engine;
   options.engine.write_to(engine);
-  const std::string given =
-      fmt::format("{} {} {} {} {} {} {} {} {}", scenario.model.model.empty() ? "-" : sha256_hex(plugin),
-                  scenario.model.settings(), text(scenario.seed), text(scenario.from_step), scenario.steps,
-                  text(scenario.save_every), options.wait_for_nodes, canonical_bytes(engine), options.name);
-  return checksum(view_of(given)) | 1;
+  const std::string given = fmt::format(
+      "{} {} {} {} {} {} {} {} {}", scenario.model.model.empty() ? "-" : sha256_hex(submission.plugin),
+      scenario.model.settings(), text(scenario.seed), text(scenario.from_step), scenario.steps,
+      text(scenario.save_every), options.wait_for_nodes, canonical_bytes(engine), options.name);
+  const std::string place =
+      submission.origin != 0 ? "" : std::filesystem::weakly_canonical(scenario.from).string();
+  return checksum(view_of(given + '\0' + place)) | 1;
 }
 
 /// The cluster answers a repeated submission with the run that it made, whatever has been done with that
@@ -63,7 +65,7 @@ void submit(const SubmitOptions& options) {
   submission.definition.set_name(options.name);
   submission.definition.set_wait_for_nodes(options.wait_for_nodes);
   submission.forget_earlier_runs = options.forget_earlier;
-  if (submission.origin != 0) submission.command = fingerprint_of(options, submission.plugin);
+  if (!options.scenario.from.empty()) submission.command = fingerprint_of(options, submission);
 
   Connection connection(options.cluster, reporter);
   const auto run = connection.ask<RunStatus>(
@@ -72,7 +74,7 @@ void submit(const SubmitOptions& options) {
   if (run.has_latest_run()) make_latest(connection, run.run(), reporter);
   reporter.submitted(run);
   reporter.expect(run.definition());
-  if (options.watch) connection.follow({.run = run.run()});
+  if (options.watch) connection.follow({.run = run.run()}, &run.definition());
 }
 
 struct RunOptions {

@@ -56,7 +56,8 @@ class LocalRun {
       connection_.follow({.run = run.run(),
                           .from_announcement = from_announcement,
                           .saved = saved,
-                          .progress = [this](uint64_t step) { cluster_.note_progress(step); }});
+                          .progress = [this](uint64_t step) { cluster_.note_progress(step); }},
+                         &run.definition());
     } catch (const std::exception&) {
       show_printed();  // the last lines before a failure matter most
       throw;
@@ -257,7 +258,8 @@ void resume_on_cluster(const ResumeOptions& options) {
   if (!options.watch) return;
   connection.follow({.run = run.run(),
                      .from_announcement = before.announcements(),
-                     .cursor_progress = before.has_saved_step() ? before.saved_step() + 1 : 0});
+                     .cursor_progress = before.has_saved_step() ? before.saved_step() + 1 : 0},
+                    &run.definition());
 }
 
 void resume(const ResumeOptions& options) {

@@ -71,8 +71,10 @@ const RunRecord* Admission::find_same(uint64_t fingerprint) const {
 }
 
 const RunRecord* Admission::find_same(const Request::Prepare& request) const {
-  const RunRecord* origin = request.command() == 0 ? nullptr : find_run(registry_.record(), request.origin());
-  return origin && origin->command() == request.command() ? origin : find_same(request.fingerprint());
+  const RunRecord* origin = request.origin() == 0 ? nullptr : find_run(registry_.record(), request.origin());
+  return origin && request.command() != 0 && origin->command() == request.command()
+             ? origin
+             : find_same(request.fingerprint());
 }
 
 bool Admission::ask_for_model(const Request::Prepare& request, Response& response) {

@@ -62,6 +62,16 @@ TEST(Entries, AreOnEveryNodeWhenAStepIsAnnounced) {
   }
 }
 
+TEST(Entries, ARunShowsItsNewLastStepAlthoughTheLatestSaveCannotBeTold) {
+  SmallCluster cluster(3);
+  cluster.run_until_saved(gossips(300), 20);
+  cluster.machine(0).faults.disk_fails = cluster.machine(1).faults.disk_fails = is_entry;
+  cluster.world.run_for(60s);
+  cluster.client().resume(0, 400, [](const auto&) {});
+  cluster.world.run_for(10s);
+  EXPECT_EQ(cluster.status().runs(0).definition().steps(), 400);
+}
+
 TEST(Entries, OneDiskThatTakesNoneHoldsNothingUpButNoStepIsAnnouncedWithOnlyOneCopy) {
   SmallCluster cluster(3);
   cluster.machine(0).faults.disk_fails = is_entry;

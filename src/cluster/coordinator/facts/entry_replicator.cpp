@@ -210,6 +210,10 @@ RunRecord EntryReplicator::without_undurable_step(const RunRecord& run) const {
   RunRecord earlier = run_in(*target->second.last_durable);
   earlier.set_phase(run.phase() == RUN_DONE ? RUN_STOPPED : run.phase());
   earlier.set_reason(run.reason());
+  // A resume since then counts, but not an ending at the step that is hidden.
+  RunDefinition& definition = *earlier.mutable_definition() = run.definition();
+  definition.set_steps(asked_steps_of(definition));
+  definition.clear_asked_steps();
   return earlier;
 }
 
