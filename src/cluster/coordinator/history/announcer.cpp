@@ -45,11 +45,12 @@ Announcer::Announcer(const Services& services, Custodian& custodian, const Recor
   // A chapter with no step in it could not be recomputed.
   const bool shares_room = is_last && bytes >= least_chapter_bytes && step() > run.definition().first_step();
   if (bytes + (shares_room ? earlier_history_bytes(record) : 0) <= max_recent_history_bytes) return;
+  const Duration ordered = services.loop.now();
   storing_ =
       services.vault.store_blob(state_.manifest.id, bytes_of(chapter.SerializeAsString()), std::move(holders),
-                                redundancy, [this, &custodian, changed](SaveResult result) {
+                                redundancy, [this, &custodian, changed, ordered](SaveResult result) {
                                   failure_ = result.failure;
-                                  custodian.credit(result.part.pieces);
+                                  custodian.credit(result.part.pieces, ordered);
                                   if (failure_.empty()) chapter_ = result.part.pieces.front();
                                   changed();
                                   storing_.reset();
