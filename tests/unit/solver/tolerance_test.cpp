@@ -265,6 +265,28 @@ TEST(Walls, ASteadySubstanceThatPilesUpInAChamberHasNoAnswerHoweverSlowlyItDoes)
   EXPECT_THROW(PlainGrids(*dish.model()).step(0, dish.agents), ModelFailure);
 }
 
+TEST(Walls, AChamberWhoseSinksAreLostInRoundingDoesNotPassForSolved) {
+  for (const double clearance : {1e-15, 1e-12, 1e-11, 1e-10, 1e-9, 1e-7, 1e-5}) {
+    Dish dish = two_chambers(0);
+    dish.settings.steady = true;
+    dish.agents.push_back({0, {20, 4, 0.5}, 0, clearance});
+    try {
+      expect_on_the_right(dish, 1, 0, 0.01);
+    } catch (const ModelFailure& failure) {
+      EXPECT_LT(clearance, 1e-8);
+      EXPECT_THAT(failure.what(), testing::HasSubstr("rounding error"));
+      EXPECT_THROW(PlainGrids(*dish.model()).step(0, dish.agents), ModelFailure);
+    }
+  }
+}
+
+TEST(Walls, AWallIsAsTightIfItsVoxelsAreFixedToo) {
+  Dish dish = two_chambers(0);
+  dish.settings.initial = nullptr;
+  dish.settings.fixed = [](Vec3 at) { return at.x == 11.5 ? std::optional(0.0) : std::nullopt; };
+  expect_on_the_right(dish, 3, 0, 0);
+}
+
 TEST(Walls, AWayOutIsFoundThroughAMazeThatCrossesAllNodes) {
   const auto maze = [](Vec3 at) {
     return int(at.x) % 2 == 0 || int(at.y) == (int(at.x) % 4 == 1 ? 15 : 0) ? 1 : 0;
