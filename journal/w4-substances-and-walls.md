@@ -45,4 +45,8 @@ residual is now carried along, and made afresh to accept. Then places with no wa
 voxels spreads to the slow ones and cannot be removed, so their limit is that of the fastest. Labelling the chambers and scaling each was not built,
 since it does nothing for a wall of 10^-9.
 
+**The attack.** 460 random dishes on real nodes, against a sparse LU, held. But a steady chamber whose only sinks were 10^-12 of its diffusion kept its level, where the
+answer is 0: their residual passed for rounding error. Such sinks no longer count as a way out, and a place that has no other fails the step. The limit is cautious, so it
+also fails some that had a right answer. Computing that level would take sums for each chamber. A wall whose voxels were also `fixed` was not seen as one, and let a trace through; now it is.
+
 **Not changed.** A plain grid takes secretion once a step, as it does uptake. That is its definition, which semantics.md gives, and what substances are for.

@@ -11,5 +11,7 @@ changed. The draws depend on the seed, the step, the addition and the total. The
 
 **Tests.** `Plot.SharesFillEveryTenthOfEachAxis` and `Plot.EveryPlotIsAsLikelyToGetAnAgent...`, in `tests/unit/api/plot_test.cpp`.
 
+**The attack** tried 7 totals on 2 to 2,000 plots with 400 seeds, and found no bias. It noted that two kinds with equal totals share their plots, as they did before.
+
 **Cost.** First states and additions change wherever a total is no multiple of the number of plots. A call takes one draw for each halving. A saved run
 holds its plug-in, and so keeps the earlier shares.

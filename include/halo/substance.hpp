@@ -31,7 +31,7 @@ struct SubstanceSettings {
   int every = 1;         ///< it advances once in so many steps, by the time of them all
   bool steady = false;   ///< each advance goes all the way to the steady state for the present rates
   int sub_steps = 0;     ///< of an advance; 0 to have them chosen
-  /// The solver stops when a cycle changes no voxel by more than this share of the largest value.
+  /// No voxel is farther from the exact answer of a sub-step than this share of the largest value.
   double tolerance = 0.01;
   PerAxis<GridWall> walls = GridWall::no_flux;
   double wall_value = 0;                ///< the concentration on a fixed wall

@@ -187,6 +187,10 @@ std::vector<SubstanceRule> substance_rules(const World& world, bool earlier) {
     const bool has_barriers = settings.relative_diffusion || settings.diffusion == 0;
     rule.surveyed = !earlier && (has_barriers || (settings.steady && settings.decay == 0));
     rule.allowed_error = has_barriers ? 0 : settings.tolerance / 2;
+    if (settings.relative_diffusion && settings.steady && settings.decay == 0) {
+      const auto voxels = static_cast<double>(VoxelRange{{}, rule.grid.voxels}.count());
+      rule.least_way_out = std::min(SubstanceRule::rounding * voxels / settings.tolerance, 0x1p-20);
+    }
     // Local corrections travel one voxel in a cycle.
     if (!earlier) rule.most_cycles += 100 * (rule.grid.voxels[0] + rule.grid.voxels[1] + rule.grid.voxels[2]);
     double volume = 1;

@@ -42,6 +42,9 @@ struct SubstanceRule {
   /// The error, as a share of the largest value, that a voxel's residual may stand for. It is 0 where
   /// diffusion varies, since behind a barrier the errors of all steps would add up.
   double allowed_error = 0;
+  /// Removal is a way out if it is above this share of a voxel's diffusive loss. Less could pass for rounding
+  /// error, and behind a wall the balance of all mass would not show that.
+  double least_way_out = 0;
   int most_cycles = 500;
   std::vector<Yield> yields;
   std::vector<Level> levels;

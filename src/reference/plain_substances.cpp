@@ -43,6 +43,7 @@ class Advance {
     fixed_ = Cells(voxels_);
     for_each_voxel(all(), [&](Voxel voxel) {
       relative[voxel] = rule.relative_diffusion(voxel);
+      has_wall_ |= relative[voxel] == 0;
       fixed_[voxel] = rule.fixed(voxel).value_or(-1);
       source_[voxel] = rule.source(voxel);
     });
@@ -101,12 +102,13 @@ class Advance {
                                                                     Voxel) { return constants.wall[side]; });
   }
 
-  /// 1 for each voxel that is fixed, or from which diffusion leads to one with removal.
+  /// 1 for each voxel that is fixed, or from which diffusion leads to one with enough removal.
   Cells drained() const {
     Cells marks(voxels_);
     std::vector<Voxel> next;
     for_each_voxel(all(), [&](Voxel voxel) {
-      if (is_fixed(voxel) || removal(voxel) > 0) next.push_back(voxel);
+      if (is_fixed(voxel) || removal(voxel) > rule_.least_way_out * equations_.diffusive_loss(voxel))
+        next.push_back(voxel);
     });
     while (!next.empty()) {
       Voxel voxel = next.back();
@@ -131,7 +133,7 @@ class Advance {
   /// Fails if the equations have no answer, or none that rounding would leave within the tolerance.
   Survey survey(const Cells& gain) const {
     const Cells is_drained = drained();
-    Survey found{.inverse = Cells(voxels_)};
+    Survey found{.is_sealed = has_wall_, .inverse = Cells(voxels_)};
     bool has_removal = false, piles_up = false;
     double fastest = 0, slowest = 0;
     for_each_voxel(all(), [&](Voxel voxel) {
@@ -139,7 +141,7 @@ class Advance {
       const double diagonal = equations_.diagonal(voxel), diffusive = equations_.diffusive_loss(voxel);
       found.is_sealed |= diffusive == 0 || is_drained[voxel] == 0;
       has_removal |= removal(voxel) > 0;
-      piles_up |= is_drained[voxel] == 0 && gain[voxel] > 0;
+      piles_up |= is_drained[voxel] == 0 && (gain[voxel] > 0 || removal(voxel) > 0);
       if (is_drained[voxel] == 0) found.enclosed = std::max(found.enclosed, diagonal);
       fastest = std::max(fastest, diffusive);
       if (diagonal > 0) slowest = std::max(slowest, 1 / diagonal);
@@ -259,6 +261,7 @@ class Advance {
   PlainOperator equations_;
   Cells fixed_;  ///< -1 for an ordinary voxel
   Cells source_, production_;
+  bool has_wall_ = false;  ///< some voxel lets nothing through
 };
 
 Cells reacted(const World& world, const SubstanceRule& rule, uint64_t state,

@@ -87,6 +87,7 @@ Equations::Equations(const SubstanceRule& rule, const Partition& partition, Mult
     fill(fixed_.emplace_back(mesh, held), [&](Voxel at) { return rule.fixed(at).value_or(-1); });
     VoxelArray relative(mesh, mesh.widened(range, 1));
     fill(relative, [&](Voxel at) { return rule.relative_diffusion(at); });
+    halo::for_each_voxel(partition.own[tile], [&](Voxel at) { has_wall_ |= *relative.at(at) == 0; });
     to_fixed_.emplace_back(mesh, range);
     for_each_voxel(processors, range, [&](Voxel at) { open_faces(tile, at, relative); });
   }
@@ -304,11 +305,13 @@ void Equations::for_each_equation(const TileArrays& start, size_t tile, const Vo
       const Row<varying()> row(*this, tile, voxel, start);
       for (size_t i = 0; i < width; ++i, ++voxel[0]) {
         const double loss = row.loss(i), diffusive = row.stencil.diffusive_loss(i);
+        const double removal = loss + row.stencil.loss_to_walls(i);
         visit(voxel, {.is_fixed = varying() && row.fixed[i] >= 0,
                       .gain = row.gain(i),
-                      .removal = loss + row.stencil.loss_to_walls(i),
+                      .removal = removal,
                       .diffusive = diffusive,
                       .diagonal = loss + diffusive,
+                      .is_way_out = removal > rule_.least_way_out * diffusive,
                       .open_faces = row.stencil.open_faces(i)});
       }
     });

@@ -42,11 +42,15 @@ class Equations {
     double gain = 0;
     double removal = 0;  ///< the rate of loss, other than to the next voxels
     double diffusive = 0, diagonal = 0;
-    uint8_t open_faces = 0;  ///< bit 2 * axis + side is set if the voxel exchanges with the next one there
+    bool is_way_out = false;  ///< see SubstanceRule::least_way_out
+    uint8_t open_faces = 0;   ///< bit 2 * axis + side is set if the voxel exchanges with the next one there
   };
   /// `range` is within Multigrid::margin of the tile.
   void for_each_equation(const TileArrays& start, size_t tile, const VoxelRange& range,
                          const std::function<void(Voxel, const Terms&)>& visit) const;
+
+  /// Whether a voxel of our tiles lets nothing through.
+  bool has_wall() const { return has_wall_; }
 
   uint64_t memory_bytes() const;
 
@@ -92,6 +96,7 @@ class Equations {
   TileArrays to_fixed_;  ///< the rate of loss to them
   TileArrays fixed_;     ///< -1 for an ordinary voxel
   TileArrays reacted_;
+  bool has_wall_ = false;
 };
 
 }  // namespace halo

@@ -16,7 +16,7 @@ bool mark_ways_out(const Mesh& mesh, const Equations& equations, const TileArray
   bool has_marked = false;
   equations.for_each_equation(start, tile, range, [&](Voxel voxel, const Equations::Terms& terms) {
     *open_faces.at(voxel) = terms.open_faces;
-    if (terms.is_fixed || terms.removal > 0) has_marked |= std::exchange(*marks.at(voxel), 1) == 0;
+    if (terms.is_fixed || terms.is_way_out) has_marked |= std::exchange(*marks.at(voxel), 1) == 0;
   });
   const auto for_each_next = [&](Voxel voxel, const auto& visit) {
     for (size_t face = 0; face < 6; ++face) {
@@ -50,7 +50,7 @@ void note(const Equations::Terms& terms, bool has_way_out, Findings& findings) {
   };
   if (terms.diffusive == 0 || !has_way_out) raise(Findings::sealed, 1);
   if (terms.removal > 0) raise(Findings::removes, 1);
-  if (!has_way_out && terms.gain > 0) raise(Findings::piles_up, 1);
+  if (!has_way_out && (terms.gain > 0 || terms.removal > 0)) raise(Findings::piles_up, 1);
   if (!has_way_out) raise(Findings::enclosed, terms.diagonal);
   raise(Findings::fastest, terms.diffusive);
   if (terms.diagonal > 0) raise(Findings::slowest, 1 / terms.diagonal);
@@ -64,6 +64,7 @@ Task GridSurvey::run(Mail& mail, const Partition& partition, size_t fan_out, con
   factors_ = arrays_for(mesh, partition.held, partition.self);
   for (bool settled = false; !settled;) {
     findings = {};
+    if (equations.has_wall()) findings.maxima[Findings::sealed] = 1;
     for (size_t tile = 0; tile < factors_.size(); ++tile) {
       const VoxelRange& range = partition.own[tile];
       if (mark_ways_out(mesh, equations, start, tile, range, factors_[tile]))

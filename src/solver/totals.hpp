@@ -27,7 +27,7 @@ struct Findings {
     grown,     ///< a voxel was found to have a way out, in the last pass
     sealed,    ///< a voxel exchanges with no other, or has no way out
     removes,   ///< a voxel loses substance other than to its neighbours
-    piles_up,  ///< a voxel gains, and has no way out
+    piles_up,  ///< a voxel has no way out, but gains or loses
     enclosed,  ///< the diagonal, among voxels with no way out
     fastest,   ///< the diffusive part of the diagonal
     slowest,   ///< 1 / the diagonal, where that is not 0
