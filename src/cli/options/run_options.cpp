@@ -1,15 +1,14 @@
 #include "cli/options/run_options.hpp"
 
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 
 #include <map>
 
 #include "agents/feedback.hpp"
-#include "base/checksum.hpp"
 #include "base/utf8.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/opened_run.hpp"
+#include "cluster/history_size.hpp"
 #include "model/files.hpp"
 #include "model/load.hpp"
 #include "output/import/import.hpp"
@@ -44,6 +43,7 @@ Submission with_model(const ModelOptions& options, SavedRun* origin, ScenarioOpt
     submission.model = load_for_reference(submission.plugin, settings, reporter);
   } else {
     submission.model = file.empty() ? load_model(submission.plugin, settings) : load_model(file, settings);
+    require_savable(submission.model->world);
   }
   if (submission.model->has_earlier_solver) {
     reporter.warning(
@@ -78,16 +78,8 @@ void heed_ending(Submission& submission, const SavedRun* origin, const std::vect
   if (!branches) end_at(run, step);
 }
 
-/// See Submission::Origin.
-std::string given_in(const ScenarioOptions& options, const Submission& submission) {
-  const auto text = [](std::optional<uint64_t> number) { return number ? fmt::to_string(*number) : "-"; };
-  return fmt::format("{} {} {} {}", options.model.model.empty() ? "-" : sha256_hex(submission.plugin),
-                     options.model.settings(), text(options.seed), text(options.from_step));
-}
-
-void start_from(const std::function<Import()>& open, uint64_t step, const SavedRun* origin,
-                Submission& submission, Reporter& reporter) {
-  Import import = open();
+void start_from(Import import, uint64_t step, const SavedRun* origin, Submission& submission,
+                Reporter& reporter) {
   if (submission.definition.steps() < step) {
     throw BadInput(fmt::format("--steps is the last step, counted from 0, so it must be at least {}", step));
   }
@@ -97,11 +89,7 @@ void start_from(const std::function<Import()>& open, uint64_t step, const SavedR
   if (import.meter_reach > submission.model->domain.longest_move())
     submission.definition.set_meter_reach(import.meter_reach);
   submission.next_parcel = std::move(import.next_parcel);
-  submission.read_again = [open, hash = import.hash] {
-    Import again = open();
-    if (again.hash != hash) throw BadInput("the imported file has changed while it was being submitted");
-    return again.next_parcel;
-  };
+  submission.read_again = std::move(import.read_again);
   if (!import.warning.empty()) reporter.warning(import.warning);
   heed_ending(submission, origin, import.globals, reporter);
 }
@@ -145,6 +133,7 @@ Submission ScenarioOptions::prepare(Reporter& reporter, Purpose purpose) const {
   if (from_step && !origin && import_path.empty()) throw BadInput("--from-step needs --from or --import");
 
   Submission submission = with_model(model, origin.get(), purpose, reporter);
+  if (opened && opened->on_cluster()) submission.origin = origin->record().id();
   RunDefinition& definition = submission.definition;
   definition.set_seed(seed ? *seed : origin->definition().seed());
   definition.set_steps(steps);
@@ -152,17 +141,13 @@ Submission ScenarioOptions::prepare(Reporter& reporter, Purpose purpose) const {
   definition.set_engine_version(HALO_VERSION);
   if (origin) {
     const Manifest& state = origin->state(from_step);
-    start_from([model = submission.model, origin, state,
-                seed = definition.seed()] { return import_state(model, origin, state, seed); },
-               state.id.step, origin.get(), submission, reporter);
+    start_from(import_state(submission.model, origin, state, definition.seed()), state.id.step, origin.get(),
+               submission, reporter);
   } else if (!import_path.empty()) {
     const uint64_t step = from_step.value_or(0);
-    start_from([model = submission.model, path = import_path, seed = definition.seed(),
-                step] { return import_file(model, path, seed, step); },
-               step, nullptr, submission, reporter);
+    start_from(import_file(submission.model, import_path, definition.seed(), step), step, nullptr, submission,
+               reporter);
   }
-  if (opened && opened->on_cluster())
-    submission.origin = {origin->record().id(), given_in(*this, submission)};
   return submission;
 }
 

@@ -16,6 +16,8 @@ struct Import {
   std::string hash;  ///< tells different imports apart
   /// Gives at least one parcel, and no bytes at the end. Throws BadInput, naming the line or the column.
   std::function<Bytes()> next_parcel;
+  /// Gives another such function, which begins at the start. The earlier one must not be used again.
+  std::function<std::function<Bytes()>()> read_again;
   std::vector<GlobalValue> globals;  ///< those in the parcels
   std::optional<uint64_t> salt;      ///< for RunDefinition
   std::string warning;               ///< if it seems meant to continue a run, and does not
