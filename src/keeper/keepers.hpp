@@ -19,6 +19,8 @@ struct KeeperOptions {
   EtcdPorts etcd;                     ///< unless zero, these override the cluster file's
   std::string listen_host;            ///< the IP address that etcd binds, if not the advertised one
   std::string machine;                ///< as in NodeOptions
+  /// The name by which this process writes there, which leads to the same folder for as long as it lives.
+  std::filesystem::path pinned_folder = data_folder;
 };
 
 /// For every node of a cluster. The node's address is `network`'s. etcd is found by $HALO_ETCD, then
@@ -40,6 +42,11 @@ std::optional<Anchor> newest_anchor(std::span<const std::filesystem::path> data_
 /// Node `i` of `nodes` must then be started on `data_folders[i]`. A lone node may have a solo keeper.
 ClusterFile found_local_cluster(const std::filesystem::path& path, const std::vector<Address>& nodes,
                                 std::span<const std::filesystem::path> data_folders);
+
+/// Throws BadInput if there is a cluster file at `path` that found_local_cluster has not written.
+void expect_local_cluster(const std::filesystem::path& path);
+/// Does so, and then deletes the file and its keys.
+void remove_local_cluster(const std::filesystem::path& path);
 
 /// Deletes what etcd has left in a node's data folder, which nothing reads again. The node must have ended.
 void remove_etcd_files(const std::filesystem::path& data_folder);

@@ -78,21 +78,18 @@ void heed_ending(Submission& submission, const SavedRun* origin, const std::vect
   if (!branches) end_at(run, step);
 }
 
-void start_from(const std::function<Import()>& open, uint64_t step, const SavedRun* origin,
-                Submission& submission, Reporter& reporter) {
-  Import import = open();
+void start_from(Import import, uint64_t step, const SavedRun* origin, Submission& submission,
+                Reporter& reporter) {
   if (submission.definition.steps() < step) {
     throw BadInput(fmt::format("--steps is the last step, counted from 0, so it must be at least {}", step));
   }
   submission.definition.set_import_hash(import.hash);
   submission.definition.set_first_step(step);
   if (import.salt) submission.definition.set_salt(*import.salt);
+  if (import.meter_reach > submission.model->domain.longest_move())
+    submission.definition.set_meter_reach(import.meter_reach);
   submission.next_parcel = std::move(import.next_parcel);
-  submission.read_again = [open, hash = import.hash] {
-    Import again = open();
-    if (again.hash != hash) throw BadInput("the imported file has changed while it was being submitted");
-    return again.next_parcel;
-  };
+  submission.read_again = std::move(import.read_again);
   if (!import.warning.empty()) reporter.warning(import.warning);
   heed_ending(submission, origin, import.globals, reporter);
 }
@@ -144,14 +141,12 @@ Submission ScenarioOptions::prepare(Reporter& reporter, Purpose purpose) const {
   definition.set_engine_version(HALO_VERSION);
   if (origin) {
     const Manifest& state = origin->state(from_step);
-    start_from([model = submission.model, origin, state,
-                seed = definition.seed()] { return import_state(model, origin, state, seed); },
-               state.id.step, origin.get(), submission, reporter);
+    start_from(import_state(submission.model, origin, state, definition.seed()), state.id.step, origin.get(),
+               submission, reporter);
   } else if (!import_path.empty()) {
     const uint64_t step = from_step.value_or(0);
-    start_from([model = submission.model, path = import_path, seed = definition.seed(),
-                step] { return import_file(model, path, seed, step); },
-               step, nullptr, submission, reporter);
+    start_from(import_file(submission.model, import_path, definition.seed(), step), step, nullptr, submission,
+               reporter);
   }
   return submission;
 }
