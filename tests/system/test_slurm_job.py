@@ -112,8 +112,9 @@ def test_a_job_with_an_import_can_be_repeated(queue):
     assert queue.held_by("latest") == result_of(dataclasses.replace(SHORT, steps=30))
 
 
-def test_an_archive_that_fails_is_tried_again(queue):
-    queue.add_tool("halo", f'[[ $1 == archive ]] && mkdir failed 2>/dev/null && exit 1\nexec {HALO} "$@"')
+def test_an_archive_that_fails_for_some_seconds_is_tried_again(queue):
+    fails = "{ [[ -e failed ]] || date +%s >failed; (($(date +%s) - $(cat failed) < 5)); }"
+    queue.add_tool("halo", f'[[ $1 == archive ]] && {fails} && exit 1\nexec {HALO} "$@"')
     (queue.folder / "share").symlink_to(HALO.parents[1] / "share")
     queue.run(SHORT)
     assert (queue.folder / "failed").exists()
@@ -125,3 +126,18 @@ def test_a_latest_that_leads_nowhere_is_not_taken_for_a_first_start(queue):
     (queue.results / "latest").symlink_to("step-50")
     queue.run(SHORT, code=2)
     assert (queue.results / "latest").readlink().name == "step-50"
+
+
+def test_kept_steps_are_archived_too(queue):
+    queue.run(SHORT, "--keep=3", "--keep-every=5")
+    queue.run(dataclasses.replace(SHORT, steps=16), "--keep=3", "--keep-every=5")
+    assert queue.archives() == ["step-10", "step-15", "step-16", "step-3", "step-5"]
+    assert queue.held_by("step-3") == result_of(dataclasses.replace(SHORT, steps=3))
+    assert (queue.results / "latest").readlink().name == "step-16"
+
+
+@pytest.mark.parametrize("change", [{"seed": 2}, {"settings": "side=12 jump=4"}])
+def test_another_run_does_not_go_on_from_the_latest_of_the_first(queue, change):
+    queue.run(SHORT)
+    assert "another" in queue.run(dataclasses.replace(SHORT, steps=20, **change), code=2).errors
+    assert queue.archives() == ["step-10"]
