@@ -8,8 +8,11 @@ Any command that failed ended it, and the nodes' data goes with the job.
 
 **Fix.** The job archives whatever step it has saved beyond the one that it started from. If the name is taken, the archive is `step-N-job-ID`.
 `latest` moves only forwards, and a `latest` that leads nowhere is an error. `--watch` is dropped, and so are `--import`, `--from` and
-`--from-step` once there is a `latest`; `--cluster` and `--via` are refused. Stopping and archiving are tried five times. If the last save takes
+`--from-step` once there is a `latest`; `--cluster` and `--via` are refused. Stopping and archiving are tried for three minutes. If the last save takes
 over two minutes, the one before it is archived meanwhile.
+
+**An attack on the fix** found three more: kept steps were not archived; the tries had no pause between them; and a job with another seed went on from the
+first one's `latest`. Kept steps are now archived after the last, and `RESULTS/run` names the model, seed and parameters, as they were spelt.
 
 **Tests.** `tests/system/test_slurm_job.py`, with scripts in Slurm's place.
 

@@ -27,7 +27,12 @@ options=()
 [[ ! -L $results/latest && ! -e $results/latest ]] || options=(--from "$(realpath -m "$results/latest")")
 goes_on=${#options[@]}
 shift
+run=${1##*/}
 while (($#)); do
+  case $1 in
+  --seed | --set | --config) run+=" $1=${2:-}" ;;
+  --seed=* | --set=* | --config=*) run+=" $1" ;;
+  esac
   case $1 in
   --watch | --watch=*) ;;
   --cluster | --cluster=* | --via | --via=*) echo "The job makes its own cluster: leave out $1." >&2 && exit 2 ;;
@@ -38,25 +43,45 @@ while (($#)); do
   shift
 done
 
-# Archives the last saved step, unless that has been done. It replaces no archive, and never moves `latest` back.
-archived=$(step_in "$origin")
-archive() {
-  local status step name newest
-  status=$(halo status --json) || return
-  step=$(grep -Po '"saved_step": ?"?\K[0-9]+' <<<"$status") || return 0
-  [[ $step != "$archived" ]] || return 0
+# Going on from `latest` with another model, seed or parameters would mix two runs.
+((!goes_on)) || [[ ! -e $results/run || $(<"$results/run") == "$run" ]] ||
+  { echo "$results holds another run, which its file 'run' describes. Name another folder." >&2 && exit 2; }
+
+# Replaces no archive, and never moves `latest` back.
+archived=" $(step_in "$origin") "
+archive_step() {
+  local name=step-$1 newest
+  [[ $archived != *" $1 "* ]] || return 0
   rm -rf "$folder/archive"
-  halo archive --step "$step" --out "$folder/archive" || return
-  name=step-$step
+  halo archive --step "$1" --out "$folder/archive" || return
   [[ ! -e $results/$name ]] || name=$name-${folder##*/}
   mv -T "$folder/archive" "$results/$name" || return
   newest=$(step_in "$(latest)")
-  ((step < ${newest:-0})) || ln -sfT "$name" "$results/latest" || return
-  sync "$results" && archived=$step
+  if (($1 >= ${newest:-0})); then
+    [[ $(cat "$results/run" 2>/dev/null) == "$run" ]] || echo "$run" >"$results/run" || return
+    ln -sfT "$name" "$results/latest" || return
+  fi
+  sync "$results" && archived+="$1 "
 }
 
-# The nodes' data goes with the job, so one failure must not end it.
-insist() { for _ in 1 2 3 4 5; do "$@" && return; done; }
+# The last saved step goes first, since time may be short, and then those that are kept.
+archive() {
+  local status steps step failed=0
+  status=$(halo status --json) || return
+  mapfile -t steps < <(grep -Po '"saved_step":[^,}]*|"kept_steps":[^]]*' <<<"$status" | grep -Eo '[0-9]+' | sort -rnu)
+  for step in "${steps[@]}"; do archive_step "$step" || failed=1; done
+  return "$failed"
+}
+
+# The nodes' data goes with the job, so a failure that passes must not end it.
+insist() {
+  local pause
+  for pause in 1 2 4 8 15 30 60 60; do
+    "$@" && return
+    sleep "$pause"
+  done
+  "$@"
+}
 
 out_of_time=false
 trap 'out_of_time=true' USR1
@@ -73,7 +98,7 @@ halo submit "${options[@]}"
 # Only `wait` lets a signal in, so the watch runs in the background.
 code=0
 halo watch &
-$out_of_time || wait $! || code=$?
+if $out_of_time; then code=138; else wait $! || code=$?; fi # as after SIGUSR1
 
 # If the last save is slow, or never ends, the one before it is archived meanwhile.
 if ! timeout 120 halo stop; then
@@ -81,6 +106,6 @@ if ! timeout 120 halo stop; then
   insist halo stop || code=1
 fi
 insist archive
-$out_of_time || exit "$code"
-[[ -n $archived ]] || { echo "Out of time before the first save." >&2 && exit 1; }
-echo "Out of time at step $archived. Submit the same job again to go on."
+((code == 138)) || exit "$code"
+[[ -L $results/latest ]] || { echo "Out of time before the first save." >&2 && exit 1; }
+echo "Out of time at step $(step_in "$(latest)"). Submit the same job again to go on."
