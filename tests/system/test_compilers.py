@@ -136,6 +136,11 @@ def test_zero_minus_zero_is_zero(compiler, tmp_path):
         "0.0 - (self->none + 2) * 3 - 1": -7.0,
         "[&] { const double q = 0.0 - std::fabs(c - b); return q; }()": 0.0,
         "[&] { double q = 1; q = 0.0 -\n static_cast<double>(self->none - 0); return q; }()": 0.0,
+        "[](int n) { constexpr double rest = 0; return halo::fmin(rest - n, 1e+3); }(self->none)": 0.0,
+        "0.0 - (self->none - 1 > 0)": 0.0,
+        "0.0 - (self->none ? 1.0 : 0.0)": 0.0,
+        '0.0 - (std::string_view("a-b").size() - 3)': 0.0,
+        "-1e-3 * (double)-self->none + (0.0 - self->none)": 0.0,
         "-0.0 - self->none": -0.0,
         "[](int i) { static float t[] = {.1, .3}; return 0.0 - i + t[i]; }(self->none)": 0.10000000149011612,
     }
@@ -192,6 +197,24 @@ def test_their_replacements_leave_the_compiler_no_choice(compiler, tmp_path):
         "1.0 * halo::signbit(b)": 1.0,
     }
     check_values(expected, compiler, tmp_path)
+
+
+def test_zero_minus_zero_is_zero_in_a_line_that_is_too_long_for_columns(tmp_path):
+    check_values({"0.0 - self->none" + 1000 * " * 1 * 1": 0.0}, "g++", tmp_path)
+
+
+def test_a_subtraction_from_zero_that_cannot_be_kept_is_refused(tmp_path):
+    """The sign after a cast to a type of one's own looks like a subtraction."""
+    expression = "[](int n) { using Real = double; return (Real)-n * (0.0 - n); }(self->none)"
+    source = write_expressions(tmp_path, [expression])
+    errors = halo("describe", source, env={"HALO_CXX": "g++"}, code=2).errors
+    assert "Zeros::step" in errors
+    assert "instead of 0.0 - n, use -n" in errors
+
+
+def test_asking_what_the_processor_has_is_refused(tmp_path):
+    source = write_expressions(tmp_path, ['1.0 * !__builtin_cpu_supports("avx2")'])
+    assert "instead of __builtin_cpu_supports" in halo("describe", source, code=2).errors
 
 
 def test_whatever_libm_does_not_compute_exactly_is_refused(tmp_path):

@@ -15,6 +15,12 @@ UNFIT = {
         INHERITED,
     ),
     "unnamed union": ("struct Odd { union { float a; double b; }; HALO_FIELDS(a) };", "is in a union"),
+    "union of one size": ("struct Odd { union { float a; int b; }; HALO_FIELDS(a) };", "is in a union"),
+    "base with a field in padding": (
+        "struct Q { double d = 0; char c = 0; HALO_FIELDS(d, c) };"
+        "struct B { [[no_unique_address]] Q q; char extra; }; struct Odd : B { HALO_FIELDS(q) };",
+        INHERITED,
+    ),
     "union": ("union Odd { float a; double b; HALO_FIELDS(a) };", "must be a plain struct"),
     "unlisted, with a constructor": (
         "struct B { int n = 0; B() = default; B(auto) {} }; struct Odd { int a; B b; HALO_FIELDS(a) };",
