@@ -19,6 +19,9 @@ So a base works if it has one field, which is listed. The engine also refuses an
 
 `test_struct_layouts.py` has each case.
 
+An independent attack found three that the first count of bytes let through: an unnamed union whose members have one size, one that overlays a part's padding, and a base with a field
+in a `[[no_unique_address]]` part's padding. The last two lost values once [padding was zeroed](f3-padding.md). No union is now accepted, and a base is counted by its own fields.
+
 ## What it costs
 
 Such models must use a [part](../docs/api.md#parts) or whole integers. A saved run whose plug-in has a bit-field is refused, since its digest read other memory.

@@ -222,25 +222,41 @@ constexpr size_t listed_fields() {
 template <class T>
 constexpr size_t bytes_unless_empty = std::is_empty_v<T> ? 0 : sizeof(T);
 
-/// Stands for a field of any type, and counts its bytes.
+template <class Record>
+constexpr size_t declared_bytes();
+
+/// Stands for any field or base of `Record`, and counts its bytes. No list can account for a union.
+template <class Record>
 struct MeasuredField {
   size_t& total;
 
   template <class T>
   constexpr operator T() const {  // NOLINT(google-explicit-constructor)
-    total += bytes_unless_empty<T>;
+    if constexpr (std::is_base_of_v<T, Record>) {
+      total += declared_bytes<T>();
+    } else {
+      total += std::is_union_v<T> ? sizeof(Record) + 1 : bytes_unless_empty<T>;
+    }
     return T{};
   }
 };
 
 /// A base or an unnamed union is declared as one field, but may have more in it than the one that is listed.
-template <class Record, size_t... declared>
-constexpr bool lists_every_byte(std::index_sequence<declared...>) {
-  size_t declared_bytes = 0, listed_bytes = 0;
-  const Record record{(void(declared), MeasuredField{declared_bytes})...};
-  for_each_field(record,
-                 [&]<class T>(const char*, const T&, bool) { listed_bytes += bytes_unless_empty<T>; });
-  return declared_bytes == listed_bytes;
+template <class Record>
+constexpr size_t declared_bytes() {
+  return []<size_t... fields>(std::index_sequence<fields...>) {
+    size_t total = 0;
+    static_cast<void>(Record{(void(fields), MeasuredField<Record>{total})...});
+    return total;
+  }
+  (std::make_index_sequence<declared_fields<Record>()>());
+}
+
+template <class Record>
+constexpr size_t listed_bytes() {
+  size_t total = 0;
+  for_each_field(Record{}, [&]<class T>(const char*, const T&, bool) { total += bytes_unless_empty<T>; });
+  return total;
 }
 
 /// Where `field` begins in `record`. For what lies before it, that is more than any size.
@@ -282,7 +298,7 @@ void add_fields(const Record& record, const Field& whole, std::vector<Field>& fi
                 "and use std::array instead of a C array");
   if constexpr (listed_fields<Record>() == declared_fields<Record>()) {
     static_assert(
-        lists_every_byte<Record>(std::make_index_sequence<declared_fields<Record>()>()),
+        listed_bytes<Record>() == declared_bytes<Record>(),
         "a field is inherited, is in a union, or is left out of the lists: list each once, and in place "
         "of a base use a part, as in struct Tumour { Cell cell; ... }");
   }
