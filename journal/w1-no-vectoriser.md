@@ -19,12 +19,12 @@ instruction sets. The fourth is [a mistake of the front end](signed-zeros.md). T
 
 ## The fix
 
-- **Nothing is vectorised,** neither a model nor the engine. The engine keeps the kernels that it writes with explicit vectors, and loses `-fno-trapping-math`.
+- **Nothing is vectorised,** neither a model nor the engine. The engine keeps the kernels that it writes with explicit vectors, and loses `-fno-trapping-math` and its pragmas for loops.
 - **A model is compiled for one instruction set,** the first x86-64. So all nodes run the same instructions, also where the source is undefined. `--simd` now concerns only the engine, and plug-ins of earlier versions.
 - **Both builds lose the source's pragmas and attributes for the optimiser,** and get halo's flags last, under CMake too. They could turn a vectoriser on again. Both get `-fwrapv` and `-fno-strict-aliasing`.
 - **A plug-in that was built by hand with g++'s loop vectoriser is refused.** Its probe calls a function whose vector variants give another value than it does.
 - **Whatever libm defines is refused,** but for a list of the exact functions. Under CMake each file is checked, without the optimiser.
-- **`0.0 - n` is kept.** g++'s dump gives the line and column of each such operator, and there the preprocessed text becomes `0.0 - halo_unfolded{} - n`, which passes the zero through a function.
+- **`0.0 - n` is kept.** g++'s dump says in which statements it is lost, and at each sign in those the preprocessed text becomes `0.0 - halo_unfolded{} - n`, which passes the zero through a function.
   The dump is then read again, and a model that still loses a subtraction is refused. Only the few models that need it are compiled twice.
 
 That removed the vector variants of `halo::exp`, the pair terms' three loops and their attributes, and an internal option of clang++ 14.
@@ -49,6 +49,12 @@ CPU seconds of `halo run` on one thread with AVX-512, from one trial each on a b
 
 The figures in `docs/` and `bench/` are from before. A CMake project's `-march` no longer reaches a model, and its build takes longer.
 
+## The attack
+
+An independent attack got no wrong answer. It found forms of `0.0 - n` that were still refused, since we had looked for the one operator, whose place g++ often does not give.
+Now the whole statement is rewritten. `__builtin_cpu_supports` and `target_clones` were accepted, and are now refused.
+
 ## What remains
 
+A statement with both `0.0 - n` and a sign that only looks binary, as in `(Real)-x`, is still refused, with what to write. `__builtin_copysign` can read a NaN's sign, as `std::bit_cast` can.
 A plug-in of an earlier version still loads, and goes on with its own bits, right or wrong. Two draws in one expression still differ between g++ and clang++, since C++ leaves their order open. Each run agrees with its reference.

@@ -19,3 +19,5 @@ Models are compiled with `-fstack-clash-protection`, so a frame touches each of 
 
 Address space only. A larger `ulimit -s` no longer gives a rule more. A plug-in of an earlier version, or one built by hand without the flag, can still skip the guard with a frame of over 16 MiB.
 Under a sanitizer the first thread keeps its own stack.
+
+An independent attack, with large frames in rules, `setup`, `populate` and a grid's function, found no way past it.

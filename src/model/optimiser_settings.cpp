@@ -4,11 +4,11 @@
 
 #include <algorithm>
 #include <array>
-#include <cctype>
 #include <regex>
 #include <vector>
 
 #include "base/error.hpp"
+#include "model/tokens.hpp"
 
 namespace halo {
 namespace {
@@ -16,72 +16,6 @@ namespace {
 constexpr std::array optimiser_pragmas = {
     "#pragma GCC optimize", "#pragma GCC ivdep",     "#pragma clang loop",      "#pragma clang fp",
     "#pragma omp",          "#pragma float_control", "#pragma STDC FP_CONTRACT"};
-
-bool is_digit(char letter) { return letter >= '0' && letter <= '9'; }
-
-bool in_word(char letter) {
-  const auto code = static_cast<unsigned char>(letter);
-  return std::isalnum(code) != 0 || letter == '_' || letter == '$' || code >= 0x80;
-}
-
-/// Reads preprocessed C++ one token at a time. A directive is one token, and so is a literal.
-class Tokens {
- public:
-  explicit Tokens(std::string_view text) : rest_(text) {}
-
-  /// Empty at the end. Line markers are skipped, and the digraphs of brackets are given as brackets.
-  std::string_view next() {
-    std::string_view token = take();
-    while (token.starts_with("# ")) token = take();
-    return token == "<:" ? "[" : token == ":>" ? "]" : token;
-  }
-
- private:
-  std::string_view take() {
-    rest_.remove_prefix(std::min(rest_.find_first_not_of(" \t\r\n"), rest_.size()));
-    const std::string_view token = rest_.substr(0, rest_.empty() ? 0 : length());
-    rest_.remove_prefix(token.size());
-    return token;
-  }
-
-  size_t length() const {
-    const char first = rest_[0];
-    if (first == '#') return rest_.find('\n');
-    if (first == '"' || first == '\'') return literal_length();
-    if (is_digit(first)) return number_length();
-    if (!in_word(first)) return punctuation_length();
-    size_t end = 1;
-    while (end < rest_.size() && in_word(rest_[end])) ++end;
-    return rest_.substr(end - 1).starts_with("R\"") ? raw_string_end(end + 1) : end;
-  }
-
-  /// `<::` is `<` and `::`, as in `vector<::Cell>`.
-  size_t punctuation_length() const {
-    if (rest_.starts_with("<::") && !rest_.starts_with("<:::") && !rest_.starts_with("<::>")) return 1;
-    const std::string_view two = rest_.substr(0, 2);
-    return two == "<:" || two == ":>" || two == "::" || two == "<<" ? 2 : 1;
-  }
-
-  /// An exponent's sign ends it early, which does no harm, since a digit follows.
-  size_t number_length() const {
-    size_t end = 1;
-    while (end < rest_.size() && (in_word(rest_[end]) || rest_[end] == '.' || rest_[end] == '\'')) ++end;
-    return end;
-  }
-
-  size_t literal_length() const {
-    size_t end = 1;
-    while (end < rest_.size() && rest_[end] != rest_[0]) end += rest_[end] == '\\' ? 2 : 1;
-    return end + 1;
-  }
-
-  size_t raw_string_end(size_t delimiter) const {
-    const std::string close = fmt::format("){}\"", rest_.substr(delimiter, rest_.find('(') - delimiter));
-    return std::min(rest_.find(close), rest_.size()) + close.size();
-  }
-
-  std::string_view rest_;
-};
 
 int nesting_of(std::string_view token) {
   return token == "(" || token == "[" ? 1 : token == ")" || token == "]" ? -1 : 0;

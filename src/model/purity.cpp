@@ -146,6 +146,8 @@ std::optional<Offence> judge_cpp(const std::string& mangled) {
 std::optional<Offence> judge(const Symbol& symbol) {
   if (!symbol.defined) {
     if (listed(generators, symbol.name)) return {{symbol.name, std::string(use_own_numbers)}};
+    if (symbol.name.starts_with("__cpu_"))
+      return {{"__builtin_cpu_supports or target_clones", "the same code on every processor"}};
     if (listed(clocks, symbol.name)) return {{symbol.name, std::string(use_step)}};
     if (auto offence = judge_maths(symbol.name)) return offence;
   }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <functional>
 #include <future>
 #include <map>
 #include <optional>
@@ -13,6 +15,7 @@
 #include "base/error.hpp"
 #include "model/files.hpp"
 #include "model/run_compiler.hpp"
+#include "model/tokens.hpp"
 
 namespace halo {
 namespace {
@@ -66,83 +69,80 @@ std::optional<std::string> function_that_loses_one(const std::string& gcc, const
   return std::nullopt;
 }
 
-/// Both count from 1. They are 0 where g++ does not say.
+/// Both count from 1. The column is 0 in a very long line.
 struct Place {
   size_t line = 0, column = 0;
   auto operator<=>(const Place&) const = default;
 };
 
-/// A statement of g++'s dump begins with `[FILE:LINE:COLUMN]`.
-Place place_of(const std::string& statement) {
-  static const std::regex numbers(R"(:(\d+):(\d+)\] )");
-  std::smatch found;
-  if (!std::regex_search(statement, found, numbers)) return {};
-  return {std::stoul(found[1]), std::stoul(found[2])};
-}
-
-/// The place of each statement that subtracts from 0.0, and of the one before, which computes the operand.
-using Subtractions = std::multiset<std::pair<Place, Place>>;
-
-Subtractions find_subtractions(const std::string& gcc, const fs::path& text) {
+/// A place in each statement that subtracts from 0.0. It is seldom that of the operator.
+std::multiset<Place> find_subtractions(const std::string& gcc, const fs::path& text) {
+  static const std::regex place(R"(^ *\[.*?:(\d+):(\d+)\] )");
   // Without its line markers, a system header is held to the rules for other code.
-  const Lines dump = lines_of(run_compiler(
-      gcc,
-      "-O1 -w -fpermissive -fno-lto -S -o /dev/null -fdump-tree-gimple-lineno=stdout " + for_shell(text)));
-  Subtractions found;
-  for (size_t at = 1; at < dump.size(); ++at) {
-    if (dump[at].find(fmt::format("= {}", subtraction)) != std::string::npos)
-      found.emplace(place_of(dump[at]), place_of(dump[at - 1]));
+  const std::string flags = "-O1 -w -fpermissive -fno-lto -S -o /dev/null -fdump-tree-gimple-lineno=stdout ";
+  std::multiset<Place> places;
+  for (const std::string& line : lines_of(run_compiler(gcc, flags + for_shell(text)))) {
+    if (line.find(fmt::format("= {}", subtraction)) == std::string::npos) continue;
+    std::smatch found;
+    places.insert(std::regex_search(line, found, place) ? Place{std::stoul(found[1]), std::stoul(found[2])}
+                                                        : Place{});
   }
-  return found;
+  return places;
 }
 
-/// The places are in `lines` as they stand, whatever their line markers say.
-Subtractions lost_subtractions(const std::string& gcc, const Lines& lines, const fs::path& scratch) {
-  std::string text;
-  for (const std::string& line : lines) text += line.starts_with("# ") ? "\n" : line + "\n";
-  write_file(scratch, view_of(text));
+/// The places are in `text` as it stands, whatever its line markers say.
+std::vector<Place> lost_subtractions(const std::string& gcc, std::string_view text, const fs::path& scratch) {
+  std::string unmarked;
+  for (const std::string& line : lines_of(text)) unmarked += line.starts_with("# ") ? "\n" : line + "\n";
+  write_file(scratch, view_of(unmarked));
   auto written = std::async(std::launch::async, find_subtractions, gcc + " -frounding-math", scratch);
-  const Subtractions kept = find_subtractions(gcc, scratch);
-  Subtractions lost = written.get();
-  for (const auto& places : kept) {
-    if (const auto same = lost.find(places); same != lost.end()) lost.erase(same);
-  }
+  const std::multiset<Place> kept = find_subtractions(gcc, scratch);
+  std::vector<Place> lost;
+  std::ranges::set_difference(written.get(), kept, std::back_inserter(lost));
   return lost;
 }
 
-bool is_sign(const Lines& lines, Place place) {
-  if (place.line == 0 || place.line > lines.size()) return false;
-  const std::string& line = lines[place.line - 1];
-  if (place.column == 0 || place.column > line.size() || line.starts_with('#')) return false;
-  const char first = line[place.column - 1], next = line[place.column];
-  const bool is_doubled = next == first || (place.column > 1 && line[place.column - 2] == first);
-  return (first == '-' || first == '+') && !is_doubled && next != '=' && next != '>';
+/// Whether the token at `at`, which is neither of the first two nor the last, adds or subtracts. A mistake
+/// does not compile.
+bool is_binary_sign(const std::vector<std::string_view>& tokens, size_t at) {
+  const std::string_view sign = tokens[at], before = tokens[at - 1], after = tokens[at + 1];
+  if (sign != "-" && sign != "+") return false;
+  if (sign.end() == after.begin() && (after == sign || after == "=" || after == ">")) return false;
+  if (before == ")") return tokens[at - 2] != "double" && tokens[at - 2] != "float";  // as in (double)-n
+  if (is_digit(before[0])) return std::string_view("eEpP").find(before.back()) == std::string_view::npos;
+  if (before == "return" || before == "case" || before == "operator") return false;
+  return in_word(before[0]) || before == "]" || before == "}" || before == ".";
 }
 
-/// A statement has the place of its operator, unless it also assigns or returns. Its operand then follows
-/// that.
-std::optional<Place> operator_of(const Lines& lines, Place statement, Place operand) {
-  if (is_sign(lines, statement)) return statement;
-  while (operand.line != 0 && operand.line <= lines.size()) {
-    if (is_sign(lines, operand)) return operand;
-    if (operand.column != 0) {
-      --operand.column;
-    } else if (--operand.line != 0) {
-      operand.column = lines[operand.line - 1].size();
+/// Hides the left operand of each sum and difference in the statements that have those places.
+std::string with_zeros_hidden(std::string_view text, const std::vector<Place>& lost) {
+  std::vector<const char*> line_starts{nullptr, text.data()};
+  for (const char& letter : text) {
+    if (letter == '\n') line_starts.push_back(&letter + 1);
+  }
+  std::vector<std::string_view> tokens;
+  Tokens reader(text);
+  for (std::string_view token; !(token = reader.next()).empty();) {
+    // A digraph is given as a bracket that is not in the text.
+    if (std::less_equal()(text.data(), token.data()) && std::less()(token.data(), text.end()))
+      tokens.push_back(token);
+  }
+  std::set<const char*> signs;
+  for (const auto [line, column] : lost) {
+    if (line == 0 || line + 1 >= line_starts.size()) continue;
+    const char* const from = line_starts[line] + (column != 0 ? column - 1 : 0);
+    const char* const to = column != 0 ? from : line_starts[line + 1];
+    size_t at = std::ranges::lower_bound(tokens, from, {}, &std::string_view::data) - tokens.begin();
+    while (at > 2 && tokens[at - 1] != ";") --at;
+    for (; at + 1 < tokens.size() && (tokens[at] != ";" || tokens[at].data() < to); ++at) {
+      if (at >= 2 && is_binary_sign(tokens, at)) signs.insert(tokens[at].data());
     }
   }
-  return std::nullopt;
-}
-
-void hide_zeros(const Subtractions& lost, Lines& lines) {
-  std::set<Place, std::greater<>> from_last;
-  for (const auto& [statement, operand] : lost) {
-    if (operand.column == 0) continue;
-    if (const auto place = operator_of(lines, statement, operand)) from_last.insert(*place);
-  }
-  for (const auto [line, column] : from_last) lines[line - 1].insert(column - 1, hider);
-  // After the line marker that names the source, which must be first.
-  lines.insert(lines.begin() + 1, {"# 1 \"<halo>\"", std::string(definition_of_hider), lines[0]});
+  std::string hidden(text);
+  for (auto sign = signs.rbegin(); sign != signs.rend(); ++sign) hidden.insert(*sign - text.data(), hider);
+  // The line marker that names the source must be first.
+  return fmt::format("{}\n# 1 \"<halo>\"\n{}{}", text.substr(0, text.find('\n')), definition_of_hider,
+                     hidden);
 }
 
 }  // namespace
@@ -150,15 +150,16 @@ void hide_zeros(const Subtractions& lost, Lines& lines) {
 bool keep_zero_subtractions(const std::string& gcc, const fs::path& text) {
   const std::optional<std::string> function = function_that_loses_one(gcc, text);
   if (!function) return false;
-  Lines lines = lines_of(text_of(read_file(text)));
+  const Bytes written = read_file(text);
   const fs::path scratch = fs::path(text).replace_extension(".zeros.ii");
-  hide_zeros(lost_subtractions(gcc, lines, scratch), lines);
+  const std::string hidden =
+      with_zeros_hidden(text_of(written), lost_subtractions(gcc, text_of(written), scratch));
   try {
-    if (lost_subtractions(gcc, lines, scratch).empty()) {
-      write_file(text, view_of(fmt::format("{}\n", fmt::join(lines, "\n"))));
+    if (lost_subtractions(gcc, hidden, scratch).empty()) {
+      write_file(text, view_of(hidden));
       return true;
     }
-  } catch (const BadInput&) {  // NOLINT(bugprone-empty-catch): the sign was unary, so it no longer compiles
+  } catch (const BadInput&) {  // NOLINT(bugprone-empty-catch): a sign was unary, so it no longer compiles
   }
   throw BadInput(fmt::format(
       "it subtracts an integer or an absolute value from a constant zero, for which g++ gives -0 and other "
