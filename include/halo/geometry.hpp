@@ -58,8 +58,7 @@ Vector<Real> unit(Vector<Real> a) {
   const Real square = dot(a, a);
   a *= square < least ? factor : square > 1 / least ? 1 / factor : 1;
   const Real size = length(a);
-  const Vector<Real> scaled = a / size;  // not under the condition, so that a pair term can be vectorised
-  return size > 0 ? scaled : Vector<Real>{};
+  return size > 0 ? a / size : Vector<Real>{};
 }
 
 /// `a`, shortened if need be to the length `longest`.

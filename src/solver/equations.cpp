@@ -182,7 +182,6 @@ void Equations::set_residual(const TileArrays& start, const TileArrays& values) 
         const Row<varying()> row(*this, tile, first, start);
         const RowAndNeighbours rows = RowAndNeighbours::in(values[tile], first);
         double *const loss = finest.loss[tile].at(first), *const residual = finest.residual[tile].at(first);
-        HALO_INDEPENDENT
         for (size_t i = 0; i < width; ++i) {
           const double own_loss = row.loss(i);
           residual[i] = row.gain(i) - row.stencil.apply(i, own_loss, rows);
@@ -200,7 +199,6 @@ void Equations::move_residual(const TileArrays& start, double length, const Tile
         const Row<varying()> row(*this, tile, first, start);
         const RowAndNeighbours rows = RowAndNeighbours::in(direction[tile], first);
         double* const residual = multigrid_.finest().residual[tile].at(first);
-        HALO_INDEPENDENT
         for (size_t i = 0; i < width; ++i) residual[i] -= length * row.stencil.apply(i, row.loss(i), rows);
       });
     });
@@ -217,7 +215,6 @@ void Equations::measure_row(const Row<varying>& row, size_t width, const double*
     const double most = maxima[maximum * stride + i];
     maxima[maximum * stride + i] = most < value ? value : most;
   };
-  HALO_INDEPENDENT
   for (size_t i = 0; i < width; ++i) {
     const double own = correction.own[i], start = row.start[i], sum = values[i] + own;
     const double result = sum < 0 ? 0 : sum;
@@ -229,7 +226,6 @@ void Equations::measure_row(const Row<varying>& row, size_t width, const double*
     raise(Totals::highest, i, result);
   }
   const double allowed_error = rule_.allowed_error, magnifier = scales.magnifier, enclosed = scales.enclosed;
-  HALO_INDEPENDENT
   for (size_t i = 0; i < width; ++i) {
     const double loss = row.loss(i), response = row.stencil.apply(i, loss, correction);
     const double own = magnifier * correction.own[i];
@@ -283,7 +279,6 @@ void Equations::finish(const TileArrays& values, double scale, TileArrays& corre
     processors_.for_each_row(values[tile].range(), [&, scale](Voxel first, size_t width) {
       const double* guess = values[tile].at(first);
       double* const to = correction[tile].at(first);
-      HALO_INDEPENDENT
       for (size_t i = 0; i < width; ++i) {
         const double sum = guess[i] + to[i], value = scale * (sum < 0 ? 0 : sum);
         to[i] = value < GridRule::negligible ? 0 : value;

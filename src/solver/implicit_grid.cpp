@@ -120,7 +120,6 @@ void ImplicitGrid::descend(const Totals& totals, const TileArrays& from, const T
     processors_.for_each_row(guess_[tile].range(), [&, kept, length](Voxel voxel, size_t width) {
       const double *last = from[tile].at(voxel), *proposed = correction[tile].at(voxel);
       double *const direction = direction_[tile].at(voxel), *const guess = guess_[tile].at(voxel);
-      HALO_INDEPENDENT
       for (size_t i = 0; i < width; ++i) {
         direction[i] = proposed[i] - kept * direction[i];
         guess[i] = last[i] + length * direction[i];

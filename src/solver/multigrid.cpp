@@ -41,7 +41,6 @@ void coarsen_array(const Level& level, const VoxelArray& fine, const VoxelRange&
       const double *a = fine.at({low, y.first, z.first}), *b = fine.at({low, y.second, z.first});
       const double *c = fine.at({low, y.first, z.second}), *d = fine.at({low, y.second, z.second});
       double* const row = joined.data();
-      HALO_INDEPENDENT
       for (size_t i = 0; i < fine_width; ++i) {
         row[i] = z.of_first * (y.of_first * a[i] + y.of_second * b[i]) +
                  z.of_second * (y.of_first * c[i] + y.of_second * d[i]);

@@ -92,7 +92,6 @@ class Strip {
   static void blend(const AxisCell& cell, const double* parent, const double* neighbour, size_t width,
                     double* to) {
     const double own = cell.own, other = cell.other;
-    HALO_INDEPENDENT
     for (size_t i = 0; i < width; ++i) to[i] = own * parent[i] + other * neighbour[i];
   }
 
@@ -138,7 +137,6 @@ class Strip {
       double* const inverse = std::exchange(inverses, inverses + inverses_.row);
       double* const copy = std::exchange(residuals, residuals + inverses_.row);
       std::fill_n(inverse + width / line_doubles * line_doubles, line_doubles, 0.0);
-      HALO_INDEPENDENT
       for (size_t i = 0; i < width; ++i) {
         const double diffusive_loss = stencil.diffusive_loss(i), diagonal = loss[i] + diffusive_loss;
         const bool is_strong_sink = loss[i] > strong_sink_ratio * (background_loss + diffusive_loss);
@@ -166,7 +164,6 @@ class Strip {
       const RowAndNeighbours rows{own + at, own + at - last.row, own + at + last.row, below + at, above + at};
       const double *residual = residuals + at, *inverse = inverses + at;
       double* const to = next + at;
-      HALO_INDEPENDENT
       for (size_t i = 0; i < width; ++i) {
         const double balanced = inverse[i] * (residual[i] + stencil.inflow(i, rows));
         const double relaxed = rows.own[i] + weight * (balanced - rows.own[i]);
@@ -181,7 +178,6 @@ class Strip {
     const VoxelRange& strip = ranges_.back();
     double* const to = job_.correction.at({strip.low[0], y, z});
     const size_t width = strip.high[0] - strip.low[0];
-    HALO_INDEPENDENT
     for (size_t i = 0; i < width; ++i) to[i] = shortened(from[i]);
   }
 

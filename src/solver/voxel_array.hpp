@@ -9,7 +9,6 @@
 #include "agents/grid_rule.hpp"
 #include "base/workers.hpp"
 #include "grid/extent.hpp"
-#include "solver/independent.hpp"
 
 namespace halo {
 
