@@ -1,16 +1,55 @@
 #include "output/output_file.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/stat.h>
 
 #include <cstring>
+#include <random>
 #include <utility>
 
 #include "base/error.hpp"
 #include "base/ownership.hpp"
+#include "platform/real/files.hpp"
 
 namespace halo {
 
 namespace fs = std::filesystem;
+
+void make_folder_for(const fs::path& path) {
+  try {
+    make_folders(path.parent_path());
+  } catch (const std::system_error& error) {
+    throw BadInput(fmt::format("cannot make the folder for {}: {}", path.string(), error.code().message()));
+  }
+}
+
+// The holder removes the file while it has the lock, so a lock on a file that has lost its name is void.
+OutputLock::OutputLock(const fs::path& out) {
+  fs::path name = out.has_filename() ? out : out.parent_path();
+  make_folder_for(name);
+  if (std::error_code unknown; fs::is_other(name, unknown)) return;  // a device or a pipe
+  if (struct stat link{}; lstat(name.c_str(), &link) == 0 && S_ISLNK(link.st_mode)) {
+    std::error_code leads_nowhere;
+    name = fs::canonical(name, leads_nowhere);
+    if (leads_nowhere || link.st_uid != geteuid()) return;  // Another user's link may lead anywhere.
+  }
+  path_ = name.parent_path() / fmt::format(".{}.halo-lock", name.filename().string().substr(0, 200));
+  while (!file_.is_open()) {
+    Descriptor file(open(path_.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, as_umask_allows));
+    if (!file.is_open()) return;
+    if (flock(file.number(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK)
+      throw BadInput(fmt::format("another halo process is writing {}; choose another --out", out.string()));
+    struct stat status {};
+    const bool is_void = fstat(file.number(), &status) == 0 && status.st_nlink == 0;
+    if (!is_void) file_ = std::move(file);
+  }
+}
+
+OutputLock::~OutputLock() {
+  if (file_.is_open()) unlink(path_.c_str());
+}
 
 PendingPath::PendingPath(fs::path path) : path_(std::move(path)), temporary_(path_) {
   std::error_code error;
@@ -19,14 +58,13 @@ PendingPath::PendingPath(fs::path path) : path_(std::move(path)), temporary_(pat
   }
   const fs::file_status status = fs::symlink_status(path_, error);
   if (!fs::exists(status) || fs::is_regular_file(status)) {
-    temporary_ += ".partial";
-    fs::remove(temporary_, error);
+    std::random_device random;
+    temporary_.replace_filename(
+        fmt::format("{}.{:08x}{:08x}.partial", path_.filename().string().substr(0, 200), random(), random()));
   } else {
     refuse_root_if_foreign(path_);
   }
-  fs::create_directories(fs::absolute(path_).parent_path(), error);
-  if (error)
-    throw BadInput(fmt::format("cannot make the folder for {}: {}", path_.string(), error.message()));
+  make_folder_for(path_);
 }
 
 PendingPath::~PendingPath() {
@@ -35,7 +73,13 @@ PendingPath::~PendingPath() {
 }
 
 const fs::path& PendingPath::commit() {
-  if (temporary_ != path_) fs::rename(temporary_, path_);
+  try {
+    if (fs::is_regular_file(temporary_)) sync_path(temporary_);
+    if (!is_direct()) fs::rename(temporary_, path_);
+    if (!is_direct()) sync_name(path_);
+  } catch (const std::system_error& error) {
+    throw std::system_error(error.code(), "cannot write " + path_.string());
+  }
   return temporary_ = path_;
 }
 

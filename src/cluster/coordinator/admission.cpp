@@ -32,6 +32,8 @@ uint64_t kept_saves(const RunDefinition& run) {
 
 /// For an id of which this branch makes no run.
 Response::Outcome turn_away(const Record& record, uint64_t id, Response& response) {
+  if (contains(record.forgotten(), id))
+    return say(response, Response::REFUSED, fmt::format("run {} has been forgotten meanwhile", id));
   if (!contains(record.abandoned_uploads(), id)) {
     response.set_needs_new_id(true);
     return Response::GRANTED;
@@ -71,8 +73,10 @@ const RunRecord* Admission::find_same(uint64_t fingerprint) const {
 }
 
 const RunRecord* Admission::find_same(const Request::Prepare& request) const {
-  const RunRecord* origin = request.command() == 0 ? nullptr : find_run(registry_.record(), request.origin());
-  return origin && origin->command() == request.command() ? origin : find_same(request.fingerprint());
+  const RunRecord* origin = request.origin() == 0 ? nullptr : find_run(registry_.record(), request.origin());
+  return origin && request.command() != 0 && origin->command() == request.command()
+             ? origin
+             : find_same(request.fingerprint());
 }
 
 bool Admission::ask_for_model(const Request::Prepare& request, Response& response) {

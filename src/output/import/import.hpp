@@ -16,9 +16,12 @@ struct Import {
   std::string hash;  ///< tells different imports apart
   /// Gives at least one parcel, and no bytes at the end. Throws BadInput, naming the line or the column.
   std::function<Bytes()> next_parcel;
+  /// Gives another such function, which begins at the start. The earlier one must not be used again.
+  std::function<std::function<Bytes()>()> read_again;
   std::vector<GlobalValue> globals;  ///< those in the parcels
   std::optional<uint64_t> salt;      ///< for RunDefinition
   std::string warning;               ///< if it seems meant to continue a run, and does not
+  double meter_reach = 0;            ///< as in Provenance
 };
 
 /// For a run with this seed that starts at this step. Reads HDF5 if the file is that, and otherwise CSV, once

@@ -261,6 +261,7 @@ Group Group::create_file(const PendingPath& path) {
   const unsigned access = path.is_direct() ? H5F_ACC_TRUNC : H5F_ACC_EXCL;
   const Handle properties(H5Pcreate(H5P_FILE_ACCESS));
   checked(H5Pset_libver_bounds(properties, H5F_LIBVER_V18, H5F_LIBVER_V18));  // for attributes over 64 KB
+  checked(H5Pset_fclose_degree(properties, H5F_CLOSE_STRONG));
   return Group(Handle(H5Fcreate(path.temporary().c_str(), access, H5P_DEFAULT, properties)));
 }
 
@@ -316,7 +317,10 @@ void Group::set(const std::string& attribute, const std::vector<double>& numbers
   set(attribute, H5T_NATIVE_DOUBLE, {numbers.size()}, numbers.data());
 }
 
-void Group::flush() { checked(H5Fflush(handle_, H5F_SCOPE_LOCAL)); }
+void Group::close_file() {
+  checked(H5Fflush(handle_, H5F_SCOPE_LOCAL));
+  checked(H5Fclose(handle_.release()));
+}
 
 std::vector<std::string> Group::names() const {
   std::vector<std::string> names;
