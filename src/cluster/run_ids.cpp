@@ -35,21 +35,35 @@ uint64_t reserve_run_id(Record& record, uint64_t random) {
   return id;
 }
 
+bool is_own_upload(const Record& record, uint64_t id) {
+  return std::ranges::count(record.uploads(), id) > 0 && !contains(record.inherited_uploads(), id);
+}
+
 void abandon_upload(Record& record, uint64_t id) {
   remove_id(record, id);
   if (!contains(record.inherited_uploads(), id)) insert(*record.mutable_abandoned_uploads(), id);
 }
 
-void activate_run(Record& record, RunRecord run) {
+void withdraw_upload(Record& record, uint64_t id) {
+  if (find_run(record, id) != nullptr) return;
+  erase(*record.mutable_inherited_uploads(), id);
+  abandon_upload(record, id);
+}
+
+void make_latest(Record& record, RunRecord run) {
   remove_id(record, run.id());
   uint64_t latest = run.activation();
   for (const RunRecord& other : record.runs()) latest = std::max(latest, other.activation());
   run.set_activation(latest + 1);
   run.set_activated_on(record.branch());
+  *record.add_runs() = std::move(run);
+}
+
+void activate_run(Record& record, RunRecord run) {
   run.set_phase(RUN_ACTIVE);
   run.clear_reason();
   note_command(record, run);
-  *record.add_runs() = std::move(run);
+  make_latest(record, std::move(run));
 }
 
 void forget_run(Record& record, uint64_t id) {

@@ -1,10 +1,13 @@
 #include "cli/options/run_options.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <map>
 
 #include "agents/feedback.hpp"
+#include "base/checksum.hpp"
+#include "base/utf8.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/opened_run.hpp"
 #include "model/files.hpp"
@@ -35,12 +38,18 @@ Submission with_model(const ModelOptions& options, SavedRun* origin, ScenarioOpt
     submission.plugin = read_file(built.plugin);
     submission.sources = built.sources;
     file = built.plugin;
-    submission.definition.set_model_name(std::filesystem::path(options.model).stem());
+    submission.definition.set_model_name(to_utf8(std::filesystem::path(options.model).stem().string()));
   }
   if (purpose == ScenarioOptions::Purpose::reference) {
     submission.model = load_for_reference(submission.plugin, settings, reporter);
   } else {
     submission.model = file.empty() ? load_model(submission.plugin, settings) : load_model(file, settings);
+  }
+  if (submission.model->has_earlier_solver) {
+    reporter.warning(
+        "the model's plug-in is of an earlier version, and keeps that version's solver, which can miss a "
+        "substance's tolerance and let it through walls. For the present solver, name the model's source, "
+        "also with --from");
   }
   submission.definition.mutable_settings()->insert(settings.begin(), settings.end());
   return submission;
@@ -69,8 +78,16 @@ void heed_ending(Submission& submission, const SavedRun* origin, const std::vect
   if (!branches) end_at(run, step);
 }
 
-void start_from(Import import, uint64_t step, const SavedRun* origin, Submission& submission,
-                Reporter& reporter) {
+/// See Submission::Origin.
+std::string given_in(const ScenarioOptions& options, const Submission& submission) {
+  const auto text = [](std::optional<uint64_t> number) { return number ? fmt::to_string(*number) : "-"; };
+  return fmt::format("{} {} {} {}", options.model.model.empty() ? "-" : sha256_hex(submission.plugin),
+                     options.model.settings(), text(options.seed), text(options.from_step));
+}
+
+void start_from(const std::function<Import()>& open, uint64_t step, const SavedRun* origin,
+                Submission& submission, Reporter& reporter) {
+  Import import = open();
   if (submission.definition.steps() < step) {
     throw BadInput(fmt::format("--steps is the last step, counted from 0, so it must be at least {}", step));
   }
@@ -78,6 +95,11 @@ void start_from(Import import, uint64_t step, const SavedRun* origin, Submission
   submission.definition.set_first_step(step);
   if (import.salt) submission.definition.set_salt(*import.salt);
   submission.next_parcel = std::move(import.next_parcel);
+  submission.read_again = [open, hash = import.hash] {
+    Import again = open();
+    if (again.hash != hash) throw BadInput("the imported file has changed while it was being submitted");
+    return again.next_parcel;
+  };
   if (!import.warning.empty()) reporter.warning(import.warning);
   heed_ending(submission, origin, import.globals, reporter);
 }
@@ -113,8 +135,9 @@ void ScenarioOptions::add_to(CLI::App& command) {
 }
 
 Submission ScenarioOptions::prepare(Reporter& reporter, Purpose purpose) const {
-  const std::shared_ptr<SavedRun> origin =
-      from.empty() ? nullptr : OpenedRun({.place = {.cluster = from}}).saved();
+  std::optional<OpenedRun> opened;
+  if (!from.empty()) opened.emplace(SourceOptions{.place = {.cluster = from}});
+  const std::shared_ptr<SavedRun> origin = opened ? opened->saved() : nullptr;
   if (!origin && model.model.empty()) throw BadInput("name a model, or a saved step with --from");
   if (!origin && !seed) throw BadInput("--seed is required");
   if (from_step && !origin && import_path.empty()) throw BadInput("--from-step needs --from or --import");
@@ -127,13 +150,17 @@ Submission ScenarioOptions::prepare(Reporter& reporter, Purpose purpose) const {
   definition.set_engine_version(HALO_VERSION);
   if (origin) {
     const Manifest& state = origin->state(from_step);
-    start_from(import_state(submission.model, origin, state, definition.seed()), state.id.step, origin.get(),
-               submission, reporter);
+    start_from([model = submission.model, origin, state,
+                seed = definition.seed()] { return import_state(model, origin, state, seed); },
+               state.id.step, origin.get(), submission, reporter);
   } else if (!import_path.empty()) {
     const uint64_t step = from_step.value_or(0);
-    start_from(import_file(submission.model, import_path, definition.seed(), step), step, nullptr, submission,
-               reporter);
+    start_from([model = submission.model, path = import_path, seed = definition.seed(),
+                step] { return import_file(model, path, seed, step); },
+               step, nullptr, submission, reporter);
   }
+  if (opened && opened->on_cluster())
+    submission.origin = {origin->record().id(), given_in(*this, submission)};
   return submission;
 }
 

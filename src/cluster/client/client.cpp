@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "base/utf8.hpp"
 #include "cluster/client/submitter.hpp"
 
 namespace halo {
@@ -44,6 +45,19 @@ class Client::Parts {
     caller.call(std::move(request), [this, order, known_step](const Answer<wire::Response>& answer) {
       if (!answer.refusal) return deliver(order, known_step, answer.value);
       if (order->ended) order->ended({answer.refusal});
+    });
+  }
+
+  /// Sends a request that must act only once. See orders.hpp.
+  void order(wire::Request request, Done<RunStatus> done) {
+    wire::Request first = about(request.run());
+    first.mutable_new_order();
+    caller.call(std::move(first), [this, request = std::move(request),
+                                   done = std::move(done)](const Answer<wire::Response>& answer) mutable {
+      if (answer.refusal) return done({answer.refusal});
+      request.set_run(answer.value.run());
+      *request.mutable_order() = answer.value.order();
+      caller.call(std::move(request), with_run_status(std::move(done)));
     });
   }
 
@@ -112,14 +126,20 @@ void Client::status(Done<ClusterStatus> done) {
 void Client::stop(uint64_t run, Done<RunStatus> done, bool at_once) {
   wire::Request request = about(run);
   request.mutable_stop()->set_at_once(at_once);
-  parts_->caller.call(std::move(request), with_run_status(std::move(done)));
+  parts_->order(std::move(request), std::move(done));
 }
 
 void Client::resume(uint64_t run, uint64_t steps, Done<RunStatus> done, uint64_t past_ending) {
   wire::Request request = about(run);
   request.mutable_resume()->set_past_ending(past_ending);
   request.mutable_resume()->set_steps(steps);
-  parts_->caller.call(std::move(request), with_run_status(std::move(done)));
+  parts_->order(std::move(request), std::move(done));
+}
+
+void Client::make_latest(uint64_t run, Done<RunStatus> done) {
+  wire::Request request = about(run);
+  request.mutable_make_latest();
+  parts_->order(std::move(request), std::move(done));
 }
 
 void Client::forget(uint64_t run, Done<ClusterStatus> done) {
@@ -137,7 +157,7 @@ void Client::forget(uint64_t run, Done<ClusterStatus> done) {
 
 void Client::drain(const std::string& node, Done<ClusterStatus> done) {
   wire::Request request;
-  request.set_drain(node);
+  request.set_drain(to_utf8(node));
   parts_->caller.call(std::move(request), with_cluster_status(std::move(done)));
 }
 

@@ -6,9 +6,25 @@ namespace halo {
 namespace {
 
 constexpr size_t import_part_bytes = size_t{64} << 20;
+/// It travels in one message with the plug-in.
+constexpr size_t most_definition_bytes = (max_message_bytes - max_blob_bytes) * 3 / 4;
 constexpr uint32_t most_failures = 10;
 constexpr Duration pause_after_failure = 2s;
 constexpr Duration renewal_period = 3s;
+
+/// See RunRecord::command.
+uint64_t fingerprint_of_command(RunDefinition definition, const std::string& given) {
+  definition.set_steps(asked_steps_of(definition));
+  definition.clear_asked_steps();
+  definition.clear_model_name();
+  definition.clear_model_hash();
+  definition.clear_settings();
+  definition.clear_seed();
+  definition.clear_import_hash();
+  definition.clear_first_step();
+  definition.clear_salt();
+  return checksum(view_of(canonical_bytes(definition) + given)) | 1;
+}
 
 }  // namespace
 
@@ -22,6 +38,7 @@ Submitter::Submitter(Loop& loop, Caller& caller, Vault& vault, Submission submis
   RunDefinition& definition = *run_.mutable_definition() = submission_.definition;
   definition.set_model_hash(sha256_hex(submission_.plugin));
   run_.set_fingerprint(checksum(view_of(canonical_bytes(definition))));
+  if (submission_.origin) run_.set_command(fingerprint_of_command(definition, submission_.origin->given));
   loop_.after({}, lifetime_.guard([this] { prepare(); }));
 }
 
@@ -32,6 +49,10 @@ void Submitter::prepare() {
   }
   if (submission_.plugin.size() > max_blob_bytes)
     return end({Refusal{true, "the model's plug-in is too large"}});
+  if (definition.ByteSizeLong() > most_definition_bytes)
+    return end({Refusal{true, "the run's name and parameters are too long"}});
+  if (!RunDefinition().ParseFromString(definition.SerializeAsString()))
+    return end({Refusal{true, "the run's name, or the value of a parameter, is not UTF-8"}});
   ask_for_places([this] {
     if (!renewing_) renewing_.emplace(loop_, renewal_period, [this] { show_life(); });
     store_model();
@@ -44,11 +65,15 @@ void Submitter::ask_for_places(std::function<void()> next) {
   request.set_run(run_.id());
   *request.mutable_prepare()->mutable_definition() = run_.definition();
   request.mutable_prepare()->set_fingerprint(run_.fingerprint());
+  request.mutable_prepare()->set_command(run_.command());
+  if (submission_.origin) request.mutable_prepare()->set_origin(submission_.origin->run);
   request.mutable_prepare()->mutable_supplied()->Add(supplied_.begin(), supplied_.end());
+  request.mutable_prepare()->set_withdrawn(withdrawn_);
   caller_.call(std::move(request),
                lifetime_.guard([this, next = std::move(next)](const Answer<wire::Response>& answer) {
                  const wire::Response& response = answer.value;
                  if (response.lacks_model()) return restore_model(response);
+                 if (response.needs_new_id()) return start_again();
                  if (answer.refusal || response.has_run_status())
                    return end({answer.refusal, response.run_status()});
                  take_places(response);
@@ -60,6 +85,26 @@ void Submitter::take_places(const wire::Response& response) {
   run_.set_id(response.run());
   holders_ = wire::decode(response.holders());
   redundancy_ = {response.copies(), run_.definition().share_machines()};
+}
+
+/// Files that were handed in may be those of a run on another branch, so only others are withdrawn.
+void Submitter::start_again() {
+  const std::string cause = "the cluster's record was restored or repaired meanwhile";
+  if (files_.imported) {
+    if (!submission_.read_again)
+      return end({Refusal{false, "the run was not admitted, since " + cause + ": submit again"}});
+    submission_.next_parcel = nullptr;
+  }
+  lifetime_.cancel();
+  job_.reset();
+  renewing_.reset();
+  withdrawn_ = handed_in_ ? 0 : run_.id();
+  run_.clear_id();
+  files_ = {};
+  parcels_.clear();
+  parts_ = 0;
+  source_ended_ = handed_in_ = awaits_renewal_ = false;
+  try_again(cause);
 }
 
 void Submitter::show_life() {
@@ -114,6 +159,7 @@ void Submitter::store_import() {
 }
 
 std::vector<Bytes> Submitter::next_parcels() {
+  if (!submission_.next_parcel) submission_.next_parcel = submission_.read_again();
   std::vector<Bytes> parcels;
   for (size_t bytes = 0; bytes < import_part_bytes && !source_ended_;) {
     Bytes parcel = submission_.next_parcel();
@@ -133,6 +179,7 @@ void Submitter::try_again(const std::string& failure) {
 }
 
 void Submitter::hand_in() {
+  handed_in_ = true;
   files_.write_to(run_);
   wire::Request request;
   *request.mutable_submit()->mutable_run() = run_;
@@ -140,6 +187,7 @@ void Submitter::hand_in() {
   caller_.call(std::move(request), lifetime_.guard([this](const Answer<wire::Response>& answer) {
     const wire::Response& response = answer.value;
     if (answer.refusal || response.has_run_status()) return end({answer.refusal, response.run_status()});
+    if (response.needs_new_id()) return start_again();
     take_places(response);
     add_copies(RunFiles::of(response.run_record()));
   }));

@@ -1,6 +1,7 @@
 #include "cluster/coordinator/admission.hpp"
 
 #include "cluster/coordinator/epochs/launch.hpp"
+#include "cluster/id_set.hpp"
 #include "cluster/run_ids.hpp"
 
 namespace halo {
@@ -14,14 +15,27 @@ constexpr Duration longest_silence_of_client = 5min;
 constexpr Duration time_to_connect_again = 15s;
 
 /// At best: a manifest takes more once each node's part has several pieces.
-uint64_t most_kept_saves(size_t nodes) { return max_record_bytes / (100 + 30 * nodes); }
+uint64_t manifest_bytes(size_t nodes) { return 100 + 30 * nodes; }
+
+/// What a run adds to the record beside its kept saves: its history and costs, and its last two saves.
+uint64_t working_bytes(size_t nodes) { return max_recent_history_bytes * 3 / 2 + 2 * manifest_bytes(nodes); }
+
+uint64_t most_kept_saves(size_t nodes) {
+  return (max_record_bytes - std::min<uint64_t>(max_record_bytes, working_bytes(nodes))) /
+         manifest_bytes(nodes);
+}
 
 uint64_t kept_saves(const RunDefinition& run) {
   return run.keep_steps_size() +
          (run.keep_every() == 0 ? 0 : (run.steps() - run.first_step()) / run.keep_every());
 }
 
-Response::Outcome refuse_abandoned(Response& response) {
+/// For an id of which this branch makes no run.
+Response::Outcome turn_away(const Record& record, uint64_t id, Response& response) {
+  if (!contains(record.abandoned_uploads(), id)) {
+    response.set_needs_new_id(true);
+    return Response::GRANTED;
+  }
   return say(response, Response::REFUSED,
              "another run was submitted meanwhile, or this client was out of touch for too long, and the "
              "files that it had stored are deleted: submit again");
@@ -56,6 +70,11 @@ const RunRecord* Admission::find_same(uint64_t fingerprint) const {
   return found == runs.rend() ? nullptr : &*found;
 }
 
+const RunRecord* Admission::find_same(const Request::Prepare& request) const {
+  const RunRecord* origin = request.command() == 0 ? nullptr : find_run(registry_.record(), request.origin());
+  return origin && origin->command() == request.command() ? origin : find_same(request.fingerprint());
+}
+
 bool Admission::ask_for_model(const Request::Prepare& request, Response& response) {
   for (const RunRecord& run : registry_.record().runs()) {
     if (run.definition().model_hash() != request.definition().model_hash() ||
@@ -75,7 +94,7 @@ bool Admission::ask_for_model(const Request::Prepare& request, Response& respons
 Response::Outcome Admission::prepare(const Address& client, uint64_t id, const Request::Prepare& request,
                                      Response& response) {
   if (const RunRecord* active = registry_.active_run()) return refuse_for(*active, response);
-  if (id != 0 && !renew(client, id)) return refuse_abandoned(response);
+  if (id != 0 && !renew(client, id)) return turn_away(registry_.record(), id, response);
   const size_t wanted = request.definition().wait_for_nodes();
   if (roster_.members().size() < wanted) {
     return say(response, Response::NOT_YET,
@@ -90,12 +109,12 @@ Response::Outcome Admission::prepare(const Address& client, uint64_t id, const R
         fmt::format("on these nodes at most {} saved steps can be kept: keep fewer, and archive others",
                     most));
   }
-  const std::optional<uint64_t> own_id = id != 0 ? id : reserve(client);
+  const std::optional<uint64_t> own_id = id != 0 ? id : reserve(client, request.withdrawn());
   return own_id ? offer_places(crew, *own_id, response) : Response::NOT_YET;
 }
 
 /// An id is told once, when it is secured. If that answer is lost, the client gets another id.
-std::optional<uint64_t> Admission::reserve(const Address& client) {
+std::optional<uint64_t> Admission::reserve(const Address& client, uint64_t withdrawn) {
   for (auto& [id, upload] : uploads_) {
     if (!upload.untold || upload.client != client || !renew(client, id)) continue;
     upload.untold = false;
@@ -103,15 +122,18 @@ std::optional<uint64_t> Admission::reserve(const Address& client) {
   }
   if (!registry_.idle()) return std::nullopt;
   const auto id = std::make_shared<uint64_t>();
-  registry_.change([&](Record& record) { *id = reserve_run_id(record, services_.random()); },
-                   [this, id, client] {
-                     uploads_[*id] = {.client = client, .heard = services_.loop.now(), .untold = true};
-                   });
+  const auto edit = [&](Record& record) {
+    if (withdrawn != 0) withdraw_upload(record, withdrawn);
+    *id = reserve_run_id(record, services_.random());
+  };
+  registry_.change(edit, [this, id, client] {
+    uploads_[*id] = {.client = client, .heard = services_.loop.now(), .untold = true};
+  });
   return std::nullopt;
 }
 
 Admission::Upload* Admission::renew(const Address& client, uint64_t id) {
-  if (std::ranges::count(registry_.record().uploads(), id) == 0) return nullptr;
+  if (!is_own_upload(registry_.record(), id)) return nullptr;
   Upload& upload = uploads_[id];
   upload.client = client;
   upload.heard = services_.loop.now();
@@ -124,7 +146,16 @@ Response::Outcome Admission::submit(const Address& client, const Request::Submit
   if (const RunRecord* active = registry_.active_run()) return refuse_for(*active, response);
   RunRecord run = request.run();
   Upload* upload = renew(client, run.id());
-  if (!upload) return refuse_abandoned(response);
+  if (!upload) return turn_away(registry_.record(), run.id(), response);
+  const auto& runs = registry_.record().runs();
+  if (const auto own = std::ranges::find(runs, run.command(), &RunRecord::command);
+      request.forget_earlier_runs() && run.command() != 0 && own != runs.end()) {
+    return say(
+        response, Response::BAD_INPUT,
+        fmt::format("the same command has made run {}, from another state, and would now delete it: if "
+                    "that is meant, forget that run first, or give another --name",
+                    own->id()));
+  }
   if (!std::exchange(upload->roll_called, true)) roster_.call_roll();
   if (!roster_.roll_answered() || !registry_.idle()) return Response::NOT_YET;
   const Crew crew = choose_crew(roster_, run.definition());
@@ -141,14 +172,16 @@ Response::Outcome Admission::submit(const Address& client, const Request::Submit
   }
   for (Piece* piece : files.pieces()) piece->holders.clear();
   files.write_to(run);
-  const bool fits = registry_.grow([&](Record& record) {
+  const auto admit = [&](Record& record) {
     while (request.forget_earlier_runs() && !record.runs().empty()) forget_run(record, record.runs(0).id());
     activate_run(record, run);
     while (!record.uploads().empty()) abandon_upload(record, record.uploads(0));
-  });
-  if (fits) return Response::NOT_YET;
+  };
+  const size_t nodes = crew.nodes.size();
+  if (registry_.grow(admit, {}, working_bytes(nodes) + kept_saves(run.definition()) * manifest_bytes(nodes)))
+    return Response::NOT_YET;
   return say(response, Response::REFUSED,
-             "the cluster's record has no room for the run: forget earlier runs");
+             "the cluster's record has no room for the run: forget earlier runs, or keep fewer steps");
 }
 
 void Admission::broken(const Address& peer) {
