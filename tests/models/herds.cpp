@@ -20,8 +20,10 @@ struct Goat {
   HALO_VISIBLE(weight)
   HALO_PRIVATE(seed, age)
 };
-struct Push {};
-struct Pull {};
+template <int direction>
+struct Nudge {};
+using Push = Nudge<1>;
+using Pull = Nudge<-1>;
 
 struct Herds {
   double division = 0.03, limit = 320;

@@ -111,6 +111,13 @@ def test_an_export_goes_on_with_its_readings_and_conditions(first, tmp_path, run
     assert again.events("warning") == []
 
 
+def test_exports_whose_names_differ_only_in_their_endings_share_no_file(first, tmp_path):
+    for name, step in [("cells.12", KEPT), ("cells.30", 30), ("cells", 30), ("cells.csv", 30)]:
+        halo("export", first.folder, "--format=csv", "--step", step, "--out", tmp_path / name)
+    assert len(list(tmp_path.iterdir())) == 4 * 4
+    assert reference_from(tmp_path / "cells.12", KEPT).done["digest"] == first.done["digest"]
+
+
 def test_a_run_that_began_with_an_import_goes_on_in_every_way(first, tmp_path, run_dir):
     start = [HERDS, "--seed", 1, "--import", export(first.folder, tmp_path / "grown.csv")]
     whole = halo("reference", *start, "--steps", FIRST.steps, "--json").done["digest"]

@@ -14,7 +14,8 @@ TALLIES = plugin_for_tests("tallies")
 def test_diff_reads_the_states_that_it_calls_the_same(tmp_path, run_dir):
     run(HERDS, run_dir, "--threads", 1)
     halo("archive", run_dir, "--out", tmp_path / "copy")
-    assert "The same" in halo("diff", run_dir, tmp_path / "copy").output
+    same = halo("diff", run_dir, tmp_path / "copy")
+    assert ("The same" in same.output, same.errors) == (True, "")
     for piece in (tmp_path / "copy").rglob("*.piece"):
         piece.write_bytes(bytes(piece.stat().st_size))
     assert "not intact" in halo("diff", run_dir, tmp_path / "copy", code=1).errors

@@ -64,10 +64,14 @@ TEST(Provenance, FindsAConditionThatWasMetByWhatItCompares) {
   };
   EXPECT_EQ(place_in({100, 200}), 0);
   EXPECT_EQ(place_in({200, 100}), 1);
-  EXPECT_EQ(place_in({50, 100}), 0);
+  EXPECT_EQ(place_in({50, 200}), 0);
+  EXPECT_EQ(place_in({50, 70}), 0);
   EXPECT_EQ(place_in({50, 200, 100}), 2);
   EXPECT_EQ(place_in({100}), 0);
   EXPECT_THROW(place_in({200}), BadInput);
+  // Either both thresholds have changed, or one has and so has the order.
+  EXPECT_THROW(place_in({300, 100}), BadInput);
+  EXPECT_THROW(place_in({200, 50}), BadInput);
 }
 
 TEST(Provenance, KeepsEveryBitOfItsNumbers) {
