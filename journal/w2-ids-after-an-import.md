@@ -29,3 +29,5 @@ The definition has a new field, and the protocol's version is raised, since a no
 
 **What lost.** Salting the seed changes `seed()`, and with it a model's random landscape. Changing ids as the engine receives them
 breaks links, since the model has seen them. Counting steps on from the export's needs a file that tells its step, and a data frame does not.
+
+**An attempt to break it** failed: chains of five imports with one seed, at steps that go back and forth, with births and additions.

@@ -16,4 +16,7 @@ observables that it compares, and then by its thresholds. An import stores the f
 **Cost.** A CSV export has one more file, and an HDF5 export one more dataset. A branch into a model that renames a kind, a message or a grid is refused. The importing
 command computes and uploads whole grids, at 8 bytes a voxel before compression, which the nodes used to share.
 
-**Left.** The messages of plug-ins that were compiled before this have no names, and are matched by their order.
+**An attempt to break it** found three faults, which are mended and tested. Reordering two conditions while changing one threshold swapped them; that cannot be told from
+changing both thresholds, and is refused. Messages from one template, or from two namespaces, had one name. `cells.10` and `cells.20` shared one provenance.
+
+**Left.** Conditions that compare the same things are matched by their order if all their thresholds change. The messages of plug-ins that were compiled before this have no names, and are matched by their order.

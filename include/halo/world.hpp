@@ -59,13 +59,16 @@ struct ObservableSpec {
   int bins = 0;
 };
 
-/// Without namespaces and template arguments, which compilers spell differently.
+/// Without spaces and unnamed namespaces, which compilers spell differently.
 template <class T>
 std::string name_of_type() {
   std::string name = __PRETTY_FUNCTION__;
   name.erase(0, name.find("T = ") + 4);
-  name.erase(name.find_first_of("<;]"));
-  return name.substr(name.rfind(':') + 1);
+  name.erase(std::min(name.find(';'), name.rfind(']')));
+  for (const std::string unwanted : {"{anonymous}::", "(anonymous namespace)::", " "}) {
+    for (size_t at = 0; (at = name.find(unwanted)) != std::string::npos;) name.erase(at, unwanted.size());
+  }
+  return name;
 }
 
 struct ReadingSpec {

@@ -33,7 +33,7 @@ class InProcessNetwork final : public Network {
   Address address_;
 };
 
-/// Refuses all but `read`.
+/// Refuses every change. It lists nothing, since pieces are asked for by name.
 class ReadOnlyDisk final : public Disk {
  public:
   ReadOnlyDisk(Loop& loop, fs::path folder) : loop_(loop), folder_(std::move(folder)) {}
@@ -68,7 +68,7 @@ class ReadOnlyDisk final : public Disk {
   void rename(const std::string&, const std::string&, Done done) override { refuse(done); }
   void remove(const std::string&, Done done) override { refuse(done); }
   void list(const std::string&, std::function<void(std::error_code, std::vector<Entry>)> done) override {
-    refuse([done](std::error_code error) { done(error, {}); });
+    loop_.after({}, [done] { done({}, {}); });
   }
   uint64_t free_bytes() const override { return 0; }
 

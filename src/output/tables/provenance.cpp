@@ -57,7 +57,8 @@ std::vector<Provenance::Condition> conditions_of(const World& world) {
 }
 
 /// Which of `now` is `before[index]`. Of those with its test, that is the one with its numbers. If they are
-/// as many as before and the numbers have been changed, it is the one in its place.
+/// as many as before and the numbers have been changed, it is the one in its place, unless the numbers of one
+/// have turned up in the place of another: the order may then have changed too.
 std::optional<uint32_t> find_condition(const std::vector<Provenance::Condition>& before, uint32_t index,
                                        const std::vector<Provenance::Condition>& now) {
   const Provenance::Condition& wanted = before[index];
@@ -77,6 +78,15 @@ std::optional<uint32_t> find_condition(const std::vector<Provenance::Condition>&
   const bool by_numbers =
       numbers_in(before).size() != numbers_in(now).size() || numbers_in(before) == numbers_in(now);
   const std::vector<uint32_t> from = places_in(before, by_numbers), to = places_in(now, by_numbers);
+  for (size_t a = 0; !by_numbers && a < from.size(); ++a) {
+    for (size_t b = 0; b < to.size(); ++b) {
+      const auto same = [&](size_t old, size_t other) {
+        return before[from[old]].numbers == now[to[other]].numbers;
+      };
+      const auto met_in = [&](size_t old) { return before[from[old]].met_in; };
+      if (same(a, b) && !same(a, a) && !same(b, b) && met_in(a) != met_in(b)) return std::nullopt;
+    }
+  }
   const auto rank = static_cast<size_t>(std::ranges::find(from, index) - from.begin());
   return rank < to.size() ? std::optional(to[rank]) : std::nullopt;
 }
@@ -176,8 +186,10 @@ std::vector<GlobalValue> Provenance::globals_in(const World& world) const {
     if (one.met_in.value_or(step) >= step) continue;
     const std::optional<uint32_t> place = find_condition(conditions, index, now);
     if (!place) {
-      throw refusal(fmt::format("the condition '{}' ({}) has been met, and this model has none that is it",
-                                one.test, one.numbers));
+      throw refusal(fmt::format(
+          "the condition '{}' ({}) has been met, and it cannot be told which of this model's that is. Keep "
+          "the order of the conditions, and give none the threshold that another had",
+          one.test, one.numbers));
     }
     globals.push_back({GlobalValue::Type::met, *place, *one.met_in});
   }
@@ -190,6 +202,7 @@ std::optional<uint64_t> known_salt(const RunDefinition& definition) {
 }
 
 std::filesystem::path provenance_beside(const std::filesystem::path& csv) {
+  if (csv.extension() != ".csv") return csv.string() + ".provenance";
   return csv.parent_path() / (csv.stem().string() + ".provenance.json");
 }
 

@@ -42,7 +42,7 @@ struct Provenance {
 /// As Provenance::salt.
 std::optional<uint64_t> known_salt(const RunDefinition& definition);
 
-/// "cells.csv" gives "cells.provenance.json".
+/// "cells.csv" gives "cells.provenance.json", and "cells.10" gives "cells.10.provenance". No two share one.
 std::filesystem::path provenance_beside(const std::filesystem::path& csv);
 
 }  // namespace halo
