@@ -144,11 +144,11 @@ ClusterFile init_cluster(const ClusterPlan& plan, const fs::path& path) {
   file.etcd_members = plan.etcd_members != 0 ? plan.etcd_members : (file.keepers.size() - 1) / 2 * 2 + 1;
   validate(file);
   for (const fs::path& taken : {path, file.keys}) {
-    if (fs::exists(fs::symlink_status(taken)))
+    if (!plan.replaces && fs::exists(fs::symlink_status(taken)))
       throw BadInput(taken.string() + " exists already: choose another folder, or remove it");
   }
 
-  fs::create_directories(file.keys);
+  make_folders(file.keys);
   generate_keys(file.keys);
   try {
     replace_file(path, view_of(to_toml(file)));

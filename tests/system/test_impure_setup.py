@@ -1,10 +1,11 @@
 """`setup` runs on every node and for every run. What it reads or changes must not change the result."""
 
 import dataclasses
+import subprocess
 
 import pytest
 
-from harness import Scenario, halo, reference, run, wait_until
+from harness import ROOT, Scenario, halo, plugin_for_tests, reference, run, wait_until
 from known_bugs import expect, known_bug
 from small_model import write_model
 
@@ -92,6 +93,16 @@ def test_each_way_to_read_from_outside_is_refused_by_name(tmp_path):
     assert [name for name in ways if name not in errors] == []
 
 
+def test_a_shared_library_is_refused_since_it_is_no_part_of_the_plugin(tmp_path):
+    library, plugin = tmp_path / "libsetups.so", tmp_path / "cells.so"
+    code = "int setups(void) { static int count; return ++count; }"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=code, text=True, check=True)
+    source = write_model(tmp_path, head='extern "C" int setups();', setup="world.radius = setups();")
+    flags = ["-std=c++20", "-fPIC", "-shared", "-ffp-contract=off", f"-I{ROOT}/include"]
+    subprocess.run(["g++", *flags, source, library, "-lsleef", "-o", plugin], check=True)
+    assert f"it needs {library}" in halo("describe", plugin, code=REFUSED).errors
+
+
 def test_a_table_can_be_included_and_then_is_part_of_the_model(run_dir, tmp_path):
     source = write_model(
         tmp_path,
@@ -107,11 +118,13 @@ def test_a_table_can_be_included_and_then_is_part_of_the_model(run_dir, tmp_path
 
 
 @pytest.mark.long
-@known_bug("H4", race=True)
-def test_a_setup_that_crashes_only_on_the_nodes_fails_the_run_and_not_the_cluster(make_cluster, tmp_path):
+@pytest.mark.parametrize("signal", ["SIGSEGV", pytest.param("SIGKILL", marks=known_bug("H4", race=True))])
+def test_a_setup_that_crashes_only_on_the_nodes_fails_the_run_and_not_the_cluster(
+    make_cluster, tmp_path, signal
+):
     """Dead nodes are started again, as by systemd."""
     head = EXEMPT + "#include <csignal>\n#include <cstdlib>"
-    source = write_model(tmp_path, head=head, setup='if (std::getenv("ON_A_NODE")) std::raise(SIGSEGV);')
+    source = write_model(tmp_path, head=head, setup=f'if (std::getenv("ON_A_NODE")) std::raise({signal});')
     cluster = make_cluster(3)
     for node in cluster.nodes:
         node.env, node.wrapper = {"ON_A_NODE": "1"}, ["prlimit", "--core=0"]
@@ -130,3 +143,60 @@ def test_a_setup_that_crashes_only_on_the_nodes_fails_the_run_and_not_the_cluste
 
         wait_until(restart_until_it_fails, "the run to fail")
         assert "the run has failed" in client.finish(code=1).errors
+
+
+def failing_on_nodes(folder):
+    """In the way that a node's FAULT names."""
+    head = """#include <cstdlib>
+        bool has(std::string fault) { return std::getenv("FAULT") && std::getenv("FAULT") == fault; }
+        const bool loaded = !has("global") || (std::abort(), true);"""
+    setup = """
+        if (has("crash")) std::abort();
+        if (has("exit")) std::exit(1);
+        for (volatile bool loops = has("loop"); loops;) {}"""
+    return Scenario(write_model(folder, head=EXEMPT + head, setup=setup), 4)
+
+
+def start_with(cluster, faults):
+    for node, fault in zip(cluster.nodes, faults, strict=True):
+        node.env = {"FAULT": fault}
+        node.start()
+
+
+def test_a_setup_that_fails_on_every_node_fails_the_run_and_the_cluster_takes_the_next(
+    make_cluster, tmp_path
+):
+    told = {
+        "crash": "crashed (Aborted)",
+        "exit": "called exit",
+        "loop": "has not returned",
+        "global": "crashed",
+    }
+    cluster = make_cluster(len(told))
+    start_with(cluster, told)
+    arguments = [*failing_on_nodes(tmp_path).arguments(), "--rule-timeout=1", "--nodes", len(told), "--watch"]
+    with cluster.command("submit", *arguments) as client:
+        wait_until(
+            lambda: client.popen.poll() is not None or not all(node.running() for node in cluster.nodes),
+            "an end",
+        )
+        assert all(node.running() for node in cluster.nodes)
+        assert "cannot load the model: its setup" in client.finish(code=1).errors
+    wanted = [
+        (node.log, f"the model's setup {words}")
+        for node, words in zip(cluster.nodes, told.values(), strict=True)
+    ]
+    wait_until(lambda: all(words in log.read_text() for log, words in wanted), "each node to say why")
+    sound = Scenario(plugin_for_tests("runaway"), 4)
+    cluster.submit(sound)
+    assert cluster.watch().finish().done["digest"] == reference(sound).done["digest"]
+    assert all(log.read_text().count(words) == 1 for log, words in wanted)
+
+
+@pytest.mark.long
+def test_a_node_on_which_setup_crashes_is_left_out(make_cluster, tmp_path):
+    cluster, scenario = make_cluster(3), failing_on_nodes(tmp_path)
+    start_with(cluster, ["", "crash", ""])
+    cluster.submit(scenario)
+    assert cluster.watch().finish().done["digest"] == reference(scenario).done["digest"]
+    assert cluster.nodes[1].running()

@@ -96,7 +96,7 @@ Written export_hdf5(SavedRun& run, const ExportOrder& order, Workers& workers) {
     file.root().create_dataset("provenance", Scalar::u8).append(provenance.data(), provenance.size());
     scan(run, *order.states.at(0), order.selection, workers,
          [&](const Rows& rows) { return file.convert(rows); });
-    file.root().flush();
+    file.root().close_file();
   }
   return {path.commit()};
 }

@@ -204,6 +204,27 @@ std::function<Bytes()> parcels_of(const ModelPtr& model, const std::shared_ptr<c
   };
 }
 
+std::function<Bytes()> parcels_of(const ModelPtr& model, const Renumbering& numbers,
+                                  std::shared_ptr<SavedRun> run, const Manifest& state) {
+  struct Reading {
+    Reading(std::shared_ptr<SavedRun> from, const Manifest& state)
+        : run(std::move(from)), parcels(*run, state.pieces) {}
+    std::shared_ptr<SavedRun> run;
+    ParcelStream parcels;
+    Digest digest;
+  };
+  return [model, numbers, reading = std::make_shared<Reading>(std::move(run), state), digest = state.digest] {
+    const World& world = reading->run->model()->world;
+    const Bytes parcel = reading->parcels.next();
+    if (parcel.empty() && reading->digest != digest)
+      throw Corrupt("the saved step does not have its recorded digest");
+    if (parcel.empty()) return Bytes();
+    const ParcelView view = unpack(world, parcel);
+    reading->digest += digest_of(world, view);
+    return renumbered(model->world, numbers, view);
+  };
+}
+
 std::string digest_of(const World& world, const std::function<Bytes()>& next_parcel) {
   Digest digest;
   for (Bytes parcel; !(parcel = next_parcel()).empty();) digest += digest_of(world, unpack(world, parcel));
@@ -217,10 +238,13 @@ Import import_file(const ModelPtr& model, const fs::path& path, uint64_t seed, u
   const auto files = std::make_shared<const InputFiles>(model, path);
   const std::optional<Provenance>& origin = files->provenance();
   const bool of_this_step = origin && origin->step == step;
-  Import import{.hash = files->hash()};
+  Import import{.hash = files->hash(), .meter_reach = origin ? origin->meter_reach : 0};
   if (of_this_step) import.globals = origin->globals_in(world);
-  import.next_parcel =
-      with_globals(model, import.globals, without_ids_of_plots(model, seed, parcels_of(model, files)));
+  const auto read = [model, seed, files, globals = import.globals] {
+    return with_globals(model, globals, without_ids_of_plots(model, seed, parcels_of(model, files)));
+  };
+  import.next_parcel = read();
+  import.read_again = read;
 
   const bool whole =
       of_this_step &&
@@ -247,7 +271,10 @@ Import import_state(const ModelPtr& model, std::shared_ptr<SavedRun> run, const 
     throw BadInput("this model and these settings cannot go on from the saved ones: " + reason);
 
   const Provenance origin = Provenance::of(*run, state);
-  Import import{.hash = origin.digest, .globals = origin.globals_in(model->world), .salt = origin.salt};
+  Import import{.hash = origin.digest,
+                .globals = origin.globals_in(model->world),
+                .salt = origin.salt,
+                .meter_reach = origin.meter_reach};
   if (!origin.salt) {
     if (const std::string repeated = find_repeated_id(*run, state); !repeated.empty())
       throw BadInput(repeated);
@@ -258,25 +285,12 @@ Import import_state(const ModelPtr& model, std::shared_ptr<SavedRun> run, const 
     import.salt = salt.value();
   }
 
-  struct Reading {
-    Reading(std::shared_ptr<SavedRun> from, const Manifest& state)
-        : run(std::move(from)), parcels(*run, state.pieces) {}
-    std::shared_ptr<SavedRun> run;
-    ParcelStream parcels;
-    Digest digest;
+  const auto read = [model, seed, numbers, run = std::move(run), state, globals = import.globals] {
+    return with_globals(model, globals,
+                        without_ids_of_plots(model, seed, parcels_of(model, numbers, run, state)));
   };
-  const auto next = [model, numbers, reading = std::make_shared<Reading>(std::move(run), state),
-                     digest = state.digest] {
-    const World& world = reading->run->model()->world;
-    const Bytes parcel = reading->parcels.next();
-    if (parcel.empty() && reading->digest != digest)
-      throw Corrupt("the saved step does not have its recorded digest");
-    if (parcel.empty()) return Bytes();
-    const ParcelView view = unpack(world, parcel);
-    reading->digest += digest_of(world, view);
-    return renumbered(model->world, numbers, view);
-  };
-  import.next_parcel = with_globals(model, import.globals, without_ids_of_plots(model, seed, next));
+  import.next_parcel = read();
+  import.read_again = read;
   return import;
 }
 
