@@ -10,3 +10,5 @@
 **Tests.** `tests/system/test_awkward_exports.py`.
 
 **Cost.** Libraries before HDF5 1.8 cannot read the exports. A grid's array in VTKHDF has fewer axes in these cases.
+
+**An attempt to break it** found that grids called `a/b` and `a%2Fb` got one name. `%2` is now written `%252`.

@@ -20,3 +20,5 @@ in a temporary file. A crash, or two minutes of computing without a batch of row
 **What lost.** A child that streams its rows through a pipe needs no room, but it would live while the key is in use, or be waited for by `halo run` while nobody reads it.
 
 **Left.** The child is no sandbox. A file that takes the library over has the user's rights.
+
+**An attempt to break it** failed: 17 lossy conversions were refused or exact, and 250 files with changed bytes were refused, or read alike twice.

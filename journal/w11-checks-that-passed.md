@@ -15,3 +15,5 @@ A sum that is observed every *n* steps is 0 in between. That is no bug: [semanti
 **Tests.** `tests/system/test_honest_checks.py`.
 
 **Cost.** `diff` reads every copy of both states, also if they are the same. Readers of events may meet text among an observable's numbers.
+
+**An attempt to break it** failed, with partial exports over whole ones, and with observables called `deaths`, `deaths_`, `h.0` and `h.0_` beside a histogram `h`.

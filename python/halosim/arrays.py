@@ -45,7 +45,7 @@ def numbers_of(values: ArrayLike, name: str) -> NDArray[Any]:
 
 def escaped(name: str) -> str:
     """A grid's name as that of a dataset."""
-    return "%2E" if name == "." else name.replace("/", "%2F")
+    return "%2E" if name == "." else name.replace("%2", "%252").replace("/", "%2F")
 
 
 def write_first_state(state: FirstState, path: Path) -> None:

@@ -70,3 +70,10 @@ def test_fields_called_x_y_and_z_are_not_taken_for_a_vector(run_dir, tmp_path, m
     state = halosim.FirstState({"Cell": cells.assign(**{"field.y": 9})[:2]})
     back = halosim.run(source, seed=2, steps=0, dir=tmp_path / "back", threads=1, first_state=state)
     assert back.agents("Cell")["field.y"].tolist() == [9, 9]
+
+
+def test_a_grid_may_have_the_name_under_which_another_is_exported(run_dir, tmp_path, monkeypatch):
+    monkeypatch.setenv("HALO", str(HALO))
+    source = write_model(tmp_path, setup=grid("a/b", voxels="2") + grid("a%2Fb", voxels="3"))
+    ended = halosim.run(source, seed=1, steps=1, dir=run_dir, threads=1)
+    assert [ended.grid(name).shape for name in ("a/b", "a%2Fb")] == [(2, 2, 2), (3, 3, 3)]

@@ -371,7 +371,8 @@ Bytes gather(ByteView rows, size_t row_bytes, const Field& field) {
 std::string escaped(const std::string& name) {
   if (name == ".") return "%2E";
   std::string text;
-  for (const char letter : name) text += letter == '/' ? "%2F" : std::string(1, letter);
+  for (size_t at = 0; at < name.size(); ++at)
+    text += name[at] == '/' ? "%2F" : name.compare(at, 2, "%2") == 0 ? "%25" : name.substr(at, 1);
   return text;
 }
 
