@@ -8,7 +8,7 @@ import sys
 import pytest
 
 from harness import ROOT, halo
-from known_bugs import expect
+from known_bugs import expect, known_bug
 from small_model import write_model
 
 OTHER_USER = 65534
@@ -19,6 +19,7 @@ def plant_code(file, *options):
     """Returns the file that the code makes if it is run."""
     mark = file.with_name("mark")
     code = f'#include <stdio.h>\n__attribute__((constructor)) static void f(void) {{ fopen("{mark}", "w"); }}'
+    code += "\nvoid halo_outside_calls_change_no_result(void) {}"  # or its fopen alone would have it refused
     subprocess.run(["cc", "-fPIC", *options, "-xc", "-", "-o", file], input=code, text=True, check=True)
     return mark
 
@@ -83,3 +84,17 @@ def test_a_cache_in_which_others_can_write_is_refused(mode, tmp_path):
 def test_a_compiler_and_a_cache_may_still_be_named_from_the_working_folder(tmp_path):
     (tmp_path / "own++").symlink_to(shutil.which("g++"))
     halo("describe", write_model(tmp_path), cwd=tmp_path, env={"HALO_CXX": "./own++", "HALO_CACHE": "cache"})
+
+
+@as_root
+@known_bug("S1")
+def test_another_users_plugin_is_not_taken_from_a_cache_that_has_since_been_made_private(tmp_path):
+    cache = tmp_path / "cache"
+    model, env = write_model(tmp_path), {"HALO_CACHE": str(cache)}
+    halo("describe", model, env=env)
+    mark = plant_code(tmp_path / "theirs.so", "-shared")
+    (plugin,) = cache.rglob("*.so")
+    shutil.copy(tmp_path / "theirs.so", plugin)
+    os.chown(plugin, OTHER_USER, OTHER_USER)
+    halo("describe", model, env=env, code=None)
+    expect(not mark.exists(), "their code has been run")

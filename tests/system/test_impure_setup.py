@@ -200,3 +200,79 @@ def test_a_node_on_which_setup_crashes_is_left_out(make_cluster, tmp_path):
     cluster.submit(scenario)
     assert cluster.watch().finish().done["digest"] == reference(scenario).done["digest"]
     assert cluster.nodes[1].running()
+
+
+@known_bug("W6")
+def test_a_setup_cannot_read_the_time_zone(tmp_path):
+    source = write_model(
+        tmp_path,
+        head="#include <ctime>",
+        members="double speed = 0;",
+        setup='std::tm day{}; strptime("0", "%s", &day); speed = 0.1 + day.tm_hour / 48.0;',
+        rule="self.move_by(speed * self.random_direction());",
+    )
+    words = ["reference", *Scenario(source, 2).arguments(), "--json"]
+    first = halo(*words, env={"TZ": "UTC0"}, code=None)
+    if first.code == REFUSED and "strptime" in first.errors:
+        return
+    assert first.code == 0, first.errors
+    second = halo(*words, env={"TZ": "JST-9"})
+    expect(first.done["digest"] == second.done["digest"], "the result depends on the machine's time zone")
+
+
+@known_bug("H4", race=True)
+def test_a_global_that_fails_as_it_is_destroyed_fails_no_later_run(make_cluster, tmp_path):
+    """Only a node steps, so the client does not meet the failure."""
+    head = """#include <atomic>
+        #include <cstdlib>
+        struct Audit {
+          std::atomic<bool> has_stepped;
+          ~Audit() { if (has_stepped) std::abort(); }
+        } audit;"""
+    source = write_model(tmp_path, head=head, rule="audit.has_stepped = true;")
+    cluster = make_cluster(2)
+    for node in cluster.nodes:
+        node.start()
+    cluster.submit(Scenario(source, 1))
+    cluster.watch().finish()
+    for seed in range(1, 8):
+        words = Scenario("spheres", 1, "side=6", seed).arguments()
+        later = cluster.command("submit", *words, "--watch").finish(code=None)
+        expect("its setup crashed" not in later.errors, later.errors)
+        assert later.code == 0, later.errors
+
+
+@known_bug("H4", race=True)
+def test_a_crash_in_a_thread_of_setup_on_the_nodes_fails_the_run(make_cluster, tmp_path):
+    source = write_model(
+        tmp_path,
+        head=EXEMPT + "#include <cstdlib>\n#include <thread>",
+        setup='if (std::getenv("FAULT")) std::thread(std::abort).join();',
+    )
+    cluster = make_cluster(2)
+    for node in cluster.nodes:
+        node.env = {"FAULT": "1"}
+        node.start()
+    with cluster.command("submit", *Scenario(source, 4).arguments(), "--watch") as client:
+
+        def has_ended():
+            for node in cluster.nodes:
+                expect(node.running(), "a node has died")
+                expect(node.log.read_text().count("will start again") < 3, "a node restarts again and again")
+            return client.popen.poll() is not None
+
+        wait_until(has_ended, "the run to fail")
+        client.finish(code=1)
+
+
+@known_bug("W6")
+def test_a_setup_may_fill_a_table_in_a_thread_that_it_waits_for(tmp_path):
+    source = write_model(
+        tmp_path,
+        head="#include <thread>",
+        members="double table = 0;",
+        setup="std::jthread([&] { table = 1; });",
+    )
+    described = halo("describe", source, code=None)
+    expect("it uses" not in described.errors, described.errors)
+    assert described.code == 0, described.errors

@@ -9,6 +9,7 @@ import signal
 import pytest
 
 from harness import HALO, ROOT, Process, Scenario, halo, reference, wait_until
+from known_bugs import expect, known_bug
 from networks import Namespace, needs_root
 
 pytestmark = needs_root
@@ -141,3 +142,14 @@ def test_another_run_does_not_go_on_from_the_latest_of_the_first(queue, change):
     queue.run(SHORT)
     assert "another" in queue.run(dataclasses.replace(SHORT, steps=20, **change), code=2).errors
     assert queue.archives() == ["step-10"]
+
+
+@known_bug("L7")
+def test_a_job_whose_config_file_has_changed_does_not_go_on_from_the_latest_of_the_first(queue):
+    config, first = queue.folder / "settings.toml", Scenario("jumpers", 10, "side=12")
+    config.write_text("jump = 5\n")
+    queue.run(first, "--config", config)
+    config.write_text("jump = 4\n")
+    second = queue.run(dataclasses.replace(first, steps=20), "--config", config, code=None)
+    assert second.code in (0, 2), second.errors
+    expect(queue.archives() == ["step-10"], "steps 11 to 20 had other parameters than the first ten")
