@@ -42,10 +42,10 @@ class LivingMachines : public testing::TestWithParam<int> {
   }
 
   /// The command runs until it succeeds.
-  void recover() {
+  void recover(size_t contact = 3, const std::vector<std::string>& gone = {"n0", "n1", "n2"}) {
     sim::Process& process = terminal.restart();
-    process.emplace<Recovery>(process.loop(), process.network(), std::vector{SimulatedCluster::address(3)},
-                              std::vector<std::string>{"n0", "n1", "n2"},
+    process.emplace<Recovery>(process.loop(), process.network(),
+                              std::vector{SimulatedCluster::address(contact)}, gone,
                               [this](const std::string& obstacle) { told.push_back(obstacle); });
   }
 
@@ -70,6 +70,31 @@ TEST_P(LivingMachines, RecoverThatIsGivenAtOnceSucceedsOnlyWhenTheOthersGoOn) {
   terminal.crash();
   EXPECT_TRUE(cluster.progresses(3));
   EXPECT_THAT(cluster.violations, IsEmpty());
+}
+
+/// They go on answering until they have noticed.
+TEST_P(LivingMachines, RecoverSucceedsOnlyWhenTheOthersGoOnIfTheirDisksHang) {
+  for (const size_t node : named) cluster[node].faults.disk_hangs = true;
+  cluster.world.run_for(GetParam() * 2s);
+  recover();
+  ASSERT_TRUE(succeeds());
+  terminal.crash();
+  EXPECT_TRUE(cluster.progresses(3));
+}
+
+/// A steward writes to the cluster file's keepers whether or not they answer.
+TEST_P(LivingMachines, RecoverDoesNotSucceedForAKeeperThatOnlyHearsThem) {
+  for (const size_t other : {1, 2, 3, 4}) cluster.world.cut(cluster[0], cluster[other]);
+  for (const size_t other : {1, 2, 3, 4}) {
+    if (GetParam() % 2 == 0) cut(terminal, cluster[other]);
+  }
+  cluster.world.run_for(GetParam() * 5s);
+  recover(0, {"n1", "n2", "n3", "n4"});
+  EXPECT_FALSE(succeeds());
+  EXPECT_THAT(told, Contains(HasSubstr(GetParam() % 2 == 0 ? "commits nothing" : "still at work")));
+  EXPECT_THAT(cluster.violations, IsEmpty());
+  cluster.world.heal();
+  EXPECT_TRUE(succeeds());
 }
 
 TEST_P(LivingMachines, RecoverWaitsWhileItHearsThatTheyAreAtWork) {
