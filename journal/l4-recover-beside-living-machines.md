@@ -24,4 +24,8 @@ There, disks that "go back" now keep the import of the run that was confirmed, w
 
 **Wrong guesses.** A client at first started again whenever its id was no upload and not abandoned. So one whose answer was lost made anew a run that had been forgotten.
 The command first took a node for waiting only while it named an obstacle. Holding the word back ends that node's campaign, and so its obstacle for a moment, and the command then succeeded.
-Nodes now say whether they have a store.
+A node now counts as waiting until it has had something committed.
+
+**An attack** by someone else, with 600 schedules of the keepers, lost nothing and left no second cluster. But the command still succeeded without effect in two ways: while the named machines' disks hung,
+and for a keeper that heard them and could not reach them. It had believed any node that heard a steward. Each node that it asks now has the record written again, and only that counts.
+That costs up to two writes a second for each such node, while the command runs.

@@ -1,5 +1,9 @@
 #include "keeper/recovery.hpp"
 
+#include <fmt/format.h>
+
+#include <utility>
+
 #include "keeper/protocol/record_search.hpp"
 
 namespace halo {
@@ -40,19 +44,26 @@ void Recovery::declare() {
   loop_.after(std::chrono::milliseconds(500), lifetime_.guard([this] { declare(); }));
 }
 
+Recovery::State Recovery::state_in(const keeping::View& view) const {
+  if (view.generation() == 0) return view.commits() ? State::follows : State::waits;
+  return view.commits() && loop_.now() - began_at_ >= time_to_notice ? State::works : State::hears_steward;
+}
+
 bool Recovery::is_fresh(const Answer& answer) const {
   return loop_.now() - answer.at <= keeping::node_silence;
 }
 
 bool Recovery::is_held_back() const {
-  return std::ranges::any_of(answers_,
-                             [this](const auto& one) { return one.second.works && is_fresh(one.second); });
+  return std::ranges::any_of(
+      answers_, [this](const auto& one) { return one.second.state == State::works && is_fresh(one.second); });
 }
 
 /// Whether a node that was not named is waiting for the cluster.
 bool Recovery::is_awaited() const {
   return std::ranges::any_of(answers_, [this](const auto& one) {
-    return one.second.waits && is_fresh(one.second) && !keeping::is_among(one.first, gone_);
+    const State state = one.second.state;
+    return (state == State::waits || state == State::hears_steward) && is_fresh(one.second) &&
+           !keeping::is_among(one.first, gone_);
   });
 }
 
@@ -77,10 +88,22 @@ void Recovery::heard(const Address& from, ByteView message) {
   if (envelope.founded() != known_.founded) return;
   const keeping::View& view = envelope.view();
   contacts_.insert(view.witnesses().begin(), view.witnesses().end());
-  const bool works = view.generation() != 0 && loop_.now() - began_at_ >= time_to_notice;
-  answers_[from] = {.at = loop_.now(), .works = works, .waits = !view.has_store()};
-  if (!works) return is_held_back() ? void() : report(view.waiting());
-  if (keeping::is_among(from, gone_) && is_awaited()) return report(keeping::still_at_work(from));
+  Answer& answer = answers_[from];
+  answer.at = loop_.now();
+  const State state = state_in(view);
+  if (std::exchange(answer.state, state) != state) answer.since = loop_.now();
+  // Both obstacles below are also met for a moment while a cluster gets going.
+  const bool has_lasted = loop_.now() - answer.since >= time_to_notice;
+  if (state != State::works) {
+    if (is_held_back()) return;
+    if (state != State::hears_steward || !has_lasted) return report(view.waiting());
+    return report(
+        fmt::format("{} still hears the steward at {}, but commits nothing: a link may work only one way, or "
+                    "disks may hang",
+                    from, view.steward()));
+  }
+  if (keeping::is_among(from, gone_) && is_awaited())
+    return has_lasted ? report(keeping::still_at_work(from)) : void();
   lifetime_.cancel();
   progress_("");
 }

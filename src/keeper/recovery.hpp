@@ -14,6 +14,7 @@
 #include <string>
 #include <vector>
 
+#include "keeper/keeping.pb.h"
 #include "keeper/known_cluster.hpp"
 #include "platform/loop.hpp"
 #include "platform/network.hpp"
@@ -22,7 +23,7 @@ namespace halo {
 
 class Recovery {
  public:
-  /// Tells `contacts`, and the witnesses that they know of, until the store works again. `gone` has
+  /// Tells `contacts`, and the witnesses that they know of, until one has had the record written. `gone` has
   /// addresses or hosts. `progress` hears each new obstacle, and at last an empty one. `known` is from the
   /// operator's files.
   Recovery(Loop& loop, Network& network, const std::vector<Address>& contacts,
@@ -30,13 +31,20 @@ class Recovery {
            KnownCluster known = {});
 
  private:
+  enum class State : uint8_t {
+    waits,
+    follows,        ///< commits, but hears of the steward only by way of a witness
+    hears_steward,  ///< and has not had anything committed
+    works,
+  };
   struct Answer {
     Duration at{};
-    bool works = false;
-    bool waits = false;
+    State state = State::waits;
+    Duration since{};  ///< when that state began
   };
 
   void declare();
+  State state_in(const keeping::View& view) const;
   bool is_fresh(const Answer& answer) const;
   bool is_held_back() const;
   bool is_awaited() const;

@@ -326,7 +326,8 @@ class AgreedKeeper final : public Keeper {
     }
     View view = present_view();
     for (const Address& contact : follower_->contacts()) view.add_witnesses(contact);
-    view.set_has_store(follower_->has_store());
+    view.set_commits(follower_->commits());
+    follower_->try_commit();
     context_.send(from, &Envelope::mutable_view, std::move(view));
   }
 

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/checksum.hpp"
 
@@ -177,6 +178,17 @@ void Follower::check_generation(uint64_t generation, std::function<void(bool)> d
   Secure body;
   body.mutable_check()->set_generation(generation);
   request(std::move(body), std::move(done));
+}
+
+void Follower::try_commit() {
+  if (generation_ == 0 || std::exchange(tries_commit_, true)) return;
+  Secure body;
+  body.mutable_check()->set_generation(generation_);
+  body.mutable_check()->set_with_write(true);
+  request(std::move(body), [this](bool granted) {
+    tries_commit_ = false;
+    committed_at_ = granted ? std::optional(context_.loop.now()) : std::nullopt;
+  });
 }
 
 void Follower::seek_release(Loop::Task released) {

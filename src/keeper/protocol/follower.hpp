@@ -6,6 +6,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "keeper/protocol/context.hpp"
@@ -25,6 +26,11 @@ class Follower {
 
   void secure(Anchor anchor, std::function<void(bool)> done);
   void check_generation(uint64_t generation, std::function<void(bool)> done);
+  /// Has the record written again, unless that is under way. A steward may be heard although it does not hear
+  /// this node, or its witnesses' disks hang.
+  void try_commit();
+  /// Whether that has lately succeeded.
+  bool commits() const { return committed_at_ && context_.since(*committed_at_) <= node_silence; }
   /// Asks the steward until it has released this node.
   void seek_release(Loop::Task released);
   void heard(const Address& from, const Secured& reply);
@@ -33,7 +39,6 @@ class Follower {
   void note_founding();
 
   uint64_t generation() const { return generation_; }
-  bool has_store() const { return generation_ != 0 && context_.since(usable_at_) <= steward_silence; }
   uint64_t lineage() const { return lineage_; }
   const auto& witnesses() const { return hints_.witnesses(); }
   /// The witnesses last heard of, then those that other nodes and the cluster's files name.
@@ -81,6 +86,8 @@ class Follower {
   std::string obstacle_;
   std::string reported_;
 
+  bool tries_commit_ = false;
+  std::optional<Duration> committed_at_;
   std::map<uint64_t, Pending> pending_;
   Lifetime lifetime_;
 };

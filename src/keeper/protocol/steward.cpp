@@ -116,6 +116,7 @@ bool Steward::take_requests() {
       *record_.mutable_anchor() = body.anchor();
       changed = true;
     }
+    changed |= body.check().with_write();
     if (body.has_leaver()) changed |= directory_.note_release(record_, body.origin());
     writing_.push_back(std::move(request));
   }
