@@ -1,5 +1,6 @@
 """What cannot be recomputed: an imported first state, and the model."""
 
+import contextlib
 import hashlib
 import signal
 
@@ -9,6 +10,7 @@ from cluster import ENDLESS, JUMPERS
 from harness import Scenario, halo, reference, run, wait_until
 
 LARGE = Scenario("spheres", 1, "side=72")  # 96 MB, which an import stores as two pieces
+HUGE = Scenario("spheres", 1, "side=90")  # which an import stores in several parts
 
 
 def start(nodes):
@@ -73,13 +75,14 @@ def test_a_second_client_succeeds_although_the_first_had_their_source_forgotten(
     wait_until(lambda: len({file.parent.name for file in stored_files(cluster)}) == 1, "the rest to go")
 
 
-def test_an_import_whose_copies_were_lost_on_the_way_is_refused_and_its_source_is_kept(
-    make_cluster, tmp_path
-):
-    """The client has stored its first 128 MiB, and does not know that they have gone since."""
-    cluster = make_cluster(3)
+@contextlib.contextmanager
+def paused_after_its_first_part(cluster):
+    """A client that is to replace the cluster's run, its source, and has stored its first 128 MiB.
+
+    Gives the client, the source's number, and the files of that part.
+    """
     start(cluster.nodes)
-    source = cluster.submit(Scenario("spheres", 1, "side=90"), "--watch")["run"]
+    source = cluster.submit(HUGE, "--watch")["run"]
     before = stored_files(cluster)
     words = ["submit", "--from", cluster.file, "--steps", 3, "--forget-earlier", "--json"]
     with cluster.command(*words) as client:
@@ -87,15 +90,55 @@ def test_an_import_whose_copies_were_lost_on_the_way_is_refused_and_its_source_i
         client.popen.send_signal(signal.SIGSTOP)
         if len(runs := cluster.status()["runs"]) != 1 or int(runs[0]["run"]) != source:
             pytest.skip("the import was over before it could be paused")
-        cluster.cut_all_power()
-        for file in stored_files(cluster) - before:
-            if file.name.startswith("1-0-0-"):
-                file.unlink()
-        start(cluster.nodes)
+        yield (
+            client,
+            source,
+            [file for file in stored_files(cluster) - before if file.name.startswith("1-0-0-")],
+        )
+
+
+def await_a_scan(cluster, node, source):
+    """The node has listed its disk anew once a copy that is taken from it has been made again."""
+    folder = f"vault/{source:016x}"
+    canary = next(node.data.glob(f"{folder}/*.piece"))
+    canary.unlink()
+    copies = [each.data / folder / canary.name for each in cluster.nodes]
+    wait_until(lambda: sum(copy.exists() for copy in copies) >= 2, "the node to miss a copy")
+
+
+def test_an_import_whose_copies_were_lost_on_the_way_is_refused_and_its_source_is_kept(make_cluster):
+    """The client does not know that they have gone."""
+    cluster = make_cluster(3)
+    with paused_after_its_first_part(cluster) as (client, source, first_part):
+        generations = len(cluster.logged("founding generation"))
+        for file in first_part:
+            file.unlink()
+        for node in cluster.nodes:
+            if any(file.is_relative_to(node.data) for file in first_part):
+                await_a_scan(cluster, node, source)
         client.popen.send_signal(signal.SIGCONT)
-        assert "submit again" in client.finish(code=1).errors
+        client.finish(code=None)
+        if client.code == 0 and len(cluster.logged("founding generation")) > generations:
+            pytest.skip("etcd was founded anew, as in the next test")
+        assert client.code == 1
+        assert "submit again" in client.errors
     assert [int(listed["run"]) for listed in cluster.status()["runs"]] == [source]
     cluster.verify()
+
+
+def test_an_import_whose_copies_were_lost_in_a_power_cut_is_stored_again_in_full(make_cluster):
+    cluster = make_cluster(3)
+    with paused_after_its_first_part(cluster) as (client, _, first_part):
+        cluster.cut_all_power()
+        for file in first_part:
+            file.unlink()
+        start(cluster.nodes)
+        client.popen.send_signal(signal.SIGCONT)
+        (accepted,) = client.finish().events("submitted")
+    assert [int(listed["run"]) for listed in cluster.status()["runs"]] == [accepted["run"]]
+    cluster.verify("--step", 1)
+    digest = cluster.ask("watch", "--json").done["digest"]
+    assert digest == reference(Scenario(HUGE.model, 3, HUGE.settings)).done["digest"]
 
 
 def test_an_interrupted_import_is_deleted(make_cluster):
