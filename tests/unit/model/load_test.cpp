@@ -63,9 +63,8 @@ TEST(Load, ModelsThatAreGoneKeepNoDescriptorsAndFewMappings) {
 
 /// As a node gets it from a save of an earlier version, which had no such check.
 TEST(Load, APluginThatReadsTheEnvironmentIsLoadedOnlyToReadItsSaves) {
-  std::string plugin = string_of(read_file(HALO_BUILD_DIR "/lib/halo/test_models/runaway.so"));
-  EXPECT_NO_THROW(load_model(view_of(plugin), {}));
-  for (size_t at = 0; (at = plugin.find("halo_outside_calls", at)) != std::string::npos;) plugin[at] = 'x';
+  EXPECT_NO_THROW(load_model(read_file(HALO_BUILD_DIR "/lib/halo/test_models/runaway.so"), {}));  // is exempt
+  const std::string plugin = string_of(read_file(HALO_BUILD_DIR "/lib/halo/test_models/environmental.so"));
   EXPECT_THAT([&] { load_model(view_of(plugin), {}); }, ThrowsMessage<BadInput>(HasSubstr("uses getenv")));
   EXPECT_EQ(load_model_to_read(view_of(plugin), {})->world.size.x, 12);
 }
