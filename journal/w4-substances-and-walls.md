@@ -49,4 +49,8 @@ since it does nothing for a wall of 10^-9.
 answer is 0: their residual passed for rounding error. Such sinks no longer count as a way out, and a place that has no other fails the step. The limit is cautious, so it
 also fails some that had a right answer. Computing that level would take sums for each chamber. A wall whose voxels were also `fixed` was not seen as one, and let a trace through; now it is.
 
+**Still open,** each with a test in `test_sound_models.py` that is expected to fail. The chamber with weak sinks fails, though it has an answer. Two other steady chambers
+are wrong, with no error. One has a decay of 10^-15 of its diffusion or less, behind a wall whose voxels are `fixed`: it keeps its level, where the answer is 0. The other is 2,000 voxels
+long, behind a wall of 2 · 10^-12: it is off by 3.7% with a tolerance of 1%. No fix has been tried for those two.
+
 **Not changed.** A plain grid takes secretion once a step, as it does uptake. That is its definition, which semantics.md gives, and what substances are for.

@@ -13,6 +13,9 @@
 
 **Tests.** `test_repeated_submit.py`, the last three of `test_reuse.py`, and two in `test_notebook.py`.
 
+**Still open.** While another run is active, a repeated `submit` exits with 0 and only warns, and an `export` with no `--run` then gives the active run. A test in
+`test_repeated_submit.py` shows it, and is expected to fail.
+
 **The cost.** A repeated `submit` of an earlier run makes one commit. A run that an earlier version resumed past its ending has no mark of that, and is still taken for the same.
 The runs of a sweep no longer know their source file, so `halo resume` does not warn if that has been edited.
 

@@ -3,6 +3,7 @@
 import pytest
 
 from harness import Scenario, halo, plugin_for_tests, reference, run
+from known_bugs import expect, known_bug
 
 
 @pytest.fixture
@@ -80,6 +81,26 @@ def test_the_run_of_a_repeated_submit_is_the_latest_again(cluster):
     again = cluster.ask("submit", *small(1).arguments())
     assert f"--run {first}" in again.errors
     assert runs_of(cluster) == [second, first, active]
+
+
+@known_bug("W7")
+def test_a_repeated_submit_beside_an_active_run_is_refused_or_followed_by_its_own_export(cluster, tmp_path):
+    """As in a script of `halo submit --watch && halo export`, which sees no warning."""
+
+    def exported(name):
+        words = ["--step", 4, "--format", "csv", "--out", tmp_path / name]
+        halo("export", cluster.file, *words, prefix=cluster.network.client_prefix)
+        return sorted((tmp_path / name).read_text().splitlines())
+
+    finish(cluster, *small(1).arguments())
+    own = exported("own.csv")
+    finish(cluster, *small(2).arguments(), "--keep", 4, "--save-every=0")
+    cluster.ask("resume", "--steps", 10**9)
+
+    with cluster.command("submit", *small(1).arguments(), "--watch") as client:
+        again = client.finish(code=None)
+    assert again.code == 0 or "--run" in again.errors, again.errors
+    expect(again.code != 0 or exported("again.csv") == own, "both succeeded, and gave another run's agents")
 
 
 def test_a_submit_that_watches_is_not_done_when_somebody_gives_its_run_another_end(cluster):

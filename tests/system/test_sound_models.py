@@ -3,7 +3,7 @@
 import pytest
 
 from harness import Scenario, halo, reference, run
-from known_bugs import expect
+from known_bugs import expect, known_bug
 from small_model import scattered, write_model
 
 
@@ -65,10 +65,9 @@ def test_the_direction_of_a_faint_gradient_has_a_length_of_one(run_dir, tmp_path
     expect_success(run(Scenario(source, 200), run_dir, code=None), "moved or gave birth")
 
 
-@pytest.mark.parametrize("start", ["--from", "--import"])
-def test_a_branch_that_shortens_the_longest_move_keeps_its_meters_on_any_nodes(start, run_dir, tmp_path):
-    source = write_model(
-        tmp_path,
+def metered_model(folder):
+    return write_model(
+        folder,
         fields="double eaten = 0; halo::Meter meter; HALO_PRIVATE(eaten, meter)",
         members="""double speed = 20;
             halo::Substance food;
@@ -80,6 +79,11 @@ def test_a_branch_that_shortens_the_longest_move_keeps_its_meters_on_any_nodes(s
         rule="""self->eaten += self.consume(food, 1, self->meter);
             self.move_by(speed * self.random_heading());""",
     )
+
+
+@pytest.mark.parametrize("start", ["--from", "--import"])
+def test_a_branch_that_shortens_the_longest_move_keeps_its_meters_on_any_nodes(start, run_dir, tmp_path):
+    source = metered_model(tmp_path)
     run(Scenario(source, 5), tmp_path / "first")
     words = ["--from", tmp_path / "first", "--set=speed=0.5", "--steps=8", "--json"]
     if start == "--import":
@@ -89,6 +93,85 @@ def test_a_branch_that_shortens_the_longest_move_keeps_its_meters_on_any_nodes(s
     spread = halo("run", *words, "--nodes=4", "--threads=1", "--dir", run_dir, code=None)
     expect(spread.code == plain.code, f"the reference: {plain.errors}; four nodes: {spread.errors}")
     assert spread.done["digest"] == plain.done["digest"]
+
+
+@known_bug("H6")
+def test_an_import_with_no_provenance_and_distant_meters_fares_the_same_on_any_nodes(run_dir, tmp_path):
+    source = metered_model(tmp_path)
+    run(Scenario(source, 5), tmp_path / "first")
+    halo("export", tmp_path / "first", "--format", "csv", "--out", tmp_path / "first.csv")
+    (tmp_path / "first.provenance.json").unlink()
+    words = [source, "--seed=1", "--import", tmp_path / "first.csv", "--from-step=5"]
+    words += ["--set=speed=0.5", "--steps=8", "--json"]
+    plain = halo("reference", *words, code=None)
+    spread = halo("run", *words, "--nodes=4", "--threads=1", "--dir", run_dir, code=None)
+    assert spread.code == 0 or "meter" in spread.errors, spread.errors
+    expect(spread.code == plain.code, f"the reference: {plain.errors}; four nodes: {spread.errors}")
+    if plain.code == 0:
+        assert spread.done["digest"] == plain.done["digest"]
+
+
+def first_voxel(run_dir, folder):
+    halo("export", run_dir, "--format", "csv", "--out", folder / "last.csv")
+    return float((folder / "last.grids.csv").read_text().splitlines()[1].split(",")[-1])
+
+
+@known_bug("W4")
+def test_a_steady_chamber_with_very_weak_sinks_is_emptied(run_dir, tmp_path):
+    """Left of the wall nothing is supplied, so the steady state there is 0, however slow the sinks."""
+    source = write_model(
+        tmp_path,
+        members="halo::Substance drug;",
+        setup="""world.size = {20, 20, 0};
+            drug = world.substance({
+                .name = "drug", .voxels = {20, 20, 1}, .diffusion = 1, .steady = true,
+                .faces = {{halo::Face::x_high, halo::GridWall::fixed, 1.0}},
+                .initial = [](halo::Vec3) { return 1.0; },
+                .relative_diffusion = [](halo::Vec3 at) { return int(at.x) == 10 ? 0.0 : 1.0; }});""",
+        populate="if (plot.contains({5.5, 5.5, 0})) plot.add(Cell{}, {5.5, 5.5, 0});",
+        rule="self.consume(drug, 1e-12);",
+    )
+    expect_success(run(Scenario(source, 1), run_dir, code=None), "the solver found no answer")
+    assert abs(first_voxel(run_dir, tmp_path)) <= 0.01
+
+
+@known_bug("W4")
+@pytest.mark.parametrize(
+    ("length", "wall", "decay", "is_fixed", "answer"),
+    [(20, 0.0, 1e-16, "true", 0.0), (2000, 2e-12, 0.0, "false", 0.5)],
+    ids=["faint decay behind a fixed wall", "faint leak from a long chamber"],
+)
+def test_a_steady_chamber_is_within_the_tolerance_or_fails(
+    length, wall, decay, is_fixed, answer, run_dir, tmp_path
+):
+    """The chamber starts at 1. The tolerance is 1% of the largest value, which is the 0.5 outside."""
+    source = write_model(
+        tmp_path,
+        members="halo::Substance drug;",
+        setup=f"""world.size = {{{length}, 4, 0}};
+            world.longest_move = 0;
+            constexpr int wall = {length} - 10;
+            halo::SubstanceSettings settings{{
+                .name = "drug", .voxels = {{{length}, 4, 1}}, .diffusion = 1,
+                .decay = {decay}, .steady = true}};
+            settings.faces = {{{{halo::Face::x_high, halo::GridWall::fixed, 0.5}}}};
+            settings.initial = [](halo::Vec3 at) {{ return at.x < wall ? 1.0 : 0.3; }};
+            settings.relative_diffusion = [](halo::Vec3 at) {{ return int(at.x) == wall ? {wall} : 1.0; }};
+            if ({is_fixed}) {{
+              settings.fixed = [](halo::Vec3 at) {{
+                return int(at.x) == wall ? std::optional(0.5) : std::nullopt;
+              }};
+            }}
+            drug = world.substance(settings);""",
+        populate=scattered(1),
+        rule="",
+    )
+    outcome = run(Scenario(source, 1), run_dir, code=None)
+    if outcome.code != 0:
+        assert "the solver found no answer" in outcome.errors
+        return
+    level = first_voxel(run_dir, tmp_path)
+    expect(abs(level - answer) <= 0.005, f"the chamber is at {level}, and should be at {answer}")
 
 
 def test_cortex_runs_with_a_first_layer_that_is_in_its_range():
