@@ -18,3 +18,6 @@ Each node that the model fails on restarts once, and tries that run again only a
 and nodes that become coordinator can meet that one after another.
 
 **Still open.** A `setup` that gets its process killed, or calls `_exit`, leaves no note for the next process. To count such deaths as those of a rule needs a trace of each load. A test expects the failure.
+
+**An attack on the fix** found two more, each with a test that is expected to fail: a crash in a thread that `setup` starts restarts the nodes again and again; and a global's
+destructor runs during a later load, so its crash is blamed on that run's `setup`. A stack overflow and a thrown string in `setup` failed the run, as they should.

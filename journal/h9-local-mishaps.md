@@ -11,3 +11,6 @@
 **Tests.** `tests/system/test_local_mishaps.py`.
 
 **Cost.** `halo serve` with a mistyped folder prints a line and waits, where it exited. A cached plug-in is read once more.
+
+**An attack on the fix** found that a cached plug-in of the right size but full of zeros, as a power cut can leave it, is not built again. A test expects that failure.
+TOML held against 250 nested tables with keys of 32 parts, long keys after odd strings, and 100,000 open brackets.

@@ -17,3 +17,6 @@ first one's `latest`. Kept steps are now archived after the last, and `RESULTS/r
 **Tests.** `tests/system/test_slurm_job.py`, with scripts in Slurm's place.
 
 **Cost.** A run that is repeated from its start leaves a second archive of the same step.
+
+**A second attack** found that `RESULTS/run` holds only names. A job whose `--config` file has changed goes on from `latest` with the new parameters; a test expects that failure.
+By the script's text the same holds for a model that was edited, or another of the same file name.

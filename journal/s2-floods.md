@@ -17,3 +17,6 @@ closes the oldest caller that has had 3 s, or that is one of over 16 from a host
   for the node to stand in front of it, which has not been built. The last test of `test_floods.py` shows this, and is expected to fail.
 - A flood from many hosts, or from one that also has a holder of the key, fills the kernel's queue, and so can keep new connections out while it lasts.
   Those that stand are not touched.
+
+**An attack on the fix** did not break it. A node with 256 descriptors got 1,200 calls from 200 hosts, three times: reset at once, stalled in the first record,
+and half closed. It was seen with at most 74 descriptors, and had 10 after each flood. No true peer called meanwhile.
