@@ -121,3 +121,47 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [fault-test-review.md](fault-test-review.md) | Which fault tests had been made milder, and the three defects behind them |
 | [planted-bugs.md](planted-bugs.md) | Which check catches which bug, and which got away at first |
 | [bugs.md](bugs.md) | Every bug that a fault test or a simulation found: symptom, cause and fix |
+
+## One file for each bug
+
+How it showed, its cause, its fix with the attempts that failed, its test and its cost. [docs/status.md](../docs/status.md#the-bugs) says which are open.
+
+| | |
+| --- | --- |
+| [l1-unreadable-record.md](l1-unreadable-record.md) | A record that was committed, and could not be read back |
+| [l2-errors-taken-for-absence.md](l2-errors-taken-for-absence.md) | An error was taken for absence |
+| [l3-copies-that-are-not-there.md](l3-copies-that-are-not-there.md) | Copies that were counted and were not there, or were there and were given up |
+| [l4-recover-beside-living-machines.md](l4-recover-beside-living-machines.md) | `recover` beside machines that live |
+| [l5-folder-locked-and-written.md](l5-folder-locked-and-written.md) | A folder was locked by its inode and written by its path |
+| [l6-repeated-submit.md](l6-repeated-submit.md) | A repeated submit deleted the run that it had made |
+| [l7-job-discards-results.md](l7-job-discards-results.md) | The Slurm job discarded results |
+| [l8-users-files.md](l8-users-files.md) | A user's own files were deleted |
+| [l9-written-and-synced.md](l9-written-and-synced.md) | Success was reported for what was not written |
+| [w1-no-vectoriser.md](w1-no-vectoriser.md) | No compiler vectorises anything |
+| [w2-ids-after-an-import.md](w2-ids-after-an-import.md) | An import made ids twice |
+| [w3-whole-exports.md](w3-whole-exports.md) | A continued run lost or swapped state |
+| [w4-substances-and-walls.md](w4-substances-and-walls.md) | Substances passed through impermeable walls |
+| [w5-even-shares.md](w5-even-shares.md) | `plot.share` put a sparse population into one slab |
+| [w6-impure-setup.md](w6-impure-setup.md) | `setup` was not the same everywhere |
+| [w7-another-runs-result.md](w7-another-runs-result.md) | Another run's result, with exit code 0 |
+| [w8-lost-answers.md](w8-lost-answers.md) | A command whose answer was lost acted twice |
+| [w9-misread-structs.md](w9-misread-structs.md) | Structs that the engine misread |
+| [w10-stacks.md](w10-stacks.md) | One size of stack |
+| [w11-checks-that-passed.md](w11-checks-that-passed.md) | Checks passed what was wrong, and exports misled |
+| [w12-libraries.md](w12-libraries.md) | `chance`, the eaten eater, and a neurite's diameter |
+| [s1-foreign-code.md](s1-foreign-code.md) | Other users' code |
+| [s2-floods.md](s2-floods.md) | Callers without the key took a node's descriptors and memory |
+| [s3-hdf5-is-only-data.md](s3-hdf5-is-only-data.md) | An HDF5 import was more than data |
+| [h3-wide-histories.md](h3-wide-histories.md) | A wide history was never saved |
+| [h4-failing-setup.md](h4-failing-setup.md) | A `setup` that failed only on the nodes took the cluster down |
+| [h5-nodes-that-cannot-rejoin.md](h5-nodes-that-cannot-rejoin.md) | Nodes that return, and cannot rejoin |
+| [h6-sound-models.md](h6-sound-models.md) | Sound models that failed |
+| [h8-unreadable-exports.md](h8-unreadable-exports.md) | Results could not be read |
+| [h9-local-mishaps.md](h9-local-mishaps.md) | Local commands crashed or refused after small mishaps |
+| [n1-interrupted-uploads-stay.md](n1-interrupted-uploads-stay.md) | The files of an interrupted upload stay |
+| [n2-no-fallback-after-the-end.md](n2-no-fallback-after-the-end.md) | A finished run has no save to fall back on |
+| [f1-late-followers.md](f1-late-followers.md) | A new coordinator began without nodes that still trusted the old one |
+| [f2-false-advice.md](f2-false-advice.md) | Clients advised `recover` for sound machines |
+| [f3-padding.md](f3-padding.md) | Padding from a rule's stack |
+| [f4-stolen-ports.md](f4-stolen-ports.md) | Local runs took each other's ports |
+| [f5-two-unsteady-tests.md](f5-two-unsteady-tests.md) | Two more tests that failed now and then |

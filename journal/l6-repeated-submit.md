@@ -19,3 +19,6 @@ which loses nothing. With `--forget-earlier` it is refused, and says what to do.
 
 **The attack.** Repeats held across a power cut, four at once, and with most options. But `--from` a local run's folder that had gone on still deleted the run that it had made.
 Every `--from` now has the fingerprint, so that is refused too. It has a test in the same file.
+
+**Still open.** The check of the promises found that a repeat makes a second run if its source has been resumed meanwhile, which makes that the latest run again.
+Nothing is deleted. `test_a_repeat_gives_its_run_although_the_source_has_been_extended` shows it, and is expected to fail.

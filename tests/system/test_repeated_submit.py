@@ -119,3 +119,13 @@ def test_a_repeat_does_not_delete_its_run_if_the_folder_to_start_from_has_gone_o
     halo("resume", tmp_path / "local", "--steps", 6, "--threads=1")
     assert f"has made run {made}" in refusal(cluster, *further)
     assert runs_of(cluster) == [made]
+
+
+@known_bug("L6")
+def test_a_repeat_gives_its_run_although_the_source_has_been_extended(cluster):
+    source, _ = finish(cluster, *small(1).arguments())
+    further = ["--from", cluster.file, "--steps", 8]
+    made = finish(cluster, *further)
+    cluster.ask("resume", "--run", source, "--steps", 5)
+    cluster.ask("watch", "--run", source)
+    expect(finish(cluster, *further) == made, "the same command has made a second run")
