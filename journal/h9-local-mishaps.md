@@ -12,5 +12,5 @@
 
 **Cost.** `halo serve` with a mistyped folder prints a line and waits, where it exited. A cached plug-in is read once more.
 
-**An attack on the fix** found that a cached plug-in of the right size but full of zeros, as a power cut can leave it, is not built again. A test expects that failure.
+**An attack on the fix** found that a cached plug-in of the right size but full of zeros, as a power cut can leave it, was not built again. It now is.
 TOML held against 250 nested tables with keys of 32 parts, long keys after odd strings, and 100,000 open brackets.

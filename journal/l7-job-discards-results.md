@@ -18,5 +18,5 @@ first one's `latest`. Kept steps are now archived after the last, and `RESULTS/r
 
 **Cost.** A run that is repeated from its start leaves a second archive of the same step.
 
-**A second attack** found that `RESULTS/run` holds only names. A job whose `--config` file has changed goes on from `latest` with the new parameters; a test expects that failure.
-By the script's text the same holds for a model that was edited, or another of the same file name.
+**A second attack** found that `RESULTS/run` held only names, so a job whose `--config` file had changed went on from `latest` with the new parameters.
+It now has checksums of that file and of the model's. A change in a header that the model includes is not seen.

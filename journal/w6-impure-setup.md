@@ -27,5 +27,5 @@ which takes about a millisecond. No format has changed.
 **What halo still cannot see.** Inline assembly, addresses and uninitialised memory.
 The C library keeps a copy mapped while a thread has a `thread_local` of it that needs a destructor, though without a descriptor.
 
-**An attack on the fix** found two that are still open, each with a test that is expected to fail: all of `str*` is allowed, so `strptime` lets the time zone change a result;
-and `std::jthread` is refused for its `syscall` and `pthread_self`, though it only waits. Clocks and `std::random_device` in `setup` were refused, as they should be.
+**An attack on the fix** found that all of `str*` was allowed, so that `strptime` let the time zone change a result. It is now refused, with `strftime`, `wcsftime` and `strfry`.
+Still open, with a test that is expected to fail: `std::jthread` is refused for its `syscall` and `pthread_self`, though it only waits. Clocks and `std::random_device` in `setup` were refused, as they should be.

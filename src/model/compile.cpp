@@ -1,5 +1,6 @@
 #include "model/compile.hpp"
 
+#include <elf.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -70,6 +71,15 @@ void refuse_shared_cache(const fs::path& cache) {
       fmt::format("another user could put code in {}: set HALO_CACHE to a folder of your own, in which only "
                   "you can write",
                   cache.string()));
+}
+
+/// Another user may have left the file before the cache was private, and a power cut may have damaged it.
+bool is_fit_to_reuse(const fs::path& plugin) {
+  struct stat status {};
+  if (lstat(plugin.c_str(), &status) != 0 || !S_ISREG(status.st_mode) || status.st_uid != geteuid())
+    return false;
+  const Bytes bytes = read_file(plugin);
+  return text_of(bytes).starts_with(ELFMAG) && !is_cut_short(bytes);
 }
 
 ScratchFolder scratch_in(const fs::path& cache) {
@@ -198,7 +208,7 @@ BuiltModel compile_model(const fs::path& source, const std::string& command) {
 
   // Warnings are kept beside the plug-in, so that they are shown every time and not only the first.
   const fs::path warnings = fs::path(built.plugin).replace_extension(".warnings");
-  if (fs::exists(built.plugin) && !is_cut_short(read_file(built.plugin))) {
+  if (is_fit_to_reuse(built.plugin)) {
     if (fs::exists(warnings)) built.warnings = text_of(read_file(warnings));
     return built;
   }

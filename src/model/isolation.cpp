@@ -28,6 +28,7 @@ constexpr std::string_view how_to_go_on =
 const Names harmless_families = {
     "mem", "wmem", "str", "stp", "wcs", "ato", "ctype_", "cxa_", "assert", "stack_chk_", "pthread_mutex",
     "pthread_cond", "pthread_rwlock", "pthread_key_", "pthread_attr_"};
+const Names not_of_those_families = {"strptime", "strftime", "wcsftime", "strfry"};  // time zone, chance
 const Names harmless = {
     "malloc", "calloc", "realloc", "reallocarray", "free", "aligned_alloc", "posix_memalign", "mmap", "mmap64",
     "munmap", "mprotect", "madvise", "bcmp", "bcopy", "bzero", "explicit_bzero", "rawmemchr", "qsort", "qsort_r",
@@ -125,6 +126,7 @@ std::string_view as_written(std::string_view name) {
 
 bool is_harmless(std::string_view name) {
   const auto begins = [&](std::string_view start) { return name.starts_with(start); };
+  if (std::ranges::any_of(not_of_those_families, begins)) return false;
   const Names shared_with_libm = {"frexp",  "ldexp", "modf",  "scalbn", "copysign",
                                   "finite", "isinf", "isnan", "signbit"};
   return std::ranges::count(harmless, name) != 0 || std::ranges::any_of(harmless_families, begins) ||

@@ -8,7 +8,7 @@ import sys
 import pytest
 
 from harness import ROOT, halo
-from known_bugs import expect, known_bug
+from known_bugs import expect
 from small_model import write_model
 
 OTHER_USER = 65534
@@ -87,7 +87,6 @@ def test_a_compiler_and_a_cache_may_still_be_named_from_the_working_folder(tmp_p
 
 
 @as_root
-@known_bug("S1")
 def test_another_users_plugin_is_not_taken_from_a_cache_that_has_since_been_made_private(tmp_path):
     cache = tmp_path / "cache"
     model, env = write_model(tmp_path), {"HALO_CACHE": str(cache)}

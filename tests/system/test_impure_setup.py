@@ -202,7 +202,6 @@ def test_a_node_on_which_setup_crashes_is_left_out(make_cluster, tmp_path):
     assert cluster.nodes[1].running()
 
 
-@known_bug("W6")
 def test_a_setup_cannot_read_the_time_zone(tmp_path):
     source = write_model(
         tmp_path,

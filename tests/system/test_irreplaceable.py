@@ -119,6 +119,7 @@ def test_an_import_whose_copies_were_lost_on_the_way_is_refused_and_its_source_i
         client.popen.send_signal(signal.SIGCONT)
         client.finish(code=None)
         if client.code == 0 and len(cluster.logged("founding generation")) > generations:
+            cluster.verify("--step", 1)
             pytest.skip("etcd was founded anew, as in the next test")
         assert client.code == 1
         assert "submit again" in client.errors

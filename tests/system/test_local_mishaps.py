@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from harness import BUILD, Process, Scenario, halo, run, wait_until
-from known_bugs import expect, known_bug
+from known_bugs import expect
 from small_model import write_model
 
 SMALL = Scenario("spheres", 2, "side=6")
@@ -74,7 +74,6 @@ def test_so_is_one_in_a_cluster_file(tmp_path, key):
     assert "line 1" in halo("status", file, prefix=["prlimit", "--core=0"], code=2).errors
 
 
-@known_bug("H9")
 def test_a_plugin_in_the_cache_whose_data_never_reached_the_disk_is_built_again(tmp_path):
     """After a power cut a file can have its size, and zeros for its contents."""
     source, env = write_model(tmp_path), {"HALO_CACHE": str(tmp_path / "cache")}

@@ -9,7 +9,7 @@ import signal
 import pytest
 
 from harness import HALO, ROOT, Process, Scenario, halo, reference, wait_until
-from known_bugs import expect, known_bug
+from known_bugs import expect
 from networks import Namespace, needs_root
 
 pytestmark = needs_root
@@ -144,7 +144,6 @@ def test_another_run_does_not_go_on_from_the_latest_of_the_first(queue, change):
     assert queue.archives() == ["step-10"]
 
 
-@known_bug("L7")
 def test_a_job_whose_config_file_has_changed_does_not_go_on_from_the_latest_of_the_first(queue):
     config, first = queue.folder / "settings.toml", Scenario("jumpers", 10, "side=12")
     config.write_text("jump = 5\n")

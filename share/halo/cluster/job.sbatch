@@ -19,6 +19,7 @@ examples=$(dirname "$(realpath "$(command -v halo)")")/../share/halo/cluster
 export HALO_CLUSTER=$folder/cluster.toml
 
 latest() { [[ ! -L $results/latest ]] || readlink "$results/latest"; }
+contents_of() { if [[ -f $1 ]]; then sha256sum <"$1" | cut -c-16; else echo "$1"; fi; }
 step_in() { sed -En 's/^step-([0-9]+).*/\1/p' <<<"$1"; }
 
 # The job does its own watching. Where the first state came from matters only until there is a `latest`.
@@ -27,11 +28,13 @@ options=()
 [[ ! -L $results/latest && ! -e $results/latest ]] || options=(--from "$(realpath -m "$results/latest")")
 goes_on=${#options[@]}
 shift
-run=${1##*/}
+run=$(contents_of "$1")
 while (($#)); do
   case $1 in
-  --seed | --set | --config) run+=" $1=${2:-}" ;;
-  --seed=* | --set=* | --config=*) run+=" $1" ;;
+  --seed | --set) run+=" $1=${2:-}" ;;
+  --seed=* | --set=*) run+=" $1" ;;
+  --config) run+=" --config=$(contents_of "${2:-}")" ;;
+  --config=*) run+=" --config=$(contents_of "${1#*=}")" ;;
   esac
   case $1 in
   --watch | --watch=*) ;;
