@@ -13,6 +13,7 @@ using vault_wire::Reply;
 
 /// Far longer than a sender waits for the slowest of its holders.
 constexpr Duration longest_silence = std::chrono::minutes(5);
+constexpr Duration pause_after_failed_listing = std::chrono::seconds(5);
 
 std::string temporary_path(std::string name, uint64_t serial) {
   std::ranges::replace(name, '/', '+');
@@ -45,20 +46,19 @@ std::string final_path(std::string_view path) {
 }
 
 Intake::Intake(Calls& calls, Disk& disk, Shelf& shelf) : calls_(calls), disk_(disk), shelf_(shelf) {
-  disk_.list(std::string(incoming_folder),
-             shelf_.from_disk([this](std::error_code error, const std::vector<Disk::Entry>& files) {
-               remove_leftovers(files);
-               may_have_leftovers_ = static_cast<bool>(error);
-             }));
+  remove_leftovers();
 }
 
-/// The listing was the first operation, so no upload that has begun since can have ended.
-void Intake::remove_leftovers(const std::vector<Disk::Entry>& files) {
-  for (const Disk::Entry& file : files) {
-    const auto uses_it = [&](const auto& arrival) { return arrival.second.temporary == file.path; };
-    if (is_temporary(file.path) && std::ranges::none_of(arrivals_, uses_it))
-      disk_.remove(file.path, [](std::error_code) {});
-  }
+void Intake::remove_leftovers() {
+  const auto listed = [this](std::error_code error, const std::vector<Disk::Entry>& files) {
+    for (const Disk::Entry& file : files) {
+      if (is_temporary(file.path) && !own_temporaries_->contains(file.path))
+        disk_.remove(file.path, [](std::error_code) {});
+    }
+    if (!error) return own_temporaries_.reset();
+    calls_.loop().after(pause_after_failed_listing, lifetime_.guard([this] { remove_leftovers(); }));
+  };
+  disk_.list(std::string(incoming_folder), shelf_.from_disk(listed));
 }
 
 void Intake::write(const Address& from, const std::string& name, const vault_wire::Write& write,
@@ -71,7 +71,10 @@ void Intake::write(const Address& from, const std::string& name, const vault_wir
     ++serials_;
     arrivals_[key] = {serials_, is_repeat ? "" : temporary_path(name, serials_),
                       is_repeat ? 0 : write.expected_bytes()};
-    if (!is_repeat && may_have_leftovers_) disk_.remove(arrivals_[key].temporary, [](std::error_code) {});
+    if (!is_repeat && own_temporaries_) {  // a leftover may have the same name
+      own_temporaries_->insert(arrivals_[key].temporary);
+      disk_.remove(arrivals_[key].temporary, [](std::error_code) {});
+    }
   }
   const auto found = arrivals_.find(key);
   if (found == arrivals_.end() || found->second.next_offset != write.offset()) {

@@ -45,7 +45,8 @@ class Intake {
   using Key = std::pair<std::string, Address>;
   using Arrivals = std::map<Key, Arrival>;
 
-  void remove_leftovers(const std::vector<Disk::Entry>& files);
+  /// Tries until the folder has been listed without an error.
+  void remove_leftovers();
   uint64_t room() const;
   void complete(const Key& key, uint64_t offset, Bytes tail, const Calls::Answer& answer);
   void publish(const std::string& temporary, const Piece& piece, const Calls::Answer& answer);
@@ -57,8 +58,10 @@ class Intake {
   Shelf& shelf_;
   Arrivals arrivals_;
   uint64_t serials_ = 0;
-  bool may_have_leftovers_ = true;    ///< which could have the name of a new temporary file
+  /// Those that this process has made, for as long as an earlier one's may be left.
+  std::optional<std::set<std::string>> own_temporaries_{std::in_place};
   std::set<std::string> publishing_;  ///< names that are being given to a temporary file
+  Lifetime lifetime_;
 };
 
 }  // namespace halo
