@@ -32,3 +32,6 @@ A run whose step is really lost waits five minutes longer if some node cannot li
 **An attack** by someone else, with dangling links, emptied records and empty mount points, lost nothing.
 
 **Not changed.** A copy whose *read* fails with `EIO` or `EACCES` counts as damaged, and is recomputed if it is the last. That gives the same bits, and the file stays.
+
+**A mistake in the auditor.** Seed 110000043 reported an entry on one machine only. The second had written it beside a file that it could not read, as it should,
+and the auditor looked only at the usual name. It now counts every file that a node would read as that run's entry.

@@ -23,3 +23,5 @@
 **An attack** by someone else found that the lock kept a relative path, which followed a renamed working folder, while the nodes were given the absolute one. It now keeps that.
 
 **Limits.** A node may confirm a write up to a quarter of a second after its folder was hidden; that is one lost disk.
+
+**A promise that this costs.** A node whose folder is removed now ends by itself, against P37. Writing on into whatever has that name was worse. Restarted, it rejoins.

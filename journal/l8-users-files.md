@@ -18,3 +18,6 @@ By the same habit, `--overwrite` took a user's files in `logs/`, `keys/` and `no
 **What counts as halo's.** All of `nodes/<number>/` in a run's folder, and of `keeper/` and `vault/<run>/` in a data folder.
 
 **An attack** by someone else, with files named like drafts, deleted none. A user's own `run.json.replacing` would be replaced.
+
+**A bug that the fix brought.** If the one listing of `incoming/` at a node's start failed, an earlier process's files stayed there for good. The node now lists again
+until it succeeds. Seed 110000057 of `simulation_of_failing_reads` showed it.
