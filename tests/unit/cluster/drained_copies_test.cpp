@@ -1,4 +1,5 @@
 // When a drain returns, the copies that stand in for the drained node's can really be read.
+#include "cluster/node/drain_mark.hpp"
 #include "cluster/record.hpp"
 #include "small_cluster.hpp"
 
@@ -105,6 +106,62 @@ TEST_F(DrainedCopies, ADrainedNodeThatRestartsIsGivenNothing) {
 TEST_F(DrainedCopies, ANodeWhoseDiskTakesNoWritesIsDrained) {
   holder(0).faults.disk_fails = [](const std::string& path) { return !id_in_name(path); };
   expect_two_sound_copies_after_the_drain();
+}
+
+/// A node is drained while its disk takes no writes, and is then switched off. The disk recovers.
+class UnmarkedDrain : public DrainedCopies {
+ protected:
+  void drain_and_switch_off(sim::Machine& machine, bool hangs = false) {
+    leaver = &machine;
+    if (!hangs) machine.faults.disk_fails = [](const std::string&) { return true; };
+    machine.faults.disk_hangs = hangs;
+    ASSERT_FALSE(drain(machine).refusal);
+    machine.cut_power();
+    machine.faults = {};
+    ASSERT_FALSE(machine.drive().find(std::string(drain_mark_path)));
+  }
+
+  NodeStatus::State state_after_restart() {
+    leaver->restart();
+    cluster.world.run_for(30s);
+    const ClusterStatus status = cluster.status();
+    EXPECT_EQ(status.nodes_size(), cluster.followers().size() + 1);
+    return std::ranges::find(status.nodes(), leaver->address(), &NodeStatus::name)->state();
+  }
+
+  sim::Machine* leaver = nullptr;
+};
+
+TEST_F(UnmarkedDrain, OutlivesARestartOfEveryNode) {
+  drain_and_switch_off(holder(0));
+  for (size_t node = 0; node < 4; ++node) cluster.machine(node).cut_power();
+  for (size_t node = 0; node < 4; ++node) cluster.machine(node).start();
+  const size_t files = leaver->drive().list(std::string(vault_folder)).size();
+  cluster.expect_right_ending(cluster.run_until_saved(gossips(20), 20));
+  EXPECT_LE(leaver->drive().list(std::string(vault_folder)).size(), files);
+  EXPECT_EQ(state_after_restart(), NodeStatus::DRAINED);
+}
+
+TEST_F(UnmarkedDrain, EndsWhenTheMarkHasBeenWrittenAndRemoved) {
+  drain_and_switch_off(holder(0), /*hangs=*/true);
+  EXPECT_EQ(state_after_restart(), NodeStatus::DRAINED);
+  leaver->drive().remove(std::string(drain_mark_path));
+  EXPECT_EQ(state_after_restart(), NodeStatus::IDLE);
+}
+
+TEST_F(UnmarkedDrain, EndsWhenTheDiskIsWiped) {
+  drain_and_switch_off(holder(0));
+  leaver->drive().restore({});
+  EXPECT_EQ(state_after_restart(), NodeStatus::IDLE);
+  EXPECT_EQ(state_after_restart(), NodeStatus::IDLE);
+}
+
+TEST_F(UnmarkedDrain, ADiskThatNeverTookAWriteIsNotTakenForWiped) {
+  sim::Machine& machine = cluster.add_node();
+  machine.faults.disk_fails = [](const std::string&) { return true; };
+  cluster.world.run_for(10s);
+  drain_and_switch_off(machine);
+  EXPECT_EQ(state_after_restart(), NodeStatus::DRAINED);
 }
 
 }  // namespace
