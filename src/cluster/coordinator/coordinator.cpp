@@ -1,5 +1,7 @@
 #include "cluster/coordinator/coordinator.hpp"
 
+#include "cluster/coordinator/upkeep/unmarked_drains.hpp"
+
 namespace halo {
 
 Coordinator::Coordinator(const Services& services, const Office& office, size_t expected_nodes)
@@ -85,11 +87,15 @@ void Coordinator::note_entries(const Member& member) {
 }
 
 void Coordinator::advance() {
-  if (registry_.ready()) roster_.open(registry_.record().epoch());
+  if (registry_.ready()) {
+    roster_.open(registry_.record().epoch());
+    renew_drains(registry_.record(), roster_);
+  }
   replicator_.advance();
   if (registry_.ready()) record_repairer_.advance([this] { director_.start_afresh(); });
   reception_.advance();
   if (!record_repairer_.is_record_current()) return;
+  list_unmarked_drains(registry_, roster_);
   director_.advance();
   collector_.keep_house();
   repairer_.advance(director_.run_job().pace_of_repairs());

@@ -11,8 +11,9 @@ constexpr std::string_view text =
 
 void DrainMark::write() {
   disk_.replace(std::string(drain_mark_path), bytes_of(text), lifetime_.guard([this](std::error_code error) {
+    is_synced_ = !error;
     if (!std::exchange(is_settled_, true) && error)
-      services_.log("cannot note that it is drained, so do not restart it: {}", error.message());
+      services_.log("cannot note that it is drained, so the cluster's record will: {}", error.message());
     if (error) services_.loop.after(pause_after_error, lifetime_.guard([this] { write(); }));
   }));
 }

@@ -21,11 +21,14 @@ class DrainMark {
   void write();
   /// Whether the file is synced, or the disk has refused it. A failing disk must not hold up its own drain.
   bool is_settled() const { return is_settled_; }
+  /// Until then the cluster must remember the drain: see coordinator/upkeep/unmarked_drains.hpp.
+  bool is_synced() const { return is_synced_; }
 
  private:
   const Services& services_;
   Disk& disk_;
   bool is_settled_ = false;
+  bool is_synced_ = false;
   Lifetime lifetime_;
 };
 
