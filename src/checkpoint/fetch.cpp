@@ -277,7 +277,7 @@ void Fetch::gather_versions(Batch batch, std::vector<std::string> holders, std::
   read.set_offset(batch.count == 0 ? piece.bytes - bytes : batch.offset);
   vault_wire::Read::Entry& asked = *read.add_entries();
   asked.set_stored_bytes(bytes);
-  asked.set_plain_bytes(bytes);
+  asked.set_plain_bytes(batch.count == 0 ? bytes : batch.entries()[0].plain_bytes);
   const Holder& holder = *find_holder(*order_.holders, holders.back());
   auto answer = [this, batch = std::move(batch), holders = std::move(holders),
                  versions = std::move(versions)](const Reply& reply, Bytes payload) mutable {
@@ -294,9 +294,9 @@ void Fetch::splice(Batch batch, std::vector<Bytes> versions) {
   if (versions.size() < 2) return fail(batch);
   const std::optional<IndexEntry> entry = batch.count == 0 ? std::nullopt : std::optional(batch.entries()[0]);
   const size_t bytes = versions.front().size();
-  auto work = [piece = *batch.from->piece, entry, versions = std::move(versions)] {
+  auto work = [piece = *batch.from->piece, entry, offset = batch.offset, versions = std::move(versions)] {
     if (entry) {
-      if (std::optional<Bytes> stored = splice_entry(*entry, versions)) return std::move(*stored);
+      if (std::optional<Bytes> stored = splice_entry(*entry, offset, versions)) return std::move(*stored);
     } else if (const std::optional<PieceIndex> index = splice_index(piece, versions)) {
       return index->serialise();
     }

@@ -7,6 +7,7 @@
 
 #include "agents/compression/lz4.hpp"
 #include "base/checksum.hpp"
+#include "checkpoint/window_sums.hpp"
 
 namespace halo {
 namespace {
@@ -21,6 +22,9 @@ struct Trailer {
 static_assert(sizeof(Trailer) == PieceIndex::trailer_bytes && sizeof(IndexEntry) == 64);
 
 constexpr size_t max_entries = max_blob_bytes / sizeof(IndexEntry);
+
+/// The first byte of a compressed parcel, and what stands in its place if window sums follow.
+constexpr std::byte mark_of_compressed{0}, mark_of_sums{1};
 
 StoredEntry entry_of(Bytes stored, size_t plain_bytes, const Box& box) {
   HALO_CHECK(plain_bytes <= max_blob_bytes);
@@ -37,8 +41,22 @@ void check_version(uint32_t version, uint32_t newest) {
   }
 }
 
+uint64_t most_stored_bytes(uint64_t plain_bytes) {
+  return plain_bytes + plain_bytes * 2 * sizeof(WindowSum) / sum_window_bytes;
+}
+
 StoredEntry to_stored(CompressedParcel parcel) {
-  return entry_of(std::move(parcel.bytes), parcel.plain_bytes, parcel.box);
+  Bytes& stored = parcel.bytes;
+  if (stored.size() > sum_window_bytes) {
+    // The length must tell whether it is compressed.
+    if (with_window_sums(stored.size()) < parcel.plain_bytes) {
+      stored[0] = mark_of_sums;
+    } else {
+      stored = decompress_parcel(std::move(stored), parcel.plain_bytes);
+    }
+    append_window_sums(stored);
+  }
+  return entry_of(std::move(stored), parcel.plain_bytes, parcel.box);
 }
 
 StoredEntry to_stored(const Bytes& content, const Box& box) {
@@ -53,8 +71,14 @@ StoredEntry to_stored_plain(Bytes content, const Box& box) {
 }
 
 Bytes to_plain(Bytes stored, size_t plain_bytes) {
-  if (stored.size() > plain_bytes || plain_bytes > max_blob_bytes)
+  if ((stored.size() > plain_bytes && stored.size() != with_window_sums(plain_bytes)) ||
+      plain_bytes > max_blob_bytes)
     throw Corrupt("an entry has a wrong length");
+  if (stored.size() > plain_bytes) stored.resize(plain_bytes);
+  if (stored.size() < plain_bytes && !stored.empty() && stored[0] == mark_of_sums) {
+    stored[0] = mark_of_compressed;
+    stored.resize(without_window_sums(stored.size()));
+  }
   return decompress_parcel(std::move(stored), plain_bytes);
 }
 
@@ -70,11 +94,15 @@ size_t PieceIndex::tail_bytes(ByteView trailer_view, uint64_t file_bytes) {
   const auto trailer = Reader(trailer_view).get<Trailer>();
   if (trailer.magic != Trailer().magic) throw Corrupt("a piece does not end in a trailer");
   check_version(trailer.version, piece_version);
-  const size_t bytes = trailer.entries * sizeof(IndexEntry) + sizeof(Trailer);
+  const size_t bytes = claimed_tail_bytes(trailer_view);
   if (trailer.file_bytes != file_bytes || trailer.entries > max_entries || bytes > file_bytes) {
     throw Corrupt("a piece's trailer does not fit its length");
   }
   return bytes;
+}
+
+size_t PieceIndex::claimed_tail_bytes(ByteView trailer) {
+  return Reader(trailer).get<Trailer>().entries * sizeof(IndexEntry) + sizeof(Trailer);
 }
 
 PieceIndex PieceIndex::parse(ByteView tail) {
@@ -88,7 +116,7 @@ PieceIndex PieceIndex::parse(ByteView tail) {
   PieceIndex index;
   while (entries.left() != 0) {
     const IndexEntry& entry = index.entries.emplace_back(entries.get<IndexEntry>());
-    if (entry.stored_bytes > entry.plain_bytes || entry.plain_bytes > max_blob_bytes) {
+    if (entry.stored_bytes > most_stored_bytes(entry.plain_bytes) || entry.plain_bytes > max_blob_bytes) {
       throw Corrupt("an entry has an impossible length");
     }
   }

@@ -13,7 +13,7 @@
 namespace halo {
 
 /// Is in each manifest. Changes with the layout of pieces, parcels or manifests, and with the digest.
-constexpr uint32_t checkpoint_version = 2;
+constexpr uint32_t checkpoint_version = 3;
 /// Is in each piece, and changes only with the index or the trailer, which a copy must repeat byte for byte.
 constexpr uint32_t piece_version = 1;
 
@@ -35,7 +35,10 @@ struct StoredEntry {
   Bytes bytes;
 };
 
-/// Takes the checksum.
+/// Of one entry, or of several together.
+uint64_t most_stored_bytes(uint64_t plain_bytes);
+
+/// Adds the sums of window_sums.hpp, unless it is short, and takes the checksum.
 StoredEntry to_stored(CompressedParcel parcel);
 /// For a blob, of at most max_blob_bytes: compresses it first, if that pays.
 StoredEntry to_stored(const Bytes& content, const Box& box);
@@ -54,6 +57,8 @@ struct PieceIndex {
   static PieceIndex parse(ByteView tail);
   /// How much of the end of a file `parse` needs, from the file's last trailer_bytes. Throws Corrupt.
   static size_t tail_bytes(ByteView trailer, uint64_t file_bytes);
+  /// The same of a trailer that may be damaged, with no check.
+  static size_t claimed_tail_bytes(ByteView trailer);
 
   uint64_t file_bytes() const;
   uint32_t seal() const;

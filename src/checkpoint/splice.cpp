@@ -1,23 +1,26 @@
 #include "checkpoint/splice.hpp"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <functional>
 #include <set>
 
 #include "base/checksum.hpp"
+#include "checkpoint/window_sums.hpp"
 
 namespace halo {
 namespace {
 
 /// Enough for 65,000 entries.
 constexpr uint64_t most_index_bytes = 4 << 20;
+constexpr size_t sector_bytes = 512;
 
 using IsSound = std::function<bool(ByteView)>;
 
 /// Each more doubles the number of checksums to take, so a long entry gets fewer.
 size_t most_stretches(size_t bytes) {
-  return std::clamp(29 - static_cast<int>(std::bit_width(bytes)), 6, 12);
+  return std::clamp(29 - static_cast<int>(std::bit_width(bytes)), 6, 16);
 }
 
 /// The bounds of the stretches: both ends, and the ends of the longest gaps between differences.
@@ -36,57 +39,128 @@ std::vector<size_t> bounds_of_stretches(ByteView one, ByteView other) {
   return bounds;
 }
 
-std::optional<Bytes> splice_two(ByteView one, ByteView other, const IsSound& is_sound) {
+/// The same with a stretch for each sector that differs: two that are spoilt may meet, and leave no gap.
+std::vector<size_t> bounds_of_sectors(ByteView one, ByteView other, uint64_t offset) {
+  std::vector<size_t> bounds;
+  for (size_t at = 0; at < one.size(); ++at) {
+    if (one[at] == other[at]) continue;
+    bounds.push_back(at);
+    at += sector_bytes - 1 - (offset + at) % sector_bytes;
+  }
+  bounds.push_back(one.size());
+  return bounds;
+}
+
+/// Each choice differs from the one before in a single stretch.
+std::optional<Bytes> try_choices(ByteView one, ByteView other, const std::vector<size_t>& bounds,
+                                 const IsSound& is_sound) {
+  const size_t stretches = bounds.size() - 1;
+  if (stretches > most_stretches(one.size())) return std::nullopt;
+  Bytes spliced(one);
+  for (size_t count = 1; count < size_t{1} << stretches; ++count) {
+    const int stretch = std::countr_zero(count);
+    const ByteView from = (count >> stretch & 2) == 0 ? other : one;
+    std::ranges::copy(from.first(bounds[stretch + 1]).subspan(bounds[stretch]), &spliced[bounds[stretch]]);
+    if (is_sound(spliced)) return spliced;
+  }
+  return std::nullopt;
+}
+
+std::optional<Bytes> splice_two(ByteView one, ByteView other, uint64_t offset, const IsSound& is_sound) {
   // Zeros are what a disk most often has in place of what it has lost.
   Bytes filled(one);
   for (size_t at = 0; at < one.size(); ++at) {
     if (one[at] == std::byte{0}) filled[at] = other[at];
   }
   if (is_sound(filled)) return filled;
-
-  const std::vector<size_t> bounds = bounds_of_stretches(one, other);
-  const size_t stretches = bounds.size() - 1;
-  for (size_t choice = 0; choice < size_t{1} << stretches; ++choice) {
-    Bytes spliced;
-    for (size_t stretch = 0; stretch < stretches; ++stretch) {
-      const ByteView from = (choice >> stretch & 1) != 0 ? other : one;
-      spliced.append(from.subspan(bounds[stretch], bounds[stretch + 1] - bounds[stretch]));
-    }
-    if (is_sound(spliced)) return spliced;
-  }
-  return std::nullopt;
+  if (auto sound = try_choices(one, other, bounds_of_sectors(one, other, offset), is_sound)) return sound;
+  return try_choices(one, other, bounds_of_stretches(one, other), is_sound);
 }
 
-std::optional<Bytes> splice(std::span<const Bytes> versions, size_t size, const IsSound& is_sound) {
-  std::vector<Bytes> padded;
-  for (const Bytes& version : versions) {
-    Bytes& bytes = padded.emplace_back(size);
-    std::ranges::fill(bytes, std::byte{0});
-    std::copy_n(version.begin(), std::min(size, version.size()), bytes.begin());
-    if (is_sound(bytes)) return std::move(bytes);
+/// Each byte as most versions have it.
+Bytes by_vote(std::span<const Bytes> versions) {
+  Bytes voted = versions.front();
+  for (size_t at = 0; at < voted.size(); ++at) {
+    const auto votes = [&](std::byte value) {
+      return std::ranges::count_if(versions, [&](const Bytes& version) { return version[at] == value; });
+    };
+    for (const Bytes& version : versions) {
+      if (version[at] != voted[at] && votes(version[at]) > votes(voted[at])) voted[at] = version[at];
+    }
   }
-  for (size_t one = 0; one < padded.size(); ++one) {
+  return voted;
+}
+
+/// The versions are equally long, and begin at `offset` of their files.
+std::optional<Bytes> splice(std::span<const Bytes> versions, uint64_t offset, const IsSound& is_sound) {
+  if (const auto sound = std::ranges::find_if(versions, is_sound); sound != versions.end()) return *sound;
+  if (versions.size() > 2) {
+    if (Bytes voted = by_vote(versions); is_sound(voted)) return voted;
+  }
+  for (size_t one = 0; one < versions.size(); ++one) {
     for (size_t other = 0; other < one; ++other) {
-      if (std::optional<Bytes> sound = splice_two(padded[one], padded[other], is_sound)) return sound;
+      if (auto sound = splice_two(versions[one], versions[other], offset, is_sound)) return sound;
     }
   }
   return std::nullopt;
 }
 
+/// Zeros stand for what a file lacks.
 std::vector<Bytes> parts_of(std::span<const Bytes> files, uint64_t offset, uint64_t count) {
   std::vector<Bytes> parts;
   for (const ByteView file : files) {
     const ByteView rest = file.subspan(std::min(offset, file.size()));
-    parts.emplace_back(rest.first(std::min(count, rest.size())));
+    Bytes& part = parts.emplace_back(count);
+    std::ranges::fill(part, std::byte{0});
+    std::copy_n(rest.begin(), std::min(count, rest.size()), part.begin());
   }
   return parts;
 }
 
+/// Takes the entry to end in window sums, which may be damaged like all else. The result is yet to be
+/// checked.
+std::optional<Bytes> splice_windows(std::span<const Bytes> versions, size_t stored_bytes, uint64_t offset) {
+  const size_t size = without_window_sums(stored_bytes);
+  Bytes spliced;
+  for (size_t at = 0, sum_at = size; at < size; at += sum_window_bytes, sum_at += sizeof(WindowSum)) {
+    const std::vector<Bytes> windows = parts_of(versions, at, std::min(sum_window_bytes, size - at));
+    const std::vector<Bytes> sums = parts_of(versions, sum_at, sizeof(WindowSum));
+    const auto fits_sums = [&](ByteView window) {
+      const auto sum = std::bit_cast<std::array<std::byte, sizeof(WindowSum)>>(window_sum(window));
+      for (size_t byte = 0; byte < sum.size(); ++byte) {
+        if (std::ranges::none_of(sums, [&](const Bytes& one) { return one[byte] == sum[byte]; }))
+          return false;
+      }
+      return true;
+    };
+    const std::optional<Bytes> window = splice(windows, offset + at, fits_sums);
+    if (!window) return std::nullopt;
+    spliced.append(*window);
+  }
+  append_window_sums(spliced);
+  return spliced;
+}
+
+/// How long the index and the trailer may be: as some version says, or else as long as all of `ends`.
+std::set<size_t> lengths_of_tail(const Piece& piece, std::span<const Bytes> ends) {
+  const size_t most = bytes_around_index(piece);
+  std::set<size_t> lengths{most};
+  for (const ByteView end : ends) {
+    if (end.size() != most || most < PieceIndex::trailer_bytes) continue;
+    lengths.insert(std::min(most, PieceIndex::claimed_tail_bytes(end.last(PieceIndex::trailer_bytes))));
+  }
+  return lengths;
+}
+
 }  // namespace
 
-std::optional<Bytes> splice_entry(const IndexEntry& entry, std::span<const Bytes> versions) {
-  return splice(versions, entry.stored_bytes,
-                [&](ByteView bytes) { return checksum(bytes) == entry.checksum; });
+std::optional<Bytes> splice_entry(const IndexEntry& entry, uint64_t offset, std::span<const Bytes> versions) {
+  const auto is_sound = [&](ByteView bytes) { return checksum(bytes) == entry.checksum; };
+  const std::vector<Bytes> padded = parts_of(versions, 0, entry.stored_bytes);
+  if (const auto sound = std::ranges::find_if(padded, is_sound); sound != padded.end()) return *sound;
+  if (auto spliced = splice_windows(padded, entry.stored_bytes, offset); spliced && is_sound(*spliced))
+    return spliced;
+  return splice(padded, offset, is_sound);
 }
 
 uint64_t bytes_around_index(const Piece& piece) { return std::min(piece.bytes, most_index_bytes); }
@@ -104,8 +178,12 @@ std::optional<PieceIndex> splice_index(const Piece& piece, std::span<const Bytes
     }
     return index.seal() == piece.seal;
   };
-  if (!splice(versions, bytes_around_index(piece), ends_in_index)) return std::nullopt;
-  return index;
+  for (const size_t bytes : lengths_of_tail(piece, versions)) {
+    if (splice(parts_of(versions, bytes_around_index(piece) - bytes, bytes), piece.bytes - bytes,
+               ends_in_index))
+      return index;
+  }
+  return std::nullopt;
 }
 
 std::optional<Bytes> splice_file(const Piece& piece, std::span<const Bytes> files) {
@@ -114,7 +192,8 @@ std::optional<Bytes> splice_file(const Piece& piece, std::span<const Bytes> file
   if (!index) return std::nullopt;
   Bytes file;
   for (const IndexEntry& entry : index->entries) {
-    const std::optional<Bytes> stored = splice_entry(entry, parts_of(files, file.size(), entry.stored_bytes));
+    const std::optional<Bytes> stored =
+        splice_entry(entry, file.size(), parts_of(files, file.size(), entry.stored_bytes));
     if (!stored) return std::nullopt;
     file.append(*stored);
   }

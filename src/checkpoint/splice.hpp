@@ -2,6 +2,7 @@
 //
 // Where two copies differ, one of them is wrong. Their differences are taken as a few stretches, and each
 // choice of a copy for each stretch is held against the checksum. So what comes out is never a guess.
+// A parcel has a sum for each window (window_sums.hpp), so each window may have a few stretches of its own.
 #pragma once
 
 #include <optional>
@@ -12,8 +13,8 @@
 
 namespace halo {
 
-/// `versions` are what the copies have of the entry. They may be cut short.
-std::optional<Bytes> splice_entry(const IndexEntry& entry, std::span<const Bytes> versions);
+/// `versions` are what the copies have of the entry, which begins at `offset`. They may be cut short.
+std::optional<Bytes> splice_entry(const IndexEntry& entry, uint64_t offset, std::span<const Bytes> versions);
 
 /// How many of a piece's last bytes `splice_index` needs.
 uint64_t bytes_around_index(const Piece& piece);

@@ -11,7 +11,7 @@ GRID_PART_BYTES = 32
 ID_BYTES = 16
 POSITION_BYTES = 24
 COMPRESSED_HEADER = struct.Struct("<BI")
-COMPRESSED_MARK = 0
+COMPRESSED_MARKS = (0, 1)
 
 
 def saves_on_two_disks(data_folders, run_number):
@@ -40,9 +40,9 @@ def ids_in_piece(piece):
         piece[-TRAILER.size - entries * INDEX_ENTRY.size : -TRAILER.size]
     ):
         entry = piece[offset : offset + stored]
-        if stored == plain:
+        if stored >= plain:
             yield from ids(entry)
-        elif entry[0] == COMPRESSED_MARK:
+        elif entry[0] in COMPRESSED_MARKS:
             yield from ids_in_compressed(entry)
         else:
             yield from ids(decompress(entry, plain))

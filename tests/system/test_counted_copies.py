@@ -131,6 +131,31 @@ def test_a_copy_that_is_cut_short_gives_a_reader_what_is_damaged_in_the_other(on
     assert halo("reference", *words).done["digest"] == digest
 
 
+def damage_in_turn(files, offsets):
+    for turn, file in enumerate(files):
+        content = bytearray(file.read_bytes())
+        for offset in offsets[turn :: len(files)]:
+            content[offset] ^= 1
+        file.write_bytes(content)
+
+
+def test_copies_that_are_damaged_in_turn_from_end_to_end_give_a_sound_one(only_an_import, run_dir):
+    files, digest = only_an_import
+    damage_in_turn(files, range(0, files[0].stat().st_size, 100))
+    words = ["--from", run_dir, "--from-step=1", "--steps=10", "--json"]
+    assert halo("reference", *words).done["digest"] == digest
+
+
+@known_bug("L3")
+def test_copies_that_are_damaged_in_turn_all_over_one_kibibyte_give_a_sound_one(only_an_import, run_dir):
+    files, _ = only_an_import
+    damage_in_turn(files, range(0, 1000, 10))
+    with Process("reference", "--from", run_dir, "--from-step=1", "--steps=10") as reader:
+        reader.finish(code=None)
+    expect("no sound copy is left" not in reader.errors, reader.errors)
+    assert reader.code == 0, reader.errors
+
+
 def state_after_restart(cluster, node):
     def states():
         return {one["name"]: one["state"] for one in cluster.status()["nodes"]}
@@ -141,7 +166,6 @@ def state_after_restart(cluster, node):
     return wait_until(lambda: states().get(node.name), "its return")
 
 
-@known_bug("L3")
 def test_a_drained_node_that_could_not_write_its_mark_stays_drained(cluster):
     leaver, _ = copies(cluster)
     (leaver.data / "drained.replacing").mkdir()

@@ -141,7 +141,7 @@ void Shelf::read(const std::string& name, Read read, ModelPtr model, Calls::Answ
     stored_bytes += entry.stored_bytes();
     plain_bytes += entry.plain_bytes();
   }
-  if (stored_bytes > plain_bytes || plain_bytes > max_blob_bytes) {
+  if (stored_bytes > most_stored_bytes(plain_bytes) || plain_bytes > max_blob_bytes) {
     return answer(reply_of(Reply::REFUSED, "is asked for too much"), {});
   }
   const auto respond = lifetime_.guard([this, name, answer](std::optional<Served> served) {

@@ -170,6 +170,25 @@ TEST_F(CountedCopies, DamageMayPassFromOneCopyToTheOtherSeveralTimes) {
   EXPECT_EQ(vaults.restore(vaults.client(), {piece}).result.failure, "");
 }
 
+TEST_F(CountedCopies, DamageMayPassFromOneCopyToTheOtherAllAlongAParcel) {
+  const Digest digest = vaults.restore(vaults.client(), {piece}).digest;
+  for (size_t place = 0; place * 70 < piece.bytes; ++place)
+    vaults.damage(piece, place % 2, [&](Bytes& bytes) { bytes[place * 70] ^= std::byte{1}; });
+  const Restored restored = vaults.restore(vaults.client(), {piece});
+  EXPECT_EQ(restored.result.failure, "");
+  EXPECT_EQ(restored.digest, digest);
+}
+
+TEST_F(CountedCopies, SectorsOfNoiseMayMeet) {
+  for (size_t sector = 0; sector * 512 < piece.bytes; ++sector) {
+    vaults.damage(piece, sector % 2, [&](Bytes& bytes) {
+      for (size_t at = sector * 512; at < std::min(bytes.size(), sector * 512 + 512); ++at)
+        bytes[at] ^= std::byte{0x5a};
+    });
+  }
+  EXPECT_EQ(vaults.restore(vaults.client(), {piece}).result.failure, "");
+}
+
 TEST_F(CountedCopies, CopiesThatAreDamagedInTheSameByteAreLost) {
   flip_a_bit();
   vaults.damage(piece, 1, [](Bytes& bytes) { bytes[0] ^= std::byte{2}; });

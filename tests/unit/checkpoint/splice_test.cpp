@@ -1,0 +1,78 @@
+// How much damage two copies of an entry may have, and still give a sound one.
+#include "checkpoint/splice.hpp"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "checkpoint/window_sums.hpp"
+#include "support/sample_state.hpp"
+
+namespace halo {
+namespace {
+
+Bytes noise(size_t size) {
+  std::mt19937_64 random(size);
+  Bytes bytes(size);
+  for (std::byte& byte : bytes) byte = static_cast<std::byte>(random());
+  return bytes;
+}
+
+StoredEntry parcel_of(size_t bytes) { return to_stored({.bytes = noise(bytes), .plain_bytes = bytes}); }
+
+/// Every byte is wrong in one of them at most.
+std::vector<Bytes> damaged_in_turn(const Bytes& sound, size_t copies, size_t gap) {
+  std::vector<Bytes> versions(copies, sound);
+  for (size_t place = 0; place * gap < sound.size(); ++place)
+    versions[place % copies][place * gap] ^= std::byte{4};
+  return versions;
+}
+
+TEST(Splice, ALongParcelMayBeDamagedInTurnInThousandsOfPlaces) {
+  const StoredEntry stored = parcel_of(300'000);
+  EXPECT_EQ(splice_entry(stored.entry, 0, damaged_in_turn(stored.bytes, 2, 101)), stored.bytes);
+}
+
+TEST(Splice, SectorsOfNoiseMayAlternateWhereverTheEntryBegins) {
+  const StoredEntry stored = parcel_of(100'000);
+  const Bytes wrong = noise(stored.bytes.size());
+  for (const uint64_t offset : {0, 1, 300, 511}) {
+    std::vector<Bytes> versions(2, stored.bytes);
+    for (size_t at = 0; at < wrong.size(); ++at) versions[(offset + at) / 512 % 2][at] = wrong[at];
+    EXPECT_EQ(splice_entry(stored.entry, offset, versions), stored.bytes) << offset;
+  }
+}
+
+TEST(Splice, ThreeCopiesOutvoteAnyNumberOfFaults) {
+  const StoredEntry model = to_stored_plain(noise(100'000), everywhere);
+  EXPECT_EQ(splice_entry(model.entry, 0, damaged_in_turn(model.bytes, 3, 1)), model.bytes);
+}
+
+TEST(Splice, AnEntryWithoutWindowSumsMayHaveAFewStretches) {
+  const StoredEntry old = to_stored_plain(noise(100'000), everywhere);
+  EXPECT_EQ(splice_entry(old.entry, 0, damaged_in_turn(old.bytes, 2, 10'000)), old.bytes);
+}
+
+TEST(Splice, DamageBeyondAllThatGivesNothingWrong) {
+  const StoredEntry stored = parcel_of(3000);
+  const std::optional<Bytes> spliced = splice_entry(stored.entry, 0, damaged_in_turn(stored.bytes, 2, 7));
+  EXPECT_EQ(spliced.value_or(stored.bytes), stored.bytes);
+}
+
+TEST(WindowSums, AParcelComesBackWhetherOrNotItWasCompressed) {
+  for (const size_t bytes : {1023, 1024, 1025, 2048, 2049, 100'000}) {
+    const StoredEntry stored = parcel_of(bytes);
+    EXPECT_LE(stored.bytes.size(), most_stored_bytes(bytes));
+    EXPECT_EQ(to_plain(stored.bytes, bytes), noise(bytes));
+    EXPECT_EQ(without_window_sums(with_window_sums(bytes)), bytes);
+  }
+  const ModelPtr model = sample::model();
+  const Bytes parcel = sample::parcel(model->world, model->domain.box(), 500, 1);
+  const CompressedParcel compressed = compress_parcel(model->world, unpack(model->world, parcel));
+  const StoredEntry stored = to_stored(compressed);
+  EXPECT_EQ(stored.bytes.size(), with_window_sums(compressed.bytes.size()));
+  EXPECT_EQ(to_plain(stored.bytes, parcel.size()), decompress_parcel(compressed.bytes, parcel.size()));
+}
+
+}  // namespace
+}  // namespace halo
