@@ -77,6 +77,7 @@ class Machine {
     bool disk_hangs = false;  ///< no operation ends until this is unset
     /// If set, is asked whether each write, sync and replacement fails.
     std::function<bool(const std::string& path)> disk_fails;
+    bool removals_fail = false;
     /// If set, gives the error of each read and listing, or an empty code.
     std::function<std::error_code(const std::string& path)> read_fails;
     /// What the medium has of some files. Reads give it only once the file is dropped from the cache.

@@ -58,6 +58,8 @@ std::error_code SimDisk::injected_read_error(const std::string& path) const {
 }
 
 void SimDisk::remove(const std::string& path, Done done) {
+  if (process_.machine().faults.removals_fail)
+    return enqueue(0, [done = std::move(done)] { done(make_error_code(std::errc::io_error)); });
   // In two goes, so that a crash can leave half a folder.
   const auto remove_files = [this, path](double share) {
     for (const Entry& entry : drive_.list(path)) {

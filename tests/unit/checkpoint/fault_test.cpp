@@ -197,6 +197,41 @@ TEST(VaultFault, WhatADeadSenderLeftIsDeleted) {
   EXPECT_TRUE(drive.list("incoming").empty());
 }
 
+/// Node 1 has part of a piece from node 0, which has crashed.
+void interrupt_an_upload(Vaults& vaults) {
+  Vault::JobPtr job = vaults[0].save(vaults.save_order(0, {Vaults::run, 1, 1}), [](const auto&) {});
+  ASSERT_TRUE(vaults.world.run_until([&] { return !vaults.machine(1).drive().list("incoming").empty(); }, 1min));
+  job.reset();
+  vaults.machine(0).restart();
+}
+
+TEST(VaultFault, ATemporaryFileThatCannotBeRemovedAtOnceIsRemovedLater) {
+  for (const bool is_of_earlier_process : {false, true}) {
+    Vaults vaults(2);
+    interrupt_an_upload(vaults);
+    sim::Machine& machine = vaults.machine(1);
+    machine.faults.removals_fail = true;
+    if (is_of_earlier_process) machine.restart();
+    vaults.world.run_for(10min);
+    vaults.inventory(1);
+    ASSERT_FALSE(machine.drive().list("incoming").empty());
+    machine.faults.removals_fail = false;
+    vaults.world.run_for(1min);
+    EXPECT_TRUE(machine.drive().list("incoming").empty());
+  }
+}
+
+TEST(VaultFault, ALeftoverThatCannotBeRemovedDoesNotBecomePartOfACopy) {
+  Vaults vaults(2);
+  interrupt_an_upload(vaults);
+  sim::Machine& machine = vaults.machine(1);
+  ASSERT_FALSE(machine.drive().replace(machine.drive().list("incoming").at(0).path, bytes_of(std::string(100'000, 'x'))));
+  machine.faults.removals_fail = true;
+  machine.restart();
+  vaults.save(0, {Vaults::run, 1, 1});
+  for (const Piece& piece : vaults.inventory(1)) EXPECT_EQ(machine.drive().find(piece.name)->size(), piece.bytes);
+}
+
 void cause_a_fault(Vaults& vaults, std::mt19937_64& random) {
   sim::Machine& victim = vaults.machine(1 + random() % (vaults.size() - 1));
   const Duration lasting = 1ms * (1 << random() % 16);

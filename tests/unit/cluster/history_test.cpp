@@ -136,6 +136,46 @@ TEST(History, KeptStepsAndTheLastThatLoseEveryCopyAreRecomputedAndNotAnnouncedAg
   expect_same(told, again);
 }
 
+/// Each save makes a chapter.
+RunDefinition wide_run(uint64_t saves) {
+  RunDefinition definition = long_run(saves * 9, 9);
+  (*definition.mutable_settings())["bins"] = "1000";
+  return definition;
+}
+
+TEST(History, ShortChaptersAreMergedAndCanStillBeRecomputed) {
+  SmallCluster cluster(nodes);
+  const Transcript& told = cluster.run_until_saved(wide_run(260), 100);
+  cluster.followers()[0]->restart();
+  cluster.expect_right_ending(told);
+  ASSERT_FALSE(told.rollbacks.empty());
+  ASSERT_LT(catalogue(cluster).run.history().chapters_size(), 40);
+  EXPECT_LT(files_on_disks(cluster), 3 * 50);
+  for (const bool is_lost : {false, true}) {
+    if (is_lost) lose_chapters(cluster, {1});
+    const Transcript& again = cluster.watch();
+    cluster.expect_right_ending(again);
+    expect_same(told, again);
+  }
+}
+
+TEST(History, AChapterThatIsLostUnnoticedHoldsUpNoSaveAndNoLaterMerge) {
+  SmallCluster cluster(nodes, {.vault = {.scrub_rest = 1h}});
+  const Transcript& told = cluster.run_until_saved(wide_run(200), 400);
+  const Piece chapter = RunFiles::of(catalogue(cluster).run).chapters.at(10);
+  for (const std::string& holder : chapter.holders) {
+    Bytes bytes = *cluster.world.find(holder)->drive().find(chapter.name);
+    bytes[0] ^= std::byte{1};
+    ASSERT_FALSE(cluster.world.find(holder)->drive().replace(chapter.name, std::move(bytes)));
+  }
+  cluster.expect_right_ending(told);
+  EXPECT_THAT(told.rollbacks, testing::IsEmpty());
+  EXPECT_LT(catalogue(cluster).run.history().chapters_size(), 100);
+  const Transcript& again = cluster.watch();
+  cluster.expect_right_ending(again);
+  expect_same(told, again);
+}
+
 TEST(History, AnOutlineOfRegularSavesIsShort) {
   Announcements content;
   for (uint64_t step = 15; step <= 5000; step += 5) {
