@@ -13,7 +13,7 @@ using vault_wire::Reply;
 
 /// Far longer than a sender waits for the slowest of its holders.
 constexpr Duration longest_silence = std::chrono::minutes(5);
-constexpr Duration pause_after_failed_listing = std::chrono::seconds(5);
+constexpr Duration pause_after_failed_sweep = std::chrono::seconds(5);
 
 std::string temporary_path(std::string name, uint64_t serial) {
   std::ranges::replace(name, '/', '+');
@@ -51,14 +51,27 @@ Intake::Intake(Calls& calls, Disk& disk, Shelf& shelf) : calls_(calls), disk_(di
 
 void Intake::remove_leftovers() {
   const auto listed = [this](std::error_code error, const std::vector<Disk::Entry>& files) {
+    is_sweep_due_ = false;
+    if (error) sweep_later();
     for (const Disk::Entry& file : files) {
-      if (is_temporary(file.path) && !own_temporaries_->contains(file.path))
-        disk_.remove(file.path, [](std::error_code) {});
+      if (is_temporary(file.path) && !in_use_.contains(file.path)) remove(file.path);
     }
-    if (!error) return own_temporaries_.reset();
-    calls_.loop().after(pause_after_failed_listing, lifetime_.guard([this] { remove_leftovers(); }));
   };
   disk_.list(std::string(incoming_folder), shelf_.from_disk(listed));
+}
+
+void Intake::sweep_later() {
+  if (std::exchange(is_sweep_due_, true)) return;
+  calls_.loop().after(pause_after_failed_sweep, lifetime_.guard([this] { remove_leftovers(); }));
+}
+
+void Intake::remove(const std::string& temporary) {
+  in_use_.erase(temporary);
+  ++removals_;
+  disk_.remove(temporary, lifetime_.guard([this](std::error_code error) {
+    --removals_;
+    if (error) sweep_later();
+  }));
 }
 
 void Intake::write(const Address& from, const std::string& name, const vault_wire::Write& write,
@@ -71,10 +84,11 @@ void Intake::write(const Address& from, const std::string& name, const vault_wir
     ++serials_;
     arrivals_[key] = {serials_, is_repeat ? "" : temporary_path(name, serials_),
                       is_repeat ? 0 : write.expected_bytes()};
-    if (!is_repeat && own_temporaries_) {  // a leftover may have the same name
-      own_temporaries_->insert(arrivals_[key].temporary);
-      disk_.remove(arrivals_[key].temporary, [](std::error_code) {});
-    }
+    if (!is_repeat) in_use_.insert(arrivals_[key].temporary);
+    // A leftover may have the same name. The sender hears of a failure from the write.
+    if (!is_repeat && (is_sweep_due_ || removals_ != 0))
+      disk_.remove(arrivals_[key].temporary, unless_failed(
+                                                 key, [](const Reply&, const Bytes&) {}, [] {}));
   }
   const auto found = arrivals_.find(key);
   if (found == arrivals_.end() || found->second.next_offset != write.offset()) {
@@ -134,7 +148,7 @@ void Intake::complete(const Key& key, uint64_t offset, Bytes tail, const Calls::
 /// A file that has the name already is replaced only if it is damaged, or was never counted as a copy.
 void Intake::publish(const std::string& temporary, const Piece& piece, const Calls::Answer& answer) {
   const auto discard = [=, this](Reply reply) {
-    disk_.remove(temporary, [](std::error_code) {});
+    remove(temporary);
     answer(std::move(reply), {});
   };
   if (!publishing_.insert(piece.name).second)
@@ -142,6 +156,7 @@ void Intake::publish(const std::string& temporary, const Piece& piece, const Cal
   const auto renamed = shelf_.from_disk([=, this](std::error_code error) {
     publishing_.erase(piece.name);
     if (error) return discard(refusal(error));
+    in_use_.erase(temporary);
     shelf_.add(piece);
     answer(reply_of(Reply::DONE), {});
   });
@@ -169,7 +184,7 @@ Disk::Done Intake::unless_failed(const Key& key, Calls::Answer answer, std::func
 }
 
 Intake::Arrivals::iterator Intake::cancel(Arrivals::iterator arrival) {
-  if (!arrival->second.temporary.empty()) disk_.remove(arrival->second.temporary, [](std::error_code) {});
+  if (!arrival->second.temporary.empty()) remove(arrival->second.temporary);
   return arrivals_.erase(arrival);
 }
 

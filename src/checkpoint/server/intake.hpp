@@ -45,8 +45,10 @@ class Intake {
   using Key = std::pair<std::string, Address>;
   using Arrivals = std::map<Key, Arrival>;
 
-  /// Tries until the folder has been listed without an error.
+  /// Removes the temporary files that are not in use. It is repeated after any listing or removal that fails.
   void remove_leftovers();
+  void sweep_later();
+  void remove(const std::string& temporary);
   uint64_t room() const;
   void complete(const Key& key, uint64_t offset, Bytes tail, const Calls::Answer& answer);
   void publish(const std::string& temporary, const Piece& piece, const Calls::Answer& answer);
@@ -58,8 +60,9 @@ class Intake {
   Shelf& shelf_;
   Arrivals arrivals_;
   uint64_t serials_ = 0;
-  /// Those that this process has made, for as long as an earlier one's may be left.
-  std::optional<std::set<std::string>> own_temporaries_{std::in_place};
+  std::set<std::string> in_use_;  ///< temporary files
+  bool is_sweep_due_ = true;
+  size_t removals_ = 0;               ///< that are under way
   std::set<std::string> publishing_;  ///< names that are being given to a temporary file
   Lifetime lifetime_;
 };

@@ -200,7 +200,8 @@ TEST(VaultFault, WhatADeadSenderLeftIsDeleted) {
 /// Node 1 has part of a piece from node 0, which has crashed.
 void interrupt_an_upload(Vaults& vaults) {
   Vault::JobPtr job = vaults[0].save(vaults.save_order(0, {Vaults::run, 1, 1}), [](const auto&) {});
-  ASSERT_TRUE(vaults.world.run_until([&] { return !vaults.machine(1).drive().list("incoming").empty(); }, 1min));
+  ASSERT_TRUE(
+      vaults.world.run_until([&] { return !vaults.machine(1).drive().list("incoming").empty(); }, 1min));
   job.reset();
   vaults.machine(0).restart();
 }
@@ -225,11 +226,13 @@ TEST(VaultFault, ALeftoverThatCannotBeRemovedDoesNotBecomePartOfACopy) {
   Vaults vaults(2);
   interrupt_an_upload(vaults);
   sim::Machine& machine = vaults.machine(1);
-  ASSERT_FALSE(machine.drive().replace(machine.drive().list("incoming").at(0).path, bytes_of(std::string(100'000, 'x'))));
+  ASSERT_FALSE(machine.drive().replace(machine.drive().list("incoming").at(0).path,
+                                       bytes_of(std::string(100'000, 'x'))));
   machine.faults.removals_fail = true;
   machine.restart();
   vaults.save(0, {Vaults::run, 1, 1});
-  for (const Piece& piece : vaults.inventory(1)) EXPECT_EQ(machine.drive().find(piece.name)->size(), piece.bytes);
+  for (const Piece& piece : vaults.inventory(1))
+    EXPECT_EQ(machine.drive().find(piece.name)->size(), piece.bytes);
 }
 
 void cause_a_fault(Vaults& vaults, std::mt19937_64& random) {
