@@ -93,6 +93,9 @@ OpenedRun::OpenedRun(const SourceOptions& options, bool with_history) {
   }
   if (options.run != 0 && saved_->record().id() != options.run)
     throw BadInput(fmt::format("{} holds run {}, and not run {}", path, saved_->record().id(), options.run));
+  SourceOptions same = options;
+  same.run = saved_->record().id();
+  saved_->set_reopen([same] { return OpenedRun(same).saved(); });
 }
 
 uint32_t OpenedRun::copies() const {

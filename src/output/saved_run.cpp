@@ -3,11 +3,20 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <set>
+
 #include "model/files.hpp"
 #include "model/load.hpp"
 #include "output/local_vaults.hpp"
 
 namespace halo {
+namespace {
+
+[[noreturn]] void throw_other_history() {
+  throw std::runtime_error("the run's history has been repaired while it was read: try again");
+}
+
+}  // namespace
 
 SavedRun::SavedRun(Access access, RunRecord record)
     : access_(std::move(access)), record_(std::move(record)), files_(RunFiles::of(record_)) {}
@@ -66,20 +75,53 @@ Bytes SavedRun::blob(const Piece& piece) {
   return std::move(*content);
 }
 
+std::shared_ptr<SavedRun> SavedRun::reopen_without(std::span<const Piece> chapters) const {
+  if (!reopen_ || chapters.empty()) return nullptr;
+  std::shared_ptr<SavedRun> later = reopen_();
+  std::set<std::string> listed;
+  for (const Piece& chapter : later->files_.chapters) listed.insert(chapter.name);
+  const auto is_listed = [&](const Piece& chapter) { return listed.contains(chapter.name); };
+  return std::ranges::all_of(chapters, is_listed) ? nullptr : later;
+}
+
+Announcements SavedRun::read_chapter(const Piece& piece) {
+  const Bytes bytes = blob(piece);
+  Announcements chapter;
+  if (!chapter.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())))
+    throw Corrupt(piece.name + " is not a part of a run's history");
+  return chapter;
+}
+
 void SavedRun::for_each_announcement(const std::function<void(const Announcement&)>& visit) {
-  for (const Piece& piece : files_.chapters) {
-    Bytes bytes;
-    try {
-      bytes = blob(piece);
-    } catch (const std::runtime_error& error) {
-      throw std::runtime_error(
-          fmt::format("{}; it is a part of the history, which `halo resume` recomputes", error.what()));
+  std::shared_ptr<SavedRun> later;
+  Announcements content;
+  uint64_t content_end = 0, told = 0;  // numbers of announcements
+  for (const History::Chapter& wanted : record_.history().chapters()) {
+    while (content_end < wanted.end()) {
+      SavedRun& source = later ? *later : *this;
+      const auto& listed = source.record_.history().chapters();
+      const auto chapter = std::ranges::lower_bound(listed, wanted.end(), {}, &History::Chapter::end);
+      if (chapter == listed.end()) throw_other_history();
+      const Piece piece = source.files_.chapters[chapter - listed.begin()];
+      const size_t faults = faults_.size();
+      try {
+        content = source.read_chapter(piece);
+        content_end = chapter->end();
+      } catch (const std::runtime_error& error) {
+        later = reopen_without({&piece, 1});
+        if (!later) {
+          throw std::runtime_error(
+              fmt::format("{}; it is a part of the history, which `halo resume` recomputes", error.what()));
+        }
+        faults_.resize(faults);
+      }
     }
-    Announcements chapter;
-    if (!chapter.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-      throw Corrupt(piece.name + " is not a part of a run's history");
-    }
-    std::ranges::for_each(chapter.entries(), visit);
+    const auto entry = [&](uint64_t number) -> const Announcement& {
+      if (content_end - number > static_cast<uint64_t>(content.entries_size())) throw_other_history();
+      return content.entries(content.entries_size() - static_cast<int>(content_end - number));
+    };
+    if (later && entry(wanted.end() - 1).saved().step() != wanted.latest_step()) throw_other_history();
+    for (; told < wanted.end(); ++told) visit(entry(told));
   }
   std::ranges::for_each(record_.history().recent(), visit);
 }

@@ -36,6 +36,11 @@ class SavedRun {
 
   /// A plug-in that is read if no copy of the run's own can be, provided that it has the same hash.
   void set_spare_model(std::filesystem::path plugin) { spare_model_ = std::move(plugin); }
+  /// How to open the same run as it is by then. A run that goes on merges short chapters of its history, and
+  /// deletes them. They are then read from the chapter that has replaced them.
+  void set_reopen(std::function<std::shared_ptr<SavedRun>()> reopen) { reopen_ = std::move(reopen); }
+  /// The run as it is now, if it no longer lists one of `chapters`. Otherwise null.
+  std::shared_ptr<SavedRun> reopen_without(std::span<const Piece> chapters) const;
   /// Loaded from the run's own plug-in, with its settings.
   const ModelPtr& model();
   /// The states that are held, by rising step: an imported one, and the saves.
@@ -57,12 +62,14 @@ class SavedRun {
  private:
   friend class ParcelStream;
   void take(const RestoreResult& result);
+  Announcements read_chapter(const Piece& piece);
 
   Access access_;
   RunRecord record_;
   RunFiles files_;
   ModelPtr model_;
   std::filesystem::path spare_model_;
+  std::function<std::shared_ptr<SavedRun>()> reopen_;
   std::vector<CopyFault> faults_;
 };
 

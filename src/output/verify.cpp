@@ -32,9 +32,20 @@ Verdict judge(const SavedRun& run, std::vector<Piece> pieces, const CheckResult&
 }  // namespace
 
 Verdict verify_blobs(SavedRun& run, uint32_t copies) {
-  std::vector<Piece> blobs = run.files().chapters;
-  blobs.push_back(run.files().model);
-  return judge(run, blobs, run.verify(blobs), copies);
+  const uint64_t announcements = announcements_in(run.record().history());
+  for (std::shared_ptr<SavedRun> later;;) {
+    SavedRun& source = later ? *later : run;
+    // Chapters that the run has added meanwhile could be merged in turn, with no end.
+    const auto& listed = source.record().history().chapters();
+    const auto last = std::ranges::lower_bound(listed, announcements, {}, &History::Chapter::end);
+    std::vector<Piece> chapters = source.files().chapters;
+    if (last != listed.end()) chapters.resize(last - listed.begin() + 1);
+    std::vector<Piece> blobs = chapters;
+    blobs.push_back(source.files().model);
+    Verdict verdict = judge(source, blobs, source.verify(blobs), copies);
+    later = verdict.problems.empty() ? nullptr : run.reopen_without(chapters);
+    if (!later) return verdict;
+  }
 }
 
 Verdict verify_state(SavedRun& run, const Manifest& state, uint32_t copies) {

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from harness import Scenario, plugin_for_tests, wait_until
-from known_bugs import expect, known_bug
+from known_bugs import expect
 from small_model import scattered, write_model
 
 
@@ -53,7 +53,6 @@ def test_thirty_short_runs_do_not_fill_the_record(make_cluster, tmp_path):
 
 
 @pytest.mark.long
-@known_bug("H3")
 def test_the_chapters_of_one_run_do_not_fill_the_record(make_cluster, tmp_path):
     """It takes 17,000 in an empty record. Here earlier runs with long names have taken most of the room."""
     cluster = started(make_cluster(2))

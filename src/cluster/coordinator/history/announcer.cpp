@@ -22,6 +22,26 @@ size_t earlier_history_bytes(const Record& record) {
   return bytes;
 }
 
+/// The blob takes the place of the recent announcements, and of the chapters that were merged into it.
+void list_chapter(RunRecord& run, const ChapterWriter::Result& written, uint64_t step) {
+  History& history = *run.mutable_history();
+  const int first = history.chapters_size() - written.merged;
+  Announcements content;
+  for (int merged = first; merged < history.chapters_size(); ++merged)
+    content.MergeFrom(read_outline(history.chapters(merged), step_before_chapter(run, merged)));
+  content.mutable_entries()->MergeFrom(history.recent());
+
+  History::Chapter chapter;
+  chapter.set_blob(string_of(serialise(written.blob)));
+  chapter.set_plain_bytes(written.plain_bytes);
+  chapter.set_end(announcements_in(history));
+  chapter.set_latest_step(step);
+  write_outline(chapter, step_before_chapter(run, first), content.entries());
+  history.mutable_chapters()->DeleteSubrange(first, written.merged);
+  *history.add_chapters() = std::move(chapter);
+  history.clear_recent();
+}
+
 }  // namespace
 
 Announcer::Announcer(const Services& services, Custodian& custodian, const Record& record, StoredState state,
@@ -45,16 +65,10 @@ Announcer::Announcer(const Services& services, Custodian& custodian, const Recor
   // A chapter with no step in it could not be recomputed.
   const bool shares_room = is_last && bytes >= least_chapter_bytes && step() > run.definition().first_step();
   if (bytes + (shares_room ? earlier_history_bytes(record) : 0) <= max_recent_history_bytes) return;
-  const Duration ordered = services.loop.now();
-  storing_ =
-      services.vault.store_blob(state_.manifest.id, bytes_of(chapter.SerializeAsString()), std::move(holders),
-                                redundancy, [this, &custodian, changed, ordered](SaveResult result) {
-                                  failure_ = result.failure;
-                                  custodian.credit(result.part.pieces, ordered);
-                                  if (failure_.empty()) chapter_ = result.part.pieces.front();
-                                  changed();
-                                  storing_.reset();
-                                });
+  writer_.emplace(services, custodian, run.history(),
+                  ChapterWriter::Order{state_.manifest.id, bytes_of(chapter.SerializeAsString()),
+                                       std::move(holders), redundancy},
+                  std::move(changed));
 }
 
 void Announcer::apply(RunRecord& run, bool keeps_previous) const {
@@ -65,17 +79,8 @@ void Announcer::apply(RunRecord& run, bool keeps_previous) const {
   }
   run.add_saves(string_of(state_.manifest.serialise()));
 
-  History& history = *run.mutable_history();
-  *history.add_recent() = announcement_;
-  if (chapter_) {
-    const uint64_t end = announcements_in(history);
-    History::Chapter& chapter = *history.add_chapters();
-    chapter.set_blob(string_of(serialise(*chapter_)));
-    chapter.set_end(end);
-    chapter.set_latest_step(step());
-    write_outline(chapter, step_before_chapter(run, history.chapters_size() - 1), history.recent());
-    history.clear_recent();
-  }
+  *run.mutable_history()->add_recent() = announcement_;
+  if (writer_) list_chapter(run, writer_->result().value(), step());
   *run.mutable_last_saved() = announcement_.saved();
   run.mutable_last_saved()->clear_ledger();
   keep_worst_uptake(announcement_.saved(), *run.mutable_excess_uptake());

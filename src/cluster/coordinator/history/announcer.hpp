@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "cluster/coordinator/epochs/launch.hpp"
+#include "cluster/coordinator/history/chapter_writer.hpp"
 
 namespace halo {
 
@@ -18,9 +19,9 @@ class Announcer {
   uint64_t step() const { return state_.manifest.id.step; }
   bool ends_run() const { return state_.ends_run; }
   const Manifest& manifest() const { return state_.manifest; }
-  bool ready() const { return !storing_; }
+  bool ready() const { return !writer_ || writer_->result(); }
   /// Once ready: why the step cannot be announced, if that is so.
-  const std::string& failure() const { return failure_; }
+  std::string failure() const { return writer_ ? writer_->result().value().failure : ""; }
 
   /// Adds the step to the run as it was given to the constructor, and takes off the save that it supersedes.
   /// With `keeps_previous` that one stays on the disks, to fall back on.
@@ -29,9 +30,7 @@ class Announcer {
  private:
   StoredState state_;
   Announcement announcement_;
-  std::optional<Piece> chapter_;
-  std::string failure_;
-  Vault::JobPtr storing_;
+  std::optional<ChapterWriter> writer_;
 };
 
 void announce_rollback(RunRecord& run, uint64_t from_step, const std::string& reason);

@@ -7,6 +7,8 @@ namespace halo {
 namespace {
 
 constexpr Duration time_in_cache = 5s;
+/// A long chapter is told in parts, since the client's link may be slow.
+constexpr size_t full_answer_bytes = size_t{256} << 10;
 
 uint64_t step_of(const Announcement& announcement) {
   return announcement.has_saved() ? announcement.saved().step() : announcement.recovery().from_step();
@@ -18,12 +20,14 @@ using Entries = google::protobuf::RepeatedPtrField<Announcement>;
 void copy_entries(const Entries& entries, uint64_t end, const wire::Request::Watch& watch,
                   wire::Response& response) {
   uint64_t number = end - entries.size();
+  size_t bytes = 0;
   for (const Announcement& entry : entries) {
-    if (number++ >= watch.next_announcement() && step_of(entry) >= watch.from_step()) {
-      *response.add_announcements() = entry;
-    }
+    if (number++ < watch.next_announcement() || step_of(entry) < watch.from_step()) continue;
+    *response.add_announcements() = entry;
+    bytes += entry.ByteSizeLong();
+    if (bytes >= full_answer_bytes && entry.has_saved()) break;
   }
-  response.set_next_announcement(std::max(end, watch.next_announcement()));
+  response.set_next_announcement(std::max(number, watch.next_announcement()));
 }
 
 /// The last saved step among the first `count` announcements plus one, or 0 if there is none.

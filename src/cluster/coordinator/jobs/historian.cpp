@@ -19,6 +19,13 @@ std::string words_for(const Gap& gap) {
   return fmt::format("{} step {}", gap.chapter ? "the history up to" : "part of saved", gap.step);
 }
 
+/// A chapter that is missed just after it has been read may yet be merged into another.
+bool has_moved(const Gap& gap, const RunRecord& run) {
+  const History& history = run.history();
+  return gap.chapter && (*gap.chapter >= history.chapters_size() ||
+                         history.chapters(*gap.chapter).latest_step() != gap.step);
+}
+
 }  // namespace
 
 Historian::Historian(const JobContext& context) : Job(context), gap_finder_(registry_, custodian_) {}
@@ -85,7 +92,7 @@ bool Historian::follows_waypoint(const Draft& draft) const {
 void Historian::review() {
   if (draft_) {
     const RunRecord* run = find_run(registry_.record(), draft_->run());
-    if (!run || !may_work_on(run->id())) drop_draft();
+    if (!run || !may_work_on(run->id()) || has_moved(draft_->gap(), *run)) drop_draft();
   }
   if (services_.loop.now() < next_look_ || !roster_.settled() || !roster_.roll_answered()) return;
   next_look_ = services_.loop.now() + look_period;
