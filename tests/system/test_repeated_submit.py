@@ -3,7 +3,6 @@
 import pytest
 
 from harness import Scenario, halo, plugin_for_tests, reference, run
-from known_bugs import expect, known_bug
 
 
 @pytest.fixture
@@ -44,7 +43,8 @@ def test_going_on_from_the_clusters_latest_run_is_safe_to_repeat(cluster):
 
     other, _ = finish(cluster, *small(2).arguments())
     assert f"has made run {made[0]}" in refusal(cluster, *further, "--forget-earlier")
-    third, digest = finish(cluster, *further)
+    assert f"has made run {made[0]}" in refusal(cluster, *further)
+    third, digest = finish(cluster, *further, "--name", "other")
     assert digest == reference(small(2, 8)).done["digest"]
     assert runs_of(cluster) == [made[0], other, third]
     cluster.verify("--run", made[0], "--step", 6)
@@ -83,24 +83,53 @@ def test_the_run_of_a_repeated_submit_is_the_latest_again(cluster):
     assert runs_of(cluster) == [second, first, active]
 
 
-@known_bug("W7")
-def test_a_repeated_submit_beside_an_active_run_is_refused_or_followed_by_its_own_export(cluster, tmp_path):
+def test_after_a_repeated_submit_beside_an_active_run_commands_must_name_their_run(cluster, tmp_path):
     """As in a script of `halo submit --watch && halo export`, which sees no warning."""
 
-    def exported(name):
-        words = ["--step", 4, "--format", "csv", "--out", tmp_path / name]
-        halo("export", cluster.file, *words, prefix=cluster.network.client_prefix)
+    def export(name, *words, code=0):
+        words = ("--step", 4, "--format", "csv", "--out", tmp_path / name, *words)
+        return halo("export", cluster.file, *words, prefix=cluster.network.client_prefix, code=code)
+
+    def exported(name, *words):
+        export(name, *words)
         return sorted((tmp_path / name).read_text().splitlines())
 
-    finish(cluster, *small(1).arguments())
+    def require_a_name():
+        assert f"--run {first}" in export("unsure.csv", code=2).errors
+        for words in (["watch"], ["stop"], ["resume"], ["submit", "--from", cluster.file, "--steps", 9]):
+            with cluster.command(*words) as client:
+                assert f"--run {second}" in client.finish(code=2).errors
+
+    first, digest = finish(cluster, *small(1).arguments())
     own = exported("own.csv")
-    finish(cluster, *small(2).arguments(), "--keep", 4, "--save-every=0")
+    second, _ = finish(cluster, *small(2).arguments(), "--keep", 4, "--save-every=0")
     cluster.ask("resume", "--steps", 10**9)
 
-    with cluster.command("submit", *small(1).arguments(), "--watch") as client:
-        again = client.finish(code=None)
-    assert again.code == 0 or "--run" in again.errors, again.errors
-    expect(again.code != 0 or exported("again.csv") == own, "both succeeded, and gave another run's agents")
+    assert finish(cluster, *small(1).arguments()) == (first, digest)
+    require_a_name()
+    assert exported("named.csv", "--run", first) == own
+
+    for node in cluster.nodes:
+        node.kill()
+    for node in cluster.nodes:
+        node.start()
+    cluster.ask("stop", "--now", "--run", second)
+    require_a_name()
+
+    assert finish(cluster, *small(1).arguments()) == (first, digest)
+    assert exported("again.csv") == own
+
+
+def test_whoever_submits_an_active_run_again_need_not_name_it(cluster):
+    finish(cluster, *small(1).arguments())
+    endless = small(2, 10**9)
+    active = cluster.submit(endless, save_every=0)["run"]
+    finish(cluster, *small(1).arguments())
+    with cluster.command("stop", "--now") as client:
+        client.finish(code=2)
+    assert cluster.submit(endless, save_every=0)["run"] == active
+    cluster.ask("stop", "--now")
+    assert cluster.status()["runs"][-1]["phase"] == "RUN_STOPPED"
 
 
 def test_a_submit_that_watches_is_not_done_when_somebody_gives_its_run_another_end(cluster):
@@ -121,11 +150,30 @@ def test_a_repeat_does_not_delete_its_run_if_the_folder_to_start_from_has_gone_o
     assert runs_of(cluster) == [made]
 
 
-@known_bug("L6")
 def test_a_repeat_gives_its_run_although_the_source_has_been_extended(cluster):
     source, _ = finish(cluster, *small(1).arguments())
     further = ["--from", cluster.file, "--steps", 8]
     made = finish(cluster, *further)
     cluster.ask("resume", "--run", source, "--steps", 5)
     cluster.ask("watch", "--run", source)
-    expect(finish(cluster, *further) == made, "the same command has made a second run")
+    assert finish(cluster, *further) == made
+
+
+def test_a_repeat_of_a_branch_is_refused_if_the_source_has_been_extended(cluster):
+    """The old run would be the wrong answer to whoever means to branch again, from the later step."""
+    source, _ = finish(cluster, *small(1).arguments())
+    branch = ["--from", cluster.file, "--steps", 8, "--seed", 2]
+    made, _ = finish(cluster, *branch)
+    cluster.ask("resume", "--run", source, "--steps", 5, "--watch")
+    assert f"has made run {made}" in refusal(cluster, *branch)
+    assert runs_of(cluster) == [made, source]
+
+
+def test_a_repeat_is_refused_if_another_run_has_been_resumed(cluster):
+    other, _ = finish(cluster, *small(2).arguments())
+    source, _ = finish(cluster, *small(1).arguments())
+    further = ["--from", cluster.file, "--steps", 8]
+    made, _ = finish(cluster, *further)
+    cluster.ask("resume", "--run", other, "--steps", 5, "--watch")
+    assert f"has made run {made}" in refusal(cluster, *further)
+    assert runs_of(cluster) == [source, made, other]
