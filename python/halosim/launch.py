@@ -126,6 +126,8 @@ def open_run(path: PathLike, number: int | None = None) -> Run:
     if Path(path).is_file() and number is None:
         runs = events_of("status", str(path))[0]["runs"]
         number = int(runs[-1]["run"]) if runs else None
+        if rival := runs and runs[-1].get("rival_run"):
+            raise BadInput(f"run {rival} was submitted again while run {number} was active; give a number")
     opened = Run(path, None if Path(path).is_dir() else number)
     opened.status()
     return opened

@@ -1,5 +1,6 @@
 #include "cluster/record.hpp"
 
+#include <fmt/format.h>
 #include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 #include <zstd.h>
@@ -71,6 +72,13 @@ const RunRecord* find_run(const Record& record, uint64_t id) {
   const auto found = std::find_if(runs.rbegin(), runs.rend(),
                                   [&](const RunRecord& run) { return id == 0 || run.id() == id; });
   return found == runs.rend() ? nullptr : &*found;
+}
+
+std::string ask_which_run(uint64_t latest, uint64_t rival) {
+  return fmt::format(
+      "run {1} was submitted again while run {0} was active, so either may be meant: give --run {0} or "
+      "--run {1}, or repeat the `halo submit` of the one that you mean",
+      latest, rival);
 }
 
 RunFiles RunFiles::of(const RunRecord& run) {

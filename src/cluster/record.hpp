@@ -38,6 +38,8 @@ Record parse_record(const std::string& plain);
 
 /// The run with this id, or the latest if `id` is 0. Null if there is none.
 const RunRecord* find_run(const Record& record, uint64_t id = 0);
+/// Why a command is refused that names no run while the latest has a rival.
+std::string ask_which_run(uint64_t latest, uint64_t rival);
 
 /// All that a run has in the vault.
 struct RunFiles {

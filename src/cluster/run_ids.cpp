@@ -56,6 +56,7 @@ void make_latest(Record& record, RunRecord run) {
   for (const RunRecord& other : record.runs()) latest = std::max(latest, other.activation());
   run.set_activation(latest + 1);
   run.set_activated_on(record.branch());
+  run.clear_rival();
   *record.add_runs() = std::move(run);
 }
 

@@ -12,7 +12,7 @@ import pytest
 
 import halosim
 from checks import joined
-from harness import HALO, Scenario, halo, plugin_for_tests, processes_using, reference
+from harness import HALO, Scenario, halo, plugin_for_tests, processes_using, reference, wait_until
 
 CORTEX = Scenario("cortex", 120, "scale=0.02")
 GROW = {"seed": 1, "steps": 120, "parameters": {"scale": 0.02}, "save_every": 40, "keep": [40]}
@@ -247,6 +247,33 @@ def test_waiting_fails_if_somebody_gives_a_submitted_run_another_end(cluster):
     halosim.open_run(cluster).resume(steps=2).wait()
     with pytest.raises(halosim.RunFailed, match="another last step"):
         run.wait()
+
+
+def test_a_run_must_be_named_if_another_was_submitted_again_beside_it(cluster):
+    job = {"seed": 7, "steps": 2, "parameters": {"side": 12}}
+    finished = halosim.submit("spheres", cluster=cluster, **job).wait()
+    active = halosim.submit("epidemic", cluster=cluster, name="beside", **ENDLESS)
+    try:
+        assert halosim.submit("spheres", cluster=cluster, **job).number == finished.number
+        with pytest.raises(halosim.BadInput, match="give a number"):
+            halosim.open_run(cluster)
+    finally:
+        active.stop()
+
+
+def test_the_same_words_from_another_cluster_are_no_repeat(cluster, tmp_path):
+    def go_on_from(origin):
+        words = ["--from", origin, "--from-step", 0, "--steps", 3, "--cluster", cluster, "--watch", "--json"]
+        return halo("submit", *words).done["digest"]
+
+    halosim.submit("spheres", cluster=cluster, seed=8, steps=2, parameters={"side": 12}, keep=[0]).wait()
+    own = go_on_from(cluster)
+    other = halosim.start("epidemic", dir=tmp_path / "other", keep=[0], **ENDLESS)
+    try:
+        wait_until(lambda: other.status().saved, "the first save")
+        assert go_on_from(tmp_path / "other" / "cluster.toml") != own
+    finally:
+        other.stop()
 
 
 def test_stop_and_resume_on_a_cluster(cluster):

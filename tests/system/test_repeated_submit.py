@@ -107,6 +107,7 @@ def test_after_a_repeated_submit_beside_an_active_run_commands_must_name_their_r
 
     assert finish(cluster, *small(1).arguments()) == (first, digest)
     require_a_name()
+    assert cluster.status()["runs"][-1]["rival_run"] == str(first)
     assert exported("named.csv", "--run", first) == own
 
     for node in cluster.nodes:

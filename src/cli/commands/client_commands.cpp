@@ -8,6 +8,7 @@
 #include "cli/local/run_folder.hpp"
 #include "cli/opened_run.hpp"
 #include "cli/options/run_options.hpp"
+#include "keeper/cluster_file.hpp"
 
 namespace halo::cli {
 namespace {
@@ -21,6 +22,14 @@ struct SubmitOptions {
   bool forget_earlier = false, watch = false, json = false;
 };
 
+/// Empty for the cluster that is given the run, by whichever file it is named.
+std::string place_of_origin(const SubmitOptions& options, const Submission& submission) {
+  if (submission.origin == 0) return std::filesystem::weakly_canonical(options.scenario.from).string();
+  const std::string identity = read_cluster_file(options.scenario.from).identity;
+  const std::string& own = options.cluster.cluster;
+  return std::filesystem::is_regular_file(own) && read_cluster_file(own).identity == identity ? "" : identity;
+}
+
 /// Of all that the command gives, and nothing that it takes from the run that --from names.
 uint64_t fingerprint_of(const SubmitOptions& options, const Submission& submission) {
   const ScenarioOptions& scenario = options.scenario;
@@ -31,9 +40,7 @@ uint64_t fingerprint_of(const SubmitOptions& options, const Submission& submissi
       "{} {} {} {} {} {} {} {} {}", scenario.model.model.empty() ? "-" : sha256_hex(submission.plugin),
       scenario.model.settings(), text(scenario.seed), text(scenario.from_step), scenario.steps,
       text(scenario.save_every), options.wait_for_nodes, canonical_bytes(engine), options.name);
-  const std::string place =
-      submission.origin != 0 ? "" : std::filesystem::weakly_canonical(scenario.from).string();
-  return checksum(view_of(given + '\0' + place)) | 1;
+  return checksum(view_of(given + '\0' + place_of_origin(options, submission))) | 1;
 }
 
 /// The cluster answers a repeated submission with the run that it made, whatever has been done with that
@@ -54,7 +61,7 @@ void make_latest(Connection& connection, uint64_t id, Reporter& reporter) {
       connection.ask<RunStatus>([&](Client& client, auto done) { client.make_latest(id, done); });
   if (!run.has_latest_run()) return;
   reporter.warning(
-      fmt::format("run {} has begun since, and is the latest. For this one, give other commands --run {}.",
+      fmt::format("run {} is active, so other commands must now name their run. For this one, give --run {}.",
                   run.latest_run(), id));
 }
 
@@ -71,7 +78,7 @@ void submit(const SubmitOptions& options) {
   const auto run = connection.ask<RunStatus>(
       [&](Client& client, auto done) { client.submit(std::move(submission), done); });
   require_same_end(run, options.scenario.steps);
-  if (run.has_latest_run()) make_latest(connection, run.run(), reporter);
+  if (run.has_latest_run() || run.has_rival_run()) make_latest(connection, run.run(), reporter);
   reporter.submitted(run);
   reporter.expect(run.definition());
   if (options.watch) connection.follow({.run = run.run()}, &run.definition());

@@ -93,7 +93,7 @@ class Client {
 
   /// Succeeds once the definition, the model and any import are stored with the run's redundancy.
   /// If the cluster already has this very run, that one is the answer, whatever its phase. So is an origin
-  /// that the same submission has made.
+  /// that the same command has made, and a run by which the same command has continued the same origin.
   void submit(Submission submission, Done<RunStatus> done);
   void watch(WatchOrder order);
   void status(Done<ClusterStatus> done);
@@ -105,7 +105,7 @@ class Client {
   /// Goes on from the last saved step, to `steps` unless that is 0. A run that its model has ended goes on
   /// only if `past_ending` is the step at which it did.
   void resume(uint64_t run, uint64_t steps, Done<RunStatus> done, uint64_t past_ending = 0);
-  /// Makes this the run that 0 names, unless another is active. See RunStatus::latest_run.
+  /// Makes this the run that 0 names, unless another is active: then 0 is refused. See RunRecord::rival.
   void make_latest(uint64_t run, Done<RunStatus> done);
   /// Deletes a run that is not active, with its saved steps.
   void forget(uint64_t run, Done<ClusterStatus> done);

@@ -25,6 +25,7 @@ Submitter::Submitter(Loop& loop, Caller& caller, Vault& vault, Submission submis
   definition.set_model_hash(sha256_hex(submission_.plugin));
   run_.set_fingerprint(checksum(view_of(canonical_bytes(definition))));
   run_.set_command(submission_.command);
+  run_.set_origin(submission_.origin);
   loop_.after({}, lifetime_.guard([this] { prepare(); }));
 }
 

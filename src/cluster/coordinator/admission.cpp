@@ -43,6 +43,30 @@ Response::Outcome turn_away(const Record& record, uint64_t id, Response& respons
              "files that it had stored are deleted: submit again");
 }
 
+/// Of several, which an earlier version or a repair may have left, the latest.
+const RunRecord* made_by(const Record& record, uint64_t command) {
+  const auto found =
+      std::ranges::find(record.runs().rbegin(), record.runs().rend(), command, &RunRecord::command);
+  return command == 0 || found == record.runs().rend() ? nullptr : &*found;
+}
+
+/// If so, the run has the same states from whichever step of the origin it starts.
+bool continues(const RunRecord& run, const RunRecord& origin) {
+  const RunDefinition &later = run.definition(), &earlier = origin.definition();
+  return run.origin() == origin.id() && later.model_hash() == earlier.model_hash() &&
+         later.seed() == earlier.seed() && settings_of(later) == settings_of(earlier) &&
+         !earlier.has_passed_ending();
+}
+
+/// A repeat must make no second run, and whoever means the new state must not be given the old run.
+Response::Outcome refuse_repeat(const RunRecord& made, Response& response) {
+  return say(
+      response, Response::BAD_INPUT,
+      fmt::format("the same command has made run {0}, but --from named another state then: follow that "
+                  "run with `halo watch --run {0}`, or give another --name for a new run",
+                  made.id()));
+}
+
 Response::Outcome offer_places(const Crew& crew, uint64_t run, Response& response) {
   response.set_run(run);
   *response.mutable_holders() = wire::encode(*crew.holders);
@@ -74,9 +98,9 @@ const RunRecord* Admission::find_same(uint64_t fingerprint) const {
 
 const RunRecord* Admission::find_same(const Request::Prepare& request) const {
   const RunRecord* origin = request.origin() == 0 ? nullptr : find_run(registry_.record(), request.origin());
-  return origin && request.command() != 0 && origin->command() == request.command()
-             ? origin
-             : find_same(request.fingerprint());
+  const RunRecord* made = made_by(registry_.record(), request.command());
+  return origin && made && (made == origin || continues(*made, *origin)) ? made
+                                                                         : find_same(request.fingerprint());
 }
 
 bool Admission::ask_for_model(const Request::Prepare& request, Response& response) {
@@ -98,6 +122,8 @@ bool Admission::ask_for_model(const Request::Prepare& request, Response& respons
 Response::Outcome Admission::prepare(const Address& client, uint64_t id, const Request::Prepare& request,
                                      Response& response) {
   if (const RunRecord* active = registry_.active_run()) return refuse_for(*active, response);
+  if (const RunRecord* made = made_by(registry_.record(), request.command()))
+    return refuse_repeat(*made, response);
   if (id != 0 && !renew(client, id)) return turn_away(registry_.record(), id, response);
   const size_t wanted = request.definition().wait_for_nodes();
   if (roster_.members().size() < wanted) {
@@ -151,15 +177,8 @@ Response::Outcome Admission::submit(const Address& client, const Request::Submit
   RunRecord run = request.run();
   Upload* upload = renew(client, run.id());
   if (!upload) return turn_away(registry_.record(), run.id(), response);
-  const auto& runs = registry_.record().runs();
-  if (const auto own = std::ranges::find(runs, run.command(), &RunRecord::command);
-      request.forget_earlier_runs() && run.command() != 0 && own != runs.end()) {
-    return say(
-        response, Response::BAD_INPUT,
-        fmt::format("the same command has made run {}, from another state, and would now delete it: if "
-                    "that is meant, forget that run first, or give another --name",
-                    own->id()));
-  }
+  if (const RunRecord* made = made_by(registry_.record(), run.command()))
+    return refuse_repeat(*made, response);
   if (!std::exchange(upload->roll_called, true)) roster_.call_roll();
   if (!roster_.roll_answered() || !registry_.idle()) return Response::NOT_YET;
   const Crew crew = choose_crew(roster_, run.definition());

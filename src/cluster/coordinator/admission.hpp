@@ -28,7 +28,7 @@ class Admission {
 
   /// The run that the record has with this fingerprint, or null. If there is one, that is the answer.
   const RunRecord* find_same(uint64_t fingerprint) const;
-  /// Also the run to start from, if the same command has made that one.
+  /// Also the run that the same command has made, if that is the run to start from, or continues it.
   const RunRecord* find_same(const wire::Request::Prepare& request) const;
   /// If some run has lost every copy of the model that the client brings, tells it where to store that again.
   bool ask_for_model(const wire::Request::Prepare& request, wire::Response& response);
