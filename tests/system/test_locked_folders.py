@@ -1,5 +1,6 @@
 """A process writes only into the folder that it has locked, whatever comes to have its name."""
 
+import fcntl
 import os
 import signal
 
@@ -15,7 +16,7 @@ def contents(folder):
     return {file: file.is_file() and file.read_bytes() for file in folder.rglob("*")}
 
 
-def test_a_node_leaves_alone_a_disk_that_comes_after_its_start_and_ends(make_cluster, tmp_path):
+def test_a_node_leaves_alone_a_disk_that_comes_after_its_start_unless_it_can_lock_it(make_cluster, tmp_path):
     cluster = make_cluster(2)
     for node in cluster.nodes:
         node.start()
@@ -26,10 +27,47 @@ def test_a_node_leaves_alone_a_disk_that_comes_after_its_start_and_ends(make_clu
         (node.data / "keeper/etcd").mkdir(parents=True)
         (node.data / "keeper/state").write_text("the real record")
         before = contents(node.data)
+        lock = os.open(node.data, os.O_RDONLY)
+        fcntl.flock(lock, fcntl.LOCK_EX)
     wait_until(lambda: not node.running() or contents(node.data) != before, "the node to end")
+    os.close(lock)
     assert contents(node.data) == before
-    assert node.process.returncode == 1
+    assert node.process.returncode == 2
     assert "no longer the folder" in node.log.read_text()
+    assert "another halo process is using" in node.log.read_text()
+
+
+def test_nodes_go_on_with_disks_that_come_after_their_start(make_cluster, tmp_path):
+    cluster = make_cluster(3)
+    for node in cluster.nodes:
+        node.start()
+    done = cluster.ask("submit", *SMALL.arguments(), "--watch", "--json").done
+    for index, node in enumerate(cluster.nodes):
+        node.kill()
+        node.data.rename(tmp_path / f"disk{index}")
+    for node in cluster.nodes:
+        node.start()
+    for index, node in enumerate(cluster.nodes):
+        wait_until((node.data / "keeper").exists, "the node to take the empty folder")
+        with node.frozen():
+            node.data.rename(tmp_path / f"hidden{index}")
+            (tmp_path / f"disk{index}").rename(node.data)
+    for node in cluster.nodes:
+        wait_until(lambda node=node: "no longer the folder" in node.log.read_text(), "the node to notice")
+    assert all(node.running() for node in cluster.nodes)
+    assert cluster.ask("watch", "--json").done["digest"] == done["digest"]
+    cluster.verify()
+
+
+def test_a_node_whose_folder_is_taken_away_is_given_copies_again(make_cluster, tmp_path):
+    cluster = make_cluster(3)
+    for node in cluster.nodes:
+        node.start()
+    cluster.ask("submit", *ENDLESS.arguments(), "--save-every=1")
+    wait_until(node.pieces, "a save")
+    node.data.rename(tmp_path / "removed")
+    wait_until(lambda: not node.running() or node.pieces(), "a save in the new folder")
+    assert node.running()
 
 
 @pytest.mark.parametrize("nodes", [1, 2])
