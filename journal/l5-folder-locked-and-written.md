@@ -8,7 +8,7 @@
 **The fix.**
 - A node reaches its files through the descriptor that holds the lock (`FolderLock::pinned`, a name in `/proc/self/fd`). No mount, rename or removal
   can make that lead elsewhere. Its etcd has that folder as its working folder.
-- What such a node stores is out of its successor's reach, so it looks four times a second, and exits once its path leads elsewhere.
+- What such a node stores is out of its successor's reach, so it looks four times a second, and starts again once its path leads elsewhere. The node of a local run ends instead.
 - `halo run` and `halo resume` change their folder in the same way (`RunFolder::change`). They look before they start a node or report success, and ten times a second meanwhile.
 - Where a folder's lock is unsupported, or binds one host only (NFS, SMB), a file `halo.lock` is locked with `fcntl`. With no locks at all, the folder is refused.
 
@@ -16,7 +16,7 @@
 
 **Tests.** `test_locked_folders.py`. NFS is imitated by `odd_disk.c`; no real server was tried.
 
-**What it cost.** A node whose folder is removed under it now exits, where it used to make the folder again. Lustre without `-o flock` is refused.
+**What it cost.** Lustre without `-o flock` is refused.
 
 **A first version** had the local commands check and then act by path. A test that stops one between its first two files showed that to be too little.
 
@@ -24,4 +24,5 @@
 
 **Limits.** A node may confirm a write up to a quarter of a second after its folder was hidden; that is one lost disk.
 
-**A promise that this costs.** A node whose folder is removed now ends by itself, against P37. Writing on into whatever has that name was worse. Restarted, it rejoins.
+**A bug that the fix brought.** At first such a node exited, and the check of the promises found that against P37: no fault makes a node end by itself.
+It now replaces its own process, as after a runaway rule. So disks that are mounted late need no operator. `test_nodes_go_on_with_disks_that_come_after_their_start` shows it.

@@ -32,6 +32,7 @@ struct Options {
   EtcdPorts etcd;
   NodeOptions node{.machine = machine_name(), .threads = 0};
   bool solo = false;
+  bool ends_with_folder = false;
 };
 
 /// A node sends a save to four others, and takes one from four.
@@ -58,15 +59,16 @@ std::string host_to_bind(const Options& options, const Address& address) {
 
 /// Whatever the node stored from then on would be out of its successor's reach. This looks on a thread of its
 /// own, since a disk may hang.
-[[nodiscard]] std::jthread end_when_displaced(const FolderLock& lock, RuleWatchdog& watchdog) {
-  return std::jthread([&](const std::stop_token& stop) {
+[[nodiscard]] std::jthread leave_when_displaced(const FolderLock& lock, RuleWatchdog& watchdog, bool ends) {
+  return std::jthread([&, ends](const std::stop_token& stop) {
     try {
       for (; !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(250)))
         lock.expect_in_place();
     } catch (const std::runtime_error& displaced) {
-      spdlog::error("{}; start this node again", displaced.what());
+      spdlog::error("{}; this node will {}", displaced.what(), ends ? "end" : "start again");
       watchdog.note({});
-      _exit(EXIT_FAILURE);
+      if (ends) _exit(EXIT_FAILURE);
+      watchdog.restart();
     }
   });
 }
@@ -119,7 +121,7 @@ void require_utf8(const std::string& name, const char* option) {
                          {options.data_folder, options.etcd, host, node_options.machine, lock.pinned()});
   Node node(loop, network, disk, *keeper, std::move(node_options));
   watchdog.start([&](const Death& death) { loop.post([&node, death] { node.note_crash(death); }); });
-  const std::jthread lookout = end_when_displaced(lock, watchdog);
+  const std::jthread lookout = leave_when_displaced(lock, watchdog, options.ends_with_folder);
   spdlog::info("listening on {}, with data in {}", network.address(), options.data_folder);
 
   // A node must survive being killed at any moment, so it needs no other way to end.
@@ -165,6 +167,8 @@ void add_node_command(CLI::App& app) {
              "How many nodes the cluster starts with, if known");
   command.add_flag("--solo", options.solo,
                    "Be a whole cluster, with no etcd, as `halo run` does with one node");
+  // What comes to have the name of a local run's folder is another run's.
+  command.add_flag("--end-with-folder", options.ends_with_folder)->group("");
 }
 
 }  // namespace halo::cli

@@ -81,6 +81,7 @@ void LocalCluster::start(size_t node) {
                                       "node",
                                       "--cluster=" + folder_.cluster_file().string(),
                                       "--data=" + folder_.data_folder(node).string(),
+                                      "--end-with-folder",
                                       "--address=" + seats_[node].port.address(),
                                       fmt::format("--name=node{}", node),
                                       fmt::format("--threads={}", resources_.threads_per_node),

@@ -32,6 +32,8 @@ class RuleWatchdog {
   void note(const ModelWork& work);
   /// A LoadWatcher. Call it on the thread that loads.
   void note_load(const ModelLoad& load);
+  /// Starts the process again, under its id, and blames no model.
+  [[noreturn]] void restart() const;
 
  private:
   /// A call that has been seen at each look since the figures here were taken.
