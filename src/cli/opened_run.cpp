@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <set>
 #include <thread>
 
 #include "cli/commands/commands.hpp"
@@ -45,11 +46,23 @@ struct Link {
   Connection connection;
 };
 
+/// Reads the chapters that are not known to be `sound`, and adds those that are. Reading all of them each
+/// time could take so long that the run has always merged some meanwhile.
+bool can_read_history(SavedRun& run, std::set<std::string>& sound) {
+  std::vector<Piece> chapters = run.files().chapters;
+  std::erase_if(chapters, [&](const Piece& chapter) { return !sound.insert(chapter.name).second; });
+  if (chapters.empty()) return true;
+  const CheckResult check = run.verify(chapters);
+  for (const std::string& name : check.unreadable) sound.erase(name);
+  return check.unreadable.empty();
+}
+
 /// Nodes learn that a copy is lost only by reading it. So all of the history is read first, and if a part is
 /// lost, the next catalogue waits until it has been recomputed.
 std::shared_ptr<SavedRun> open_on_cluster(const SourceOptions& options, bool with_history) {
   const auto link = std::make_shared<Link>(options.place);
   Connection& connection = link->connection;
+  std::set<std::string> sound;
   for (uint64_t id = options.run;; std::this_thread::sleep_for(time_for_news_of_a_loss)) {
     const auto catalogue = connection.ask<RunCatalogue>(
         [&](Client& client, auto done) { client.catalogue(id, done, with_history); });
@@ -59,8 +72,7 @@ std::shared_ptr<SavedRun> open_on_cluster(const SourceOptions& options, bool wit
           SavedRun::Access{link, &connection.loop(), &connection.client().vault(), catalogue.holders},
           catalogue.run);
     };
-    const std::vector<Piece> chapters = RunFiles::of(catalogue.run).chapters;
-    if (!with_history || chapters.empty() || open()->verify(chapters).unreadable.empty()) return open();
+    if (!with_history || can_read_history(*open(), sound)) return open();
   }
 }
 
