@@ -12,5 +12,21 @@ A model that does not fit even so is refused before its run begins. [L1](l1-unre
 
 **The cost.** A run with `--save-every 0` is saved every 200,000 steps at the latest, where it was about twice that.
 
-**What is left.** Each chapter of history takes about 60 bytes of the record for good, so a run fails after some 17,000 chapters. Its saved steps are intact, and `--from` goes on.
-Merging old chapters would end that, but readers hold only saves against deletion, and would lose a chapter that is merged under them.
+## Chapters filled the record
+
+**How it showed.** Each chapter took about 60 bytes of the record for good, so a run failed after some 17,000 saves with 64 KiB of history each, and sooner in a full record.
+
+**The fix.** When the short chapters at the end of a history come to 8 MiB, or are 128, the next chapter is stored with all of them in front, and replaces them in the commit
+that announces its step (`history/chapter_writer.hpp`). If any of that fails, the new chapter is stored alone. A merged chapter is recomputed like any other.
+
+Readers hold only saves against deletion, and readers of a folder can hold nothing. So one that misses a chapter opens the run again, and reads the same announcements
+from the chapter that has replaced it. A watch is told a long chapter in parts of 256 KiB.
+
+**Tests.** `History.ShortChapters*`, `History.AChapterThatIsLost*`, `MergedChapters`, and `test_the_chapters_of_one_run_do_not_fill_the_record`, which is `long`.
+The simulation's histories are too short to be merged. With the threshold set to two chapters, it passed too.
+
+**The cost.** A history beyond 8 MiB is written twice, and the step at which it is merged is announced later by that. A lost chapter takes longer to recompute.
+The chapters of earlier versions are not merged, since the record lacks their lengths.
+
+**What is left.** The record still grows, by about 60 bytes for each 8 MiB of history, and by a few bytes for each save whose interval differs from the last. An empty one
+has room for over 100 GB of history. Listing the chapters in a file would end that too, but that file could not be recomputed, and nothing could be repaired or deleted without reading it.

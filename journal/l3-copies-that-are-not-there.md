@@ -23,7 +23,7 @@ A review of 1c83617 showed the first three on real processes, and found the othe
 
 | | |
 | --- | --- |
-| Keep the drained nodes in the record | It would also hold for a disk that takes no writes. But a wiped machine would stay shut out under its old name, and need a new command |
+| Keep all drained nodes in the record | A wiped machine would stay shut out under its old name, and need a new command. It lists only those that lack the file: see below |
 | Wait with the drain until the file is written | A failing disk is the usual reason for a drain, which would then never end |
 | Have the node read the file through its disk's queue | It then joins later on a slow disk, and its keeper starts before it knows. So the file is looked for before the node is made |
 
@@ -37,8 +37,44 @@ Of 23 variants, seven broke, in three ways. None gave a wrong answer or deleted 
 | Runs of zeros that met, one in each copy, were one stretch | Zeros are first filled from the other copy |
 | Eight wrong bytes, in turn in each copy, were too many stretches | Entries below 128 KiB get twelve |
 
+## A drain that the disk does not take
+
+A node that was drained while its disk hung or took no writes was in service again after a restart, and might then be wiped with copies on it.
+The record now lists such a node, and only such a one, before the drain returns (`upkeep/unmarked_drains.hpp`). Whenever it joins it is asked to leave, and tries
+to write its file again. It is taken off the list when it has, or when a folder that had entries comes back with none. So the operator's two ways
+to end a drain still work, and no command is new. `UnmarkedDrain` and `test_counted_copies.py` show it.
+
+It costs two commits for such a drain, and two fields in a heartbeat. A disk that never took an entry cannot be told from a wiped one, so its node
+comes back drained, until its file is removed.
+
+## Damage that passes from copy to copy
+
+An entry has one checksum, so `n` stretches take 2^n checksums of all of it, and six to twelve were tried. Now:
+
+| | |
+| --- | --- |
+| Window sums | Each kibibyte of a stored parcel has a sum of four bytes, inside its entry (`checkpoint/window_sums.hpp`). Each window is spliced alone, with up to 16 stretches. So a parcel may have thousands |
+| Sectors | Cuts are also tried where the file's sectors meet, since two spoilt ones leave no gap between them |
+| Votes | Three copies, which the model and the history have, vote on each byte. That needs no sums, and has no bound |
+| The index | It is spliced alone, where damage in the entries before it had used up its stretches |
+
+The entry's own checksum still has the last word. `Splice`, `WindowSums`, `CountedCopies` and `test_counted_copies.py` show it.
+It costs 0.4% of each save's bytes and one more pass of XXH3 over them. The format's version is 3, which earlier programs refuse. Earlier saves are read as before.
+
+**Why a bound must remain.** If two copies differ in `n` places, there are 2^n ways to choose, and any of them may have been the original. Telling which takes `n` stored
+bits. For damage that may change sides at every byte, that is an eighth of every save; anything less leaves two originals that give the same files. Files that are
+already written have 64 bits for each entry, and XXH3 can only be searched by trial. The sums are enough for every fault that spoils whole sectors, and for one wrong byte in 64.
+
+Sums in the index lost: every reader of a part of a piece fetches its whole index, and the model's file must keep its bytes, since nodes and users store it again.
+
+## A leftover in a copy
+
+Found while mending what had only been read: that a temporary file whose removal failed stayed until the next start, and that a list of names grew while listings
+failed. If a longer leftover had the name of a new temporary file and could not be removed, the upload was written into it. That copy was counted, and had no sound
+trailer after a restart. Such an upload is now refused. The intake lists only the files in use, and sweeps the others away again after any failure. `VaultFault` shows both.
+
 ## What remains
 
 - A machine that is replaced faster than its silence is noticed, which takes 5 to 15 s, is counted until then, as any dead machine is.
-- A drained node whose disk takes no writes is in service again if it is restarted on a disk that has recovered. Its log warns of that, and a test that is expected to fail shows it.
-- Within one entry, splicing tries six to twelve stretches, cut at the longest gaps between differences. Beyond that the files stay, and the run waits as if their machines were away. An entry that gives `EIO` in every copy is lost.
+- A node that only the record knows to be drained learns that from the coordinator, seconds after its start. The keepers may seat it meanwhile, and `status` says DRAINING until they have relieved it.
+- Two copies are not put together if their damage changes sides more than 15 times within one kibibyte, which a test that is expected to fail shows. In an entry without window sums, and in an index, the bound is 5 to 15 times in all. The files stay, and the run waits as if their machines were away. An entry that gives `EIO` in every copy is lost.
