@@ -22,6 +22,7 @@ class Operator {
 
   void drain_several();
   void replace_next();
+  void drain_oldest();
   void resize(size_t rounds);
   void await_newcomer(const Machine& newcomer, Loop::Task then);
   void drain(Machine& machine, Loop::Task then);
@@ -46,6 +47,7 @@ class Operator {
   size_t refusals_ = 0;
   size_t changing_ = 0;  ///< machines, in this round of `resize`
   std::vector<Machine*> out_of_service_ = cluster_.spare_machines;
+  std::set<Machine*> unheard_of_;  ///< newcomers of `replace_next` that have not joined yet
   Client* client_ = nullptr;
 };
 

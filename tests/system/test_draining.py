@@ -20,6 +20,12 @@ def destroy(nodes):
         node.swap_disk()
 
 
+def runs_found_by_files(cluster):
+    """As a client sees them that has only the cluster's files, and is given no node."""
+    status = halo("status", "--json", cluster.file, "--timeout=280", prefix=cluster.network.client_prefix)
+    return json.loads(status.output)["runs"]
+
+
 def witnesses(cluster):
     latest = max(cluster.logged("is kept on"))  # Lines begin with the time.
     return [node for node in cluster.nodes if f"{node.host}:{PORT}" in latest]
@@ -32,6 +38,7 @@ def test_two_of_four_are_drained_and_shut_down_with_no_rollback(make_cluster):
     drain(cluster, leavers)
     assert not any(node.etcd_pids() for node in leavers)
     destroy(leavers)
+    assert len(runs_found_by_files(cluster)) == 1
     cluster.goes_on(cluster.without(*leavers))
     assert cluster.heard("recovery") == recoveries
     cluster.finish()
@@ -47,6 +54,7 @@ def test_all_five_witnesses_of_eight_are_drained_and_wiped(make_cluster):
         node.swap_disk()
     for node in cluster.without(*leavers):
         node.start()
+    assert len(runs_found_by_files(cluster)) == 1
     cluster.goes_on(cluster.without(*leavers))
     cluster.finish()
 
@@ -70,8 +78,7 @@ def test_every_machine_is_replaced_in_turn_and_newcomers_find_the_cluster(make_c
         add()
         drain(cluster, [node])
         destroy([node])
-    status = halo("status", "--json", cluster.file, prefix=cluster.network.client_prefix)
-    assert len(json.loads(status.output)["runs"]) == 1
+        assert len(runs_found_by_files(cluster)) == 1
     add()
     add(first_file, f"--via={cluster.nodes[-1].address}")
     cluster.finish()

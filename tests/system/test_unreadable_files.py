@@ -23,7 +23,7 @@ def refusals(folder, **options):
 
 
 @pytest.mark.parametrize(
-    "name", ["nodes", "nodes/0", "nodes/0/keeper", "nodes/0/keeper/state", "nodes/0/entries"]
+    "name", ["nodes", "nodes/0", "nodes/0/keeper", "nodes/0/keeper/state", "nodes/0/entries", "run.json"]
 )
 def test_a_run_whose_record_may_not_be_read_is_left_alone(run_dir, name):
     run(SMALL, run_dir)

@@ -62,7 +62,8 @@ TEST(Succession, TheBalancerRelievesAnHeirOfTwoRegions) {
 }
 
 TEST(Succession, WhicheverNodeIsLostTheLoadIsEvenAndMostSpaceIsKept) {
-  for (const auto& [along, most_gained] : {std::pair{2U, 650}, {3U, 750}, {4U, 800}, {10U, 950}}) {
+  for (const auto& [along, most_gained, least_kept] :
+       {std::tuple{2U, 650, 590}, {3U, 750, 360}, {4U, 800, 270}, {10U, 950, 115}}) {
     const uint32_t nodes = along * along * along;
     for (uint32_t lost = 0; lost < nodes; lost += nodes / 100 * 11 + 1) {
       Cluster cluster(along);
@@ -73,6 +74,7 @@ TEST(Succession, WhicheverNodeIsLostTheLoadIsEvenAndMostSpaceIsKept) {
         const double gained = volume(after[node]) - volume_in(after[node], before[*cluster.nodes[node].was]);
         EXPECT_LT(volume(after[node]), 1.06 * 1000 * nodes / (nodes - 1));
         EXPECT_LT(gained, most_gained);
+        EXPECT_GT(volume(after[node]) - gained, least_kept);
         all_gained += gained;
       }
       EXPECT_LT(all_gained, 1000 * (1 + std::log2(nodes) / 2));

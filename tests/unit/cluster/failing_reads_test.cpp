@@ -12,6 +12,7 @@ struct Fault {
 
 constexpr Fault no_file_handles{std::errc::too_many_files_open, true, true};
 constexpr Fault bad_folder{std::errc::io_error, true, false};
+constexpr Fault bad_disk{std::errc::io_error, true, true};
 constexpr Fault forbidden_files{std::errc::permission_denied, false, true};
 
 void fail_reads(sim::Machine& machine, Fault fault) {
@@ -24,8 +25,9 @@ void fail_reads(sim::Machine& machine, Fault fault) {
 using FailingReads = testing::TestWithParam<Fault>;
 using HiddenCopies = FailingReads;
 
-INSTANTIATE_TEST_SUITE_P(Errors, FailingReads, testing::Values(no_file_handles, bad_folder, forbidden_files));
-INSTANTIATE_TEST_SUITE_P(Errors, HiddenCopies, testing::Values(no_file_handles, bad_folder));
+INSTANTIATE_TEST_SUITE_P(Errors, FailingReads,
+                         testing::Values(no_file_handles, bad_folder, bad_disk, forbidden_files));
+INSTANTIATE_TEST_SUITE_P(Errors, HiddenCopies, testing::Values(no_file_handles, bad_folder, bad_disk));
 
 TEST_P(FailingReads, NoHolderIsDrainedUntilItsCopiesHaveBeenMadeElsewhere) {
   SmallCluster cluster(5);

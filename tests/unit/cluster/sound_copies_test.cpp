@@ -130,16 +130,16 @@ TEST_P(DamagedCopies, ThoseOfAModelArePutTogetherWhereverTheyDiffer) {
 }
 
 TEST_P(DamagedCopies, ARunGoesOnFromTheStepThatTheyHold) {
-  RunDefinition definition = gossips(1000);
-  definition.set_save_every(100);
-  const Transcript& told = cluster.run_until_saved(definition, 100);
+  RunDefinition definition = gossips(4000);
+  definition.set_save_every(1000);
+  const Transcript& told = cluster.run_until_saved(definition, 1000);
   choose(files().saves.back().pieces.at(0));
   for (size_t node = 0; node < GetParam(); ++node) cluster.machine(node).cut_power();
   rot(holder(0), 0);
   rot(holder(1), sound.size() - 1);
   for (size_t node = 0; node < GetParam(); ++node) cluster.machine(node).start();
-  cluster.await([&] { return told.saved.back().step() > 100; });
-  for (const Rollback& rollback : told.rollbacks) EXPECT_EQ(rollback.from_step(), 100);
+  cluster.await([&] { return told.saved.back().step() > 1000; });
+  for (const Rollback& rollback : told.rollbacks) EXPECT_EQ(rollback.from_step(), 1000);
 }
 
 }  // namespace
