@@ -43,6 +43,17 @@ TEST(PreviousSave, AnyTwoMachinesCanBeLostAtTheCostOfOneSave) {
   EXPECT_EQ(went_back_to.count(150), 5);
 }
 
+TEST(PreviousSave, OutlivesTheEndOfARunOnFourMachinesUntilTheNextBegins) {
+  SmallCluster cluster(4);
+  const std::vector all{&cluster.machine(0), &cluster.machine(1), &cluster.machine(2), &cluster.machine(3)};
+  cluster.expect_right_ending(cluster.run_until_saved(gossips(30), 30));
+  cluster.world.run_for(5s);
+  EXPECT_THAT(steps_on(all), ElementsAre(20, 30));
+  cluster.expect_right_ending(cluster.run_until_saved(gossips(5), 5));
+  cluster.world.run_for(5s);
+  EXPECT_THAT(steps_on(all), ElementsAre(5, 30));
+}
+
 TEST(PreviousSave, IsKeptUntilTheRunIsDoneIfThereIsRoom) {
   for (const bool roomy : {true, false}) {
     SmallCluster cluster(3);

@@ -73,6 +73,31 @@ TEST(Registry, WhatBecomesOfAnUploadIsNotCarriedIntoANewBranch) {
   }
 }
 
+TEST(Registry, TheFirstUploadIsInheritedOnlyIfItsStoreHasBeenLeft) {
+  for (const bool is_same_store : {true, false}) {
+    sim::World world(1);
+    sim::Process& process = world.add_client("coordinator").process();
+    wire::Term term;
+    term.set_revision(
+        world.newest_store().state().commit({.puts = {{coordinator_key, "somebody"}}}).revision);
+    Vault vault(process.loop(), process.network(), nullptr, {});
+    ModelCache models(nullptr);
+    const std::string no_trouble;
+    const Services services{"coordinator", process.loop(), process.network(), vault, models, no_trouble};
+    FixedKeeper keeper(process.loop(), process.store());
+    Registry registry(services, {process.store(), keeper, term, ""}, [] {});
+    ASSERT_TRUE(world.run_until([&] { return registry.idle(); }, 10s));
+
+    registry.leave_store();
+    uint64_t id = 0;
+    registry.change([&](Record& record) { id = reserve_run_id(record, 0); });
+    if (!is_same_store) term.set_generation(term.generation() + 1);
+    registry.move_to({process.store(), keeper, term, ""});
+    ASSERT_TRUE(world.run_until([&] { return registry.idle(); }, 10s));
+    EXPECT_EQ(is_own_upload(registry.record(), id), is_same_store);
+  }
+}
+
 TEST(RecordLog, ALargeRecordChangesBySmallWritesAndIsReadBackAtAnyTime) {
   sim::World world(1);
   StoreState& store = world.newest_store().state();
