@@ -10,3 +10,9 @@ What is running is, bit for bit, a cluster whose upload was cut short. Whatever 
 `test_holders_whose_disks_go_back_to_the_upload_do_not_delete_the_import` plays. Only somebody outside the disks can tell them apart.
 
 **What was mended.** The client can, if it lives and has not handed the run in. It then says so, and the files are deleted.
+
+A cluster's very first upload was also taken for inherited if its commit was refused and then made again in the same store, although no branch had begun.
+`Registry.TheFirstUploadIsInheritedOnlyIfItsStoreHasBeenLeft` shows that. Seed 900001429 of the simulation found it.
+
+**What could still be mended.** If etcd is founded anew by witnesses that have run without a break, as after a pause, the record cannot be stale, and its uploads
+could stay its own. The keepers would have to carry that certainty through all later foundings, and a mistake there deletes a confirmed import. It has not been tried.

@@ -3,9 +3,12 @@
 **How it showed.** In the check of the promises, two machines were lost after a run had ended at step 353. The run was recomputed from step 10,
 with the right bits. P18 promises that the loss of any two machines costs one more save at most.
 
-**Cause.** `end_latest_run` lets go of the save before the last, so that a finished run takes the room of one save.
+**Cause.** `end_latest_run` let go of the save before the last, so that a finished run took the room of one save.
 
-**Open.** Keeping it would double what every finished run holds on the disks and in the record, which has a limit (H3). It costs only time, so
-it has waited behind the bugs that lose data.
+**Fix.** With four machines or more, a run that is done keeps that save, as one that is stopped does. It goes when another run begins, so it is not
+every finished run that takes twice the room, which had been the fear. With fewer machines it would not outlive the loss of two, and local runs stay as small as they were.
 
-**Test.** `test_losing_both_holders_of_a_piece_after_the_end_goes_back_one_save`, which is `long`, and expected to fail.
+**Tests.** `PreviousSave.OutlivesTheEnd*`, and `test_losing_both_holders_of_a_piece_after_the_end_goes_back_one_save`, which is `long`.
+The simulation's check for files that are left over now allows the save that the record lists in this way.
+
+**Cost.** The room of one more save, if the disks have it, until the next run. Earlier runs then have no such save, and are recomputed from a kept step or from their start.

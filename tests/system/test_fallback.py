@@ -7,7 +7,7 @@ import pytest
 
 from cluster import JUMPERS, RECOMPUTED
 from harness import wait_until
-from known_bugs import expect, known_bug
+from known_bugs import expect
 
 
 def test_losing_both_holders_of_a_piece_goes_back_one_save(make_cluster):
@@ -35,7 +35,6 @@ def test_losing_both_holders_of_a_piece_goes_back_one_save(make_cluster):
 
 
 @pytest.mark.long
-@known_bug("N2")
 def test_losing_both_holders_of_a_piece_after_the_end_goes_back_one_save(make_cluster):
     cluster = make_cluster(5)
     for node in cluster.nodes:

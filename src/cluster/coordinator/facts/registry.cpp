@@ -82,6 +82,8 @@ void Registry::go_on_from(Record found) {
     if (change_) found = change_->record, done = change_->done;
   }
   has_read_ = true;
+  const bool is_same_store =
+      std::exchange(generation_, office_->term.generation()) == office_->term.generation();
   if (looks_wanted_ > looks_ended_) look_at_office();
   found.set_version(version);
   if (!ready_) {
@@ -92,7 +94,9 @@ void Registry::go_on_from(Record found) {
     ready_ = true;
     return changed_();
   }
-  if (log_.empty()) begin_branch(found, services_.random);
+  // A cluster's first change, if its own store has refused it, has been on no other branch.
+  const bool is_first_again = is_same_store && change_ && record_.branch() == 0 && ready_;
+  if (log_.empty() && !is_first_again) begin_branch(found, services_.random);
   if (log_.empty() && has_unsecured_edit) count_on_new_branch(record_, found);
   begin(prepare([&](Record& record) { record = std::move(found); }, std::move(done)));
 }

@@ -96,7 +96,8 @@ class Registry {
 
   const Services& services_;
   std::optional<Office> office_;
-  bool has_read_ = false;  ///< the record, in this office
+  bool has_read_ = false;    ///< the record, in this office
+  uint64_t generation_ = 0;  ///< of the store in which the record was last read
   bool superseded_ = false;
   std::function<void()> changed_;
   Replicate replicate_;

@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration role_period = 1s;
 constexpr Duration time_for_deletions = 10s;
+/// With fewer, two machines that take the last save with them take the one before it too.
+constexpr uint32_t machines_for_other_pairs = 4;
 constexpr const char* mending_history = "a client is waiting for lost history, which is being recomputed";
 
 void drop_previous_saves(Record& record) {
@@ -311,7 +313,7 @@ void RunJob::end_latest_run(Record& record, RunPhase phase, const std::string& r
   run.set_stepping(false);
   for (const uint64_t order : stop_orders_) note_order(run, order);
   if (phase == RUN_STOPPED) note_command(record, run);
-  if (phase == RUN_DONE) run.clear_previous_save();
+  if (phase == RUN_DONE && custodian_.room().machines < machines_for_other_pairs) run.clear_previous_save();
 }
 
 void RunJob::finish(RunPhase phase, const std::string& reason) {
