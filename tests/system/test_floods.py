@@ -1,18 +1,25 @@
-"""Callers without the key may slow a node down. They may not take its descriptors or its memory."""
+"""Callers without the key may slow a node down. They may not take its descriptors or its memory, nor those of
+its etcd, nor keep anybody out."""
 
+import collections
 import contextlib
+import itertools
 import os
 import re
 import resource
 import socket
+import ssl
+import threading
 from pathlib import Path
+
+import pytest
 
 from cluster import Cluster, Node
 from harness import Process, halo, wait_until
-from known_bugs import expect, known_bug
+from known_bugs import expect
 from networks import Loopback
 
-PORT, ETCD_PORT = 7400, 7410
+PORT, ETCD_PORT, ETCD_PEER_PORT = 7400, 7410, 7411
 MIB = 2**20
 
 
@@ -72,7 +79,6 @@ def test_greetings_that_never_end_do_not_fill_a_nodes_memory(tmp_path):
     expect(most < 100 * MIB, f"the node took {most // MIB} MiB")
 
 
-@known_bug("S2", race=True)
 def test_silent_callers_cannot_make_etcd_hold_any_number_of_connections(run_dir):
     with Cluster(run_dir, 3, Loopback()) as cluster:
         for node in cluster.nodes:
@@ -84,3 +90,82 @@ def test_silent_callers_cannot_make_etcd_hold_any_number_of_connections(run_dir)
             files = Path(f"/proc/{node.etcd_pids()[0]}/fd")
             most = most_during_flood(node.host, 1500, b"", lambda: len(os.listdir(files)), ETCD_PORT)
     expect(most < 1000, f"etcd held {most} descriptors")
+
+
+def client_hello():
+    """The first bytes of a caller that speaks TLS well, and has no key."""
+    sent = ssl.MemoryBIO()
+    with contextlib.suppress(ssl.SSLWantReadError):
+        ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), sent, server_hostname="node").do_handshake()
+    return sent.read()
+
+
+@pytest.mark.parametrize("port", [PORT, ETCD_PORT, ETCD_PEER_PORT])
+def test_callers_that_stall_after_a_byte_take_few_descriptors_of_a_node_and_its_etcd(run_dir, port):
+    with Cluster(run_dir, 1, Loopback()) as cluster:
+        (node,) = cluster.nodes
+        node.start()
+        cluster.status()
+        folders = [f"/proc/{pid}/fd" for pid in (node.process.pid, *node.etcd_pids())]
+        assert len(folders) == 2
+
+        def descriptors():
+            with contextlib.suppress(FileNotFoundError):  # etcd may be founded anew at any time
+                return sum(len(os.listdir(folder)) for folder in folders)
+            return 0
+
+        before = descriptors()
+        most = most_during_flood(node.host, 1500, b"\x16", descriptors, port)
+    assert most < before + 200
+
+
+@contextlib.contextmanager
+def flood_from_many_hosts(doors, words, held):
+    """Keeps so many calls open, from 250 hosts, and replaces a thousand of them in each second."""
+    _, most_files = before = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    held = min(held, most_files - 200)
+    calls = collections.deque()
+    over = threading.Event()
+
+    def call_again_and_again():
+        for number, door in zip(range(600_000), itertools.cycle(doors)):
+            if over.wait(0.001 if len(calls) == held else 0):
+                return
+            call = socket.socket()
+            call.settimeout(0.01)
+            with contextlib.suppress(OSError):
+                call.bind((f"127.255.0.{1 + number % 250}", 0))
+                call.connect(door)
+                call.sendall(words)
+            calls.append(call)
+            if len(calls) > held:
+                calls.popleft().close()
+
+    thread = threading.Thread(target=call_again_and_again)
+    thread.start()
+    try:
+        wait_until(lambda: len(calls) >= held, "the flood")
+        yield
+    finally:
+        over.set()
+        thread.join()
+        for call in calls:
+            call.close()
+        resource.setrlimit(resource.RLIMIT_NOFILE, before)
+
+
+@pytest.mark.parametrize("words", [b"", client_hello()], ids=["silent", "hello"])
+def test_a_node_and_its_etcd_rejoin_through_a_flood_from_many_hosts(run_dir, words):
+    with Cluster(run_dir, 3, Loopback()) as cluster:
+        for node in cluster.nodes:
+            node.start()
+        wait_until(lambda: len(cluster.logged("is serving")) >= 3, "etcd's members")
+        *flooded, late = cluster.nodes
+        late.kill()
+        doors = [(node.host, port) for node in flooded for port in (PORT, ETCD_PORT, ETCD_PEER_PORT)]
+        with flood_from_many_hosts(doors, words, held=9000):
+            before = len(cluster.logged(f"member on {late.address} is serving"))
+            late.start()
+            wait_until(lambda: len(cluster.logged(f"member on {late.address} is serving")) > before, "its member")
+            wait_until(lambda: len(cluster.status()["nodes"]) == 3, "its return")

@@ -96,6 +96,23 @@ TEST_F(TcpNetworkTest, ServesAPeerBehindAFloodOfSilentCallersAndHoldsFewOfThem) 
   EXPECT_TRUE(run_until([&] { return std::ranges::count_if(flood, is_open) <= 128; }));
 }
 
+TEST_F(TcpNetworkTest, APeerDoesNotWaitBehindAFloodFromManyHosts) {
+  asio::io_context never_run;
+  std::deque<Tcp::socket> flood;
+  for (uint32_t call = 0; call < 900; ++call) {
+    const asio::ip::address_v4 host(asio::ip::make_address_v4("127.0.99.1").to_uint() + call % 250);
+    Tcp::socket& socket = flood.emplace_back(never_run, Tcp::endpoint(host, 0));
+    socket.connect({asio::ip::address_v4::loopback(), split_address(node.address()).value().port});
+    asio::write(socket, asio::buffer("\x16", 1));
+    if (call % 50 == 0) run_for(1ms);
+  }
+  TcpNetwork peer(loop(), {keys});
+  const Recorder at_peer(peer, Lane::control);
+  peer.send(node.address(), Lane::control, bytes_of("served"));
+  run_until([&] { return !at_node.texts.empty() || !at_peer.broken.empty(); });
+  EXPECT_EQ(std::exchange(at_node.texts, {}), std::vector<std::string>{"served"});
+}
+
 TEST_F(TcpNetworkTest, RefusesAnotherClustersKey) {
   Keys intruder = generate_keys(folder / "intruder");
   intruder.authority = keys.authority;
