@@ -13,6 +13,7 @@
 namespace halo::keeping {
 
 /// How long a member's stream to a peer may go unacknowledged, where Health says that this is enforced.
+/// A member writes on connections that its peers opened, and etcd 3.4 has no such setting for them.
 constexpr std::chrono::seconds stream_timeout{3};
 
 class Etcd {

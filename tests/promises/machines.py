@@ -97,9 +97,8 @@ class Disk:
         (self.folder / "ballast").unlink(missing_ok=True)
 
     def files(self, below=""):
-        return sorted(
-            Path(top, name) for top, _, names in os.walk(self.folder / "data" / below) for name in names
-        )
+        paths = (Path(top, name) for top, _, names in os.walk(self.folder / "data" / below) for name in names)
+        return sorted(path for path in paths if not path.is_socket())
 
 
 def flip_a_bit(path, random):

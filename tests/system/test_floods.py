@@ -167,5 +167,7 @@ def test_a_node_and_its_etcd_rejoin_through_a_flood_from_many_hosts(run_dir, wor
         with flood_from_many_hosts(doors, words, held=9000):
             before = len(cluster.logged(f"member on {late.address} is serving"))
             late.start()
-            wait_until(lambda: len(cluster.logged(f"member on {late.address} is serving")) > before, "its member")
+            wait_until(
+                lambda: len(cluster.logged(f"member on {late.address} is serving")) > before, "its member"
+            )
             wait_until(lambda: len(cluster.status()["nodes"]) == 3, "its return")

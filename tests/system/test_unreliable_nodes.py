@@ -79,7 +79,7 @@ def leads_etcd(node):
     script = f"""
 import ssl, urllib.request
 tls = ssl._create_unverified_context()
-tls.load_cert_chain({flags["--cert-file"]!r}, {flags["--key-file"]!r})
+tls.load_cert_chain({flags["--peer-cert-file"]!r}, {flags["--peer-key-file"]!r})
 direct = urllib.request.ProxyHandler({{}})
 opener = urllib.request.build_opener(direct, urllib.request.HTTPSHandler(context=tls))
 print(opener.open({flags["--advertise-client-urls"]!r} + "/metrics").read().decode())"""

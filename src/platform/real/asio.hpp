@@ -37,4 +37,7 @@ void tune_socket(Tcp::socket& socket, Duration link_timeout);
 
 void close_on_exec(int descriptor);
 
+/// The usual soft limit of 1,024 files is too few for a coordinator. Returns the new limit.
+size_t allow_many_sockets();
+
 }  // namespace halo

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "platform/real/guarded_port.hpp"
+
 namespace halo {
 namespace {
 
@@ -108,7 +110,9 @@ void Connection::dial() {
 
 void Connection::shake_hands(TlsStream::handshake_type role, void (Connection::*next)()) {
   tune_socket(socket_, timeouts_.link);
-  tls_.emplace(socket_, tls_context_).async_handshake(role, then([this, next] { (this->*next)(); }));
+  TlsStream& tls = tls_.emplace(socket_, tls_context_);
+  if (role == TlsStream::client) show_pass(tls);
+  tls.async_handshake(role, then([this, next] { (this->*next)(); }));
 }
 
 void Connection::write_greeting(const Greeting& greeting, std::function<void()> next) {

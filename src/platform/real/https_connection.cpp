@@ -5,6 +5,8 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 
+#include "platform/real/guarded_port.hpp"
+
 namespace halo {
 namespace {
 
@@ -69,6 +71,7 @@ void HttpsConnection::connect(std::function<void(bool)> done) {
   connect_socket(state_->socket, endpoint(), state_->then([&state = *state_, done](bool connected) {
     if (!connected) return done(false);
     tune_socket(state.socket, link_timeout);
+    show_pass(state.tls);
     state.tls.async_handshake(TlsStream::client, state.then(done));
   }));
 }

@@ -1,19 +1,16 @@
 // There is at most one connection for each peer and lane, and a message is written only to one that both
 // ends have settled on. Taking a new one closes the old one first, which is why order is never lost.
 // When two processes call each other at once, the call of the lower address is kept.
-//
-// A *stranger* is a caller that has not yet proved that it has the key. Only a few are held at a time, and
-// the rest wait in the kernel's queue, so that they cannot use up this process's descriptors or memory.
 #include "platform/real/tcp_network.hpp"
 
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
+#include <functional>
 #include <map>
 #include <random>
-#include <set>
 
 #include "platform/real/connection.hpp"
+#include "platform/real/guarded_port.hpp"
 #include "platform/real/socket_threads.hpp"
 
 namespace halo {
@@ -21,22 +18,7 @@ namespace {
 
 using ConnectionPtr = std::shared_ptr<Connection>;
 
-constexpr Duration accept_retry_delay = std::chrono::milliseconds(100);
-constexpr Duration wait_for_room = std::chrono::milliseconds(5);
 constexpr uint64_t refusals_always_logged = 32;
-constexpr size_t most_strangers = 128;  ///< each may hold 200 KB of a handshake
-/// A stranger keeps its place for this long, unless its host has many there and has never shown the key.
-constexpr Duration time_for_stranger = std::chrono::seconds(3);
-constexpr size_t strangers_of_a_new_host = 16;
-
-/// The usual soft limit of 1,024 files is too few for a coordinator. Returns the new limit.
-size_t allow_many_sockets() {
-  rlimit limit{};
-  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return 1024;
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
-  return limit.rlim_cur;
-}
 
 uint64_t draw_process_id() {
   std::random_device device;
@@ -51,17 +33,17 @@ class TcpNetwork::Links final : Connection::Owner {
       : loop_(loop),
         options_(std::move(options)),
         tls_(make_tls_context(options_.keys)),
-        acceptor_(loop.context()),
         bulk_threads_(options_.bulk_threads) {
+    allow_many_sockets();
     address = options_.listen.empty() ? fmt::format("client-{:016x}", process_) : bind();
     if (!options_.advertise.empty()) address = options_.advertise;
     if (address.size() > max_address_bytes) throw BadInput("the address " + address + " is too long");
-    if (acceptor_.is_open()) accept();
+    if (port_) port_->open();
   }
 
   ~Links() {
     for (const auto& [key, connection] : links_) connection->close();
-    for (const auto& [connection, stranger] : strangers_) connection->close();
+    for (const auto& [connection, place] : strangers_) connection->close();
   }
 
   void send(const Address& to, Lane lane, Bytes message) {
@@ -92,14 +74,10 @@ class TcpNetwork::Links final : Connection::Owner {
   std::array<uint64_t, lane_count> sent_bytes{};
 
  private:
-  struct Stranger {
-    asio::ip::address host;
-    Duration since;
-  };
-
   Address bind() {
     const std::optional<HostAndPort> parts = split_address(options_.listen);
     if (!parts) throw BadInput("cannot listen on '" + options_.listen + "': write it as HOST:PORT");
+    Tcp::acceptor acceptor(loop_.context());
     try {
       SocketError not_numeric;
       Tcp::endpoint endpoint(asio::ip::make_address(parts->host, not_numeric), parts->port);
@@ -107,40 +85,26 @@ class TcpNetwork::Links final : Connection::Owner {
         endpoint =
             *Tcp::resolver(loop_.context()).resolve(Tcp::v4(), parts->host, std::to_string(parts->port));
       }
-      acceptor_ = Tcp::acceptor(loop_.context(), endpoint);
+      acceptor = Tcp::acceptor(loop_.context(), endpoint);
     } catch (const boost::system::system_error& error) {
       throw BadInput(fmt::format("cannot listen on {}: {}; choose another address or port", options_.listen,
                                  error.code().message()));
     }
-    close_on_exec(acceptor_.native_handle());
-    return options_.listen.substr(0, options_.listen.rfind(':') + 1) +
-           std::to_string(acceptor_.local_endpoint().port());
+    close_on_exec(acceptor.native_handle());
+    const uint16_t port = acceptor.local_endpoint().port();
+    port_.emplace(std::move(acceptor), tls_, GuardedPort::Options{options_.connect_timeout},
+                  std::bind_front(&Links::answer, this));
+    return options_.listen.substr(0, options_.listen.rfind(':') + 1) + std::to_string(port);
   }
 
-  void accept() {
-    if (strangers_.size() >= room_for_strangers_ && !evict_stranger())
-      return loop_.after(wait_for_room, lifetime_.guard([this] { accept(); }));
-    acceptor_.async_accept(lifetime_.guard([this](SocketError error, Tcp::socket socket) {
-      if (error) return loop_.after(accept_retry_delay, lifetime_.guard([this] { accept(); }));
-      const Stranger stranger{socket.remote_endpoint(error).address(), loop_.now()};
-      strangers_.emplace(make_connection(std::move(socket)), stranger).first->first->answer();
-      accept();
-    }));
-  }
-
-  /// Closes the oldest that has lost its right to a place, if any has.
-  bool evict_stranger() {
-    std::map<asio::ip::address, size_t> counts;
-    for (const auto& [connection, stranger] : strangers_) ++counts[stranger.host];
-    ConnectionPtr oldest;
-    for (const auto& [connection, stranger] : strangers_) {
-      const bool floods =
-          counts[stranger.host] > strangers_of_a_new_host && !proven_hosts_.contains(stranger.host);
-      if (!floods && loop_.now() - stranger.since < time_for_stranger) continue;
-      if (!oldest || stranger.since < strangers_.at(oldest).since) oldest = connection;
-    }
-    if (oldest) oldest->close();
-    return strangers_.erase(oldest) > 0;
+  Loop::Task answer(Tcp::socket socket, GuardedPort::Place place) {
+    const ConnectionPtr connection = make_connection(std::move(socket));
+    strangers_.emplace(connection, place);
+    connection->answer();
+    return [this, connection] {
+      connection->close();
+      strangers_.erase(connection);
+    };
   }
 
   ConnectionPtr make_connection(Tcp::socket socket) {
@@ -163,7 +127,7 @@ class TcpNetwork::Links final : Connection::Owner {
   }
 
   bool admit(Connection& connection, const Greeting& greeting) override {
-    proven_hosts_.insert(strangers_.at(connection.shared_from_this()).host);
+    if (port_) port_->admit(strangers_.at(connection.shared_from_this()));
     ConnectionPtr& link = links_[{greeting.lane, greeting.address}];
     if (link && outranks(*link, greeting)) return false;
     const ConnectionPtr old = std::exchange(link, connection.shared_from_this());
@@ -193,7 +157,8 @@ class TcpNetwork::Links final : Connection::Owner {
     if (!misdeed.empty() && (++refusals_ <= refusals_always_logged || std::has_single_bit(refusals_))) {
       spdlog::warn("refused a connection with {} ({} so far): {}", connection.peer(), refusals_, misdeed);
     }
-    if (strangers_.erase(connection.shared_from_this()) > 0) return;
+    if (const auto stranger = strangers_.extract(connection.shared_from_this()); stranger && port_)
+      return port_->release(stranger.mapped());
     links_.erase({connection.lane(), connection.peer()});
     report_broken(connection);
   }
@@ -211,15 +176,13 @@ class TcpNetwork::Links final : Connection::Owner {
   RealLoop& loop_;
   Options options_;
   asio::ssl::context tls_;
-  Tcp::acceptor acceptor_;
+  std::optional<GuardedPort> port_;  ///< a client has none
   SocketThreads bulk_threads_;
   uint64_t process_ = draw_process_id();
   uint64_t greetings_ = 0;
   uint64_t refusals_ = 0;
   std::map<std::pair<Lane, Address>, ConnectionPtr> links_;
-  std::map<ConnectionPtr, Stranger> strangers_;  ///< accepted, but not admitted
-  size_t room_for_strangers_ = std::min(most_strangers, allow_many_sockets() / 4);
-  std::set<asio::ip::address> proven_hosts_;  ///< from which a caller has shown the key
+  std::map<ConnectionPtr, GuardedPort::Place> strangers_;  ///< answered, but not admitted
   Lifetime lifetime_;
 };
 

@@ -1,0 +1,162 @@
+#include "platform/real/guarded_port.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <netinet/tcp.h>
+#include <openssl/core_names.h>
+#include <openssl/hmac.h>
+
+#include <array>
+
+namespace halo {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t most_strangers = 128;  ///< each may hold 200 KB of a handshake
+/// After this long any stranger must give way. It is also how long the kernel keeps a silent caller to
+/// itself.
+constexpr std::chrono::seconds time_for_stranger = 3s;
+constexpr size_t strangers_of_a_calm_host = 16;
+constexpr size_t handshakes_without_pass_per_s = 128;
+constexpr size_t accepts_in_a_row = 32;  ///< fewer than are held, so that each has its turn to be heard
+constexpr Duration wait_for_room = 5ms;
+constexpr Duration wait_after_error = 100ms;
+
+std::string pass_of(const SSL_CTX* tls) {
+  std::array<unsigned char, 128> secret{};
+  BIGNUM* number = nullptr;
+  if (EVP_PKEY_get_bn_param(SSL_CTX_get0_privatekey(tls), OSSL_PKEY_PARAM_PRIV_KEY, &number) == 1)
+    BN_bn2binpad(number, secret.data(), secret.size());
+  BN_clear_free(number);
+  constexpr std::array<unsigned char, 4> purpose{'p', 'a', 's', 's'};
+  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
+  HMAC(EVP_sha256(), secret.data(), secret.size(), purpose.data(), purpose.size(), digest.data(), nullptr);
+  OPENSSL_cleanse(secret.data(), secret.size());
+  return fmt::format("{:02x}", fmt::join(digest.begin(), digest.begin() + 16, ""));
+}
+
+/// A port that listens on all IPv6 addresses sees IPv4 callers in another form.
+asio::ip::address plain(const asio::ip::address& host) {
+  if (!host.is_v6() || !host.to_v6().is_v4_mapped()) return host;
+  return asio::ip::make_address_v4(asio::ip::v4_mapped, host.to_v6());
+}
+
+}  // namespace
+
+/// It goes as the server's name, which TLS sends first and in the clear.
+void show_pass(TlsStream& tls) {
+  std::string pass = pass_of(SSL_get_SSL_CTX(tls.native_handle()));
+  SSL_ctrl(tls.native_handle(), SSL_CTRL_SET_TLSEXT_HOSTNAME, TLSEXT_NAMETYPE_host_name, pass.data());
+}
+
+GuardedPort::GuardedPort(Tcp::acceptor acceptor, asio::ssl::context& tls, Options options, Answer answer)
+    : acceptor_(std::move(acceptor)),
+      pause_(acceptor_.get_executor()),
+      pass_(pass_of(tls.native_handle())),
+      options_(options),
+      answer_(std::move(answer)),
+      room_(std::min(most_strangers, allow_many_sockets() / 8)) {
+  const int silence_s = time_for_stranger.count();
+  ::setsockopt(acceptor_.native_handle(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &silence_s, sizeof silence_s);
+  acceptor_.non_blocking(true);
+}
+
+void GuardedPort::admit(Place place) {
+  if (const auto stranger = strangers_.extract(place)) know(stranger.mapped().host);
+}
+
+void GuardedPort::know(const asio::ip::address& host) { known_hosts_.insert(plain(host)); }
+
+void GuardedPort::pause(Duration duration) {
+  pause_.expires_after(duration);
+  pause_.async_wait(lifetime_.guard([this](SocketError) { accept_some(); }));
+}
+
+void GuardedPort::accept_some() {
+  for (size_t count = 0; count < accepts_in_a_row; ++count) {
+    if (strangers_.size() >= room_) {
+      const std::optional<Place> place = least_welcome();
+      if (!place) return pause(wait_for_room);
+      evict(*place);
+    }
+    Tcp::socket socket(acceptor_.get_executor());
+    Tcp::endpoint from;
+    SocketError error;
+    acceptor_.accept(socket, from, error);
+    if (error == asio::error::would_block)
+      return acceptor_.async_wait(Tcp::acceptor::wait_read,
+                                  lifetime_.guard([this](SocketError) { accept_some(); }));
+    if (error) return pause(wait_after_error);
+    take_in(std::move(socket), plain(from.address()));
+  }
+  pause({});
+}
+
+void GuardedPort::take_in(Tcp::socket socket, const asio::ip::address& host) {
+  close_on_exec(socket.native_handle());
+  const Place place = next_place_++;
+  Stranger stranger{std::move(socket), asio::steady_timer(acceptor_.get_executor(), options_.patience), host,
+                    Clock::now()};
+  strangers_.emplace(place, std::move(stranger))
+      .first->second.deadline.async_wait(lifetime_.guard([this, place](SocketError) { evict(place); }));
+  listen_to(place);
+}
+
+void GuardedPort::listen_to(Place place) {
+  const auto found = strangers_.find(place);
+  if (found == strangers_.end()) return;
+  Stranger& stranger = found->second;
+  std::array<char, 1024> first{};
+  const ssize_t count =
+      ::recv(stranger.socket.native_handle(), first.data(), first.size(), MSG_PEEK | MSG_DONTWAIT);
+  if (count < 0 && errno == EAGAIN) {
+    return stranger.socket.async_wait(Tcp::socket::wait_read,
+                                      lifetime_.guard([this, place](SocketError) { listen_to(place); }));
+  }
+  if (count <= 0) return release(place);
+  stranger.has_pass =
+      std::string_view(first.data(), static_cast<size_t>(count)).find(pass_) != std::string_view::npos;
+  if (!may_answer(stranger)) return release(place);
+  stranger.break_off = answer_(std::move(stranger.socket), place);
+}
+
+bool GuardedPort::may_answer(const Stranger& stranger) {
+  if (stranger.has_pass || (options_.knows_hosts && known_hosts_.contains(stranger.host))) return true;
+  if (Clock::now() >= ration_ends_) {
+    ration_ends_ = Clock::now() + 1s;
+    ration_ = handshakes_without_pass_per_s;
+  }
+  if (ration_ == 0) return false;
+  --ration_;
+  return true;
+}
+
+std::optional<GuardedPort::Place> GuardedPort::least_welcome() const {
+  const auto& [oldest_place, oldest] = *strangers_.begin();
+  if (Clock::now() - oldest.since >= time_for_stranger) return oldest_place;
+  std::map<asio::ip::address, size_t> counts;
+  size_t without_pass = 0;
+  for (const auto& [place, stranger] : strangers_) {
+    if (stranger.has_pass) continue;
+    ++counts[stranger.host];
+    ++without_pass;
+  }
+  // So few may be true callers whose first bytes are late, and the others will soon have made room.
+  if (2 * without_pass <= room_) return std::nullopt;
+  std::optional<std::tuple<bool, bool, Place>> least;
+  for (const auto& [place, stranger] : strangers_) {
+    if (stranger.has_pass) continue;
+    const std::tuple claim{counts[stranger.host] <= strangers_of_a_calm_host,
+                           known_hosts_.contains(stranger.host), place};
+    if (!least || claim < *least) least = claim;
+  }
+  return least ? std::optional(std::get<2>(*least)) : std::nullopt;
+}
+
+void GuardedPort::evict(Place place) {
+  const auto stranger = strangers_.extract(place);
+  if (stranger && stranger.mapped().break_off) stranger.mapped().break_off();
+}
+
+}  // namespace halo

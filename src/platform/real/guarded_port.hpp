@@ -1,0 +1,77 @@
+// A listening port on which callers without the key can neither take much nor keep the others out.
+//
+// A *stranger* is a caller that has not yet proved that it has the key. Only a few are held at a time.
+// halo's own callers show the *pass* in their first bytes: a word that is derived from the key. It opens
+// nothing, but whoever shows it is never closed to make room unless it is slow. All other strangers are, so
+// the kernel's queue keeps moving, and only a few of them in each second get the work of a handshake.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "platform/real/asio.hpp"
+
+namespace halo {
+
+/// Call it before the handshake of a caller.
+void show_pass(TlsStream& tls);
+
+/// All of it runs on the acceptor's thread.
+class GuardedPort {
+ public:
+  using Place = uint64_t;
+  /// Begins the handshake with a stranger that has spoken, and returns what breaks that off. The stranger
+  /// holds its place until `admit` or `release`, or until the port has broken it off.
+  using Answer = std::function<Loop::Task(Tcp::socket, Place)>;
+  struct Options {
+    Duration patience = std::chrono::seconds(10);  ///< for the whole handshake
+    /// For callers that cannot show the pass: those from a host that has proved the key are always answered.
+    bool knows_hosts = false;
+  };
+
+  GuardedPort(Tcp::acceptor acceptor, asio::ssl::context& tls, Options options, Answer answer);
+
+  /// Until then, callers wait in the kernel's queue.
+  void open() { pause({}); }
+
+  /// The stranger has proved the key.
+  void admit(Place place);
+  void release(Place place) { strangers_.erase(place); }
+  /// For a host that has proved the key elsewhere.
+  void know(const asio::ip::address& host);
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  struct Stranger {
+    Tcp::socket socket;  ///< until it is answered
+    asio::steady_timer deadline;
+    asio::ip::address host;
+    Clock::time_point since;
+    bool has_pass = false;
+    Loop::Task break_off;
+  };
+
+  void pause(Duration duration);
+  void accept_some();
+  void take_in(Tcp::socket socket, const asio::ip::address& host);
+  void listen_to(Place place);
+  bool may_answer(const Stranger& stranger);
+  /// Who must go to make room, if anyone.
+  std::optional<Place> least_welcome() const;
+  void evict(Place place);
+
+  Tcp::acceptor acceptor_;
+  asio::steady_timer pause_;
+  const std::string pass_;
+  const Options options_;
+  const Answer answer_;
+  const size_t room_;
+  std::map<Place, Stranger> strangers_;  ///< the oldest first
+  Place next_place_ = 0;
+  std::set<asio::ip::address> known_hosts_;
+  Clock::time_point ration_ends_;
+  size_t ration_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace halo
