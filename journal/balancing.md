@@ -1,5 +1,7 @@
 # Moving the boundaries
 
+*The figures were recorded in 7dc1841, 0600387, 0025fbb, b2f05df, b59b213 and 20025d9, and none is of later code.*
+
 **Problem.** Every step waits for the slowest node. In `tumour` one region of 27 comes to cost 13 times the mean,
 and at full size it outgrows its machine. Machines differ too, by 1.5 times for good and more for a while. But a
 move stops work: on real machines a byte costs 15 to 20 ns, so a whole region costs some 70 steps.

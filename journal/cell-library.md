@@ -1,5 +1,7 @@
 # Nested structs, and the libraries of cells and neurites
 
+*The figures were recorded in 0a39aaa, and none is of later code.*
+
 **The problem.** Three published models were ported as a new user would port them, and each began by writing a cell from
 nothing: volumes, phases, two deaths, forces. None of it could be shared, because a kind's fields had to be flat. And each
 counted steps by hand to run its slow rules.

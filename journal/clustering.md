@@ -1,5 +1,7 @@
 # Do the published figures of `clustering` make clusters?
 
+*The figures were recorded in 375cd9c, and none is of later code.*
+
 **The doubt.** The figures were read from BioDynaMo's demo, and had not been run. On paper they look wrong: with
 diffusion 0.05, voxels of 20 and 6,000 steps of 0.01, a substance spreads sqrt(2 * 0.05 * 60) = 2.4 along an
 axis, an eighth of a voxel. Cells could hardly sense each other through it.

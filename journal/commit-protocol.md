@@ -27,7 +27,8 @@ begins by doing them with no edit at all.
   every later coordinator appends to it. A record that was committed but not secured was shown to no one:
   the next coordinator either secures it, or never learns of it.
 - **No epoch twice.** An epoch is used only once it is secured. So epochs rise across generations of the store
-  with no help from generation numbers, and a piece's name never stands for two contents.
+  with no help from generation numbers, and a piece's name never stands for two contents. That fails if the record itself goes back:
+  epochs then [leap by a random amount](entries.md).
 - **A lost answer.** A compare-and-swap is repeated until it is answered. If it is refused, the stored bytes
   tell whether an earlier attempt went through: they include the author's term.
 - **No late deletion.** An order to delete carries a moment (epoch, step), and spares all that was begun after

@@ -1,5 +1,7 @@
 # The design of `cortex`
 
+*The figures were recorded in 375cd9c, bec46fa and 0a39aaa, and none is of later code.*
+
 **The problem.** The main job must be a real model, with links, messages, a grid and uneven growth. It must
 also serve as a benchmark: its size must be known in advance from 20 thousand to 100 million agents, and no
 seed may break it. [Its README](../models/cortex/README.md) has the rules. These are the reasons.

@@ -1,5 +1,7 @@
 # Data layout: records that stay put, rims, and blocks that are a node's own affair
 
+*The figures were recorded in 5c2f475 and c72242d, and none is of later code.*
+
 **The problem.** A step must read neighbours as they were, while each agent changes itself. Two copies of a
 256-byte agent would break the memory bar, and copying it once costs as much as half a step.
 

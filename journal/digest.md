@@ -1,5 +1,7 @@
 # The digest: a sum of hashes
 
+*The figures were recorded in 05a0157, and none is of later code.*
+
 **The problem.** Two states are compared by one number. No machine holds a whole state, every layout cuts it
 differently, and agents lie in a different order on each run.
 

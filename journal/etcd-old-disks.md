@@ -1,5 +1,7 @@
 # etcd's members with old disks
 
+*The figures were recorded in 5935ee7, 38d7749, d8949d8, 033446c, 488685b, 814b83d, 63741bd and 3a68d03, and none is of later code.*
+
 ## The problem
 
 Raft assumes that a member's disk keeps what it confirmed. A machine restored from a snapshot, or a disk

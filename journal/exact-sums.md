@@ -1,5 +1,7 @@
 # Exact sums: observables and deposits
 
+*The figures were recorded in c60b788, and none is of later code.*
+
 ## The problem
 
 Two sums run over agents that no single thread or node holds: an observable, and the deposits in a voxel. A

@@ -1,5 +1,7 @@
 # Knowing who is there
 
+*The figures were recorded in 0ce724e, bd0d679, da01a7b, ceef80a and 3a68d03, and none is of later code.*
+
 **The problem.** Stepping must resume within 30 s of a machine's loss. A busy one-core node must not be taken
 for dead. At 1,000 nodes, the coordinator and etcd may each use 20% of a core.
 

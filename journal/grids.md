@@ -1,5 +1,7 @@
 # Grids and their margins
 
+*The figures were recorded in c60b788, bcb3812 and 6705fc0, and none is of later code.*
+
 ## The problem
 
 A grid needs several sub-steps in a step to be stable, and each reads the voxels next door. Exchanging faces

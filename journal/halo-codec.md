@@ -1,5 +1,7 @@
 # How ghosts are encoded
 
+*The figures were recorded in b0797be, 7dc1841, 0025fbb and 27e2b36, and none is of later code.*
+
 **Problem.** On the one-core test machines a byte sent and received costs 4 to 7 ns of the core that also
 steps the agents. A region of `spheres` has about 100,000 ghosts, so whole agents (256 bytes) would cost as
 much as the step, and even the visible fields (32 bytes) about an eighth of it.

@@ -1,5 +1,7 @@
 # Ids: 128 bits, made by the generator that makes the random numbers
 
+*The figures were recorded in 5c2f475 and d267683, and none is of later code.*
+
 **The problem.** A parent must know its child's id at once, to link to it. The id may not depend on the
 layout, and 40 billion of them may not collide.
 

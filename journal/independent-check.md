@@ -19,9 +19,9 @@ had begun, to [plant bugs](planted-bugs.md). Some kinds of fault were added late
     tests/promises/campaign.py --out FOLDER --seed SEED
 
 All ran on 32 cores that other work kept at a load of about 70 to 200. Each took about 40 core-minutes.
-The final one was on c4794f7, long before the present stepper. One fix came after it, in how commands read a run's folder.
+The last of these was on c4794f7, long before the present stepper. One fix came after it, in how commands read a run's folder.
 
-| | First | Second | Third | Final |
+| | First | Second | Third | Fourth |
 | --- | --- | --- | --- | --- |
 | Commit | f4475d8 | 3dc685c | 66b46e1 | c4794f7 |
 | Seed | 101 | 1 | 11 | 21 |

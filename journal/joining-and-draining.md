@@ -1,5 +1,7 @@
 # Joining and draining within an epoch
 
+*The figures were recorded in 3a68d03, and none is of later code.*
+
 **The problem.** For a node to join or leave, the whole cluster saved, ended its epoch, and restored the save in a new layout. Every node stood
 still meanwhile, for as long as its state takes to write and read. The aim was that no other node stops for more than two steps' time.
 [Cuts could already glide](moves.md), and a node could have no region. What was fixed for an epoch was the list of its nodes.

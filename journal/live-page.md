@@ -1,5 +1,7 @@
 # The live page, and planning a run
 
+*The figures were recorded in 6845b89 and 8d1530f, and none is of later code.*
+
 ## The problem
 
 A run takes hours, and people want to look at it. Looking may not slow it by more than 3% (at first the aim was 1%). A node that is late

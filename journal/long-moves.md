@@ -1,5 +1,7 @@
 # Long moves
 
+*The figures were recorded in 3a68d03, and none is of later code.*
+
 **The problem.** With one box for each node, relieving one node shifts every cut above it, and [the calm balancer](calm-balancer.md) did so a little
 at a time. For one hot region among 216 it carried 96.6 GB, where one move to its final layout would carry 58.4. A tumour that grows tenfold in 400 steps on
 64 machines spent a third of its time in moves. All figures here are from the toy cluster; none is from real machines yet.

@@ -1,5 +1,7 @@
 # Memory: what a line costs, and where arrays live
 
+*The figures were recorded in c72242d, and none is of later code.*
+
 **The problem.** A quarter of a `cortex` step went on copying: a block's columns into the thread's scratch, rims out, and
 ghosts in. We took these loops for slow code, and cut their instructions by about half. The step gained 4% (231, 216, 168 ns
 an update before, and 219, 210, 161 after, together with the changes round the rule). The profile then had all their time on loads.

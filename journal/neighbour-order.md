@@ -1,5 +1,7 @@
 # The order of neighbours: by id
 
+*The figures were recorded in 5c2f475 and 97a9c7a, and none is of later code.*
+
 **The problem.** A user's rule adds floating-point numbers over its neighbours. The sum is the same on
 every layout only if the neighbours come in an order that follows from the state alone. The order is part
 of what a step means, so it cannot change later without changing every digest.

@@ -1,5 +1,7 @@
 # Small, frequent moves, and the bound on any balancer
 
+*The figures were recorded in c2c8e9a, b59b213 and e4a1ee5, and none is of later code.*
+
 **The problem.** On 64 real machines a third of a step was waiting for whichever was slowest just then, and a new
 layout stopped everyone for seconds ([scaling.md](scaling.md)). The cure seemed plain: nudge the cuts a little in
 every step, so that the cost hides in the slack and nobody stalls. We modelled it before building it, and then did

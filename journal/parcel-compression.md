@@ -1,5 +1,7 @@
 # A saved agent in 67 bytes
 
+*The figures were recorded in 3a68d03, and none is of later code.*
+
 **The problem.** On rented machines of one core, a byte that is sent costs 13 ns of that core. An agent of `cortex` has 243 bytes, of which
 LZ4 left about 150, and saves were a tenth of the main job. A third of those bytes are ids. The aim was 100 bytes, for any model, with no help from its author.
 

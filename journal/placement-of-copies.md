@@ -1,5 +1,7 @@
 # Placement of copies
 
+*The figures were recorded in 7c67988, and none is of later code.*
+
 **The problem.** When a machine is lost, its 530 MB must come back within seconds, over links that were
 measured at 45-135 MB/s. The list of what is where must fit in one etcd value for 2,000 nodes.
 

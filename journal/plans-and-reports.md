@@ -1,5 +1,7 @@
 # Plans down, reports up
 
+*The figures were recorded in 0ce724e, bd0d679 and b59b213, and none is of later code.*
+
 **The problem.** There is no barrier in a step. Yet all nodes must save the same step and change layout at
 the same step, the ledger must be checked at every step, and nothing may pass through one node per node per
 step. Steps take from 0.2 ms to seconds.

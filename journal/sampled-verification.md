@@ -1,5 +1,7 @@
 # Checking a run that no machine can hold
 
+*The figures were recorded in e3e440e, and none is of later code.*
+
 ## The problem
 
 The promise is equality with the reference, and the reference is one thread. On `spheres` it made 0.8 million

@@ -1,5 +1,7 @@
 # What a save costs, stage by stage
 
+*The figures were recorded in 69e070f, 59287f6 and 7b4f214, and none is of later code.*
+
 **The problem.** Saving should cost at most 5% of the time, and no step more than twice the median. The first could
 not be told from the noise, and the second was missed when saves were frequent. The main job also spent 3.1 s of 92
 outside its steps, most of it on the last save, which no step hides.

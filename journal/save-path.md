@@ -1,5 +1,7 @@
 # The save path
 
+*The figures were recorded in 7c67988, de85c53, 170436b, a29c5a1 and 69e070f, and none is of later code.*
+
 **The problem.** A node of one core holds 530 MB. Each byte that it sends and receives costs about 5 ns of
 the core that steps, so the second copy alone takes 2.4-4 s, and a save every 120 s may take 6 s in all. It
 must not double any step's time either, nor need memory beyond the one copy of the state.

@@ -1,5 +1,7 @@
 # The search: no lists kept, three-byte codes, and a seeker in each lane
 
+*The figures were recorded in 5c2f475 and 8371214, and none is of later code.*
+
 The codes are still as told here. The loops have since been [replaced](wide-rows.md).
 
 **The problem.** LAMMPS keeps neighbour lists across steps, which suits slow agents and nothing else. Our

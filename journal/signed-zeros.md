@@ -1,5 +1,7 @@
 # The signs of zeros and NaNs
 
+*The figures were recorded in 3a68d03 and 06459b5, and none is of later code.*
+
 ## The problem
 
 The digest tells 0 from -0, and so do a division and `atan2`. An independent test found two ways to get the wrong one: `double(int(-0.5))`

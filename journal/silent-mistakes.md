@@ -1,5 +1,7 @@
 # Wrong answers that a user would not notice
 
+*The figures were recorded in 3883f49, and none is of later code.*
+
 An independent test found no wrong bit in the engine, but several ways for a model's author to get a wrong result with
 exit code 0. `tests/system/test_model_mistakes.py` has each. This entry says why each became an error or a warning.
 

@@ -256,4 +256,5 @@ Blocks wait for the disks as often as before the bound was raised: in 62 of seed
 but the largest had no failure. Of the seeds that once failed, 1826 failed again, and [showed a bug of the engine](bugs.md).
 
 **Not simulated:** etcd's own Raft (a store works while most of its members do), TLS and TCP, threads, memory
-limits, a model that crashes, and nodes that share a machine. Other tests cover those.
+limits, a model that crashes, and nodes that share a machine. Tests on real processes have cases of each, but no random schedules, and they
+once missed [a bug of shared machines](witnesses-and-machines.md).

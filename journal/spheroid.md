@@ -1,5 +1,7 @@
 # `spheroid` beside PhysiCell
 
+*The figures were recorded in 661ab4e and 7d747a0, and none is of later code.*
+
 **The problem.** Ports by hand had agreed with PhysiCell within about 5%, but a small one was three times slower on six cores. The
 aim was to be 5 times as fast with 100,000 cells and twice with 1,000, at equal accuracy. [docs/validation.md](../docs/validation.md)
 has the results. This entry has what went wrong on the way.

@@ -1,5 +1,7 @@
 # Saving without a second copy
 
+*The figures were recorded in 3a68d03, and none is of later code.*
+
 **The problem.** A save began by copying the whole state, so a node peaked at about 600 bytes for an agent of 268, and state could fill only 40% of a machine.
 One thread prepared a paced save, and one did all the sending: on 8 cores the last save of 1.9 GB took 17 s. And a save's cost was assumed, at 100 MB of state a second,
 so such a machine went 200 s without one.

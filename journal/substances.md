@@ -1,5 +1,7 @@
 # Substances: fast diffusion, and rates that act throughout a step
 
+*The figures were recorded in 6705fc0, dd3347c, 3a68d03 and 95c7100, and none is of later code.*
+
 When to stop, and what to do at walls, have since changed: see [W4](w4-substances-and-walls.md).
 
 ## The problem

@@ -1,5 +1,7 @@
 # Transport: Asio over TCP, or UCX
 
+*The figures were recorded in 3d51bca, 01e5bb1, 0025fbb and 27e2b36, and none is of later code.*
+
 **The problem.** A node sends one message to each of about 26 neighbours in each step, and on the target
 machines the same single core pays for the network and for the model. The transport must also outlive
 a lost peer, say so in bounded time, and authenticate everyone, since a model is native code.

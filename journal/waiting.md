@@ -1,5 +1,7 @@
 # What nodes lose against running alone
 
+*The figures were recorded in b59b213 and e4a1ee5, and none is of later code.*
+
 **The problem.** Eight nodes of `spheres` reached 84% of eight separate runs, and the main job waited for 13% of its time.
 We logged the wall and processor time of each node's three jobs in every step: border, interior, and settling.
 
