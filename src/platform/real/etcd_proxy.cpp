@@ -2,10 +2,11 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <array>
 #include <functional>
-#include <list>
+#include <map>
 #include <thread>
 
 #include "base/descriptor.hpp"
@@ -15,50 +16,62 @@ namespace halo {
 namespace {
 
 using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
 using Local = asio::local::stream_protocol;
 
 constexpr Duration client_timeout = 30s;
 constexpr Duration wait_for_sockets = 5ms;
-constexpr Duration time_for_introduction = 1s;
-constexpr int most_introductions = 60;
+constexpr Duration wait_after_error = 100ms;
 
-/// One caller, and its connection to the member. Either one's end is the other's.
+/// Sockets are named through descriptors, since their own paths may be too long, or may go.
+Descriptor pin(const std::filesystem::path& path) {
+  return Descriptor(::open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+}
+std::string path_of(const Descriptor& pinned) { return fmt::format("/proc/self/fd/{}", pinned.number()); }
+
+/// A TCP connection, joined to one with the member. Either one's end is the other's.
 struct Relay : std::enable_shared_from_this<Relay> {
   using Buffer = std::array<char, 8 << 10>;
 
-  Relay(Tcp::socket socket, asio::ssl::context& keys)
-      : caller(std::move(socket)), tls(caller, keys), member(caller.get_executor()) {}
+  Relay(Tcp::socket outer, Local::socket inner) : outside(std::move(outer)), member(std::move(inner)) {}
 
-  void join(const Local::endpoint& endpoint) {
-    SocketError error;
-    if (!member.open(Local(), error)) close_on_exec(member.native_handle());
-    member.async_connect(endpoint, [this, self = shared_from_this()](SocketError refusal) {
-      if (refusal) return close();
-      pump(tls, member, inward);
-      pump(member, tls, outward);
-    });
+  /// `stream` is `outside`, or `tls` on it.
+  void join(auto& stream) {
+    pump(stream, member, inward);
+    pump(member, stream, outward);
   }
 
-  template <class From, class To>
-  void pump(From& from, To& to, Buffer& buffer) {
+  void pump(auto& from, auto& to, Buffer& buffer) {
     from.async_read_some(
         asio::buffer(buffer), [&, self = shared_from_this()](SocketError error, size_t count) {
           if (error) return self->close();
           asio::async_write(to, asio::buffer(buffer, count), [&, self](SocketError failure, size_t) {
+            self->carried_at = Clock::now();
             failure ? self->close() : self->pump(from, to, buffer);
           });
         });
   }
 
-  void close() {
-    SocketError ignored;
-    caller.close(ignored);
-    member.close(ignored);
+  void close_if_silent(Duration time) {
+    watch.expires_at(carried_at + time);
+    watch.async_wait([self = shared_from_this(), time](SocketError) {
+      const bool lives = self->member.is_open() && Clock::now() < self->carried_at + time;
+      lives ? self->close_if_silent(time) : self->close();
+    });
   }
 
-  Tcp::socket caller;
-  TlsStream tls;
+  void close() {
+    SocketError ignored;
+    outside.close(ignored);
+    member.close(ignored);
+    watch.cancel();
+  }
+
+  Tcp::socket outside;
+  std::optional<TlsStream> tls;
   Local::socket member;
+  asio::steady_timer watch{outside.get_executor()};
+  Clock::time_point carried_at = Clock::now();
   Buffer inward{};
   Buffer outward{};
 };
@@ -74,81 +87,90 @@ Tcp::acceptor listen_at(asio::io_context& context, const std::string& host, uint
 }
 
 /// One TCP port, and the member's socket behind it.
-class Side {
+class Entrance {
  public:
-  Side(Tcp::acceptor acceptor, asio::ssl::context& tls, GuardedPort::Options options,
-       std::filesystem::path socket, Duration link_timeout)
-      : port(std::move(acceptor), tls, options, std::bind_front(&Side::answer, this)),
+  Entrance(Tcp::acceptor acceptor, asio::ssl::context& tls, std::filesystem::path socket,
+           Duration link_timeout)
+      : port_(std::move(acceptor), tls, 10s, std::bind_front(&Entrance::answer, this)),
         tls_(tls),
         path_(std::move(socket)),
         link_timeout_(link_timeout) {}
 
-  /// The socket is held open, since a path to it may be too long for an address, or may go.
   bool find_socket() {
-    if (!socket_.is_open()) socket_ = Descriptor(::open(path_.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+    if (!socket_.is_open()) socket_ = pin(path_);
     return socket_.is_open();
   }
-
-  GuardedPort port;
+  void open() { port_.open(); }
 
  private:
   Loop::Task answer(Tcp::socket socket, GuardedPort::Place place) {
     tune_socket(socket, link_timeout_);
-    const auto relay = std::make_shared<Relay>(std::move(socket), tls_);
-    relay->tls.async_handshake(TlsStream::server, [this, relay, place](SocketError error) {
-      if (error) return port.release(place);
-      port.admit(place);
-      relay->join(fmt::format("/proc/self/fd/{}", socket_.number()));
+    Local::socket member(socket.get_executor());
+    const auto relay = std::make_shared<Relay>(std::move(socket), std::move(member));
+    TlsStream& tls = relay->tls.emplace(relay->outside, tls_);
+    tls.async_handshake(TlsStream::server, [this, relay, &tls, place](SocketError error) {
+      if (error) return port_.release(place);
+      port_.admit(place);
+      if (!relay->member.open(Local(), error)) close_on_exec(relay->member.native_handle());
+      relay->member.async_connect(path_of(socket_), [relay, &tls](SocketError refusal) {
+        if (!refusal) relay->join(tls);
+      });
     });
     return [relay] { relay->close(); };
   }
 
+  GuardedPort port_;
   asio::ssl::context& tls_;
   const std::filesystem::path path_;
   Descriptor socket_;
   const Duration link_timeout_;
 };
 
-/// Calls another member's peer port, with the pass, until both ends have proved the key once.
-class Introduction {
+/// The socket at which the member calls one peer.
+class Exit {
  public:
-  Introduction(asio::io_context& context, asio::ssl::context& tls, Address peer, GuardedPort& own_port)
-      : tls_(tls), peer_(std::move(peer)), own_port_(own_port), again_(context) {
-    call();
+  /// Throws boost::system::system_error.
+  Exit(asio::io_context& context, std::string path, Address peer, const std::string& pass, Duration silence)
+      : path_(std::move(path)),
+        acceptor_(context, path_),
+        pause_(context),
+        peer_(std::move(peer)),
+        pass_(pass),
+        longest_silence_(silence) {
+    close_on_exec(acceptor_.native_handle());
+    accept();
   }
+  ~Exit() { ::unlink(path_.c_str()); }
 
  private:
-  struct Call {
-    Call(const Tcp::socket::executor_type& executor, asio::ssl::context& keys)
-        : socket(executor), tls(socket, keys) {}
-    Tcp::socket socket;
-    TlsStream tls;
-  };
+  void accept() {
+    acceptor_.async_accept(lifetime_.guard([this](SocketError error, Local::socket member) {
+      if (!error) call(std::move(member));
+      pause_.expires_after(error ? wait_after_error : Duration{});
+      pause_.async_wait(lifetime_.guard([this](SocketError) { accept(); }));
+    }));
+  }
 
-  void call() {
-    const auto call = std::make_shared<Call>(again_.get_executor(), tls_);
-    connect_socket(call->socket, peer_, [this, call](SocketError refusal) {
-      if (refusal) return;
-      show_pass(call->tls);
-      call->tls.async_handshake(TlsStream::client, [this, call](SocketError error) {
-        const Tcp::endpoint peer = error ? Tcp::endpoint() : call->socket.remote_endpoint(error);
-        if (error) return;
-        own_port_.know(peer.address());
-        calls_left_ = 0;
+  void call(Local::socket member) {
+    close_on_exec(member.native_handle());
+    const auto relay = std::make_shared<Relay>(Tcp::socket(acceptor_.get_executor()), std::move(member));
+    relay->close_if_silent(longest_silence_);
+    connect_socket(relay->outside, peer_, [relay, &pass = pass_](SocketError refusal) {
+      if (refusal) return relay->close();
+      tune_socket(relay->outside, client_timeout);
+      asio::async_write(relay->outside, asio::buffer(pass), [relay](SocketError error, size_t) {
+        error ? relay->close() : relay->join(relay->outside);
       });
-    });
-    again_.expires_after(time_for_introduction);
-    again_.async_wait([this, call](SocketError ignored) {
-      call->socket.close(ignored);
-      if (--calls_left_ > 0) this->call();
     });
   }
 
-  asio::ssl::context& tls_;
+  const std::string path_;
+  Local::acceptor acceptor_;
+  asio::steady_timer pause_;
   const Address peer_;
-  GuardedPort& own_port_;
-  asio::steady_timer again_;
-  int calls_left_ = most_introductions;
+  const std::string& pass_;
+  const Duration longest_silence_;
+  Lifetime lifetime_;
 };
 
 asio::ssl::context tls_for_members(const Keys& keys) {
@@ -164,16 +186,19 @@ asio::ssl::context tls_for_members(const Keys& keys) {
 
 }  // namespace
 
-/// No handler runs once the thread has been stopped, so handlers may refer to anything here.
+/// No handler runs once the thread has been stopped, so handlers may refer to anything that lasts until then.
 class EtcdProxy::State {
  public:
   explicit State(const Options& options)
       : tls_(tls_for_members(options.keys)),
-        clients_(listen_at(context_, options.listen_host, options.client_port), tls_, {},
+        pass_(pass_of(tls_)),
+        folder_(pin(options.folder)),
+        longest_silence_(options.longest_silence),
+        clients_(listen_at(context_, options.listen_host, options.client_port), tls_,
                  options.folder / client_socket, client_timeout),
-        peers_(listen_at(context_, options.listen_host, options.peer_port), tls_, {.knows_hosts = true},
+        peers_(listen_at(context_, options.listen_host, options.peer_port), tls_,
                options.folder / peer_socket, options.peer_timeout) {
-    for (const Address& peer : options.peers) introductions_.emplace_back(context_, tls_, peer, peers_.port);
+    keep_exits(options.peers);
     asio::post(context_, [this] { open_when_member_listens(); });
     thread_ = std::thread([this] { context_.run(); });
     pthread_setname_np(thread_.native_handle(), "halo-etcd-proxy");
@@ -183,26 +208,46 @@ class EtcdProxy::State {
     thread_.join();
   }
 
+  void set_peers(std::set<Address> peers) {
+    asio::post(context_, [this, peers = std::move(peers)] { keep_exits(peers); });
+  }
+
  private:
   void open_when_member_listens() {
     if (!clients_.find_socket() || !peers_.find_socket()) {
       pause_.expires_after(wait_for_sockets);
       return pause_.async_wait([this](SocketError) { open_when_member_listens(); });
     }
-    clients_.port.open();
-    peers_.port.open();
+    clients_.open();
+    peers_.open();
+  }
+
+  void keep_exits(const std::set<Address>& peers) {
+    std::erase_if(exits_, [&](const auto& exit) { return !peers.contains(exit.first); });
+    for (const Address& peer : peers) {
+      try {
+        exits_.try_emplace(peer, context_, path_of(folder_) + '/' + peer, peer, pass_, longest_silence_);
+      } catch (const boost::system::system_error& error) {
+        spdlog::debug("cannot make a socket for etcd's calls to {}: {}", peer, error.what());
+      }
+    }
   }
 
   asio::ssl::context tls_;
+  const std::string pass_;
+  const Descriptor folder_;
+  const Duration longest_silence_;
   asio::io_context context_{1};
   asio::steady_timer pause_{context_};
-  Side clients_;
-  Side peers_;
-  std::list<Introduction> introductions_;
+  Entrance clients_;
+  Entrance peers_;
+  std::map<Address, Exit> exits_;
   std::thread thread_;
 };
 
 EtcdProxy::EtcdProxy(const Options& options) : state_(std::make_unique<State>(options)) {}
 EtcdProxy::~EtcdProxy() = default;
+
+void EtcdProxy::set_peers(std::set<Address> peers) { state_->set_peers(std::move(peers)); }
 
 }  // namespace halo

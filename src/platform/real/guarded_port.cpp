@@ -23,7 +23,7 @@ constexpr size_t accepts_in_a_row = 32;  ///< fewer than are held, so that each 
 constexpr Duration wait_for_room = 5ms;
 constexpr Duration wait_after_error = 100ms;
 
-std::string pass_of(const SSL_CTX* tls) {
+std::string derive_pass(const SSL_CTX* tls) {
   std::array<unsigned char, 128> secret{};
   BIGNUM* number = nullptr;
   if (EVP_PKEY_get_bn_param(SSL_CTX_get0_privatekey(tls), OSSL_PKEY_PARAM_PRIV_KEY, &number) == 1)
@@ -36,25 +36,21 @@ std::string pass_of(const SSL_CTX* tls) {
   return fmt::format("{:02x}", fmt::join(digest.begin(), digest.begin() + 16, ""));
 }
 
-/// A port that listens on all IPv6 addresses sees IPv4 callers in another form.
-asio::ip::address plain(const asio::ip::address& host) {
-  if (!host.is_v6() || !host.to_v6().is_v4_mapped()) return host;
-  return asio::ip::make_address_v4(asio::ip::v4_mapped, host.to_v6());
-}
-
 }  // namespace
+
+std::string pass_of(asio::ssl::context& tls) { return derive_pass(tls.native_handle()); }
 
 /// It goes as the server's name, which TLS sends first and in the clear.
 void show_pass(TlsStream& tls) {
-  std::string pass = pass_of(SSL_get_SSL_CTX(tls.native_handle()));
+  std::string pass = derive_pass(SSL_get_SSL_CTX(tls.native_handle()));
   SSL_ctrl(tls.native_handle(), SSL_CTRL_SET_TLSEXT_HOSTNAME, TLSEXT_NAMETYPE_host_name, pass.data());
 }
 
-GuardedPort::GuardedPort(Tcp::acceptor acceptor, asio::ssl::context& tls, Options options, Answer answer)
+GuardedPort::GuardedPort(Tcp::acceptor acceptor, asio::ssl::context& tls, Duration patience, Answer answer)
     : acceptor_(std::move(acceptor)),
       pause_(acceptor_.get_executor()),
-      pass_(pass_of(tls.native_handle())),
-      options_(options),
+      pass_(pass_of(tls)),
+      patience_(patience),
       answer_(std::move(answer)),
       room_(std::min(most_strangers, allow_many_sockets() / 8)) {
   const int silence_s = time_for_stranger.count();
@@ -63,10 +59,8 @@ GuardedPort::GuardedPort(Tcp::acceptor acceptor, asio::ssl::context& tls, Option
 }
 
 void GuardedPort::admit(Place place) {
-  if (const auto stranger = strangers_.extract(place)) know(stranger.mapped().host);
+  if (const auto stranger = strangers_.extract(place)) known_hosts_.insert(stranger.mapped().host);
 }
-
-void GuardedPort::know(const asio::ip::address& host) { known_hosts_.insert(plain(host)); }
 
 void GuardedPort::pause(Duration duration) {
   pause_.expires_after(duration);
@@ -88,7 +82,7 @@ void GuardedPort::accept_some() {
       return acceptor_.async_wait(Tcp::acceptor::wait_read,
                                   lifetime_.guard([this](SocketError) { accept_some(); }));
     if (error) return pause(wait_after_error);
-    take_in(std::move(socket), plain(from.address()));
+    take_in(std::move(socket), from.address());
   }
   pause({});
 }
@@ -96,7 +90,7 @@ void GuardedPort::accept_some() {
 void GuardedPort::take_in(Tcp::socket socket, const asio::ip::address& host) {
   close_on_exec(socket.native_handle());
   const Place place = next_place_++;
-  Stranger stranger{std::move(socket), asio::steady_timer(acceptor_.get_executor(), options_.patience), host,
+  Stranger stranger{std::move(socket), asio::steady_timer(acceptor_.get_executor(), patience_), host,
                     Clock::now()};
   strangers_.emplace(place, std::move(stranger))
       .first->second.deadline.async_wait(lifetime_.guard([this, place](SocketError) { evict(place); }));
@@ -115,14 +109,14 @@ void GuardedPort::listen_to(Place place) {
                                       lifetime_.guard([this, place](SocketError) { listen_to(place); }));
   }
   if (count <= 0) return release(place);
-  stranger.has_pass =
-      std::string_view(first.data(), static_cast<size_t>(count)).find(pass_) != std::string_view::npos;
-  if (!may_answer(stranger)) return release(place);
+  const size_t pass_at = std::string_view(first.data(), static_cast<size_t>(count)).find(pass_);
+  stranger.has_pass = pass_at != std::string_view::npos;
+  if (!stranger.has_pass && !take_ration()) return release(place);
+  if (pass_at == 0) ::recv(stranger.socket.native_handle(), first.data(), pass_.size(), MSG_DONTWAIT);
   stranger.break_off = answer_(std::move(stranger.socket), place);
 }
 
-bool GuardedPort::may_answer(const Stranger& stranger) {
-  if (stranger.has_pass || (options_.knows_hosts && known_hosts_.contains(stranger.host))) return true;
+bool GuardedPort::take_ration() {
   if (Clock::now() >= ration_ends_) {
     ration_ends_ = Clock::now() + 1s;
     ration_ = handshakes_without_pass_per_s;

@@ -1,7 +1,7 @@
 // A listening port on which callers without the key can neither take much nor keep the others out.
 //
 // A *stranger* is a caller that has not yet proved that it has the key. Only a few are held at a time.
-// halo's own callers show the *pass* in their first bytes: a word that is derived from the key. It opens
+// Holders of the key show the *pass* in their first bytes: a word that is derived from the key. It opens
 // nothing, but whoever shows it is never closed to make room unless it is slow. All other strangers are, so
 // the kernel's queue keeps moving, and only a few of them in each second get the work of a handshake.
 #pragma once
@@ -13,7 +13,9 @@
 
 namespace halo {
 
-/// Call it before the handshake of a caller.
+/// A caller may write it before the first byte of TLS.
+std::string pass_of(asio::ssl::context& tls);
+/// Or call this before its handshake, which any server of TLS then accepts.
 void show_pass(TlsStream& tls);
 
 /// All of it runs on the acceptor's thread.
@@ -23,13 +25,9 @@ class GuardedPort {
   /// Begins the handshake with a stranger that has spoken, and returns what breaks that off. The stranger
   /// holds its place until `admit` or `release`, or until the port has broken it off.
   using Answer = std::function<Loop::Task(Tcp::socket, Place)>;
-  struct Options {
-    Duration patience = std::chrono::seconds(10);  ///< for the whole handshake
-    /// For callers that cannot show the pass: those from a host that has proved the key are always answered.
-    bool knows_hosts = false;
-  };
 
-  GuardedPort(Tcp::acceptor acceptor, asio::ssl::context& tls, Options options, Answer answer);
+  /// `patience` is for the whole handshake.
+  GuardedPort(Tcp::acceptor acceptor, asio::ssl::context& tls, Duration patience, Answer answer);
 
   /// Until then, callers wait in the kernel's queue.
   void open() { pause({}); }
@@ -37,8 +35,6 @@ class GuardedPort {
   /// The stranger has proved the key.
   void admit(Place place);
   void release(Place place) { strangers_.erase(place); }
-  /// For a host that has proved the key elsewhere.
-  void know(const asio::ip::address& host);
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -55,7 +51,7 @@ class GuardedPort {
   void accept_some();
   void take_in(Tcp::socket socket, const asio::ip::address& host);
   void listen_to(Place place);
-  bool may_answer(const Stranger& stranger);
+  bool take_ration();
   /// Who must go to make room, if anyone.
   std::optional<Place> least_welcome() const;
   void evict(Place place);
@@ -63,12 +59,12 @@ class GuardedPort {
   Tcp::acceptor acceptor_;
   asio::steady_timer pause_;
   const std::string pass_;
-  const Options options_;
+  const Duration patience_;
   const Answer answer_;
   const size_t room_;
   std::map<Place, Stranger> strangers_;  ///< the oldest first
   Place next_place_ = 0;
-  std::set<asio::ip::address> known_hosts_;
+  std::set<asio::ip::address> known_hosts_;  ///< from which a caller has proved the key
   Clock::time_point ration_ends_;
   size_t ration_ = 0;
   Lifetime lifetime_;

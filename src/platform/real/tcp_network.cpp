@@ -92,8 +92,7 @@ class TcpNetwork::Links final : Connection::Owner {
     }
     close_on_exec(acceptor.native_handle());
     const uint16_t port = acceptor.local_endpoint().port();
-    port_.emplace(std::move(acceptor), tls_, GuardedPort::Options{options_.connect_timeout},
-                  std::bind_front(&Links::answer, this));
+    port_.emplace(std::move(acceptor), tls_, options_.connect_timeout, std::bind_front(&Links::answer, this));
     return options_.listen.substr(0, options_.listen.rfind(':') + 1) + std::to_string(port);
   }
 

@@ -1,4 +1,4 @@
-// This process stands for etcd. No loop runs here, so the proxy does all of this on its own thread.
+// This process stands for etcd. No loop serves the proxy, which does all of this on its own thread.
 #include "platform/real/etcd_proxy.hpp"
 
 #include <netinet/tcp.h>
@@ -16,8 +16,7 @@ using Local = asio::local::stream_protocol;
 uint16_t free_port() { return split_address(free_address()).value().port; }
 
 struct Caller {
-  Caller(const Keys& keys, uint16_t port, const char* from = "127.0.0.1")
-      : tls_context(make_tls_context(keys)), socket(context, {asio::ip::make_address(from), 0}) {
+  Caller(const Keys& keys, uint16_t port) : tls_context(make_tls_context(keys)), socket(context) {
     socket.connect({asio::ip::address_v4::loopback(), port});
   }
   bool shakes_hands() {
@@ -33,10 +32,19 @@ struct Caller {
 };
 
 struct Member {
-  Member(RealRig& rig, const std::string& name, std::vector<Address> others = {})
+  Member(RealRig& rig, const std::string& name, Duration longest_silence = 1h)
       : folder(rig.folder / name),
         keys(keys_for_host(rig.keys, "127.0.0.1", folder)),
-        proxy({keys, folder, "127.0.0.1", client_port, peer_port, std::move(others), 12345ms}) {}
+        proxy({keys, folder, "127.0.0.1", client_port, peer_port, {}, 12345ms, longest_silence}) {}
+
+  /// Calls through the proxy, as etcd would.
+  Local::socket call(const Address& peer) {
+    proxy.set_peers({peer});
+    for (SocketError error;; std::this_thread::sleep_for(1ms)) {
+      Local::socket socket(context);
+      if (!socket.connect((folder / peer).string(), error)) return socket;
+    }
+  }
 
   std::filesystem::path folder;
   uint16_t client_port = free_port();
@@ -120,26 +128,41 @@ TEST_F(EtcdProxyTest, AStreamToAPeerHasItsTimeoutAndItsFailureReachesTheMember) 
   while (!error) asio::write(inside, asio::buffer("raft"), error);
 }
 
-TEST_F(EtcdProxyTest, FewWithoutThePassAreAnsweredUnlessTheirHostHasIntroducedItself) {
-  const Member other(*this, "other", {"127.0.0.1:" + std::to_string(member.peer_port)});
-  member.peers.accept();  // the introduction
-
-  const auto use_up_ration = [&](uint16_t port) {
-    for (int calls = 0; calls < 300; ++calls) {
-      Tcp::socket socket(member.context, {asio::ip::make_address("127.0.0.99"), 0});
-      socket.connect({asio::ip::address_v4::loopback(), port});
-      asio::write(socket, asio::buffer("garbage"));
+TEST_F(EtcdProxyTest, AFloodUsesUpOnlyTheRationOfThoseWithoutThePass) {
+  const auto flood = [&](uint16_t port) {
+    for (int tries = 0; tries < 20; ++tries) {
+      for (int calls = 0; calls < 300; ++calls) {
+        Tcp::socket socket(member.context);
+        socket.connect({asio::ip::address_v4::loopback(), port});
+        asio::write(socket, asio::buffer("garbage"));
+      }
+      if (!Caller(keys, port).shakes_hands()) return;
     }
-    return !Caller(keys, port, "127.0.0.98").shakes_hands();
+    ADD_FAILURE() << "every caller without the pass was answered";
   };
-  for (const uint16_t port : {member.peer_port, other.peer_port, member.client_port}) {
-    bool is_used_up = false;
-    for (int tries = 0; tries < 20 && !is_used_up; ++tries) is_used_up = use_up_ration(port);
-    EXPECT_TRUE(is_used_up);
-    Caller caller(keys, port);
-    if (port == member.client_port) show_pass(caller.tls);
-    EXPECT_TRUE(caller.shakes_hands());
-  }
+  flood(member.client_port);
+  Caller client(keys, member.client_port);
+  show_pass(client.tls);
+  EXPECT_TRUE(client.shakes_hands());
+
+  Member other(*this, "other");
+  asio::ssl::context tls = make_tls_context(keys);
+  flood(member.peer_port);
+  asio::ssl::stream<Local::socket> peer(other.call("127.0.0.1:" + std::to_string(member.peer_port)), tls);
+  EXPECT_NO_THROW(peer.handshake(TlsStream::client));
+}
+
+TEST_F(EtcdProxyTest, ACallToAFrozenPeerEndsAndAFormerPeersSocketGoes) {
+  Member caller(*this, "caller", 50ms);
+  const Tcp::acceptor frozen(caller.context, {asio::ip::address_v4::loopback(), 0});
+  const Address peer = "127.0.0.1:" + std::to_string(frozen.local_endpoint().port());
+  Local::socket call = caller.call(peer);
+  std::string answer;
+  SocketError ended;
+  EXPECT_EQ(asio::read(call, asio::dynamic_buffer(answer), ended), 0U);
+
+  caller.proxy.set_peers({});
+  EXPECT_TRUE(run_until([&] { return !std::filesystem::exists(caller.folder / peer); }));
 }
 
 }  // namespace
