@@ -1,22 +1,56 @@
-# S2: callers without the key took a node's descriptors and memory
+# S2: callers without the key took the descriptors and memory of a node and its etcd, and kept peers out
 
 **How it showed.** 1,200 silent connections left a node with no descriptor for its files, so runs failed or rolled back. Some thousands of
-handshakes that never ended took it past its memory limit.
+handshakes that never ended took it, or its etcd, past its memory limit.
 
-**Cause.** A node accepted every caller at once, and held each for 10 s.
+**Cause.** A node accepted every caller at once, and held each for 10 s. etcd 3.4 has no limit of connections at all.
 
-**Fix.** A node holds at most 128 callers that have not shown the key, or a quarter of its descriptors. The rest wait in the kernel's queue. To make room it
-closes the oldest caller that has had 3 s, or that is one of over 16 from a host which has never shown the key. So a thousand true peers that call at once only wait.
+## The fix
 
-**Tests.** The first two of `tests/system/test_floods.py`, and `TcpNetworkTest.ServesAPeerBehindAFloodOfSilentCallersAndHoldsFewOfThem`.
+**Every port is a `GuardedPort`.** It holds at most 128 callers that have not proved the key, or an eighth of the process's descriptors.
+A holder of the key shows a *pass* in its first bytes: a keyed hash of a fixed word, which opens nothing. Such callers wait their turn, so a thousand
+true peers may call at once, and each has 3 s at least. The others are closed to make room, so the kernel's queue keeps moving: first those of a host that has
+many there, then those of a host that has never proved the key. Only 128 of them in a second get a handshake. The kernel keeps a silent caller to itself for 3 s.
 
-**Cost.** While 128 callers are in their handshakes, one that takes over 3 s is closed.
+**etcd listens only on two sockets in its private folder.** `EtcdProxy`, on a thread of the node, has its TCP ports. It does the TLS, and passes on the bytes of
+those who have proved the key. etcd cannot show a pass, so it calls its peers at further sockets there, and the proxy puts the pass before its bytes.
 
-**Still open.**
-- etcd 3.4 has no limit of connections. A low limit of descriptors would bound its memory, but let a flood keep the nodes out. The cure is
-  for the node to stand in front of it, which has not been built. The last test of `test_floods.py` shows this, and is expected to fail.
-- A flood from many hosts, or from one that also has a holder of the key, fills the kernel's queue, and so can keep new connections out while it lasts.
-  Those that stand are not touched.
+The proxy sets the [timeout of the peers' streams](etcd-old-disks.md#replacing-a-silent-member-in-seconds) itself. So the borrowing of etcd's sockets with `pidfd_getfd` has gone, and with it the wait
+of 90 s on kernels that refuse that.
 
-**An attack on the fix** did not break it. A node with 256 descriptors got 1,200 calls from 200 hosts, three times: reset at once, stalled in the first record,
-and half closed. It was seen with at most 74 descriptors, and had 10 after each flood. No true peer called meanwhile.
+**Tests.** `tests/system/test_floods.py`, `EtcdProxyTest`, and the three tests of floods in `TcpNetworkTest`.
+
+Floods from 5,000 addresses on loopback, with 15,000 calls held open, on a machine with three times as much work as cores. `halo status` had 5 s for each try:
+
+| Flood at the node's port | Calls a second | Answered at cc04b9d | Answered with the guarded port | Slowest |
+| --- | ---: | ---: | ---: | ---: |
+| Silent | 2,000 | 0 of 2 | 103 of 103 | 0.15 s |
+| A sound first message of TLS | 2,000 | 0 of 2 | 43 of 43 | 0.9 s |
+| Silent | 15,000 | | 38 of 38 | 1.2 s |
+| One byte | 12,000 | | 70 of 70 | 0.3 s |
+| A sound first message of TLS | 21,000 | | 18 of 18 | 2.0 s |
+
+The node had at most 159 descriptors and 47 MiB. With up to 10,000 calls a second at each of the other members' peer ports, a new member of etcd served after 0.9 to 3.9 s.
+
+## Cost
+
+- The protocol's version is 5, since members of etcd have other URLs and send the pass.
+- A node that runs etcd has one more thread, and two descriptors and some tens of KB for each connection of its member. Its member stops talking when its process is paused.
+- The data folder's file system must allow sockets. A killed node leaves some in `keeper/etcd`, which a few tools will not copy. Nothing in that folder is ever needed.
+- A tool that has the key and shows no pass, such as `curl` at etcd's port, can be turned away during a flood. So can the calls to a member whose address has over 80 characters, which is too long for a socket's name.
+- etcd's own timeouts do not apply to its calls through a socket, so the proxy ends one that has carried nothing for 5 s. A member can call a new one only once its node has seen that in the list of members, within about a second.
+
+## Attempts that failed
+
+- **Room by host alone.** The first fix closed only callers that had had 3 s, or of which one new host had over 16. It bounded the node's memory, but 2,000 calls a second from many hosts kept everyone out.
+  An attack on it with 1,200 calls from 200 hosts had found nothing, since no true peer called meanwhile.
+- **A low limit of descriptors for etcd** would bound its memory, and let a flood keep the nodes out.
+- **Trusting hosts at the peer port.** Members called each other directly, and each proxy first made its host known to the others. A flood from a member's own host then
+  kept a new member out for all of the 21 s that we waited.
+
+## What cannot be mended here
+
+- **A flood that is faster than the machine** fills the kernel's queue or the link before any byte of a caller can be seen, and the kernel then drops calls at random. The last row above is near that. A TCP signature (`TCP_MD5SIG`) would move the check into
+  the kernel, and was not tried: it fails behind NAT, hashes every byte of every save, and makes a wrong key look like a dead node. It would not help a full link either.
+- **Whoever can read the traffic, or listens at an address that nodes call, can copy the pass.** A flood with it takes no more memory or descriptors. It can keep new connections out while it lasts, if it comes from eight hosts or more, or from one that has proved the key.
+  A pass that changed with time would make calls depend on clocks. One that answered a challenge would have the port hold every caller for a round trip, which is what a flood uses.

@@ -31,7 +31,7 @@ class SimulatedEtcd {
   size_t foundings() const { return clusters_.size(); }
   size_t promotions() const { return promotions_; }
 
-  /// What members report in their Health. False stands for some members of earlier versions.
+  /// What members report in their Health. A real member always reports true.
   bool has_stream_timeout = true;
 
  private:

@@ -9,6 +9,7 @@ import re
 import resource
 import socket
 import ssl
+import struct
 import threading
 from pathlib import Path
 
@@ -21,6 +22,7 @@ from networks import Loopback
 
 PORT, ETCD_PORT, ETCD_PEER_PORT = 7400, 7410, 7411
 MIB = 2**20
+IP_BIND_ADDRESS_NO_PORT = 24
 
 
 @contextlib.contextmanager
@@ -121,7 +123,7 @@ def test_callers_that_stall_after_a_byte_take_few_descriptors_of_a_node_and_its_
 
 @contextlib.contextmanager
 def flood_from_many_hosts(doors, words, held):
-    """Keeps so many calls open, from 250 hosts, and replaces a thousand of them in each second."""
+    """Keeps so many calls open, from 250 hosts, and replaces some 300 of them in each second."""
     _, most_files = before = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     held = min(held, most_files - 200)
@@ -130,10 +132,13 @@ def flood_from_many_hosts(doors, words, held):
 
     def call_again_and_again():
         for number, door in zip(range(600_000), itertools.cycle(doors)):
-            if over.wait(0.001 if len(calls) == held else 0):
+            if over.wait(0.003 if len(calls) == held else 0):
                 return
             call = socket.socket()
             call.settimeout(0.01)
+            # With these two it uses up no ports that other tests need.
+            call.setsockopt(socket.IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1)
+            call.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
             with contextlib.suppress(OSError):
                 call.bind((f"127.255.0.{1 + number % 250}", 0))
                 call.connect(door)

@@ -2,8 +2,9 @@
 //
 // A *stranger* is a caller that has not yet proved that it has the key. Only a few are held at a time.
 // Holders of the key show the *pass* in their first bytes: a word that is derived from the key. It opens
-// nothing, but whoever shows it is never closed to make room unless it is slow. All other strangers are, so
-// the kernel's queue keeps moving, and only a few of them in each second get the work of a handshake.
+// nothing, but whoever shows it keeps its place, unless it is slow or one of many from an unknown host. All
+// others are closed to make room, so the kernel's queue keeps moving, and only a few of them in each second
+// get the work of a handshake.
 #pragma once
 
 #include <map>

@@ -5,7 +5,7 @@
 
 #include <future>
 
-#include "platform/real/asio.hpp"
+#include "platform/real/guarded_port.hpp"
 #include "platform/real/wire.hpp"
 #include "rigs.hpp"
 
@@ -60,6 +60,24 @@ struct TcpNetworkTest : testing::Test, RealRig {
     finished.get();
   }
 
+  void expect_service_behind_flood(uint32_t hosts, const std::string& words) {
+    asio::io_context never_run;
+    std::deque<Tcp::socket> flood;
+    for (uint32_t call = 0; call < 900; ++call) {
+      const asio::ip::address_v4 host(asio::ip::make_address_v4("127.0.99.1").to_uint() + call % hosts);
+      Tcp::socket& socket = flood.emplace_back(never_run, Tcp::endpoint(host, 0));
+      socket.set_option(Tcp::socket::linger(true, 0));
+      socket.connect({asio::ip::address_v4::loopback(), split_address(node.address()).value().port});
+      asio::write(socket, asio::buffer(words));
+      if (call % 50 == 0) run_for(1ms);
+    }
+    TcpNetwork peer(loop(), {keys});
+    const Recorder at_peer(peer, Lane::control);
+    peer.send(node.address(), Lane::control, bytes_of("served"));
+    run_until([&] { return !at_node.texts.empty() || !at_peer.broken.empty(); });
+    EXPECT_EQ(std::exchange(at_node.texts, {}), std::vector<std::string>{"served"});
+  }
+
   std::ostringstream log;
   TcpNetwork node{loop(), {.keys = keys, .listen = "127.0.0.1:0", .encrypt_bulk = false}};
   Recorder at_node{node, Lane::control};
@@ -97,20 +115,12 @@ TEST_F(TcpNetworkTest, ServesAPeerBehindAFloodOfSilentCallersAndHoldsFewOfThem) 
 }
 
 TEST_F(TcpNetworkTest, APeerDoesNotWaitBehindAFloodFromManyHosts) {
-  asio::io_context never_run;
-  std::deque<Tcp::socket> flood;
-  for (uint32_t call = 0; call < 900; ++call) {
-    const asio::ip::address_v4 host(asio::ip::make_address_v4("127.0.99.1").to_uint() + call % 250);
-    Tcp::socket& socket = flood.emplace_back(never_run, Tcp::endpoint(host, 0));
-    socket.connect({asio::ip::address_v4::loopback(), split_address(node.address()).value().port});
-    asio::write(socket, asio::buffer("\x16", 1));
-    if (call % 50 == 0) run_for(1ms);
-  }
-  TcpNetwork peer(loop(), {keys});
-  const Recorder at_peer(peer, Lane::control);
-  peer.send(node.address(), Lane::control, bytes_of("served"));
-  run_until([&] { return !at_node.texts.empty() || !at_peer.broken.empty(); });
-  EXPECT_EQ(std::exchange(at_node.texts, {}), std::vector<std::string>{"served"});
+  expect_service_behind_flood(250, "\x16");
+}
+
+TEST_F(TcpNetworkTest, APeerDoesNotWaitBehindOneHostThatHasCopiedThePass) {
+  asio::ssl::context tls = make_tls_context(keys);
+  expect_service_behind_flood(1, pass_of(tls));
 }
 
 TEST_F(TcpNetworkTest, RefusesAnotherClustersKey) {
