@@ -97,3 +97,18 @@ def test_another_users_plugin_is_not_taken_from_a_cache_that_has_since_been_made
     os.chown(plugin, OTHER_USER, OTHER_USER)
     halo("describe", model, env=env, code=None)
     expect(not mark.exists(), "their code has been run")
+
+
+def test_a_plugin_that_others_can_write_is_neither_made_nor_taken(tmp_path):
+    cache = tmp_path / "cache"
+    cache.mkdir(mode=0o755)
+    model, env = write_model(tmp_path), {"HALO_CACHE": str(cache)}
+    halo("describe", model, env=env, prefix=["sh", "-c", 'umask 0; exec "$@"', "sh"])
+    (plugin,) = cache.rglob("*.so")
+    assert plugin.stat().st_mode & 0o022 == 0
+
+    mark = plant_code(tmp_path / "theirs.so", "-shared")
+    shutil.copy(tmp_path / "theirs.so", plugin)
+    plugin.chmod(0o775)  # as an earlier version may have left it
+    halo("describe", model, env=env, code=None)
+    assert not mark.exists()
