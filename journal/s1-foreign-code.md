@@ -16,3 +16,6 @@ The folders above the cache are not checked, as [SECURITY.md](../SECURITY.md) sa
 
 **An attack on the fix** found that only the cache's folder is checked: a plug-in that another user left there was run once the folder was made private. Such a file is now built again.
 The code that the tests plant now declares its outside calls, since the refusal of its `fopen` ([W6](w6-impure-setup.md)) hid whether the cache was checked.
+
+**A second attack** found that a plug-in's mode followed the umask, so in a cache that others could only enter they could still overwrite it. It is now
+writable only by its owner, and one that is not is built again.

@@ -63,10 +63,14 @@ fs::path cache_folder() {
 }
 
 /// Whoever could write there could have their code run.
+bool is_only_ours_to_write(const struct stat& status) {
+  return status.st_uid == geteuid() && (status.st_mode & (S_IWGRP | S_IWOTH)) == 0;
+}
+
 void refuse_shared_cache(const fs::path& cache) {
   struct stat status {};
   if (stat(cache.c_str(), &status) != 0) throw std::system_error(errno, std::generic_category());
-  if (status.st_uid == geteuid() && (status.st_mode & (S_IWGRP | S_IWOTH)) == 0) return;
+  if (is_only_ours_to_write(status)) return;
   throw BadInput(
       fmt::format("another user could put code in {}: set HALO_CACHE to a folder of your own, in which only "
                   "you can write",
@@ -76,7 +80,7 @@ void refuse_shared_cache(const fs::path& cache) {
 /// Another user may have left the file before the cache was private, and a power cut may have damaged it.
 bool is_fit_to_reuse(const fs::path& plugin) {
   struct stat status {};
-  if (lstat(plugin.c_str(), &status) != 0 || !S_ISREG(status.st_mode) || status.st_uid != geteuid())
+  if (lstat(plugin.c_str(), &status) != 0 || !S_ISREG(status.st_mode) || !is_only_ours_to_write(status))
     return false;
   const Bytes bytes = read_file(plugin);
   return text_of(bytes).starts_with(ELFMAG) && !is_cut_short(bytes);
@@ -217,6 +221,8 @@ BuiltModel compile_model(const fs::path& source, const std::string& command) {
     write_file(scratch / "warnings", view_of(built.warnings));
     fs::rename(scratch / "warnings", warnings);
   }
+  fs::permissions(scratch / "model.so", fs::perms::group_write | fs::perms::others_write,
+                  fs::perm_options::remove);
   fs::rename(scratch / "model.so", built.plugin);
   return built;
 }
