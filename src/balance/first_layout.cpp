@@ -111,6 +111,14 @@ Layout first_layout(const Domain& domain, const Box& populated, std::span<const 
   return layout;
 }
 
+Layout evenly_filled(const Domain& domain, Loads loads, std::span<const Capacity> nodes) {
+  for (Load& load : loads) load.work = load.bytes;
+  Claims claims(1);
+  for (NodeIndex node = 0; node < nodes.size(); ++node)
+    claims[0].push_back({node, static_cast<double>(nodes[node].memory_bytes) + 1, INFINITY});
+  return shift_cuts(BoxTree(domain.box()), static_cast<uint32_t>(nodes.size()), claims, loads);
+}
+
 Layout random_layout(const Domain& domain, uint32_t nodes, uint64_t seed) {
   std::mt19937_64 random(seed);
   Layout layout{BoxTree(domain.box()), nodes};

@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <limits>
 
+#include "agents/model.hpp"
+
 namespace halo {
 
 /// The part of `limit_bytes` that the state may take, as Block::memory_bytes counts it. The rest is for the
@@ -23,6 +25,27 @@ constexpr double fullness_to_abort = 1.3;
 
 /// About what a state comes to as parcels, before they are compressed: from 0.5 to 0.95.
 constexpr double parcel_bytes_per_state_byte = 0.75;
+
+/// About what all of a world's grids and substances take.
+inline double grid_memory_bytes(const World& world) {
+  // A voxel has a present and a next value, and may have a source and a value between sub-steps.
+  constexpr double values_per_voxel = 4;
+  // A substance has its equations and the solver's vectors besides, and more if its diffusion varies.
+  constexpr double solver_values_per_voxel = 5, varying_values_per_voxel = 9;
+  const auto bytes_of_values = [](const auto& grid) {
+    return 1.0 * sizeof(double) * grid.voxels[0] * grid.voxels[1] * grid.voxels[2];
+  };
+  double bytes = 0;
+  for (const GridSettings& grid : world.grids) bytes += values_per_voxel * bytes_of_values(grid);
+  for (const auto& [settings, handle] : world.substances) {
+    const bool varying = settings.fixed || settings.relative_diffusion;
+    bytes += (solver_values_per_voxel + (varying ? varying_values_per_voxel : 0)) * bytes_of_values(settings);
+  }
+  return bytes;
+}
+
+/// Budgets without a limit add up to more than an integer holds.
+constexpr uint64_t whole_bytes(double bytes) { return static_cast<uint64_t>(std::min(bytes, 0x1p63)); }
 
 template <class Number>
 constexpr double mebibytes(Number bytes) {

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/error.hpp"
+#include "step/first_state.hpp"
 
 namespace halo {
 
@@ -14,6 +15,7 @@ struct StepFailure {
     model,   ///< would happen again: the run has failed
     frame,   ///< a peer's frame was damaged or missing: a new epoch will do
     memory,  ///< an allocation failed
+    room,    ///< the first state takes more memory than it was allowed
   };
   Cause cause = Cause::model;
   std::string text;
@@ -24,6 +26,8 @@ struct StepFailure {
       throw;
     } catch (const Corrupt& error) {
       return {Cause::frame, error.what()};
+    } catch (const DoesNotFit& error) {
+      return {Cause::room, error.what()};
     } catch (const OutOfMemory& error) {
       return {Cause::memory, error.what()};
     } catch (const std::bad_alloc&) {

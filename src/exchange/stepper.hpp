@@ -68,13 +68,17 @@ class Stepper {
   /// May be called at any time. Work under way on the compute thread ends soon, and unseen.
   ~Stepper();
 
+  /// Before anything else: it is to hold no state and take no step. What is generated or loaded goes on a
+  /// MemoryMap with this grain, whose boxes `start` gives to Hooks::surveyed.
+  void map_only(uint64_t grain_bytes);
   /// Before anything is loaded: about how many agents the region will have.
   void expect(uint64_t agents);
   /// Makes the region's part of the first state: the grids, and with `agents` the model's own population.
-  /// Fails as soon as that takes more than `most_bytes`.
+  /// Fails as soon as that takes more than `most_bytes`; a map is then scaled up from what it has.
   void generate(bool agents = true, uint64_t most_bytes = UINT64_MAX);
-  /// Adds whatever of a parcel lies in the region. `done` tells when its memory is free again.
-  void load(Bytes parcel, std::function<void()> done);
+  /// Adds whatever of a parcel lies in the region. `done` tells when its memory is free again. Fails
+  /// if the region then takes more than `most_bytes`.
+  void load(Bytes parcel, std::function<void()> done, uint64_t most_bytes = UINT64_MAX);
   /// Says that all is generated or loaded, and is state `step`. To capture that very state, give the plan
   /// first.
   void start(uint64_t step);

@@ -10,6 +10,8 @@ namespace halo {
 namespace {
 
 constexpr size_t sampled_plots = 16;
+/// By each thread, between looks at the map's sum.
+constexpr size_t mapped_plots = 16;
 /// Blocks are looked at, and so is the memory, whenever about so many agents for each thread have been made.
 constexpr uint64_t batch_agents = 65536;
 
@@ -59,6 +61,20 @@ class alignas(64) Founders final : public detail::Nursery {
   Box region_;
   std::vector<Bytes> rows_;
   std::vector<std::pair<uint32_t, size_t>> homes_;
+};
+
+/// Puts agents on a map, and keeps nothing else of them.
+class MapNursery final : public detail::Nursery {
+ public:
+  MapNursery(const Domain& domain, MemoryMap& map) : domain_(domain), map_(map) {}
+
+  void add(uint32_t kind, Id id, Vec3 position, const void* /*record*/) override {
+    if (const std::optional<Vec3> placed = domain_.place(position)) map_.add_agent(kind, id, *placed);
+  }
+
+ private:
+  const Domain& domain_;
+  MemoryMap& map_;
 };
 
 }  // namespace
@@ -156,19 +172,33 @@ void FirstState::populate(uint64_t most_bytes) {
     cut_overfull_blocks();
     if (memory_bytes() <= most_bytes) continue;
     const double share_made = std::min(1.0, static_cast<double>(next) / static_cast<double>(plots.size()));
-    throw OutOfMemory(fmt::format(
-        "the first state does not fit: about {:.1f} times the memory is needed; add machines or memory",
+    throw DoesNotFit(fmt::format(
+        "the first state does not fit: one region needs about {:.1f} times the memory of its node",
         static_cast<double>(memory_bytes()) / static_cast<double>(most_bytes) / share_made));
   }
 }
 
+double FirstState::map_population(MemoryMap& map, uint64_t most_bytes) {
+  if (region_.empty()) return 1;
+  const Model& model = *rules_.model;
+  const std::vector<uint64_t> plots = plots_touching(model.domain, model.world.plots(), {region_});
+  MapNursery nursery(model.domain, map);
+  size_t made = 0;
+  while (made < plots.size() && map.bytes() <= most_bytes && !abandoned_) {
+    const size_t batch = std::min(plots.size() - made, mapped_plots * workers_.threads());
+    workers_.for_each(batch, [&](size_t index, size_t) { make_plot(plots[made + index], nursery); });
+    made += batch;
+  }
+  return made == 0 ? 1 : static_cast<double>(made) / static_cast<double>(plots.size());
+}
+
 uint64_t FirstState::memory_bytes() {
-  uint64_t bytes = blocks().voxels().memory_bytes();
+  uint64_t bytes = blocks().voxels().memory_bytes() + letters_.size();
   for (const BlockSet::Entry& entry : blocks()) bytes += entry.block->memory_bytes();
   return bytes;
 }
 
-void FirstState::load(const ParcelView& parcel) {
+void FirstState::load(const ParcelView& parcel, uint64_t most_bytes) {
   if (region_.empty()) return;
   const BlockSet& all = blocks();
   for (uint32_t kind = 0; kind < parcel.kinds.size(); ++kind) {
@@ -191,6 +221,8 @@ void FirstState::load(const ParcelView& parcel) {
       all.voxels().write(slot, 0, part.range, part.values, VoxelLayout(part.range));
   }
   cut_overfull_blocks();
+  if (memory_bytes() > most_bytes)
+    throw DoesNotFit("the saved state does not fit: one region needs more than the memory of its node");
 }
 
 void FirstState::cut_overfull_blocks() {

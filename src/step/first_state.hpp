@@ -3,11 +3,18 @@
 
 #include <atomic>
 #include <memory>
+#include <stdexcept>
 
 #include "base/workers.hpp"
 #include "step/block_set.hpp"
+#include "step/memory_map.hpp"
 
 namespace halo {
+
+/// A region's part of a state takes more memory than it was allowed.
+struct DoesNotFit : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
 
 class FirstState {
  public:
@@ -18,11 +25,15 @@ class FirstState {
   void expect(uint64_t agents);
   /// Sets the local grids' voxels. Throws ModelFailure.
   void generate_grids();
-  /// Adds the region's part of the model's population. Throws ModelFailure, or as soon as that takes more
-  /// than `most_bytes`.
+  /// Adds the region's part of the model's population. Throws ModelFailure, or DoesNotFit as soon as that
+  /// takes more than `most_bytes`.
   void populate(uint64_t most_bytes);
-  /// Adds whatever of the parcel's agents, letters and local grids lies in the region.
-  void load(const ParcelView& parcel);
+  /// Adds whatever of the parcel's agents, letters and local grids lies in the region. Throws DoesNotFit if
+  /// all together then take more than `most_bytes`.
+  void load(const ParcelView& parcel, uint64_t most_bytes = UINT64_MAX);
+  /// Adds the region's part of the model's population to `map`, and not to the blocks. Stops when the map has
+  /// more than `most_bytes`, and returns the share that it has done. Throws ModelFailure.
+  double map_population(MemoryMap& map, uint64_t most_bytes);
 
   /// Says which state it is. The letters are in the blocks' arrivals, and the rims are yet to be made.
   std::shared_ptr<const BlockSet> finish(uint64_t state) &&;

@@ -25,10 +25,6 @@ constexpr double memory_allowance = 1.1;
 constexpr double ghosts_per_agent = 1.2, ghost_head_bytes = 32;
 /// Regions are cut for equal time, so some have more to save than the mean.
 constexpr double fullest_region = 1.2;
-/// A voxel has a present and a next value, and may have a source and a value between sub-steps.
-constexpr double values_per_voxel = 4;
-/// A substance has its equations and the solver's vectors besides, and more if its diffusion varies.
-constexpr double solver_values_per_voxel = 5, varying_values_per_voxel = 9;
 /// The last saved step stays until the next is whole.
 constexpr double saves_in_passing = 2;
 
@@ -80,16 +76,9 @@ State first_state(const Model& model, uint64_t seed) {
   State state;
   const double scale = static_cast<double>(plots) / static_cast<double>(counted);
   state.add_agents(scale * census.agents, scale * census.record_bytes, scale * census.visible_bytes);
-  for (const GridSettings& grid : world.grids) {
-    const double bytes = 1.0 * sizeof(double) * grid.voxels[0] * grid.voxels[1] * grid.voxels[2];
-    state.memory_bytes += values_per_voxel * bytes;
-    state.save_bytes += bytes;
-  }
-  for (const auto& [settings, handle] : world.substances) {
-    const double bytes = 1.0 * sizeof(double) * settings.voxels[0] * settings.voxels[1] * settings.voxels[2];
-    const bool varying = settings.fixed || settings.relative_diffusion;
-    state.memory_bytes += (solver_values_per_voxel + (varying ? varying_values_per_voxel : 0)) * bytes;
-  }
+  state.memory_bytes += grid_memory_bytes(world);
+  for (const GridSettings& grid : world.grids)
+    state.save_bytes += 1.0 * sizeof(double) * grid.voxels[0] * grid.voxels[1] * grid.voxels[2];
   return state;
 }
 

@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 #include <fmt/format.h>
 #include <netdb.h>
+#include <sys/resource.h>
 #include <tbb/info.h>
 #include <unistd.h>
 
@@ -79,6 +80,9 @@ uint64_t usable_memory_bytes() {
       std::ifstream file(group / name);
       if (uint64_t limit = 0; file >> limit) bytes = std::min(bytes, limit);
     }
+  }
+  for (const auto resource : {RLIMIT_DATA, RLIMIT_AS}) {
+    if (rlimit limit{}; getrlimit(resource, &limit) == 0) bytes = std::min<uint64_t>(bytes, limit.rlim_cur);
   }
   return bytes - bytes / 10;
 }

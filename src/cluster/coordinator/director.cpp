@@ -94,6 +94,10 @@ void Director::supervise() {
   const auto goes_on = [this] { return job_ != nullptr && context_.registry.idle(); };
   job_->steer(*epoch_);
   if (!goes_on()) return;
+  if (epoch_->map()) {
+    job_->take_map(*epoch_);
+    return end_epoch();
+  }
   if (std::optional<StoredState> state = epoch_->take_stored()) {
     // The holders are nodes of the epoch, which would have ended had one of them restarted.
     context_.custodian.credit(state->manifest.pieces, context_.services.loop.now());

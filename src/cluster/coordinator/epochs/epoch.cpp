@@ -5,6 +5,11 @@
 namespace halo {
 namespace {
 
+/// A map has about so many boxes for a node's worth of memory.
+constexpr double grains_in_a_node = 64;
+/// No layout is expected to bring the fullest node nearer to the mean than this many times.
+constexpr double even_fullness = 1.1;
+
 wire::Begin common_begin(const Services& services, const RunRecord& run, uint64_t epoch) {
   wire::Begin begin;
   begin.set_run(run.id());
@@ -23,6 +28,11 @@ wire::Begin begin_message(wire::Begin begin, const Services& services, const Lau
   begin.set_copies(launch.redundancy.copies);
   begin.set_step(launch.opening.step);
   if (launch.source) begin.set_source(string_of(launch.source->serialise()));
+  if (launch.only_maps) {
+    const uint64_t smallest = std::ranges::min(launch.capacities, {}, &Capacity::memory_bytes).memory_bytes;
+    begin.set_map_grain_bytes(whole_bytes(static_cast<double>(smallest) / grains_in_a_node + 1));
+    begin.set_map_most_bytes(whole_bytes(memory_of(launch.capacities)));
+  }
   return begin;
 }
 
@@ -58,11 +68,13 @@ Epoch::Epoch(const Services& services, const RunRecord& run, uint64_t number, La
                 std::move(launch.speeds)),
       may_end_after_(launch.may_end_after),
       planned_step_(launch.opening.step),
-      final_step_(run.definition().steps()),
+      final_step_(std::min(run.definition().steps(), launch.pause_step.value_or(UINT64_MAX))),
       torn_off_step_(std::max(launch.opening.step, launch.opening.announced_step) -
                      launch.opening.pages.told.ledger_size()),
       first_step_(launch.opening.step),
-      last_progress_(services.loop.now()) {
+      last_progress_(services.loop.now()),
+      pause_step_(launch.pause_step.value_or(UINT64_MAX)) {
+  if (launch.only_maps) unmapped_nodes_ = membership_->size();
   for (const Capacity& node : launch.capacities) memory_budget_ += static_cast<double>(node.memory_bytes);
   if (!launch.source || model_->world.readings.empty())
     feedback_.emplace(model_->world, first_step_, std::span<const GlobalValue>());
@@ -83,7 +95,8 @@ void Epoch::receive(const wire::Report& report) {
   try {
     merger_.add(report);
     for (const StepTotal& step : merger_.take_complete()) enter(step);
-    for (const auto& survey : report.surveys()) steering_.take(survey, schedule_.last_step(), planned_step_);
+    for (const auto& survey : report.surveys())
+      unmapped_nodes_ ? add_to_map(survey) : steering_.take(survey, schedule_.last_step(), planned_step_);
     for (const auto& part : report.parts()) add_part(part);
   } catch (const Corrupt& error) {
     give_up(wire::Trouble::PASSING, error.what());
@@ -120,6 +133,13 @@ void Epoch::enter(const StepTotal& step) {
     save_->state.ownership.set_layout(string_of(save_->membership->by_place(steering_.layout()).serialise()));
   }
   if (sum.step() == membership_->first_step() || (save_ && save_->step == sum.step())) changed_();
+}
+
+void Epoch::add_to_map(const wire::Report::Survey& part) {
+  if (unmapped_nodes_ == 0U) throw Corrupt("a node reported a map that was not asked for");
+  for (const Load& patch : LoadSummary::parse(view_of(part.summary())).patches) map_.push_back(patch);
+  last_progress_ = services_.loop.now();
+  if (--*unmapped_nodes_ == 0) changed_();
 }
 
 void Epoch::feed_back(const StepTotal& step) {
@@ -160,11 +180,17 @@ void Epoch::add_feedback(wire::Plan& plan) {
 }
 
 void Epoch::check_memory(const wire::StepSum& sum) {
-  if (!shortage_.empty() || (steering_.bytes_needed() == 0 && sum.fullest() <= fullness_to_stop)) return;
+  if (shortage_ || (steering_.bytes_needed() == 0 && sum.fullest() <= fullness_to_stop)) return;
   const double needed = steering_.bytes_needed() != 0 ? static_cast<double>(steering_.bytes_needed())
                                                       : sum.fullest() * memory_budget_;
-  shortage_ = fmt::format("the cluster is too small at step {}: {}; add machines or memory, then resume",
-                          sum.step(), memory_shortfall(needed, memory_budget_));
+  const double mean = static_cast<double>(sum.memory_bytes()) / memory_budget_;
+  const bool is_full = mean > 1 || (mean > comfortable_fill && sum.fullest() <= even_fullness * mean);
+  using enum Shortage::Kind;
+  shortage_ = {is_full                     ? full
+               : sum.step() == first_step_ ? stuck
+                                           : passed,
+               fmt::format("the cluster is too small at step {}: {}", sum.step(),
+                           memory_shortfall(needed, memory_budget_))};
   halting_ = true;
 }
 
@@ -229,7 +255,7 @@ bool Epoch::set_last_step(uint64_t step) {
   if (step == schedule_.last_step()) return true;
   if (step <= planned_step_) return false;
   schedule_.set_last_step(step);
-  final_step_ = std::min(step, end_step_.value_or(step));
+  final_step_ = std::min({step, end_step_.value_or(step), pause_step_});
   extend();
   return true;
 }

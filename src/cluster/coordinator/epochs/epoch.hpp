@@ -45,8 +45,11 @@ class Epoch {
   /// The epoch fails of it once every earlier step has been reached, and saved if it was to be. So the
   /// outcome of a faulty model does not depend on which node was ahead.
   void note_mistake(const wire::Trouble& mistake);
-  /// Not empty if the epoch is halting for lack of memory.
-  const std::string& shortage() const { return shortage_; }
+  /// Set if the epoch is halting for lack of memory.
+  const std::optional<Shortage>& shortage() const { return shortage_; }
+  uint64_t first_step() const { return first_step_; }
+  /// Of a mapping epoch, once every node has reported. Otherwise null.
+  const Loads* map() const { return unmapped_nodes_ == 0U ? &map_ : nullptr; }
 
   /// Gives out, once, a state whose every piece is synced. No other is planned until `release`.
   std::optional<StoredState> take_stored();
@@ -55,7 +58,7 @@ class Epoch {
 
   /// Saves as soon as it can, and goes no further.
   void halt();
-  bool halts_at(uint64_t step) const { return final_step_ == step && halting_; }
+  bool halts_at(uint64_t step) const { return final_step_ == step && (halting_ || step == pause_step_); }
   /// Returns false if the nodes may already be past it.
   bool set_last_step(uint64_t step);
 
@@ -93,6 +96,7 @@ class Epoch {
 
   void enter(const StepTotal& step);
   void add_part(const wire::Report::SavePart& part);
+  void add_to_map(const wire::Report::Survey& part);
   void feed_back(const StepTotal& step);
   uint64_t look_ahead(uint64_t step);
   void add_feedback(wire::Plan& plan);
@@ -146,7 +150,10 @@ class Epoch {
   uint64_t stored_step_ = first_step_;     ///< of the last save that was released
   std::optional<uint64_t> waypoint_from_;  ///< newcomers are waiting for a save of this step or a later one
   bool halting_ = false;
-  std::string shortage_;
+  const uint64_t pause_step_;
+  std::optional<Shortage> shortage_;
+  std::optional<uint32_t> unmapped_nodes_;  ///< if it only maps
+  Loads map_;
   std::optional<wire::Trouble> mistake_;  ///< the earliest
   std::optional<wire::Trouble> trouble_;
 };

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "balance/first_layout.hpp"
+#include "balance/proposals.hpp"
 #include "balance/succession.hpp"
 #include "cluster/memory.hpp"
 
@@ -61,6 +62,25 @@ void lay_out(Launch& launch, const Model& model, const RunDefinition& definition
   if (definition.random_layout_every() != 0) {
     launch.layout = random_layout(model.domain, nodes, definition.seed() + launch.opening.step);
   }
+}
+
+/// Scales the loads in each old region to the bytes that its node measured.
+Loads as_measured(const Loads& loads, const Ownership& old) {
+  Loads scaled;
+  for (int node = 0; const Loads& parts : parts_by_node(Layout::parse(view_of(old.layout())), loads)) {
+    const double scale = static_cast<double>(old.memory_bytes(node++)) / (total(parts, &Load::bytes) + 1);
+    for (const Load& part : parts) scaled.push_back({.box = part.box, .bytes = scale * part.bytes});
+  }
+  return scaled;
+}
+
+/// `measured` is of the map's step, or null.
+void lay_out_by_map(Launch& launch, const Model& model, Loads map, const Ownership* measured) {
+  const double needed = total(map, &Load::bytes), budget = memory_of(launch.capacities);
+  if (needed > budget) launch.lack = memory_shortfall(needed, budget);
+  map.push_back({.box = model.domain.box(), .bytes = grid_memory_bytes(model.world)});
+  launch.layout =
+      evenly_filled(model.domain, measured ? as_measured(map, *measured) : map, launch.capacities);
 }
 
 Capacity capacity_of(const Member& member) {
@@ -140,7 +160,7 @@ Team team_of(const std::vector<std::string>& names, const Roster& roster, const 
 }
 
 Launch prepare_launch(const Model& model, const RunRecord& run, const Crew& crew, Source source,
-                      const StoredState* waypoint, const SpeedMemory& speeds) {
+                      const StoredState* waypoint, const SpeedMemory& speeds, const Shortages& shortages) {
   Launch launch;
   launch.holders = crew.holders;
   launch.redundancy = crew.redundancy;
@@ -160,8 +180,29 @@ Launch prepare_launch(const Model& model, const RunRecord& run, const Crew& crew
                     .nodes = static_cast<uint32_t>(crew.nodes.size())};
   if (launch.source) launch.opening.agents = launch.source->agents;
   if (source.is_waypoint) launch.opening.pages = waypoint->pages;
-  lay_out(launch, model, run.definition(), source.is_waypoint ? waypoint->ownership : run.ownership(), crew);
+  const Ownership& old = source.is_waypoint ? waypoint->ownership : run.ownership();
+  lay_out(launch, model, run.definition(), old, crew);
+  if (!is_balanced(run.definition())) return launch;
+  launch.pause_step = shortages.pause_after(source.step);
+  if (!launch.lack.empty() || !shortages.wants_map(source.step)) return launch;
+  const Loads* map = shortages.map_of(source.step);
+  const bool is_measured =
+      !old.layout().empty() && (source.is_waypoint || source.step == last_saved_step(run));
+  if (map)
+    lay_out_by_map(launch, model, *map, is_measured && shortages.trusts_measurements() ? &old : nullptr);
+  launch.only_maps = map == nullptr;
   return launch;
+}
+
+double room_bytes_of(const Roster& roster) {
+  double bytes = 0;
+  for (const auto& [name, member] : roster.members())
+    bytes += static_cast<double>(capacity_of(member).memory_bytes);
+  return bytes;
+}
+
+bool is_balanced(const RunDefinition& definition) {
+  return !definition.balance_off() && definition.random_layout_every() == 0;
 }
 
 std::string memory_shortfall(double needed_bytes, double budget_bytes) {

@@ -6,6 +6,7 @@
 
 #include "balance/capacity.hpp"
 #include "cluster/coordinator/epochs/ledger.hpp"
+#include "cluster/coordinator/epochs/shortages.hpp"
 #include "cluster/coordinator/facts/custodian.hpp"
 
 namespace halo {
@@ -75,11 +76,18 @@ struct Launch {
   Ledger::Opening opening;
   uint64_t may_end_after = UINT64_MAX;  ///< the run has gone on from any ending up to this step
   Layout layout;
+  bool only_maps = false;  ///< this and the next: see shortages.hpp
+  std::optional<uint64_t> pause_step;
   std::string lack;  ///< why the state does not fit, if it does not
 };
 
 Launch prepare_launch(const Model& model, const RunRecord& run, const Crew& crew, Source source,
-                      const StoredState* waypoint, const SpeedMemory& speeds);
+                      const StoredState* waypoint, const SpeedMemory& speeds, const Shortages& shortages);
+
+/// The sum of memory_budget() over all members.
+double room_bytes_of(const Roster& roster);
+/// Whether the run's layouts may follow its memory, and are not fixed by its options.
+bool is_balanced(const RunDefinition& definition);
 
 /// Words for the operator. Both are sums of memory_budget().
 std::string memory_shortfall(double needed_bytes, double budget_bytes);

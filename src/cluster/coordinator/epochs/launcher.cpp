@@ -75,6 +75,9 @@ Launcher::Launcher(const Services& services, const Registry& registry, Roster& r
 
 void Launcher::note_fault(Enrolments nodes, const std::string& reporter, const wire::Trouble& trouble) {
   fault_ = {std::move(nodes), reporter, trouble};
+  if (trouble.kind() != wire::Trouble::NO_MEMORY) return;
+  shortage_ = trouble.text();
+  shortages_.note({});
 }
 
 /// A full disk may be emptied, so this gives up only after a while.
@@ -91,9 +94,16 @@ void Launcher::note_failed_save(uint64_t bytes) {
       mebibytes(bytes), mebibytes(free_bytes));
 }
 
-bool Launcher::note_shortage(const RunRecord& run, const std::string& text) {
-  shortage_ = text;
-  return chooser_.note_shortage(run);
+void Launcher::note_shortage(const RunRecord& run, Shortage shortage, bool has_resized) {
+  const bool can_lay_out = is_balanced(run.definition());
+  shortage_ = shortage.text;
+  shortages_.note(can_lay_out ? shortage : Shortage{Shortage::Kind::full});
+  // The handing over of space in a join or a drain may have caused it.
+  if (chooser_.note_shortage(run) || has_resized) return shortages_.excuse();
+  // Nodes that are too small for an equal share can still take a smaller one.
+  if (can_lay_out && shortages_.is_exhausted(room_bytes_of(roster_)) && !std::exchange(has_widened_, true) &&
+      chooser_.widen())
+    shortages_.excuse();
 }
 
 void Launcher::note_progress(const Enrolments& nodes) {
@@ -116,6 +126,8 @@ void Launcher::forget_run() {
   link_fault_.reset();
   may_be_left_out_.clear();
   shortage_.clear();
+  shortages_ = {};
+  has_widened_ = false;
 }
 
 Crew Launcher::crew(const RunRecord& run) {
@@ -164,6 +176,11 @@ Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* wa
     if (std::ranges::any_of(roster_.members(), has_failed)) models_.load(run, verdict.waiting, verdict.fatal);
     return verdict;
   }
+  if (shortages_.is_exhausted(room_bytes_of(roster_))) {
+    wait_or_fail_for_memory(run, shortage_, verdict);
+    note_lack_of_nodes(true);
+    return verdict;
+  }
   if (!has_room(chosen, verdict) || !models_.load(run, verdict.waiting, verdict.fatal)) {
     if (!verdict.waiting.empty()) note_lack_of_nodes(true);
     return verdict;
@@ -175,23 +192,38 @@ Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* wa
   if (verdict.rollback.empty() && run.stepping() && !hands_on) {
     verdict.rollback = cause_.empty() ? "the coordinator was lost" : cause_;
   }
-  Launch launch =
-      prepare_launch(*services_.models.model(), run, chosen, std::move(source), waypoint, roster_.speeds());
+  Launch launch = prepare_launch(*services_.models.model(), run, chosen, std::move(source), waypoint,
+                                 roster_.speeds(), shortages_);
   if (!launch.lack.empty() && chooser_.widen()) return consider(run, waypoint, orderly);
   note_lack_of_nodes(!launch.lack.empty() || chooser_.has_broken_link(chosen));
   if (!launch.lack.empty()) {
-    verdict.fatal = shortage_;
-    if (run.stepping()) verdict.waiting = "waiting for machines: " + launch.lack;
-    if (!run.stepping()) verdict.fatal = "the cluster is too small: " + launch.lack;
+    if (!run.stepping()) {
+      verdict.fatal = "the cluster is too small: " + launch.lack;
+    } else if (shortage_.empty()) {
+      verdict.waiting = "waiting for machines: " + launch.lack;
+    } else {
+      wait_or_fail_for_memory(run, fmt::format("{}; in all, {}", shortage_, launch.lack), verdict);
+    }
     return verdict;
   }
   for (const Member* member : chosen.nodes) verdict.nodes[member->name()] = member->enrolment;
+  if (!launch.only_maps) shortage_.clear();
+  shortages_.note_launch(room_bytes_of(roster_));
   verdict.launch = std::move(launch);
   has_launched_ = true;
   relay_.reset();
-  shortage_.clear();
   chooser_.note_launch(chosen);
   return verdict;
+}
+
+/// Machines that the run has had may come back.
+void Launcher::wait_or_fail_for_memory(const RunRecord& run, const std::string& lack,
+                                       Verdict& verdict) const {
+  if (room_bytes_of(roster_) < run.most_room_bytes()) {
+    verdict.waiting = "waiting for machines: " + lack;
+  } else {
+    verdict.fatal = lack + "; add machines or memory, then resume";
+  }
 }
 
 void Launcher::judge(const Fault& fault) {
@@ -204,7 +236,8 @@ void Launcher::judge(const Fault& fault) {
   Probation& probation = chooser_.probation();
   for (const std::string& node : lost) set_aside(probation.note_loss(node, now), lost.size() == 1);
   if (!lost.empty()) return;
-  if (trouble.kind() == wire::Trouble::CANNOT_LOAD) {
+  if (trouble.kind() == wire::Trouble::TOO_SMALL) return;
+  if (trouble.kind() == wire::Trouble::CANNOT_LOAD || trouble.kind() == wire::Trouble::NO_MEMORY) {
     // A node forgets that it failed when it restarts.
     set_aside(probation.note_loss(fault.reporter, now), false);
     may_be_left_out_ = fault.nodes;

@@ -36,8 +36,11 @@ class Launcher {
   void note_fault(Enrolments nodes, const std::string& reporter, const wire::Trouble& trouble);
   /// The fault was that a save of about this many bytes, all copies together, could not be stored.
   void note_failed_save(uint64_t bytes);
-  /// Some node has run out of memory, as `text` says. Returns whether other nodes may do better.
-  bool note_shortage(const RunRecord& run, const std::string& text);
+  /// Some node has had too little memory for its region, in an epoch whose nodes may have changed.
+  void note_shortage(const RunRecord& run, Shortage shortage, bool has_resized);
+  /// An epoch has stored a state with no shortage.
+  void note_fit() { shortages_.note_fit(); }
+  void note_map(uint64_t step, Loads map) { shortages_.note_map(step, std::move(map)); }
   /// These nodes have saved a step.
   void note_progress(const Enrolments& nodes);
   void forget_run();
@@ -86,6 +89,7 @@ class Launcher {
   void set_aside(const std::optional<Probation::Sentence>& sentence, bool tell_clients);
   bool gathered(const RunRecord& run, Verdict& verdict);
   bool has_room(const Crew& chosen, Verdict& verdict) const;
+  void wait_or_fail_for_memory(const RunRecord& run, const std::string& lack, Verdict& verdict) const;
   bool may_fall_back(const RunRecord& run, const Source& source, Verdict& verdict);
 
   const Services& services_;
@@ -97,7 +101,9 @@ class Launcher {
   CrewChooser chooser_;
   ModelSupply models_;
   Relay relay_;
-  std::string shortage_;             ///< until the next launch
+  Shortages shortages_;
+  std::string shortage_;             ///< until the next launch that is to step
+  bool has_widened_ = false;         ///< for a shortage
   std::optional<Fault> fault_;       ///< until the roll call tells whose it was
   std::optional<Fault> link_fault_;  ///< from then until the links have been tested
   Enrolments may_be_left_out_;       ///< for the last fault, which clients are yet to be told

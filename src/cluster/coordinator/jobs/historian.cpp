@@ -160,7 +160,9 @@ std::string Historian::describe_launch(const Launch& launch) {
 }
 
 void Historian::steer(Epoch& epoch) {
-  if (!epoch.shortage().empty()) put_off(std::string(epoch.shortage()), false);
+  if (!epoch.shortage()) return;
+  launcher_.note_shortage(replay_, {.text = epoch.shortage()->text}, false);
+  control_.end_epoch();
 }
 
 void Historian::take(Epoch& epoch, StoredState state) {

@@ -14,13 +14,10 @@ Job::Job(const JobContext& context)
 
 void Job::note_fault(const Epoch& epoch, const std::string& reporter, const wire::Trouble& trouble) {
   if (trouble.kind() == wire::Trouble::FATAL) fatal_ = trouble.text();
-  if (trouble.kind() == wire::Trouble::TOO_SMALL) note_shortage(epoch, trouble.text());
+  if (trouble.kind() == wire::Trouble::TOO_SMALL)
+    launcher_.note_shortage(run(), shortage_of(epoch, trouble), epoch.has_resized());
   if (trouble.kind() == wire::Trouble::NOT_SAVED) launcher_.note_failed_save(epoch.save_bytes());
   launcher_.note_fault(control_.nodes(), reporter, trouble);
-}
-
-void Job::note_shortage(const Epoch& epoch, const std::string& text) {
-  if (!launcher_.note_shortage(run(), text) && !epoch.has_resized()) fatal_ = text;
 }
 
 }  // namespace halo

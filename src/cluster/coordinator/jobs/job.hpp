@@ -67,6 +67,9 @@ class Job {
   /// Goes on with a state that it has taken. Returns whether that is holding the epoch up.
   virtual bool commit_taken(Epoch& /*epoch*/) { return false; }
 
+  /// A mapping epoch has done its work, and is about to end.
+  void take_map(const Epoch& epoch) { launcher_.note_map(epoch.first_step(), *epoch.map()); }
+
   /// The epoch is about to end, of trouble that `reporter` has seen.
   virtual void note_fault(const Epoch& epoch, const std::string& reporter, const wire::Trouble& trouble);
   virtual void epoch_ends(const Epoch& epoch) = 0;
@@ -81,9 +84,10 @@ class Job {
 
   Epoch* epoch() const { return control_.epoch_of(*this); }
   const StoredState* waypoint() const { return waypoint_ ? &*waypoint_ : nullptr; }
-  /// Some node has run out of memory. That is fatal, unless other nodes have more room, or the handing over
-  /// of space in a join or a drain may have caused it.
-  void note_shortage(const Epoch& epoch, const std::string& text);
+  /// What is to be made of a node that could not hold `trouble.step()`.
+  virtual Shortage shortage_of(const Epoch& /*epoch*/, const wire::Trouble& trouble) const {
+    return {.text = trouble.text()};
+  }
 
   const Services& services_;
   Registry& registry_;

@@ -88,6 +88,7 @@ void RunJob::record_launch(Record& record, uint64_t step, const std::string& rol
   RunRecord& run = latest_run(record);
   open_epoch(record, run);
   run.set_stepping(true);
+  note_room(run);
   if (rollback.empty()) return;
   // Clients know of no waypoint, so they are told the step that is safe.
   const uint64_t safe_step = last_saved_step(run).value_or(run.definition().first_step());
@@ -95,7 +96,12 @@ void RunJob::record_launch(Record& record, uint64_t step, const std::string& rol
   halo::note_fault(run);
 }
 
+void RunJob::note_room(RunRecord& run) const {
+  run.set_most_room_bytes(std::max(run.most_room_bytes(), room_bytes_of(roster_)));
+}
+
 std::string RunJob::describe_launch(const Launch& launch) {
+  if (launch.only_maps) return fmt::format("maps where the memory of step {} lies", launch.opening.step);
   return fmt::format("begins at step {} on {} nodes", launch.opening.step, control_.nodes().size());
 }
 
@@ -138,8 +144,11 @@ void RunJob::steer(Epoch& epoch) {
     if (!epoch.reached_step() && !waypoint_) return finish(RUN_STOPPED, "");
     epoch.halt();
   }
-  if (std::exchange(members_changed_, false))
-    registry_.change([this](Record& record) { list_members(record, control_.nodes()); });
+  if (!std::exchange(members_changed_, false)) return;
+  registry_.change([this](Record& record) {
+    list_members(record, control_.nodes());
+    note_room(latest_run(record));
+  });
 }
 
 void RunJob::take(Epoch& epoch, StoredState state) {
@@ -232,13 +241,14 @@ void RunJob::commit_announcement(Epoch& epoch) {
 void RunJob::after_save(uint64_t step, bool is_cramped) {
   Epoch* const epoch = this->epoch();
   if (!epoch) return;
+  if (!epoch->shortage()) launcher_.note_fit();
   if (!epoch->halts_at(step) && step < run().definition().steps()) {
     if (historian_.has_work()) return control_.fault(mending_history);
     if (!is_cramped) return epoch->release(roster_);
     deletion_wait_ = {.until = services_.loop.now() + time_for_deletions};
     return;
   }
-  if (!epoch->shortage().empty()) note_shortage(*epoch, epoch->shortage());
+  if (epoch->shortage()) launcher_.note_shortage(run(), *epoch->shortage(), epoch->has_resized());
   orderly_ = true;
   control_.end_epoch();
 }
@@ -277,8 +287,19 @@ void RunJob::judge_deaths() {
   }
 }
 
+Shortage RunJob::shortage_of(const Epoch& epoch, const wire::Trouble& trouble) const {
+  Shortage shortage{.text = trouble.text()};
+  if (trouble.step() > epoch.first_step() + 1) shortage.pause_step = trouble.step() - 1;
+  return shortage;
+}
+
 void RunJob::note_fault(const Epoch& epoch, const std::string& reporter, const wire::Trouble& trouble) {
   Job::note_fault(epoch, reporter, trouble);
+  // A layout that cannot hold its first state has lost no step.
+  if (trouble.kind() == wire::Trouble::TOO_SMALL && !epoch.reached_step()) {
+    orderly_ = true;
+    return;
+  }
   save_failed_ |= trouble.kind() == wire::Trouble::NOT_SAVED;
   if (!waypoint_ || waypoint_->manifest.id.step <= last_saved_step(run()).value_or(0)) return;
   // A node that fails just after it has been taken in must not cost all the work since the last saved step.
@@ -292,6 +313,7 @@ void RunJob::note_fault(const Epoch& epoch, const std::string& reporter, const w
 
 void RunJob::epoch_ends(const Epoch& epoch) {
   if (!idle_since_) idle_since_ = epoch.last_step_time();
+  orderly_ |= epoch.map() != nullptr;
   announcer_.reset();
   resizer_.reset();
   members_changed_ = false;
@@ -309,6 +331,7 @@ void RunJob::end_latest_run(Record& record, RunPhase phase, const std::string& r
   run.set_phase(phase);
   run.set_reason(fit_for_record(reason));
   run.set_stepping(false);
+  run.clear_most_room_bytes();
   for (const uint64_t order : stop_orders_) note_order(run, order);
   if (phase == RUN_STOPPED) note_command(record, run);
   if (phase == RUN_DONE) run.clear_previous_save();
