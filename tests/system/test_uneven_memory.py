@@ -1,11 +1,13 @@
 """A state that fits its nodes goes on fitting them, however unevenly its agents lie."""
 
-from harness import Scenario, halo, run
-from known_bugs import expect, known_bug
+import h5py
+import numpy as np
+
+from cluster import ENDLESS
+from harness import Scenario, halo, plugin_for_tests, run
 from small_model import scattered, write_model
 
 
-@known_bug("H1", race=True)
 def test_an_archive_goes_on_with_nodes_that_have_room_for_it(run_dir, tmp_path):
     """All but one cell in a hundred gather at one end. An even share is 24 MiB."""
     source = write_model(
@@ -27,5 +29,32 @@ def test_an_archive_goes_on_with_nodes_that_have_room_for_it(run_dir, tmp_path):
         "--memory-limit=200MiB",
     ]
     outcome = halo("run", *words, "--dir", run_dir, code=None)
-    expect("has memory for" not in outcome.errors, outcome.errors)
+    assert "has memory for" not in outcome.errors, outcome.errors
     assert outcome.code == 0, outcome.errors
+
+
+def test_an_import_in_one_corner_is_shared_out(run_dir, tmp_path):
+    """Its rows are in no order, and a few lie far off, so the boxes of its parcels tell nothing."""
+    random = np.random.default_rng(1)
+    positions = np.vstack([random.uniform(0, 20, (60_000, 3)), random.uniform(0, 100, (600, 3))])
+    with h5py.File(tmp_path / "cells.h5", "w") as file:
+        file["agents/Cell/position"] = random.permutation(positions)
+    scenario = Scenario(plugin_for_tests("huddles"), 5)
+    words = ["--import", tmp_path / "cells.h5"]
+    outcome = run(scenario, run_dir, *words, "--nodes=4", "--memory-limit=40MiB")
+    assert not outcome.events("recovery")
+    assert outcome.done["digest"] == halo("reference", *scenario.arguments(), *words, "--json").done["digest"]
+
+
+def test_a_huddle_outlives_a_loss_and_takes_a_newcomer(make_cluster):
+    """Four nodes are 60% full, and three 80%."""
+    cluster = make_cluster(4)
+    for node in cluster.nodes:
+        node.options = ["--memory-limit=16MiB"]
+    cluster.begin(Scenario(plugin_for_tests("huddles"), ENDLESS, "cells=20000 huddle_side=10"))
+    victim = cluster.nodes[3]
+    victim.kill()
+    cluster.goes_on(cluster.without(victim))
+    victim.start()
+    cluster.goes_on(cluster.nodes)
+    cluster.finish()

@@ -117,6 +117,28 @@ TEST(UnevenMemory, AStateThatNeedsEveryMachineWaitsForOneThatRestartsBeforeTheFi
   }
 }
 
+TEST(UnevenMemory, ANodeWhoseAllocationsFailIsSetAside) {
+  for (const bool joins : {false, true}) {
+    SmallCluster cluster(3);
+    cluster.options.load_model = [load = cluster.options.load_model](ByteView plugin, Settings settings) {
+      settings["is_confined"] = "true";
+      return load(plugin, settings);
+    };
+    if (!joins) cluster.add_node();
+    const Transcript& told = cluster.run_until_saved(huddles(600, {{"cells", "2000"}}), 10);
+    if (joins) cluster.add_node();
+    cluster.expect_right_ending(told);
+    EXPECT_THAT(told.rollbacks, testing::Not(IsEmpty())) << joins;
+  }
+}
+
+TEST(UnevenMemory, AllocationsThatFailOnEveryNodeFailTheRun) {
+  SmallCluster cluster(8);
+  const Transcript& told = cluster.run_until_saved(huddles(100, {{"is_confined", "true"}}), 100);
+  EXPECT_THAT(told.ending.value().reason(), HasSubstr("ran out of memory"));
+  EXPECT_LT(told.rollbacks.size(), 4);
+}
+
 TEST(UnevenMemory, AStateThatTheClusterCannotHoldStillFailsItsRun) {
   for (const double fill : {1.2, 3.0}) {
     SmallCluster cluster(3, filled(3, fill));
