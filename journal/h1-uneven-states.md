@@ -1,0 +1,28 @@
+# H1: an uneven state failed on nodes that had room for it
+
+**How it showed.** A run `--from` an archive whose cells had gathered at one end failed on the four nodes that had made it: one was given 94.5 MiB, and had room for 62.5.
+At 1c83617 losing or adding a machine did the same to a small tissue in a large world. Those cases later held, but only because the pieces' boxes enclosed the tissue, and nodes now join
+without a restore. With a hundred stray cells elsewhere, or a first state in a corner that `world.populated` does not name, the run failed as before.
+
+**Cause.** Every first layout was a guess, which took each old region or the whole populated box as evenly filled. One node that overflowed ended the run, however empty the others were.
+A restoring node did not look at its memory until it held its whole region.
+
+**Fix.** The guess stays, since it is free and keeps survivors near their disks. What is new is what follows when it is wrong ([shortages.hpp](../src/cluster/coordinator/epochs/shortages.hpp)).
+
+- A restore stops as soon as its region is too large, as making a first state already did.
+- After any shortage a *mapping* epoch has each node read its region, or populate it, and keep only a sample of places ([memory_map.hpp](../src/step/memory_map.hpp)). The next epoch is cut afresh from those maps, with every node equally full.
+- A node that overflows between two saves ends the epoch. The next saves at the step before, and is laid out again there.
+- The run ends if all nodes are nearly full, or after three tries that get no farther. If the members have less memory than they once had for this run, which the record remembers, it waits for machines instead.
+- A node whose allocations fail twice is set aside. A node's default limit also heeds `ulimit -d` and `-v`.
+
+**Why not the parcels' boxes.** They are in the pieces' indexes, and would need no mapping. But a parcel's box is its block's, which may be nearly empty; an import's rows are in no order, so each of its
+parcels covers the world; and a state that the model makes has no parcels. One mechanism serves all three, and saves of every version.
+
+**Tests.** `UnevenMemory` in `tests/unit/cluster`, and `test_uneven_memory.py`. Once, 150 random schedules in the simulator also ended with the reference's bits: 4 to 11 nodes, equal or not, 40 to 85% full,
+huddles of any size that gather or rest, and a loss, a restart, a join or a tiny joiner.
+
+**Cost.** Nothing where the guess fits, but for a look at the memory after each parcel. Otherwise part of a restore, one reading of the state, and a restore in which little is on the nodes' own disks.
+A state that fits nowhere is mapped, up to the cluster's memory, before its run fails. A run that is laid out again may announce a saved step that nobody asked for.
+A run that outgrows a cluster from which machines were lost or drained now waits, where it failed. There are two new fields in `Begin`, a new kind of `Trouble`, and one new field in a run's record.
+
+**What remains.** One layout holds both ends of a step. So a single step that takes most agents to one place still ends a run, and so do more agents on one point than a node holds.
