@@ -16,8 +16,18 @@ ToyCluster with_memory(ToyCluster cluster, uint64_t bytes) {
   return cluster;
 }
 
-TEST(Balancer, FollowsATumourCheaply) {
-  ToyCluster cluster = tumour();
+/// The plans of a real run are about 16 steps ahead of a survey, and about 4 while the balancer is pressed.
+class BalancerWithLead : public testing::TestWithParam<uint64_t> {
+ protected:
+  static ToyCluster led(ToyCluster cluster) {
+    cluster.lead_steps = GetParam();
+    return cluster;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, BalancerWithLead, testing::Values(4, 16), testing::PrintToStringParamName());
+
+TEST_P(BalancerWithLead, FollowsATumourCheaply) {
+  ToyCluster cluster = led(tumour());
   const ToyCluster::Result run = cluster.run();
   EXPECT_LT(run.imbalance(0.5), 1.10);
   EXPECT_LT(run.imbalance(0.99), 1.5);
@@ -26,24 +36,26 @@ TEST(Balancer, FollowsATumourCheaply) {
   EXPECT_GT(cluster.run().seconds, 4 * run.seconds);
 }
 
-TEST(Balancer, FollowsAMovingHotSpot) { EXPECT_LT(hot_spot().run().imbalance(0.5), 1.15); }
+TEST_P(BalancerWithLead, FollowsAMovingHotSpot) { EXPECT_LT(led(hot_spot()).run().imbalance(0.5), 1.15); }
 
-TEST(Balancer, CutsASheetInEmptySpaceIntoCompactRegions) {
-  const ToyCluster::Result run = sheet().run();
+TEST_P(BalancerWithLead, CutsASheetInEmptySpaceIntoCompactRegions) {
+  const ToyCluster::Result run = led(sheet()).run();
   EXPECT_LT(run.imbalance(0.5), 1.10);
   EXPECT_LT(run.ghost_share, 0.08);
 }
 
-TEST(Balancer, FindsAndSharesOutWhatGrowsFromOneCell) { EXPECT_LT(last_imbalance(one_cell().run()), 1.5); }
+TEST_P(BalancerWithLead, FindsAndSharesOutWhatGrowsFromOneCell) {
+  EXPECT_LT(last_imbalance(led(one_cell()).run()), 1.5);
+}
 
-TEST(Balancer, RecoversSoonFromACollapse) {
-  const ToyCluster::Result run = collapse().run();
+TEST_P(BalancerWithLead, RecoversSoonFromACollapse) {
+  const ToyCluster::Result run = led(collapse()).run();
   EXPECT_GT(run.imbalances[500], 7);
   EXPECT_LT(run.imbalances[650], 1.25);
 }
 
-TEST(Balancer, CountsTimeAndNotAgents) {
-  ToyCluster cluster = even();
+TEST_P(BalancerWithLead, CountsTimeAndNotAgents) {
+  ToyCluster cluster = led(even());
   const Load corner = spheres(40);
   cluster.crowds = [=](double) { return Loads{spheres(120), {corner.box, 4 * corner.work}}; };
   const ToyCluster::Result run = cluster.run();
@@ -51,9 +63,9 @@ TEST(Balancer, CountsTimeAndNotAgents) {
   EXPECT_LT(run.imbalances[300], 1.15);
 }
 
-TEST(Balancer, EvensOutSlowMachinesEarly) {
+TEST_P(BalancerWithLead, EvensOutSlowMachinesEarly) {
   for (const double speed : {1 / 1.3, 0.5}) {
-    ToyCluster cluster = even();
+    ToyCluster cluster = led(even());
     cluster.true_speeds.assign(27, 1);
     cluster.true_speeds[3] = cluster.true_speeds[13] = speed;
     const ToyCluster::Result run = cluster.run();
@@ -71,16 +83,16 @@ TEST(Balancer, LeavesRoomOnMachinesWhoseSpeedWanders) {
   EXPECT_LT(run.seconds, 0.8 * cluster.run().seconds);
 }
 
-TEST(Balancer, DoesNotRelyOnOneMachineThatIsMuchFasterForAWhile) {
-  ToyCluster cluster = even();
+TEST_P(BalancerWithLead, DoesNotRelyOnOneMachineThatIsMuchFasterForAWhile) {
+  ToyCluster cluster = led(even());
   cluster.steps = 700;
   cluster.recorded_slowness.assign(27, std::vector<double>(cluster.steps, 1));
   std::fill_n(cluster.recorded_slowness[13].begin(), 600, 0.45);
   EXPECT_LT(cluster.run().imbalance(1), 1.15);
 }
 
-TEST(Balancer, GivesMoreToAFasterKindOfMachine) {
-  ToyCluster cluster = even();
+TEST_P(BalancerWithLead, GivesMoreToAFasterKindOfMachine) {
+  ToyCluster cluster = led(even());
   cluster.steps = 400;
   cluster.true_speeds.assign(27, 1);
   std::fill_n(cluster.true_speeds.begin(), 4, 2);
@@ -94,11 +106,13 @@ TEST(Balancer, GivesMoreToMachinesWithMoreCores) {
   const ToyCluster::Result run = cluster.run();
   EXPECT_NEAR(volume_of(run.layout, 4) / (120 * 120 * 120), 8.0 / 15, 0.03);
   EXPECT_LT(run.move_steps.at(0), 20U);
+  cluster.lead_steps = 16;
+  EXPECT_LT(cluster.run().move_steps.at(0), 30U);
 }
 
-TEST(Balancer, DoesNotChaseNoise) {
+TEST_P(BalancerWithLead, DoesNotChaseNoise) {
   for (const auto& [noise, noise_steps] : {std::pair(0.03, 10), {0.2, 3}, {0.15, 50}}) {
-    ToyCluster cluster = even();
+    ToyCluster cluster = led(even());
     cluster.noise = noise;
     cluster.noise_steps = noise_steps;
     double seconds = 0, seconds_when_off = 0;
@@ -109,8 +123,8 @@ TEST(Balancer, DoesNotChaseNoise) {
   }
 }
 
-TEST(Balancer, DoesNotMoveWhenTooFewStepsAreLeftToRepayIt) {
-  ToyCluster cluster = even(27, 360);
+TEST_P(BalancerWithLead, DoesNotMoveWhenTooFewStepsAreLeftToRepayIt) {
+  ToyCluster cluster = led(even(27, 360));
   cluster.nodes[0].threads = 4;
   cluster.noise = 0;
   cluster.steps = 10'000;
@@ -119,8 +133,8 @@ TEST(Balancer, DoesNotMoveWhenTooFewStepsAreLeftToRepayIt) {
   EXPECT_TRUE(cluster.run().move_steps.empty());
 }
 
-TEST(Balancer, ActsBeforeMemoryIsFullEvenIfTimeIsEven) {
-  ToyCluster cluster = with_memory(even(), 60e6);
+TEST_P(BalancerWithLead, ActsBeforeMemoryIsFullEvenIfTimeIsEven) {
+  ToyCluster cluster = led(with_memory(even(), 60e6));
   const Load corner = spheres(40);
   cluster.crowds = [=](double step) {
     return Loads{spheres(120), crowd(corner.box, (std::pow(10, step / 2000) - 1) * corner.agents, 1e-3)};
@@ -130,7 +144,7 @@ TEST(Balancer, ActsBeforeMemoryIsFullEvenIfTimeIsEven) {
   EXPECT_LT(run.fill, 1);
 }
 
-TEST(Balancer, UsesMostOfTheClustersMemoryWhereverGrowthIs) {
+TEST_P(BalancerWithLead, UsesMostOfTheClustersMemoryWhereverGrowthIs) {
   std::mt19937 random(3);
   const auto uniform = [&](double low, double high) { return std::lerp(low, high, random() * 0x1p-32); };
   for (int trial = 0; trial < 40; ++trial) {
@@ -138,7 +152,7 @@ TEST(Balancer, UsesMostOfTheClustersMemoryWhereverGrowthIs) {
     const Vec3 centre{uniform(25, 95), uniform(25, 95), uniform(25, 95)};
     const Box box = cube_at(centre, uniform(10, 50));
     const double cost = std::pow(10, uniform(-2, 1)), growth_steps = uniform(200, 1000);
-    ToyCluster cluster = with_memory(even(nodes), 3000e6 / nodes);
+    ToyCluster cluster = led(with_memory(even(nodes), 3000e6 / nodes));
     cluster.steps = 1200;
     cluster.crowds = [=](double step) {
       return Loads{spheres(120), crowd(box, 5e4 * std::pow(100, std::min(step / growth_steps, 1.0)), cost)};
@@ -149,10 +163,10 @@ TEST(Balancer, UsesMostOfTheClustersMemoryWhereverGrowthIs) {
   }
 }
 
-TEST(Balancer, GoesOnSheddingWhenTheTrendWouldOverfillTheWholeCluster) {
+TEST_P(BalancerWithLead, GoesOnSheddingWhenTheTrendWouldOverfillTheWholeCluster) {
   for (const size_t nodes : {9, 13, 17, 21}) {
     for (const double growth_steps : {150, 180, 220}) {
-      ToyCluster cluster = with_memory(even(nodes), 3000e6 / nodes);
+      ToyCluster cluster = led(with_memory(even(nodes), 3000e6 / nodes));
       cluster.steps = 400;
       cluster.crowds = [=](double step) {
         const double agents = 5e4 * std::pow(105, std::min(step / growth_steps, 1.0));
@@ -166,10 +180,10 @@ TEST(Balancer, GoesOnSheddingWhenTheTrendWouldOverfillTheWholeCluster) {
 }
 
 // Half way through a move a node may hold more than at either end, so room must be made early.
-TEST(Balancer, IsNotBoxedInByASmallClumpThatGrowsFast) {
+TEST_P(BalancerWithLead, IsNotBoxedInByASmallClumpThatGrowsFast) {
   for (const size_t nodes : {14, 17, 18, 20}) {
     for (const double growth_steps : {270, 300, 360}) {
-      ToyCluster cluster = with_memory(even(nodes), 3000e6 / nodes);
+      ToyCluster cluster = led(with_memory(even(nodes), 3000e6 / nodes));
       cluster.steps = 420;
       cluster.crowds = [=](double step) {
         const double agents = 5e4 * std::pow(100, std::min(step / growth_steps, 1.0));
@@ -182,16 +196,16 @@ TEST(Balancer, IsNotBoxedInByASmallClumpThatGrowsFast) {
   }
 }
 
-TEST(Balancer, DoesNotOverfillAFastNodeWithLittleMemory) {
-  ToyCluster cluster = with_memory(even(8), 200e6);
+TEST_P(BalancerWithLead, DoesNotOverfillAFastNodeWithLittleMemory) {
+  ToyCluster cluster = led(with_memory(even(8), 200e6));
   cluster.nodes[2] = {.threads = 16, .memory_bytes = 150'000'000};
   const ToyCluster::Result run = cluster.run();
   EXPECT_FALSE(run.move_steps.empty());
   EXPECT_LT(run.fill, 1);
 }
 
-TEST(Balancer, SaysWhatIsNeededBeforeTheClusterOverflows) {
-  ToyCluster cluster = with_memory(tumour(), 28e6);
+TEST_P(BalancerWithLead, SaysWhatIsNeededBeforeTheClusterOverflows) {
+  ToyCluster cluster = led(with_memory(tumour(), 28e6));
   for (const bool balancing : {true, false}) {
     cluster.balances = balancing;
     const ToyCluster::Result run = cluster.run();
@@ -203,8 +217,8 @@ TEST(Balancer, SaysWhatIsNeededBeforeTheClusterOverflows) {
   }
 }
 
-TEST(Balancer, MovesLittleForOneHotRegionAmongHundreds) {
-  ToyCluster cluster = with_memory(tumour(216, 720, 120), 1800e6);
+TEST_P(BalancerWithLead, MovesLittleForOneHotRegionAmongHundreds) {
+  ToyCluster cluster = led(with_memory(tumour(216, 720, 120), 1800e6));
   cluster.seconds_per_byte = 5e-9;
   const ToyCluster::Result run = cluster.run();
   EXPECT_LT(run.imbalance(0.5), 1.2);
@@ -247,6 +261,43 @@ TEST(Balancer, DoesNotRunAwayWhenAPatchyTissueFillsMuchOfTheMemory) {
   EXPECT_EQ(run.bytes_needed, 0U);
   EXPECT_LT(run.fill, 1);
   EXPECT_LT(run.hand_over_seconds, 0.15 * run.seconds);
+}
+
+/// The limits are those that MoveLimits promises, whatever the speeds do.
+void expect_calm(const ToyCluster& cluster) {
+  const ToyCluster::Result run = cluster.run();
+  EXPECT_EQ(run.bytes_needed, 0U);
+  EXPECT_LT(run.fill, 1);
+  EXPECT_LT(run.hand_over_seconds, run.seconds / 3);
+}
+
+/// The fast machines would take more than their memory holds.
+TEST(Balancer, StaysCalmAndWithinMemoryOnEveryRecordedTrace) {
+  for (const char* trace :
+       {"cortex_a", "cortex_b", "cortex_c", "cortex_d", "cortex_e", "spheres_a", "spheres_b"}) {
+    for (const double fill : {0.7, 0.9}) {
+      SCOPED_TRACE(testing::Message() << trace << ' ' << fill);
+      expect_calm(with_memory(on_recorded_machines(even(64, 480), trace), spheres(480).bytes / 64 / fill));
+    }
+  }
+}
+
+TEST(Balancer, StaysCalmAndWithinMemoryWhenSomeOfManyNodesAreSlowed) {
+  std::mt19937 random(11);
+  for (const auto& [spell_steps, slowness] :
+       {std::pair<size_t, double>{1, 2}, {12, 10}, {50, 2}, {150, 10}}) {
+    SCOPED_TRACE(testing::Message() << "for " << spell_steps << " steps, " << slowness << " times");
+    ToyCluster cluster = with_memory(tumour(216, 720, 120, 600), spheres(720).bytes / 216 / 0.7);
+    cluster.steps = 600;
+    cluster.lead_steps = 16;
+    cluster.seconds_per_byte = 13e-9;
+    cluster.recorded_slowness.resize(216);
+    for (std::vector<double>& factors : cluster.recorded_slowness) {
+      while (factors.size() < cluster.steps)
+        factors.insert(factors.end(), spell_steps, random() % 8 == 0 ? slowness : 1);
+    }
+    expect_calm(cluster);
+  }
 }
 
 }  // namespace

@@ -354,6 +354,32 @@ TEST(Stepper, StallsRatherThanStepOnAMissingFrame) {
   EXPECT_EQ(nodes.reached[0], 2);
   EXPECT_THAT(nodes.steppers[0]->waiting_for(), testing::ElementsAre(1));
   EXPECT_LE(nodes.reached[1], 3);
+  EXPECT_EQ(nodes.furthest[0], 2);
+  EXPECT_LE(nodes.furthest[1], 3);
+}
+
+/// News travels at least a radius in each step.
+TEST(Stepper, NoBlockThatAMissingFrameCanConcernGoesAhead) {
+  const ModelPtr model = ribbon();
+  Nodes nodes(model, {.nodes = 2, .settings = {.block_agents = 30}});
+  nodes.on_frame = [](Bytes& frame) { return peek_frame(frame).step < 3 || peek_frame(frame).sender == 0; };
+  nodes.run(40);
+  const Box region = equal_boxes(model->domain, 2).region(0);
+  size_t ahead = 0;
+  for (uint64_t step = 3; step <= 40; ++step) {
+    for (const Bytes& parcel : nodes.saved[step]) {
+      for (const AgentColumns& agents : unpack(model->world, parcel).kinds) {
+        for (const double x : std::span(agents.x, agents.count)) {
+          if (x >= region.high.x) continue;
+          ++ahead;
+          ASSERT_GE(std::min(x - region.low.x, region.high.x - x),
+                    static_cast<double>(step - 2) * model->domain.radius())
+              << step;
+        }
+      }
+    }
+  }
+  EXPECT_GT(ahead, 0);
 }
 
 TEST(Stepper, NoticesThatAFrameWasLost) {
@@ -374,6 +400,7 @@ TEST(Stepper, RefusesADamagedFrame) {
   ASSERT_FALSE(nodes.failures.empty());
   EXPECT_EQ(nodes.failures[0].cause, Stepper::Failure::Cause::frame);
   EXPECT_LT(std::max(nodes.reached[0], nodes.reached[1]), 2);
+  EXPECT_FALSE(nodes.states.contains(2));
 }
 
 TEST(Stepper, RefusesAForgedBool) {
@@ -410,6 +437,8 @@ TEST(Stepper, IgnoresAFrameOfAnotherEpoch) {
   nodes.run(8);
   EXPECT_EQ(nodes.reached[0], 1);
   EXPECT_EQ(nodes.reached[1], 1);
+  EXPECT_TRUE(nodes.states.contains(1));
+  EXPECT_FALSE(nodes.states.contains(2));
 }
 
 }  // namespace
