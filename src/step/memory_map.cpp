@@ -1,6 +1,7 @@
 #include "step/memory_map.hpp"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <queue>
 
@@ -89,12 +90,14 @@ std::vector<BlockLoad> MemoryMap::boxes(double scale) {
     Part part = open.top();
     open.pop();
     const Vec3 size = part.bounds.size();
-    const size_t axis = std::ranges::max({0U, 1U, 2U}, {}, [&](size_t along) { return size[along]; });
+    const size_t axis =
+        std::ranges::max(std::array<size_t, 3>{0, 1, 2}, {}, [&](size_t along) { return size[along]; });
     if (part.bytes > grain_bytes_ && size[axis] > 0 && boxes.size() + open.size() + 2 <= most_boxes) {
       const double middle =
           std::max(part.bounds.centre()[axis], std::nextafter(part.bounds.low[axis], HUGE_VAL));
       const auto is_below = [&](const Point& point) { return point.place[axis] < middle; };
-      const size_t above = std::ranges::partition(part.points, is_below).size();
+      const size_t above =
+          part.points.end() - std::partition(part.points.begin(), part.points.end(), is_below);
       add_part(part.points.first(part.points.size() - above));
       add_part(part.points.last(above));
       continue;
