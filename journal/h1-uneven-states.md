@@ -25,4 +25,4 @@ huddles of any size that gather or rest, and a loss, a restart, a join or a tiny
 A state that fits nowhere is mapped, up to the cluster's memory, before its run fails. A run that is laid out again may announce a saved step that nobody asked for.
 A run that outgrows a cluster from which machines were lost or drained now waits, where it failed. There are two new fields in `Begin`, a new kind of `Trouble`, and one new field in a run's record.
 
-**What remains.** One layout holds both ends of a step. So a single step that takes most agents to one place still ends a run, and so do more agents on one point than a node holds.
+**What remains.** One layout holds both ends of a step. So a single step that takes most agents to one place still ends a run, and so do more agents on one point than a node holds. `test_one_step_may_take_most_agents_to_one_corner` is expected to fail.

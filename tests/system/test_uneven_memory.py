@@ -5,6 +5,7 @@ import numpy as np
 
 from cluster import ENDLESS
 from harness import Scenario, halo, plugin_for_tests, run
+from known_bugs import expect, known_bug
 from small_model import scattered, write_model
 
 
@@ -58,3 +59,12 @@ def test_a_huddle_outlives_a_loss_and_takes_a_newcomer(make_cluster):
     victim.start()
     cluster.goes_on(cluster.nodes)
     cluster.finish()
+
+
+@known_bug("H1")
+def test_one_step_may_take_most_agents_to_one_corner(run_dir):
+    """Before the step and after it, some layout would leave each node half full."""
+    scenario = Scenario(plugin_for_tests("huddles"), 5, "cells=16000 pull=0.9 pulled_steps=1")
+    outcome = run(scenario, run_dir, "--nodes=4", "--memory-limit=16MiB", code=None)
+    expect("has memory for" not in outcome.errors, outcome.errors)
+    assert outcome.code == 0, outcome.errors
