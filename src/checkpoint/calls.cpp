@@ -20,6 +20,7 @@ Calls::Calls(Loop& loop, Network& network, VaultSettings settings, Server server
                                .broken = lifetime_.guard([this](const Address& peer) {
                                  give_up_if([&](const Pending& call) { return call.address == peer; },
                                             "cannot be reached");
+                                 if (broken_) broken_(peer);
                                })});
 }
 
@@ -103,15 +104,19 @@ void Calls::give_up_if(const std::function<bool(Pending&)>& hopeless, const std:
   }
 }
 
+/// Returns whether the call is to be given up.
+bool Calls::tick(Pending& call) const {
+  const size_t arriving = settings_.name.empty() ? network_.arriving_bytes(call.address, Lane::bulk) : 0;
+  if (std::exchange(call.arriving_bytes, arriving) != arriving && arriving != 0)
+    call.silent_ticks = call.ticks = 0;
+  return ++call.silent_ticks >= ticks_of_patience || ++call.ticks >= longest_call_ticks;
+}
+
 void Calls::schedule_tick() {
   if (ticking_ || pending_.empty()) return;
   ticking_ = true;
   loop_.after(settings_.patience / ticks_of_patience, lifetime_.guard([this] {
-    give_up_if(
-        [](Pending& call) {
-          return ++call.silent_ticks >= ticks_of_patience || ++call.ticks >= longest_call_ticks;
-        },
-        "does not answer");
+    give_up_if([this](Pending& call) { return tick(call); }, "does not answer");
     ticking_ = false;
     schedule_tick();
   }));

@@ -21,9 +21,13 @@ class Calls {
 
   /// Always answers: with SILENT if the connection breaks, or the holder answers nothing for too long.
   /// A holder that is slow but shows progress is waited for several times as long, or, if it is the caller's
-  /// `last_resort`, for as long as it says that it is working on this request.
+  /// `last_resort`, for as long as it says that it is working on this request. A client also waits for as
+  /// long as the holder's bytes keep coming, since its own link may be what is slow.
   void call(const Holder& holder, vault_wire::Request request, Bytes payload, Answer answer,
             bool last_resort = false);
+
+  /// `broken` hears of each connection that fails.
+  void on_broken(std::function<void(const Address& peer)> broken) { broken_ = std::move(broken); }
 
   /// Tells those who have long been waiting for an answer that this node is slow, not stuck.
   void show_progress();
@@ -43,6 +47,7 @@ class Calls {
     Answer answer;
     bool last_resort = false;
     int ticks = 0, silent_ticks = 0;
+    size_t arriving_bytes = 0;  ///< from that address, at the last tick
   };
   struct Serving {
     Address from;
@@ -54,11 +59,13 @@ class Calls {
   void send_reply(const Address& to, uint64_t request, vault_wire::Reply reply, Bytes payload);
   void give_up_if(const std::function<bool(Pending&)>& hopeless, const std::string& reason);
   void schedule_tick();
+  bool tick(Pending& call) const;
 
   Loop& loop_;
   Network& network_;
   VaultSettings settings_;
   Server server_;
+  std::function<void(const Address&)> broken_;
   TaskJoiner background_{std::bind_front(&Loop::background, &loop_)};
   // Both by the request's checksum.
   std::map<uint64_t, Pending> pending_;

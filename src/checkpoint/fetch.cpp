@@ -17,6 +17,7 @@ constexpr size_t windows = 6;
 constexpr size_t most_batch_entries = 1024;
 /// A connection may have broken only because its peer restarted, so a holder gets a second chance.
 constexpr int most_strikes = 2;
+constexpr Duration pause_for_return = std::chrono::milliseconds(500);
 
 /// Never 0, so that no bytes are held only when no entry is.
 uint64_t weight_of(const IndexEntry& entry) { return entry.plain_bytes + sizeof entry; }
@@ -135,6 +136,7 @@ void Fetch::ask(Batch batch) {
   if (!done_) return;
   const Holder* holder = choose_holder(batch);
   if (holder == nullptr) {
+    if (awaits_holder(batch)) return;
     if (batch.count > 1 || batch.unfit.size() < 2 || std::exchange(batch.is_spliced, true))
       return fail(batch);
     return gather_versions(batch, {batch.unfit.begin(), batch.unfit.end()}, {});
@@ -146,6 +148,7 @@ void Fetch::ask(Batch batch) {
     --standing.unanswered;
     switch (reply.status()) {
       case Reply::DONE:
+        awaiting_since_.reset();
         if (batch.count == 0) return take_index(std::move(batch), name, payload);
         return take_entries(std::move(batch), name, std::move(reply), std::move(payload));
       case Reply::MISSING:
@@ -172,6 +175,22 @@ const Holder* Fetch::choose_holder(const Batch& batch) {
     if (cost < best_cost) std::tie(best, best_cost) = std::pair(holder, cost);
   }
   return best;
+}
+
+/// If a silent holder still has time to return, gives it another chance in a moment.
+bool Fetch::awaits_holder(const Batch& batch) {
+  std::vector<Standing*> awaited;
+  for (const std::string& name : batch.from->piece->holders) {
+    if (standing_.contains(name) && !batch.unfit.contains(name)) awaited.push_back(&standing_[name]);
+  }
+  if (awaited.empty()) return false;
+  if (!awaiting_since_) awaiting_since_ = calls_.loop().now();
+  if (calls_.loop().now() - *awaiting_since_ >= calls_.settings().time_to_return) return false;
+  calls_.loop().after(pause_for_return, lifetime_.guard([this, batch, awaited] {
+    for (Standing* standing : awaited) standing->strikes = std::min(standing->strikes, most_strikes - 1);
+    ask(batch);
+  }));
+  return true;
 }
 
 vault_wire::Request Fetch::request_for(const Batch& batch, const Holder& holder) const {

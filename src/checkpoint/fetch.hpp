@@ -73,6 +73,7 @@ class Fetch : public VaultJob {
 
   void ask(Batch batch);
   const Holder* choose_holder(const Batch& batch);
+  bool awaits_holder(const Batch& batch);
   vault_wire::Request request_for(const Batch& batch, const Holder& holder) const;
   void take_index(Batch batch, const std::string& holder, ByteView tail);
   void take_entries(Batch batch, const std::string& holder, vault_wire::Reply reply, Bytes payload);
@@ -92,6 +93,7 @@ class Fetch : public VaultJob {
   size_t next_piece_ = 0;
   std::list<std::shared_ptr<Open>> open_;  ///< takes turns
   std::map<std::string, Standing> standing_;
+  std::optional<Duration> awaiting_since_;           ///< a silent holder, with nothing from any other since
   uint64_t held_bytes_ = 0;                          ///< of entries that are asked for and not yet freed
   uint64_t answered_bytes_ = 0, arrived_bytes_ = 0;  ///< of the entries so far: whole, and as they came
 };

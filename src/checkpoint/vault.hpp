@@ -11,7 +11,8 @@
 //   repair    Has new holders copy the pieces that have too few copies.
 // Unasked, it reads its own copies to find damage (server/scrubber.hpp).
 // Every order is answered on the loop, never from inside the call, and a silent holder delays it by
-// twice VaultSettings::patience at most. Callbacks may give new orders, drop jobs or destroy the vault.
+// twice VaultSettings::patience at most, and its time_to_return. Callbacks may give new orders, drop jobs or
+// destroy the vault.
 #pragma once
 
 #include <functional>
@@ -35,6 +36,9 @@ struct VaultSettings {
   std::string name;  ///< this node's Holder::name; empty in a client
   /// A holder that answers nothing for this long is passed over.
   Duration patience = std::chrono::seconds(8);
+  /// Reading waits this long for a holder that it cannot do without. A node does not, since it can start
+  /// anew.
+  Duration time_to_return{};
   /// A save or a repair that is not hurried is paced, so that steps go on beside it. It goes at the gentle
   /// pace, or faster if a save is due sooner, but never beyond the limit. A limit of 0 turns pacing off.
   double gentle_bytes_per_second = 10e6;
@@ -201,7 +205,9 @@ class Vault {
   /// How many of its requests to holders have been given up, for silence or a broken connection.
   uint64_t unanswered_calls() const;
 
-  /// Deletes from this node's disk what the run no longer needs.
+  /// Those on which readers have placed a Hold here.
+  std::set<SaveId> saves_being_read() const;
+  /// Deletes from this node's disk what the run no longer needs, and no reader holds.
   void keep_only(const KeepOrder& order, std::function<void()> done);
   /// Deletes all of the runs that are `unwanted` from this node's disk.
   void forget(const std::function<bool(uint64_t run)>& unwanted, std::function<void()> done);

@@ -52,8 +52,9 @@ void ClusterOptions::add_to(CLI::App& command, bool positional) {
   command.add_option("--via", via, "Try this node before those in the cluster file")
       ->type_name("HOST:PORT")
       ->allow_extra_args(false);
-  add_number(command, "--timeout", timeout_s, "Give up when nobody has answered for this many seconds", 1,
-             1000000);
+  add_number(command, "--timeout", timeout_s,
+             "Give up when nobody has answered for this many seconds (default: 60, or never while watching)",
+             1, 1000000);
 }
 
 Connection::Connection(const ClusterOptions& options, Reporter& reporter)
@@ -62,7 +63,8 @@ Connection::Connection(const ClusterOptions& options, Reporter& reporter)
 Connection::Connection(const ClusterOptions& options, Reporter& reporter, const ClusterFile& cluster)
     : Connection(cluster,
                  ClientOptions{.nodes = options.via,
-                               .patience = std::chrono::seconds(options.timeout_s),
+                               .patience = options.patience(),
+                               .watches_give_up = options.timeout_s.has_value(),
                                // A client may well have keys that it can only read.
                                .learned =
                                    [cluster](const KnownCluster& known) {

@@ -23,7 +23,9 @@ namespace halo::cli {
 struct ClusterOptions {
   std::string cluster;  ///< a cluster file, or the folder of a local run
   std::vector<Address> via;
-  uint64_t timeout_s = 60;
+  std::optional<uint64_t> timeout_s;  ///< without it, a watch never gives up
+
+  std::chrono::seconds patience() const { return std::chrono::seconds(timeout_s.value_or(60)); }
 
   /// With `positional`, the cluster may also be named without --cluster.
   void add_to(CLI::App& command, bool positional = false);

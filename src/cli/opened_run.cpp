@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "checkpoint/hold.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/local/run_folder.hpp"
 #include "keeper/cluster_file.hpp"
@@ -39,10 +40,30 @@ size_t nodes_of(const RunFolder& folder, const SavedRun& run) {
   }
 }
 
+/// A Hold with a thread of its own, which mends its connections while the command computes or waits for a
+/// disk.
+class HoldingThread {
+ public:
+  HoldingThread(const ClusterFile& cluster, HoldersPtr nodes, const SaveId& save)
+      : network_(loop_, {.keys = keys_in(cluster.keys), .encrypt_bulk = cluster.encrypt_bulk}),
+        hold_(loop_, network_, std::move(nodes), save, [this] { loop_.stop(); }) {
+    loop_.run();
+    thread_ = std::jthread([this] { loop_.run(); });
+  }
+  ~HoldingThread() { loop_.stop(); }
+
+ private:
+  RealLoop loop_;
+  TcpNetwork network_;
+  Hold hold_;
+  std::jthread thread_;
+};
+
 struct Link {
   explicit Link(const ClusterOptions& options) : connection(options, reporter) {}
   Reporter reporter{/*json=*/false};
   Connection connection;
+  std::optional<HoldingThread> hold;
 };
 
 /// Nodes learn that a copy is lost only by reading it. So all of the history is read first, and if a part is
@@ -59,8 +80,12 @@ std::shared_ptr<SavedRun> open_on_cluster(const SourceOptions& options, bool wit
           SavedRun::Access{link, &connection.loop(), &connection.client().vault(), catalogue.holders},
           catalogue.run);
     };
-    const std::vector<Piece> chapters = RunFiles::of(catalogue.run).chapters;
-    if (!with_history || chapters.empty() || open()->verify(chapters).unreadable.empty()) return open();
+    const RunFiles files = RunFiles::of(catalogue.run);
+    // The saves before the last are those that the run keeps.
+    if (!files.saves.empty())
+      link->hold.emplace(read_cluster_file(options.place.cluster), catalogue.holders, files.saves.back().id);
+    if (!with_history || files.chapters.empty() || open()->verify(files.chapters).unreadable.empty())
+      return open();
   }
 }
 

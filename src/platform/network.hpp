@@ -53,6 +53,9 @@ class Network {
   /// Bytes given to `send` that the operating system has not yet taken.
   virtual size_t queued_bytes(const Address& to, Lane lane) const = 0;
 
+  /// About how much has come of a message that is not yet whole. It grows while a slow link is working.
+  virtual size_t arriving_bytes(const Address& /*from*/, Lane /*lane*/) const { return 0; }
+
   /// Closes the connection and drops its queue. This side does not hear `broken`.
   virtual void disconnect(const Address& peer, Lane lane) = 0;
 

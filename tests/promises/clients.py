@@ -117,17 +117,16 @@ class Run:
             if self.over.wait(rest_s):
                 return
 
-    def watch(self, client, draw_seconds):
+    def watch(self, client, draw_seconds, *options):
         seen = 0
         while True:
-            call = self.ask(
-                client, "watch", "--json", "--from", seen + 1, seconds=draw_seconds(), until=self.over
-            )
+            words = ["watch", "--json", "--from", seen + 1, *options]
+            call = self.ask(client, *words, seconds=draw_seconds(), until=self.over)
             seen = max([seen] + [event["step"] for event in call.events("saved")])
             yield 0.2
 
     def watch_on(self):
-        return self.watch("steady watcher", lambda: float("inf"))
+        return self.watch("steady watcher", lambda: float("inf"), "--timeout", 10**6)
 
     def watch_in_snatches(self):
         return self.watch("fickle watcher", lambda: self.random.uniform(0.3, 4))

@@ -13,7 +13,6 @@ from networks import needs_root
 from small_model import write_model
 
 
-@known_bug("H7", race=True)
 def test_an_archive_keeps_its_step_when_the_coordinator_restarts(make_cluster, tmp_path):
     cluster = make_cluster(4).begin(Scenario("spheres", ENDLESS, "side=48"), save_every=2)
     (out := tmp_path / "out").mkdir()
@@ -28,6 +27,24 @@ def test_an_archive_keeps_its_step_when_the_coordinator_restarts(make_cluster, t
         expect(archive.finish(code=None).code == 0, archive.errors)
 
 
+def test_a_watch_ends_at_its_timeout_once_the_cluster_is_gone(make_cluster):
+    cluster = make_cluster(2)
+    for node in cluster.nodes:
+        node.start()
+    cluster.submit(Scenario("spheres", ENDLESS, "side=6"))
+
+    def watches_and_gives_up():
+        """A loaded machine may take longer than that to give the first answer."""
+        with cluster.command("watch", "--json", timeout_s=2) as watcher:
+            wait_until(lambda: watcher.lines or watcher.popen.poll() is not None, "its first event")
+            for node in cluster.nodes if watcher.lines else []:
+                node.kill()
+            assert "no coordinator has answered for 2 s" in watcher.finish(code=1).errors
+            return watcher.lines
+
+    wait_until(watches_and_gives_up, "a watch to be answered")
+
+
 @known_bug("H7")
 def test_events_stay_json_if_a_model_prints_as_it_is_destroyed(run_dir, tmp_path):
     """Otherwise `halosim.run` never returns."""
@@ -38,7 +55,6 @@ def test_events_stay_json_if_a_model_prints_as_it_is_destroyed(run_dir, tmp_path
 
 @needs_root
 @pytest.mark.long
-@known_bug("H7", race=True)
 def test_a_large_history_can_be_watched_over_a_slow_link(make_cluster, tmp_path):
     """It has 20 MB, which takes 16 s at this rate."""
     source = write_model(

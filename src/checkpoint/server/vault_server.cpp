@@ -17,7 +17,13 @@ bool still_needed(const KeepOrder& order, const std::string& name) {
 }  // namespace
 
 VaultServer::VaultServer(Calls& calls, Disk& disk)
-    : copier_(calls), shelf_(calls, disk), intake_(calls, disk, shelf_), scrubber_(calls, shelf_) {}
+    : copier_(calls),
+      shelf_(calls, disk),
+      intake_(calls, disk, shelf_),
+      scrubber_(calls, shelf_),
+      holds_(calls.loop()) {
+  calls.on_broken([this](const Address& peer) { holds_.broken(peer); });
+}
 
 void VaultServer::set_model(uint64_t run, ModelPtr model) {
   model_run_ = run;
@@ -25,7 +31,8 @@ void VaultServer::set_model(uint64_t run, ModelPtr model) {
 }
 
 void VaultServer::serve(const Address& from, Request request, Bytes payload, Calls::Answer answer) {
-  if (shelf_.hangs()) return answer(reply_of(Reply::REFUSED, "has a disk that hangs"), {});
+  if (shelf_.hangs() && !request.has_hold())
+    return answer(reply_of(Reply::REFUSED, "has a disk that hangs"), {});
   const std::string& name = request.piece();
   const std::optional<SaveId> id = id_in_name(name);
   switch (id ? request.order_case() : Request::ORDER_NOT_SET) {
@@ -37,6 +44,9 @@ void VaultServer::serve(const Address& from, Request request, Bytes payload, Cal
       return shelf_.read(name, request.read(), id->run == model_run_ ? model_ : nullptr, std::move(answer));
     case Request::kCopy:
       return copier_.copy(name, request.copy(), std::move(answer));
+    case Request::kHold:
+      holds_.add(from, *id);
+      return answer(reply_of(Reply::DONE), {});
     case Request::ORDER_NOT_SET:
       return answer(reply_of(Reply::REFUSED, "does not take such requests"), {});
   }
@@ -47,7 +57,8 @@ void VaultServer::inventory(Vault::Done<std::vector<Piece>> done) {
   shelf_.inventory(std::move(done));
 }
 
-void VaultServer::keep_only(const KeepOrder& order, std::function<void()> done) {
+void VaultServer::keep_only(KeepOrder order, std::function<void()> done) {
+  order.saves.merge(holds_.saves());
   const auto unwanted = [&](const std::string& name) { return !still_needed(order, name); };
   intake_.cancel_if(unwanted);
   shelf_.remove_if(order.moment.run, unwanted, std::move(done));

@@ -59,7 +59,7 @@ void recover(const RecoverOptions& options) {
         fmt::print(stderr, "Waiting: {}\n", obstacle);
       },
       file.known);
-  loop.after(std::chrono::seconds(options.cluster.timeout_s), [&] { loop.stop(); });
+  loop.after(options.cluster.patience(), [&] { loop.stop(); });
   loop.run();
   if (!obstacle.empty()) throw std::runtime_error("the cluster is still waiting: " + obstacle);
   fmt::print("The cluster is working. A machine that was named may return as it is, and will catch up.\n");

@@ -3,12 +3,15 @@
 #include <list>
 
 #include "base/utf8.hpp"
+#include "checkpoint/hold.hpp"
 #include "cluster/client/submitter.hpp"
 
 namespace halo {
 namespace {
 
-constexpr Duration pin_period = 5s;
+VaultSettings settings_of_vault(const ClientOptions& options) {
+  return {.time_to_return = std::min(options.patience, Hold::grace)};
+}
 
 wire::Request about(uint64_t run) {
   wire::Request request;
@@ -32,8 +35,10 @@ Caller::Done with_cluster_status(Client::Done<ClusterStatus> done) {
 
 class Client::Parts {
  public:
-  Parts(Loop& loop, Network& network, ClientOptions options)
-      : loop(loop), caller(loop, network, std::move(options)), vault(loop, network, nullptr, {}) {}
+  Parts(Loop& loop, Network& network, const ClientOptions& options)
+      : loop(loop),
+        caller(loop, network, options),
+        vault(loop, network, nullptr, settings_of_vault(options)) {}
 
   /// Asks for what follows the announcements that `order` has had.
   void poll(const std::shared_ptr<WatchOrder>& order, std::optional<uint64_t> known_step) {
@@ -59,12 +64,6 @@ class Client::Parts {
       *request.mutable_order() = answer.value.order();
       caller.call(std::move(request), with_run_status(std::move(done)));
     });
-  }
-
-  void pin(const RunRecord& run) {
-    for (const Manifest& save : RunFiles::of(run).saves)
-      *pins_.mutable_pin()->add_saves() = wire::encode(save.id);
-    if (!pinning_) pinning_.emplace(loop, pin_period, [this] { caller.call(pins_, [](const auto&) {}); });
   }
 
   Loop& loop;
@@ -93,13 +92,11 @@ class Client::Parts {
     if (response.has_run_status()) tell(order->ended, Answer<RunStatus>{.value = response.run_status()});
   }
 
-  wire::Request pins_;
-  std::optional<Ticker> pinning_;
   Lifetime lifetime_;
 };
 
-Client::Client(Loop& loop, Network& network, ClientOptions options)
-    : parts_(std::make_unique<Parts>(loop, network, std::move(options))) {}
+Client::Client(Loop& loop, Network& network, const ClientOptions& options)
+    : parts_(std::make_unique<Parts>(loop, network, options)) {}
 
 Client::~Client() = default;
 
@@ -164,12 +161,10 @@ void Client::drain(const std::string& node, Done<ClusterStatus> done) {
 void Client::catalogue(uint64_t run, Done<RunCatalogue> done, bool with_history) {
   wire::Request request = about(run);
   request.mutable_catalogue()->set_with_history(with_history);
-  parts_->caller.call(std::move(request),
-                      [this, done = std::move(done)](const Answer<wire::Response>& answer) {
-                        if (answer.refusal) return done({answer.refusal});
-                        parts_->pin(answer.value.run_record());
-                        done({.value = {answer.value.run_record(), wire::decode(answer.value.holders())}});
-                      });
+  parts_->caller.call(std::move(request), [done = std::move(done)](const Answer<wire::Response>& answer) {
+    if (answer.refusal) return done({answer.refusal});
+    done({.value = {answer.value.run_record(), wire::decode(answer.value.holders())}});
+  });
 }
 
 Vault& Client::vault() { return parts_->vault; }

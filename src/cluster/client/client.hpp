@@ -71,8 +71,10 @@ struct RunCatalogue {
 
 struct ClientOptions {
   std::vector<Address> nodes;  ///< any nodes of the cluster
-  /// A request fails when no coordinator has answered for this long. A watch never does.
+  /// A request fails when no coordinator has answered for this long.
   Duration patience = std::chrono::seconds(60);
+  /// Otherwise a watch outlasts that, and any outage.
+  bool watches_give_up = false;
   /// Tells, when it changes, why a request or the watched run is being held up; empty once it is not.
   std::function<void(const std::string& reason)> waiting;
   /// What the cluster's files say. It is asked again whenever a node has failed to answer, since other
@@ -88,7 +90,7 @@ class Client {
   using Done = std::function<void(Answer<Value>)>;
 
   /// Listens on the control and bulk lanes.
-  Client(Loop& loop, Network& network, ClientOptions options);
+  Client(Loop& loop, Network& network, const ClientOptions& options);
   ~Client();
 
   /// Succeeds once the definition, the model and any import are stored with the run's redundancy.
@@ -112,7 +114,7 @@ class Client {
   /// Answers once the node with this name or address has no region, and no copy that is needed.
   void drain(const std::string& node, Done<ClusterStatus> done);
 
-  /// The saves that are listed are not deleted while this client lives and can be heard.
+  /// Until this client asks again, this coordinator deletes no save that is listed. Place a Hold to be sure.
   /// `with_history` waits until any part of the history that is lost has been recomputed.
   void catalogue(uint64_t run, Done<RunCatalogue> done, bool with_history = false);
   Vault& vault();

@@ -43,6 +43,7 @@ void Coordinator::broken(const Address& peer) {
   roster_.broken(peer);
   director_.broken(peer);
   reception_.broken(peer);
+  collector_.broken(peer);
 }
 
 bool Coordinator::should_resign(const std::vector<Address>& complainants) {

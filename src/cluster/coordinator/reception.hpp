@@ -48,7 +48,7 @@ class Reception {
   Outcome bring_forward(const wire::Request& request, const RunRecord& run, wire::Response& response);
   Outcome forget(const RunRecord& run, wire::Response& response);
   Outcome drain(const std::string& node, wire::Response& response);
-  Outcome catalogue(const RunRecord& run, wire::Response& response);
+  Outcome catalogue(const Address& client, const RunRecord& run, wire::Response& response);
 
   Outcome confirm_phase(const RunRecord& run, wire::Response& response);
   bool may_tell_last_step(const RunRecord& run) const;

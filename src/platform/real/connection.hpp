@@ -43,6 +43,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// Queues the message until stage 4.
   void send(Bytes message);
   size_t queued_bytes() const { return stream_ ? stream_->queued_bytes() : outbox_.bytes(); }
+  size_t arriving_bytes() const { return stream_ ? stream_->arriving_bytes() : 0; }
   /// Takes over the queue of a call that has not been answered.
   void inherit_queue(Connection& call) { outbox_ = std::exchange(call.outbox_, {}); }
 

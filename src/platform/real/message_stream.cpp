@@ -49,6 +49,7 @@ void MessageStream::read() {
     } catch (const Corrupt& damage) {
       return fail(damage.what());
     }
+    arriving_bytes_ = messages.empty() ? arriving_bytes_ + count : 0;
     for (Bytes& message : messages) {
       listener_.received(std::move(message));
       if (closed_) return;

@@ -29,6 +29,7 @@ class MessageStream : public std::enable_shared_from_this<MessageStream> {
 
   /// Any thread may ask.
   size_t queued_bytes() const { return queued_bytes_; }
+  size_t arriving_bytes() const { return arriving_bytes_; }
 
  private:
   void fail(const std::string& misdeed);
@@ -43,6 +44,7 @@ class MessageStream : public std::enable_shared_from_this<MessageStream> {
   Reassembler inbox_;
   Listener listener_;
   std::atomic<size_t> queued_bytes_;
+  std::atomic<size_t> arriving_bytes_ = 0;  ///< since the last read that ended a message
   bool writing_ = false, closed_ = false;
 };
 

@@ -242,6 +242,11 @@ size_t TcpNetwork::queued_bytes(const Address& to, Lane lane) const {
   return connection != nullptr ? connection->queued_bytes() : 0;
 }
 
+size_t TcpNetwork::arriving_bytes(const Address& from, Lane lane) const {
+  const Connection* connection = links_->find(from, lane);
+  return connection != nullptr ? connection->arriving_bytes() : 0;
+}
+
 void TcpNetwork::disconnect(const Address& peer, Lane lane) { links_->disconnect(peer, lane); }
 
 uint64_t TcpNetwork::sent_bytes(Lane lane) const { return links_->sent_bytes[static_cast<size_t>(lane)]; }

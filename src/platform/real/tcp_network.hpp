@@ -32,6 +32,7 @@ class TcpNetwork final : public Network {
   void listen(Lane lane, Listener listener) override;
   void send(const Address& to, Lane lane, Bytes message) override;
   size_t queued_bytes(const Address& to, Lane lane) const override;
+  size_t arriving_bytes(const Address& from, Lane lane) const override;
   void disconnect(const Address& peer, Lane lane) override;
   uint64_t sent_bytes(Lane lane) const override;
 

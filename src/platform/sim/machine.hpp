@@ -71,6 +71,7 @@ class Machine {
     size_t longest_in = SIZE_MAX, longest_out = SIZE_MAX;
     Duration delay{};                        ///< up to this much is added to each message that it sends
     std::array<Duration, lane_count> lag{};  ///< the same for one lane, so that the others overtake it
+    Duration per_byte_in{};                  ///< added for each byte that it receives
     size_t messages_to_garble = 0;  ///< a bit flips in its next ones on the lanes that may be in the clear
     double compute_slowdown = 1;
     double disk_slowdown = 1;

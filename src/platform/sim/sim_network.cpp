@@ -56,7 +56,7 @@ void SimNetwork::send(const Address& to, Lane lane, Bytes message) {
   const Duration lag = process_.machine().faults.lag[static_cast<size_t>(lane)];
   if (lag > Duration{}) due += world.random().within({{}, lag});
   if (!target->incoming.empty()) due = std::max(due, target->incoming.back().due);
-  due += world.conditions().per_byte * static_cast<int64_t>(message.size());
+  due += target->owner.per_byte_in() * static_cast<int64_t>(message.size());
   target->expect(target, due, std::move(message));
 }
 
@@ -64,6 +64,20 @@ size_t SimNetwork::queued_bytes(const Address& to, Lane lane) const {
   const auto found = sockets_.find({lane, to});
   const SocketPtr target = found == sockets_.end() ? nullptr : found->second->other_end.lock();
   return target ? std::max(target->incoming_bytes, socket_buffer_bytes) - socket_buffer_bytes : 0;
+}
+
+size_t SimNetwork::arriving_bytes(const Address& from, Lane lane) const {
+  const auto found = sockets_.find({lane, from});
+  if (found == sockets_.end() || found->second->incoming.empty()) return 0;
+  const Socket& socket = *found->second;
+  const Socket::Packet& next = socket.incoming.front();
+  World& world = process_.world();
+  const Duration per_byte = per_byte_in();
+  if (!next.message || next.due <= world.now() || per_byte == Duration{}) return 0;
+  const size_t bytes = next.message->size();
+  if (socket.peer_machine != nullptr && !world.reaches(*socket.peer_machine, process_.machine(), bytes))
+    return 0;
+  return bytes - std::min<size_t>(bytes, (next.due - world.now()) / per_byte);
 }
 
 void SimNetwork::disconnect(const Address& peer, Lane lane) {
@@ -140,6 +154,10 @@ void SimNetwork::garble(Bytes& message) {
   Random& random = process_.world().random();
   std::byte& byte = message[random.below(message.size())];
   byte ^= std::byte{1} << random.below(8);
+}
+
+Duration SimNetwork::per_byte_in() const {
+  return process_.world().conditions().per_byte + process_.machine().faults.per_byte_in;
 }
 
 Duration SimNetwork::latency() {

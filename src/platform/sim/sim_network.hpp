@@ -21,6 +21,7 @@ class SimNetwork final : public Network {
   void listen(Lane lane, Listener listener) override;
   void send(const Address& to, Lane lane, Bytes message) override;
   size_t queued_bytes(const Address& to, Lane lane) const override;
+  size_t arriving_bytes(const Address& from, Lane lane) const override;
   void disconnect(const Address& peer, Lane lane) override;
   uint64_t sent_bytes(Lane lane) const override { return sent_bytes_[static_cast<size_t>(lane)]; }
 
@@ -40,6 +41,7 @@ class SimNetwork final : public Network {
   void close(const SocketPtr& socket, Duration notice_delay);
   void fail(const SocketPtr& socket);
   void garble(Bytes& message);
+  Duration per_byte_in() const;
   Duration latency();
   static void schedule_arrival(const SocketPtr& socket, Duration time);
   void arrive(const SocketPtr& socket);

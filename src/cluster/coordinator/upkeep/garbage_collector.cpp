@@ -5,7 +5,6 @@
 namespace halo {
 namespace {
 
-constexpr Duration pin_time = 30s;
 /// A copy that was on its way may arrive after the order that would have deleted it.
 constexpr Duration tidying_period = 60s;
 constexpr uint64_t every_step = std::numeric_limits<uint64_t>::max();
@@ -15,8 +14,6 @@ constexpr uint64_t every_step = std::numeric_limits<uint64_t>::max();
 GarbageCollector::GarbageCollector(const Services& services, const Registry& registry, Roster& roster,
                                    const EntryReplicator& replicator)
     : services_(services), registry_(registry), roster_(roster), replicator_(replicator) {}
-
-void GarbageCollector::pin(const SaveId& save) { pins_[save] = services_.loop.now() + pin_time; }
 
 void GarbageCollector::hold_for_replay(uint64_t run, std::optional<SaveId> save) {
   if (run != replayed_run_ || save != replayed_) tidied_version_.reset();
@@ -48,13 +45,23 @@ void GarbageCollector::report_unknown_runs() {
   }
 }
 
+std::set<SaveId> GarbageCollector::saves_being_read() const {
+  std::set<SaveId> saves = pins_.saves();
+  for (const auto& [name, member] : roster_.members()) {
+    for (const wire::SaveId& save : member.latest.held_saves()) saves.insert(wire::decode(save));
+  }
+  return saves;
+}
+
 /// An order carries an epoch and a step, and spares all that is begun after those. So a late order is safe.
 void GarbageCollector::keep_house() {
   report_unknown_runs();
   const Record& record = registry_.record();
   const Duration now = services_.loop.now();
-  if (now < tidied_at_ + tick_period) return;
-  const bool unpinned = std::erase_if(pins_, [&](const auto& pin) { return pin.second < now; }) > 0;
+  has_heard_members_ |= roster_.settled();
+  if (!has_heard_members_ || now < tidied_at_ + tick_period) return;
+  const std::set<SaveId> read_before = std::exchange(being_read_, saves_being_read());
+  const bool unpinned = !std::ranges::includes(being_read_, read_before);
   const bool changed = std::exchange(tidied_version_, record.version()) != record.version();
   if (!changed && !unpinned && now < tidied_at_ + tidying_period) return;
   tidied_at_ = now;
@@ -83,7 +90,7 @@ void GarbageCollector::keep_house() {
     *keep.mutable_moment() = wire::encode(moment);
     for (const Manifest& save : files.saves) *keep.add_saves() = wire::encode(save.id);
     if (files.previous) *keep.add_saves() = wire::encode(files.previous->id);
-    for (const auto& [save, until] : pins_) *keep.add_saves() = wire::encode(save);
+    for (const SaveId& save : being_read_) *keep.add_saves() = wire::encode(save);
     for (const std::optional<SaveId>& held : {held_, replayed_}) {
       if (held) *keep.add_saves() = wire::encode(*held);
     }

@@ -7,11 +7,12 @@
 //   upload
 //
 // A node whose own entry knows better than the order does not obey it: see Follower::tidy.
+// A save that a reader holds on any member is kept on all, since a node that restarts forgets its holds.
 #pragma once
 
-#include <map>
 #include <set>
 
+#include "checkpoint/server/hold_list.hpp"
 #include "cluster/coordinator/facts/entry_replicator.hpp"
 #include "cluster/coordinator/facts/registry.hpp"
 
@@ -22,8 +23,10 @@ class GarbageCollector {
   GarbageCollector(const Services& services, const Registry& registry, Roster& roster,
                    const EntryReplicator& replicator);
 
-  /// Keeps a save for a while although the record may cease to list it.
-  void pin(const SaveId& save);
+  /// Keeps a save that a client is being told of, until it can place its own Hold, however slow its link is:
+  /// for as long as its connection lasts, and a little longer.
+  void pin(const Address& client, const SaveId& save) { pins_.add(client, save); }
+  void broken(const Address& peer) { pins_.broken(peer); }
   /// Keeps a save that is not in the record, in place of the last such.
   void hold(std::optional<SaveId> save) { held_ = save; }
   /// The run's history is being recomputed, if `run` is not 0. Keeps that state of it, and all later ones.
@@ -37,13 +40,16 @@ class GarbageCollector {
 
  private:
   void report_unknown_runs();
+  std::set<SaveId> saves_being_read() const;
 
   const Services& services_;
   const Registry& registry_;
   Roster& roster_;
   const EntryReplicator& replicator_;
 
-  std::map<SaveId, Duration> pins_;
+  HoldList pins_{services_.loop};
+  std::set<SaveId> being_read_;  ///< at the last look
+  bool has_heard_members_ = false;
   std::optional<SaveId> held_;
   uint64_t replayed_run_ = 0;
   std::optional<SaveId> replayed_;

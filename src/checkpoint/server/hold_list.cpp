@@ -1,0 +1,20 @@
+#include "checkpoint/server/hold_list.hpp"
+
+#include "checkpoint/hold.hpp"
+
+namespace halo {
+
+std::set<SaveId> HoldList::saves() const {
+  std::set<SaveId> saves;
+  for (const auto& [reader, held] : holds_) saves.insert(held.save);
+  return saves;
+}
+
+void HoldList::broken(const Address& reader) {
+  const auto found = holds_.find(reader);
+  if (found == holds_.end() || found->second.lapse) return;
+  found->second.lapse = std::make_unique<Lifetime>();
+  loop_.after(Hold::grace, found->second.lapse->guard([this, reader] { holds_.erase(reader); }));
+}
+
+}  // namespace halo

@@ -1,0 +1,169 @@
+// A reader finishes, however slow it or its link is, and whichever nodes restart meanwhile.
+#include "checkpoint/hold.hpp"
+#include "small_cluster.hpp"
+
+namespace halo {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+RunCatalogue catalogue_of(SmallCluster& cluster) {
+  return cluster.ask<RunCatalogue>([](Client& client, auto done) { client.catalogue(0, done); }).value;
+}
+
+Manifest last_save(const RunCatalogue& catalogue) { return RunFiles::of(catalogue.run).saves.back(); }
+
+/// Of every copy of the last save.
+CheckResult verify(SmallCluster& cluster, const RunCatalogue& catalogue) {
+  std::optional<CheckResult> result;
+  const Vault::JobPtr job = cluster.client().vault().verify(
+      last_save(catalogue).pieces, nullptr, catalogue.holders, [&](CheckResult given) { result = given; });
+  cluster.await([&] { return result.has_value(); });
+  return *result;
+}
+
+/// Returns why the last save cannot be read, or "".
+std::string read(SmallCluster& cluster, const RunCatalogue& catalogue) {
+  std::optional<std::string> failure;
+  const auto drop = [](const Bytes&, const std::function<void()>& freed) { freed(); };
+  const Vault::JobPtr job =
+      cluster.client().vault().restore({last_save(catalogue).pieces, {everywhere}, catalogue.holders, drop},
+                                       [&](const RestoreResult& result) { failure = result.failure; });
+  cluster.await([&] { return failure.has_value(); });
+  return *failure;
+}
+
+class HeldSave : public testing::Test {
+ protected:
+  HeldSave() {
+    RunDefinition definition = gossips(1'000'000);
+    (*definition.mutable_settings())["agents"] = "20";
+    definition.set_save_every(50);
+    told = &cluster.run_until_saved(definition, 50);
+    catalogue = catalogue_of(cluster);
+    bool is_placed = false;
+    sim::Process& process = reader.process();
+    process.emplace<Hold>(process.loop(), process.network(), catalogue.holders, last_save(catalogue).id,
+                          [&] { is_placed = true; });
+    cluster.await([&] { return is_placed; });
+    cluster.world.find("client")->process().network().reset_connections();  // It would keep the save too.
+  }
+
+  void go_on_for(Duration time) {
+    cluster.world.run_for(time);
+    const size_t saves = told->saved.size();
+    cluster.await([&] { return told->saved.size() > saves + 3; });
+  }
+
+  SmallCluster cluster{4};
+  sim::Machine& reader = cluster.world.add_client("reader");
+  const Transcript* told = nullptr;
+  RunCatalogue catalogue;
+};
+
+TEST_F(HeldSave, OutlastsAReadersPauseAndItsCoordinator) {
+  reader.pause();
+  go_on_for(2 * Hold::grace);
+  cluster.coordinator().restart();
+  go_on_for(2 * Hold::grace);
+  EXPECT_THAT(verify(cluster, catalogue).faults, IsEmpty());
+}
+
+TEST_F(HeldSave, OutlastsARestartOfEachNodeInTurn) {
+  for (size_t node = 0; node < 4; ++node) {
+    cluster.machine(node).restart();
+    go_on_for(Hold::grace / 2);
+  }
+  EXPECT_THAT(verify(cluster, catalogue).faults, IsEmpty());
+}
+
+TEST_F(HeldSave, OutlastsItsConnections) {
+  reader.process().network().reset_connections();
+  go_on_for(2 * Hold::grace);
+  EXPECT_THAT(verify(cluster, catalogue).faults, IsEmpty());
+}
+
+TEST_F(HeldSave, IsDeletedOnceTheReadersMachineIsGone) {
+  go_on_for(Hold::grace);
+  reader.cut_power();
+  go_on_for(2 * Hold::grace);
+  EXPECT_EQ(verify(cluster, catalogue).unreadable.size(), last_save(catalogue).pieces.size());
+}
+
+TEST(Catalogues, KeepTheirSaveUntilTheyHaveArrived) {
+  SmallCluster cluster(3);
+  cluster.run_until_saved(gossips(1'000'000), 10);
+  const auto bytes = static_cast<int64_t>(catalogue_of(cluster).run.ByteSizeLong());
+  Duration& per_byte = cluster.world.find("client")->faults.per_byte_in;
+  per_byte = 2 * Hold::grace / bytes;
+  const RunCatalogue catalogue = catalogue_of(cluster);
+  per_byte = {};
+  EXPECT_EQ(read(cluster, catalogue), "");
+}
+
+class FinishedRun : public testing::Test {
+ protected:
+  FinishedRun() {
+    cluster.expect_right_ending(cluster.run_until_saved(gossips(20), 20));
+    catalogue = catalogue_of(cluster);
+  }
+
+  SmallCluster cluster{3};
+  RunCatalogue catalogue;
+};
+
+TEST_F(FinishedRun, IsReadAlthoughEveryHolderIsAwayForAWhile) {
+  for (size_t node = 0; node < 3; ++node) {
+    cluster.machine(node).crash();
+    cluster.world.after(Hold::grace / 2, [this, node] { cluster.machine(node).start(); });
+  }
+  EXPECT_EQ(read(cluster, catalogue), "");
+}
+
+TEST_F(FinishedRun, VerifiesAlthoughAHolderRestarts) {
+  sim::Machine& holder = *cluster.world.find(last_save(catalogue).pieces[0].holders[0]);
+  holder.crash();
+  cluster.world.after(5s, [&] { holder.start(); });
+  EXPECT_THAT(verify(cluster, catalogue).faults, IsEmpty());
+}
+
+TEST_F(FinishedRun, IsGivenUpIfNoHolderReturns) {
+  for (size_t node = 0; node < 3; ++node) cluster.machine(node).cut_power();
+  const Duration start = cluster.world.now();
+  EXPECT_THAT(read(cluster, catalogue), HasSubstr("no holder answers"));
+  EXPECT_LT(cluster.world.now() - start, 2 * Hold::grace);
+}
+
+TEST_F(FinishedRun, IsReadOverALinkOnWhichOneAnswerTakesMinutes) {
+  cluster.world.find("client")->faults.per_byte_in =
+      Duration(100s) / static_cast<int64_t>(last_save(catalogue).bytes() / 3);
+  EXPECT_EQ(read(cluster, catalogue), "");
+}
+
+TEST_F(FinishedRun, IsListedAndWatchedOverSuchALink) {
+  cluster.world.find("client")->faults.per_byte_in =
+      Duration(100s) / static_cast<int64_t>(catalogue.run.ByteSizeLong());
+  EXPECT_EQ(catalogue_of(cluster).run.id(), catalogue.run.id());
+  cluster.expect_right_ending(cluster.watch());
+}
+
+TEST(Watches, GiveUpOnlyIfTheyAreToldTo) {
+  SmallCluster cluster(2);
+  const Transcript& patient = cluster.run_until_saved(gossips(100000), 10);
+  sim::Process& process = cluster.world.add_client("hasty").process();
+  auto& client =
+      process.emplace<Client>(process.loop(), process.network(),
+                              ClientOptions{.nodes = {"m0:1"}, .patience = 5s, .watches_give_up = true});
+  std::optional<Refusal> refusal;
+  client.watch({.ended = [&](const Answer<RunStatus>& answer) { refusal = answer.refusal; }});
+  cluster.world.run_for(10s);
+  ASSERT_FALSE(refusal);
+  for (size_t node = 0; node < 2; ++node) cluster.machine(node).cut_power();
+  cluster.world.run_for(200s);
+  EXPECT_THAT(refusal.value().text, HasSubstr("no coordinator has answered for 5 s"));
+  EXPECT_FALSE(patient.ending);
+}
+
+}  // namespace
+}  // namespace halo
