@@ -28,4 +28,7 @@ which takes about a millisecond. No format has changed.
 The C library keeps a copy mapped while a thread has a `thread_local` of it that needs a destructor, though without a descriptor.
 
 **An attack on the fix** found that all of `str*` was allowed, so that `strptime` let the time zone change a result. It is now refused, with `strftime`, `wcsftime` and `strfry`.
-Still open, with a test that is expected to fail: `std::jthread` is refused for its `syscall` and `pthread_self`, though it only waits. Clocks and `std::random_device` in `setup` were refused, as they should be.
+Clocks and `std::random_device` in `setup` were refused, as they should be.
+
+It also found `std::jthread` refused, for its `pthread_self` and `syscall`, though it only waits. The first is now allowed: it tells no more than an address does. To allow the second
+would allow everything. So halo looks at the preprocessed source, and if every `syscall` there is a futex, adds a symbol that says so. A plug-in that is built by hand lacks it, and must declare its calls.

@@ -111,6 +111,15 @@ def call(*arguments: str) -> str:
     return done.stdout
 
 
+def event_in(line: str) -> Event | None:
+    """A model that writes straight to the file descriptor can put its own text around the events."""
+    start = line.find('{"event":')
+    with contextlib.suppress(ValueError):
+        event: Event | None = json.loads(line[start:]) if start >= 0 else None
+        return event
+    return None
+
+
 def events_of(*arguments: str) -> list[Event]:
     """Runs a command to its end, and returns its events."""
     return [json.loads(line) for line in call(*arguments, "--json").split("\n") if line]
@@ -131,6 +140,7 @@ class Background:
             stdout=subprocess.PIPE,
             stderr=self._errors,
             text=True,
+            errors="replace",
         )
         self._show_prints = show_prints
         self._events: list[Event] = []
@@ -146,8 +156,8 @@ class Background:
         assert self._process.stdout
         with self._resources, self._process.stdout as lines:
             for line in lines:
-                if line.endswith("\n"):  # or else the command was killed as it wrote
-                    self._add(json.loads(line))
+                if line.endswith("\n") and (event := event_in(line)):  # or else it was killed as it wrote
+                    self._add(event)
             code = self._process.wait()
             if code != 0 and not any(event["event"] == "stopped" for event in self._events):
                 self._errors.seek(0)

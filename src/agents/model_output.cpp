@@ -10,6 +10,7 @@
 #include <mutex>
 
 #include "agents/model_call.hpp"
+#include "agents/model_life.hpp"
 
 namespace halo {
 namespace {
@@ -28,7 +29,6 @@ Outlet& outlet() {
   return *the_one;
 }
 
-thread_local bool in_setup = false;
 /// The latest line of this thread's present call, or null. Its text is empty unless the line is unfinished.
 thread_local PrintedLine* open_line = nullptr;
 
@@ -69,15 +69,17 @@ void add_text(uint64_t step, std::string source, std::string_view text) {
   }
 }
 
+bool may_print_results() { return gettid() == getpid() && !ModelTeardown::is_running(); }
+
 template <int descriptor>
 ssize_t write_to_stream(void*, const char* bytes, size_t size) {
   const ThreadCalls* thread = ThreadCalls::own();
   try {
     if (thread != nullptr && thread->progress().subject != nullptr) {
       add_text(thread->site().step, thread->caller(), {bytes, size});
-    } else if (in_setup) {
+    } else if (ModelSetup::is_running() && !ModelTeardown::is_running()) {
       add_text(0, "setup", {bytes, size});
-    } else if (!write_all(descriptor, {bytes, size})) {
+    } else if (!write_all(may_print_results() ? descriptor : STDERR_FILENO, {bytes, size})) {
       return 0;
     }
   } catch (const std::exception&) {  // it must not pass through printf, and must not change a result
@@ -171,14 +173,5 @@ void end_printed_line() {
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): destructors call this
   }
 }
-
-ModelSetup::ModelSetup() { in_setup = true; }
-
-ModelSetup::~ModelSetup() {
-  end_printed_line();
-  in_setup = false;
-}
-
-bool ModelSetup::is_running() { return in_setup; }
 
 }  // namespace halo

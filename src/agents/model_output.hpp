@@ -2,7 +2,8 @@
 //
 // A model writes to stdout, stderr, std::cout or std::cerr like any program. Those are replaced by streams
 // that look at the calling thread: text from inside the model is cut into lines and bounded, and the
-// engine's own text goes through as before.
+// engine's own text goes through as before. Only the first thread prints results, so the text of a model's
+// own threads goes to standard error. So does that of its destructors.
 #pragma once
 
 #include <cstdint>
@@ -53,16 +54,5 @@ void show_model_output(ShowLine show = {});
 
 /// Ends a line that this thread's model code has begun, if there is one.
 void end_printed_line();
-
-/// Says, while it lives, that this thread is loading a model, or is in its `parameters` or `setup`.
-class ModelSetup {
- public:
-  ModelSetup();
-  ModelSetup(const ModelSetup&) = delete;
-  ~ModelSetup();
-
-  /// Safe in a signal handler.
-  static bool is_running();
-};
 
 }  // namespace halo

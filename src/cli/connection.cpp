@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "cli/commands/commands.hpp"
 #include "cli/local/run_folder.hpp"
 
@@ -17,9 +19,22 @@ void require_going_on(const RunFolder& folder) {
   throw RunAtRest(fmt::format("the run in {} is not going on. {}", folder.path().string(), folder.advice()));
 }
 
-void keep_requiring_going_on(Loop& loop, const RunFolder& folder) {
+/// Nothing while its cluster file is being replaced.
+std::optional<std::string> cluster_of(const RunFolder& folder) {
+  try {
+    return read_cluster_file(folder.cluster_file()).identity;
+  } catch (const BadInput&) {
+    return std::nullopt;
+  }
+}
+
+void keep_requiring_going_on(Loop& loop, const RunFolder& folder, const std::string& cluster) {
   require_going_on(folder);
-  loop.after(folder_check_interval, [&loop, folder] { keep_requiring_going_on(loop, folder); });
+  if (cluster_of(folder) != cluster)
+    throw std::runtime_error(
+        fmt::format("the run in {} has been started again meanwhile", folder.path().string()));
+  loop.after(folder_check_interval,
+             [&loop, folder, cluster] { keep_requiring_going_on(loop, folder, cluster); });
 }
 
 ClusterFile cluster_named(const std::string& path) {
@@ -72,7 +87,7 @@ Connection::Connection(const ClusterOptions& options, Reporter& reporter, const 
                                    }},
                  reporter) {
   if (std::filesystem::is_directory(options.cluster)) {
-    keep_requiring_going_on(loop_, RunFolder::existing(options.cluster));
+    keep_requiring_going_on(loop_, RunFolder::existing(options.cluster), cluster.identity);
   }
 }
 
@@ -131,6 +146,27 @@ void Connection::tell_if_it_lasts(const std::string& reason) {
   loop_.after(hold_up_worth_telling, hold_up_.guard([this] {
     if (told_obstacles_.insert(obstacle_).second) reporter_.note("Waiting: " + obstacle_);
   }));
+}
+
+void ask_whichever_cluster(const ClusterOptions& options, Reporter& reporter,
+                           const std::function<void(Connection&)>& ask) {
+  const auto attempt = [&] {
+    Connection connection(options, reporter);
+    ask(connection);
+  };
+  if (!std::filesystem::is_directory(options.cluster)) return attempt();
+  const RunFolder folder = RunFolder::existing(options.cluster);
+  for (Duration without_cluster{};; std::this_thread::sleep_for(folder_check_interval)) {
+    const std::optional<std::string> cluster = cluster_of(folder);
+    without_cluster = cluster ? Duration{} : without_cluster + folder_check_interval;
+    try {
+      return attempt();
+    } catch (const RunAtRest&) {
+      throw;
+    } catch (const std::runtime_error&) {
+      if (cluster ? cluster_of(folder) == cluster : without_cluster > options.patience()) throw;
+    }
+  }
 }
 
 }  // namespace halo::cli

@@ -82,4 +82,9 @@ class Connection {
   Lifetime hold_up_;
 };
 
+/// Calls `ask` with a connection. Each `halo resume` gives a run's folder another cluster, so if one begins
+/// meanwhile, this does the same with that. `ask` must be safe to repeat.
+void ask_whichever_cluster(const ClusterOptions& options, Reporter& reporter,
+                           const std::function<void(Connection&)>& ask);
+
 }  // namespace halo::cli

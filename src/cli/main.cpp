@@ -5,11 +5,13 @@
 
 #include <cstdlib>
 
+#include "agents/model_life.hpp"
 #include "agents/model_output.hpp"
 #include "base/error.hpp"
 #include "base/stack_size.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/local/crash_report.hpp"
+#include "cli/local/load_trial.hpp"
 #include "model/parameters.hpp"
 
 namespace halo::cli {
@@ -83,6 +85,7 @@ int run_command(int count, char** arguments) {
 int run_program(int count, char** arguments) {
   try {
     log_to_standard_error();
+    if (count > 1 && arguments[1] == trial_option) be_load_trial({arguments + 2, arguments + count});
     capture_model_output();
     report_crashes_in_models();
     allow_many_open_files();
@@ -97,5 +100,9 @@ int run_program(int count, char** arguments) {
 }  // namespace halo::cli
 
 int main(int count, char** arguments) {
-  return halo::run_with_equal_stacks([&] { return halo::cli::run_program(count, arguments); });
+  const int code = halo::run_with_equal_stacks([&] { return halo::cli::run_program(count, arguments); });
+  // `exit` destroys the globals of the models that are still loaded.
+  std::optional<halo::ModelTeardown> teardown;
+  if (halo::ModelSetup::latest() != 0) teardown.emplace();
+  std::exit(code);
 }

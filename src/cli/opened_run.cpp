@@ -81,7 +81,7 @@ std::shared_ptr<SavedRun> open_on_cluster(const SourceOptions& options, bool wit
           catalogue.run);
     };
     const RunFiles files = RunFiles::of(catalogue.run);
-    // The saves before the last are those that the run keeps.
+    // The saves before the last are kept anyway, unless they have lost a piece.
     if (!files.saves.empty())
       link->hold.emplace(read_cluster_file(options.place.cluster), catalogue.holders, files.saves.back().id);
     if (!with_history || files.chapters.empty() || open()->verify(files.chapters).unreadable.empty())

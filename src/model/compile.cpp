@@ -18,6 +18,7 @@
 #include "model/files.hpp"
 #include "model/inspect_build.hpp"
 #include "model/installation.hpp"
+#include "model/isolation.hpp"
 #include "model/library.hpp"
 #include "model/optimiser_settings.hpp"
 #include "model/plain_build.hpp"
@@ -99,6 +100,7 @@ Bytes preprocess(const Compiler& compiler, const std::string& flags, const fs::p
                fmt::format("{} -isystem {} -E -x c++ {} -o {}", flags, for_shell(installation().headers),
                            for_shell(fs::absolute(source)), for_shell(text)));
   Bytes whole = read_file(text);
+  whole.append(view_of(mark_for_waiting(text_of(whole))));
   write_file(text, view_of(without_optimiser_settings(text_of(whole))));
   return whole;
 }

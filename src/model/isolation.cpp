@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <gelf.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <cstddef>
@@ -13,6 +14,7 @@
 #include <string>
 
 #include "base/error.hpp"
+#include "model/tokens.hpp"
 
 namespace halo {
 namespace {
@@ -20,6 +22,9 @@ namespace {
 using Names = std::initializer_list<std::string_view>;
 
 constexpr std::string_view exemption = "halo_outside_calls_change_no_result";
+constexpr std::string_view waiting_mark = "halo_syscalls_only_wait";
+constexpr std::string_view waiting_definition =
+    "\nextern \"C\" [[gnu::visibility(\"default\")]] void halo_syscalls_only_wait() {}\n";
 constexpr std::string_view how_to_go_on =
     "A run that was saved with this model can go on with the corrected one, by `halo run MODEL --from RUN`";
 
@@ -40,7 +45,7 @@ const Names harmless = {
     "putchar", "fwrite", "fflush", "perror", "write", "overflow", "stdout", "stderr",
     "sleep", "usleep", "nanosleep", "sched_yield", "abort", "raise", "exit", "_exit", "_Exit", "atexit",
     "setjmp", "_setjmp", "longjmp", "errno_location", "tls_get_addr", "libc_single_threaded", "pthread_once",
-    "pthread_create", "pthread_join", "pthread_getspecific", "pthread_setspecific"};
+    "pthread_create", "pthread_join", "pthread_self", "pthread_equal", "pthread_getspecific", "pthread_setspecific"};
 // clang-format on
 
 /// The parts of the C++ library that read from outside, or change the process for later models.
@@ -149,19 +154,42 @@ std::string_view outside_call(const char* symbol) {
   return "";
 }
 
+bool defines(ByteView plugin, std::string_view wanted) {
+  bool found = false;
+  for_each_dynamic_symbol(plugin, [&](const char* name, const GElf_Sym& symbol, size_t) {
+    found |= symbol.st_shndx != SHN_UNDEF && name == wanted;
+  });
+  return found;
+}
+
 }  // namespace
 
+bool declares_outside_calls(ByteView plugin) { return defines(plugin, exemption); }
+
+std::string_view mark_for_waiting(std::string_view text) {
+  const std::string futex = std::to_string(SYS_futex);
+  bool waits = false;
+  Tokens tokens(text);
+  for (std::string_view token = tokens.next(); !token.empty(); token = tokens.next()) {
+    if (token == "\"syscall\"") return "";  // another name for it
+    if (token != "syscall") continue;
+    if (tokens.next() != "(") return "";
+    const std::string_view first = tokens.next(), second = tokens.next();
+    const bool is_declaration = first == "long" && second == "int";
+    if (!is_declaration && (first != futex || second != ",")) return "";
+    waits |= !is_declaration;
+  }
+  return waits ? waiting_definition : "";
+}
+
 void refuse_outside_input(ByteView plugin) {
+  if (declares_outside_calls(plugin)) return;
   std::set<std::string> calls;
-  bool is_exempt = false;
   for_each_dynamic_symbol(plugin, [&](const char* name, const GElf_Sym& symbol, size_t) {
-    if (symbol.st_shndx != SHN_UNDEF) {
-      is_exempt |= name == exemption;
-    } else if (const std::string_view call = outside_call(name); !call.empty()) {
-      calls.emplace(call);
-    }
+    const std::string_view call = symbol.st_shndx == SHN_UNDEF ? outside_call(name) : "";
+    if (!call.empty()) calls.emplace(call);
   });
-  if (is_exempt) return;
+  if (defines(plugin, waiting_mark)) calls.erase("syscall");
   if (const std::set<std::string> libraries = foreign_libraries_of(plugin); !libraries.empty()) {
     throw BadInput(fmt::format(
         "it needs {}. A shared library is not saved with the run, may differ between nodes, and keeps its "

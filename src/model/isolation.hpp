@@ -2,6 +2,8 @@
 // no variable with a model that was loaded before it.
 #pragma once
 
+#include <string_view>
+
 #include "base/bytes.hpp"
 
 namespace halo {
@@ -10,6 +12,14 @@ namespace halo {
 /// the machine or the process, or needs a shared library of its own, unless it defines
 /// `halo_outside_calls_change_no_result`.
 void refuse_outside_input(ByteView plugin);
+
+/// Whether it defines that.
+bool declares_outside_calls(ByteView plugin);
+
+/// The C++ library's headers wait for other threads through `syscall`, by which a plug-in could also read
+/// anything. If a preprocessed model uses it for nothing else, returns a definition to append, by which it is
+/// accepted.
+std::string_view mark_for_waiting(std::string_view text);
 
 /// The loader gives all libraries one instance of each "unique" symbol, which g++ makes of an inline variable
 /// that is not hidden. In the result they are ordinary weak symbols.

@@ -11,6 +11,7 @@
 #include <mutex>
 #include <system_error>
 
+#include "agents/model_life.hpp"
 #include "base/error.hpp"
 #include "model/files.hpp"
 #include "model/isolation.hpp"
@@ -61,7 +62,10 @@ Library::Library(ByteView plugin, const std::filesystem::path& origin) {
     throw BadInput("the model's plug-in cannot be loaded: it is cut short; build it again");
   Loader& all = loader();
   const std::scoped_lock lock(all.mutex);
-  for (; all.unused.size() > most_unused; all.unused.pop_front()) dlclose(all.unused.front());
+  for (; all.unused.size() > most_unused; all.unused.pop_front()) {
+    const ModelTeardown teardown;
+    dlclose(all.unused.front());
+  }
   // Only a process's first library may keep its unique symbols, since no other has defined them yet.
   const uint64_t serial = all.loads++;
   if (serial == 0 && !origin.empty()) {

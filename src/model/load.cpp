@@ -7,7 +7,7 @@
 #include <set>
 
 #include "agents/float_mode.hpp"
-#include "agents/model_output.hpp"
+#include "agents/model_life.hpp"
 #include "model/files.hpp"
 #include "model/isolation.hpp"
 #include "model/library.hpp"
@@ -93,7 +93,11 @@ struct LoadedModel {
 ModelPtr load(ByteView plugin, const std::filesystem::path& origin, const Settings& settings) {
   const ModelSetup setup;
   const FloatModeGuard float_mode;
-  const auto loaded = std::make_shared<const LoadedModel>(plugin, origin, settings);
+  const auto destroy = [number = setup.number()](const LoadedModel* model) {
+    const ModelTeardown teardown(number);
+    delete model;
+  };
+  const std::shared_ptr<const LoadedModel> loaded(new LoadedModel(plugin, origin, settings), destroy);
   return {loaded, &loaded->model};
 }
 

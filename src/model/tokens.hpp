@@ -1,4 +1,4 @@
-// Cuts a preprocessed model into tokens, as far as halo's two rewritings of it need.
+// Cuts a preprocessed model into tokens, as far as halo's rewritings of it need.
 #pragma once
 
 #include <fmt/format.h>

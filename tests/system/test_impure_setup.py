@@ -5,8 +5,9 @@ import subprocess
 
 import pytest
 
+from cluster import long
 from harness import ROOT, Scenario, halo, plugin_for_tests, reference, run, wait_until
-from known_bugs import expect, known_bug
+from known_bugs import expect
 from small_model import write_model
 
 REFUSED = 2
@@ -77,6 +78,7 @@ def test_each_way_to_read_from_outside_is_refused_by_name(tmp_path):
         "access": 'access("n", R_OK)',
         "stdin": "std::fgetc(stdin)",
         "getpid": "getpid()",
+        "syscall": "syscall(SYS_getppid)",
         "dlsym": 'dlsym(RTLD_DEFAULT, "n") != nullptr',
         "setlocale": 'std::setlocale(LC_ALL, "") != nullptr',
         "std::cin": "std::cin.get()",
@@ -84,6 +86,7 @@ def test_each_way_to_read_from_outside_is_refused_by_name(tmp_path):
         "std::thread::hardware_concurrency": "std::thread::hardware_concurrency()",
     }
     headers = ["clocale", "cstdio", "cstdlib", "dlfcn.h", "filesystem", "iostream", "thread", "unistd.h"]
+    headers.append("sys/syscall.h")
     source = write_model(
         tmp_path,
         head="".join(f"#include <{header}>\n" for header in headers),
@@ -118,7 +121,7 @@ def test_a_table_can_be_included_and_then_is_part_of_the_model(run_dir, tmp_path
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("signal", ["SIGSEGV", pytest.param("SIGKILL", marks=known_bug("H4", race=True))])
+@pytest.mark.parametrize("signal", ["SIGSEGV", "SIGKILL"])
 def test_a_setup_that_crashes_only_on_the_nodes_fails_the_run_and_not_the_cluster(
     make_cluster, tmp_path, signal
 ):
@@ -219,7 +222,6 @@ def test_a_setup_cannot_read_the_time_zone(tmp_path):
     expect(first.done["digest"] == second.done["digest"], "the result depends on the machine's time zone")
 
 
-@known_bug("H4", race=True)
 def test_a_global_that_fails_as_it_is_destroyed_fails_no_later_run(make_cluster, tmp_path):
     """Only a node steps, so the client does not meet the failure."""
     head = """#include <atomic>
@@ -241,7 +243,6 @@ def test_a_global_that_fails_as_it_is_destroyed_fails_no_later_run(make_cluster,
         assert later.code == 0, later.errors
 
 
-@known_bug("H4", race=True)
 def test_a_crash_in_a_thread_of_setup_on_the_nodes_fails_the_run(make_cluster, tmp_path):
     source = write_model(
         tmp_path,
@@ -264,7 +265,6 @@ def test_a_crash_in_a_thread_of_setup_on_the_nodes_fails_the_run(make_cluster, t
         client.finish(code=1)
 
 
-@known_bug("W6")
 def test_a_setup_may_fill_a_table_in_a_thread_that_it_waits_for(tmp_path):
     source = write_model(
         tmp_path,
@@ -275,3 +275,77 @@ def test_a_setup_may_fill_a_table_in_a_thread_that_it_waits_for(tmp_path):
     described = halo("describe", source, code=None)
     expect("it uses" not in described.errors, described.errors)
     assert described.code == 0, described.errors
+
+
+@pytest.mark.parametrize("compiler", ["g++", "clang++"])
+def test_a_setup_may_wait_for_its_threads_in_any_way(compiler, run_dir, tmp_path):
+    source = write_model(
+        tmp_path,
+        head="#include <latch>\n#include <semaphore>\n#include <thread>",
+        members="double speed = 0;",
+        setup="""std::latch filled(1);
+            std::binary_semaphore go(0);
+            std::jthread filler([&](std::stop_token) { go.acquire(); speed = 0.5; filled.count_down(); });
+            go.release();
+            filled.wait();""",
+        rule="self.move_by(speed * self.random_direction());",
+    )
+    scenario, env = Scenario(source, 2), {"HALO_CXX": compiler}
+    alone = halo("reference", *scenario.arguments(), "--json", env=env)
+    assert run(scenario, run_dir, env=env).done["digest"] == alone.done["digest"]
+
+
+def test_a_setup_that_ends_its_process_on_the_nodes_fails_the_run_and_takes_no_node(make_cluster, tmp_path):
+    """Nothing starts these nodes again."""
+    head = """#include <csignal>
+        #include <cstdlib>
+        #include <thread>
+        bool has(std::string fault) { return std::getenv("FAULT") && std::getenv("FAULT") == fault; }"""
+    setup = """
+        if (has("kill")) std::raise(SIGKILL);
+        if (has("_exit")) _exit(0);
+        if (has("thread")) std::thread(std::exit, 0).join();"""
+    scenario = Scenario(write_model(tmp_path, head=EXEMPT + head, setup=setup), 4)
+    cluster = make_cluster(3)
+    start_with(cluster, ["kill", "_exit", "thread"])
+    with cluster.command("submit", *scenario.arguments(), "--nodes", 3, "--watch") as client:
+        wait_until(
+            lambda: client.popen.poll() is not None or not all(node.running() for node in cluster.nodes),
+            "an end",
+        )
+        assert all(node.running() for node in cluster.nodes)
+        assert "cannot load the model: its setup was tried" in client.finish(code=1).errors
+    sound = Scenario(plugin_for_tests("runaway"), 4)
+    cluster.submit(sound)
+    assert cluster.watch().finish().done["digest"] == reference(sound).done["digest"]
+
+
+def test_a_node_that_is_killed_twice_in_setup_refuses_the_model(run_dir, tmp_path):
+    """As for lack of memory: a smaller process, such as that of a trial, is spared."""
+    head = """#include <csignal>
+        #include <fstream>"""
+    setup = """
+        std::string program, command;
+        std::ifstream words("/proc/self/cmdline");
+        getline(getline(words, program, '\\0'), command, '\\0');
+        if (command == "node") std::raise(SIGKILL);"""
+    outcome = run(Scenario(write_model(tmp_path, head=EXEMPT + head, setup=setup), 4), run_dir, code=1)
+    assert "its setup was running on each of the last 2 occasions when its node was killed" in outcome.errors
+
+
+@pytest.mark.parametrize("fault", ["std::abort()", *long("for (volatile bool loops = true; loops;) {}")])
+def test_a_model_that_fails_as_it_is_destroyed_costs_its_nodes_only_a_restart(fault, make_cluster, tmp_path):
+    source = write_model(
+        tmp_path,
+        head="#include <atomic>\nstd::atomic<bool> has_stepped;",
+        members=f"~Cells() {{ if (has_stepped) {fault}; }}",
+        rule="has_stepped = true;",
+    )
+    cluster = make_cluster(2)
+    for node in cluster.nodes:
+        node.start()
+    for scenario in (Scenario(source, 1), Scenario("spheres", 1, "side=6")):
+        cluster.submit(scenario, "--rule-timeout=5")
+        cluster.watch().finish()
+    assert all(node.running() for node in cluster.nodes)
+    assert cluster.logged("an earlier model's destructor")

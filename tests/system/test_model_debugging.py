@@ -1,11 +1,11 @@
 """What a model's author sees of a mistake: halo's hints, what the model prints, and the line of a crash."""
 
 import re
-import signal
 
 import pytest
 
 from harness import ROOT, Scenario, halo, reference, run
+from small_model import write_model
 
 CHATTY = ROOT / "tests" / "models" / "chatty.cpp"
 TEMPLATE = """#include <halo/halo.hpp>
@@ -157,15 +157,34 @@ def test_a_crash_names_the_models_line(crash, compiler, run_dir):
     scenario, env = Scenario(CHATTY, 9, f"crash={crash}"), {"CXX": compiler}
     check_names_the_line(crash, run(scenario, run_dir, "--threads", 2, env=env, code=1).errors)
     alone = halo("reference", *scenario.arguments(), env=env, code=None, prefix=("prlimit", "--core=0"))
-    assert alone.code in (-signal.SIGSEGV, -signal.SIGFPE, -signal.SIGABRT)
+    assert alone.code == 1
     check_names_the_line(crash, alone.errors)
 
 
 def test_a_crash_in_setup_names_its_line():
-    outcome = halo(
-        "describe", CHATTY, "--set=crash=setup", code=-signal.SIGSEGV, prefix=("prlimit", "--core=0")
-    )
+    outcome = halo("describe", CHATTY, "--set=crash=setup", code=1, prefix=("prlimit", "--core=0"))
     assert f"setup crashed (Segmentation fault) at {line_of('// crashes in setup')}" in outcome.errors
+
+
+OTHER_CRASHES = {
+    "global": ("a destructor", {"head": "struct Audit { ~Audit() { __builtin_trap(); } } audit;"}),
+    "model": ("a destructor", {"members": "~Cells() { __builtin_trap(); }"}),
+    "thread of setup": (
+        "a thread",
+        {"head": "#include <thread>", "setup": "std::thread(std::abort).join();"},
+    ),
+    "thread of rule": ("a thread", {"head": "#include <thread>", "rule": "std::thread(std::abort).join();"}),
+}
+
+
+@pytest.mark.parametrize("where", OTHER_CRASHES)
+def test_a_crash_in_another_part_of_a_model_is_an_error_too(where, tmp_path):
+    part, code = OTHER_CRASHES[where]
+    words = Scenario(write_model(tmp_path, **code), 1).arguments()
+    assert (
+        f"{part} of the model crashed"
+        in halo("reference", *words, code=1, prefix=("prlimit", "--core=0")).errors
+    )
 
 
 def test_a_rule_that_does_not_return_names_its_line(run_dir):

@@ -1,14 +1,18 @@
 """A reader keeps its step until it is done, and ends whatever the model prints."""
 
 import contextlib
+import fcntl
+import json
+import os
 import signal
 import subprocess
+import sys
 
 import pytest
 
 from cluster import ENDLESS
-from harness import Scenario, halo, wait_until
-from known_bugs import expect, known_bug
+from harness import HALO, ROOT, Process, Scenario, halo, run, wait_until
+from known_bugs import expect
 from networks import needs_root
 from small_model import write_model
 
@@ -45,12 +49,59 @@ def test_a_watch_ends_at_its_timeout_once_the_cluster_is_gone(make_cluster):
     wait_until(watches_and_gives_up, "a watch to be answered")
 
 
-@known_bug("H7")
+@pytest.mark.parametrize("command", ["status", "watch"])
+@pytest.mark.parametrize("cluster_file", ["old", "gone"])
+def test_a_reader_waits_for_the_cluster_of_a_resume_that_is_beginning(command, cluster_file, run_dir):
+    """The test holds the folder's lock as `halo resume` does, while that still has to found its cluster."""
+    run(Scenario("spheres", 2, "side=6"), run_dir)
+    if cluster_file == "gone":
+        (run_dir / "cluster.toml").unlink()
+    lock = os.open(run_dir, os.O_RDONLY)
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    with Process(command, run_dir, "--json", "--timeout=280") as reader:
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            reader.popen.wait(1)
+        assert reader.popen.poll() is None, reader.errors
+        reader.popen.send_signal(signal.SIGSTOP)
+        os.close(lock)
+        with Process("resume", run_dir, "--steps", ENDLESS, "--threads=1", "--json") as resumed:
+            resumed.wait_for("progress")
+            reader.popen.send_signal(signal.SIGCONT)
+            if command == "watch":
+                reader.wait_for("progress")
+            else:
+                assert json.loads(reader.finish().output)["runs"][0]["phase"] == "RUN_ACTIVE"
+
+
 def test_events_stay_json_if_a_model_prints_as_it_is_destroyed(run_dir, tmp_path):
     """Otherwise `halosim.run` never returns."""
     source = write_model(tmp_path, head="#include <cstdio>", members='~Cells() { std::printf("bye\\n"); }')
     outcome = halo("run", *Scenario(source, 2).arguments(), "--threads=1", "--dir", run_dir, "--json")
     expect(all(line.startswith("{") for line in outcome.lines), outcome.output)
+
+
+LATE_PRINTS = {
+    "global": {"head": '#include <cstdio>\nstruct Log { ~Log() { std::puts("late"); } } log_of_model;'},
+    "thread": {
+        "head": "#include <cstdio>\n#include <thread>",
+        "setup": 'std::thread(std::puts, "late").join();',
+    },
+}
+
+
+@pytest.mark.parametrize("where", LATE_PRINTS)
+def test_what_a_model_prints_elsewhere_goes_to_standard_error(where, tmp_path):
+    source = write_model(tmp_path, **LATE_PRINTS[where])
+    outcome = halo("reference", *Scenario(source, 1).arguments(), "--json")
+    assert "late" not in outcome.output
+    assert "late" in outcome.errors
+
+
+def test_python_returns_whatever_a_model_writes_among_the_events(run_dir, tmp_path):
+    source = write_model(tmp_path, head="#include <unistd.h>", setup=r'(void)!write(1, "a\xff\n1\nb", 6);')
+    code = f"import halosim; halosim.run('{source}', seed=1, steps=2, threads=1, dir='{run_dir}')"
+    env = {"HALO": str(HALO), "PYTHONPATH": str(ROOT / "python")}
+    halo("-B", "-c", code, program=sys.executable, env=env)
 
 
 @needs_root

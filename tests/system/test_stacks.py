@@ -1,10 +1,11 @@
 """A rule has the same stack on every thread, and does not get past its end unnoticed."""
 
-import signal
+import re
 
 import pytest
 
 from harness import Scenario, halo, reference, run
+from small_model import write_model
 
 # It uses only the lowest bytes of its array, which are the farthest from the rest of the stack.
 SCRATCH = """
@@ -70,5 +71,27 @@ def test_a_frame_that_reaches_past_the_stack_is_a_crash_of_its_rule(compiler, tm
     source = tmp_path / "leap.cpp"
     source.write_text(LEAP)
     scenario, options = Scenario(source, 1), {"env": {"HALO_CXX": compiler}, "prefix": NO_CORE}
-    assert "crashed" in halo("reference", *scenario.arguments(), code=-signal.SIGSEGV, **options).errors
+    assert "crashed" in halo("reference", *scenario.arguments(), code=1, **options).errors
     assert "crashed" in run(scenario, run_dir, code=1, **options).errors
+
+
+def test_no_command_that_runs_a_rule_dies_of_its_overflow(tmp_path, run_dir):
+    """The run itself is spared, since the overflow needs a variable that only the commands have."""
+    head = """#include <cstdlib>
+        extern "C" [[gnu::visibility("default")]] void halo_outside_calls_change_no_result() {}
+        [[gnu::noinline]] int deep(volatile int* above) {
+          volatile int here = *above;
+          return here ? deep(&here) + here : 0;
+        }"""
+    source = write_model(
+        tmp_path, head=head, rule='int depth = std::getenv("DEEP") != nullptr; deep(&depth);'
+    )
+    scenario = Scenario(source, 1)
+    run(scenario, run_dir)
+    for words in (
+        ["reference", *scenario.arguments()],
+        ["check", *scenario.arguments()],
+        ["verify", run_dir, "--sample"],
+    ):
+        errors = halo(*words, env={"DEEP": "1"}, prefix=NO_CORE, code=1).errors
+        assert re.search(r"step 1: agent .* crashed \(Segmentation fault\) at .*cells.cpp", errors), errors

@@ -4,9 +4,15 @@
 
 namespace halo {
 
+void HoldList::add(const Address& reader, const SaveId& save) {
+  Held& held = holds_[reader];
+  held.saves.insert(save);
+  held.lapse.reset();
+}
+
 std::set<SaveId> HoldList::saves() const {
   std::set<SaveId> saves;
-  for (const auto& [reader, held] : holds_) saves.insert(held.save);
+  for (const auto& [reader, held] : holds_) saves.insert(held.saves.begin(), held.saves.end());
   return saves;
 }
 

@@ -14,15 +14,14 @@ class HoldList {
  public:
   explicit HoldList(Loop& loop) : loop_(loop) {}
 
-  /// It takes the place of any other hold of that reader.
-  void add(const Address& reader, const SaveId& save) { holds_[reader] = {save}; }
-  /// Its hold ends after Hold::grace, unless it is added again.
+  void add(const Address& reader, const SaveId& save);
+  /// Its holds end after Hold::grace, unless it adds one meanwhile.
   void broken(const Address& reader);
   std::set<SaveId> saves() const;
 
  private:
   struct Held {
-    SaveId save;
+    std::set<SaveId> saves;
     std::unique_ptr<Lifetime> lapse;  ///< null while the reader is connected
   };
 

@@ -85,26 +85,27 @@ struct RunOptions {
   bool json = false;
 };
 
-/// Keeps `next_step` past the saved steps that it has reported.
-void watch_cluster(const RunOptions& options, Reporter& reporter, uint64_t& next_step) {
-  Connection connection(options.cluster, reporter);
-  const RunStatus run = connection.status_of_run(options.run);
+/// Notes in `rest` what is left to watch: which run, and from which step.
+void watch_cluster(Connection& connection, Reporter& reporter, RunOptions& rest) {
+  const RunStatus run = connection.status_of_run(rest.run);
+  rest.run = run.run();
   reporter.expect(run.definition());
-  connection.follow({.run = run.run(), .from_step = next_step, .saved = [&](const SavedStep& saved) {
-                       next_step = saved.step() + 1;
+  connection.follow({.run = rest.run, .from_step = rest.from_step, .saved = [&](const SavedStep& saved) {
+                       rest.from_step = saved.step() + 1;
                      }});
 }
 
 void watch(const RunOptions& options) {
   Reporter reporter(options.json, /*timed=*/false);
-  uint64_t next_step = options.from_step;
+  RunOptions rest = options;
   try {
-    watch_cluster(options, reporter, next_step);
+    ask_whichever_cluster(options.cluster, reporter,
+                          [&](Connection& connection) { watch_cluster(connection, reporter, rest); });
   } catch (const RunAtRest&) {
-    const std::shared_ptr<SavedRun> run = OpenedRun({.place = options.cluster, .run = options.run}).saved();
+    const std::shared_ptr<SavedRun> run = OpenedRun({.place = options.cluster, .run = rest.run}).saved();
     reporter.expect(run->definition());
     run->for_each_saved_step([&](const SavedStep& saved) {
-      if (saved.step() >= next_step) reporter.saved(saved);
+      if (saved.step() >= rest.from_step) reporter.saved(saved);
     });
     reporter.ended(status_of(run->record()));
   }

@@ -102,6 +102,7 @@ void require_utf8(const std::string& name, const char* option) {
     if (work.run != 0 && std::exchange(latest_run, work.run) != work.run)
       show_model_output();  // a fresh limit
   };
+  node_options.load_model = std::bind_front(&RuleWatchdog::load, &watchdog);
   node_options.watch_load = [&watchdog](const ModelLoad& load) { watchdog.note_load(load); };
 
   use_huge_pages();

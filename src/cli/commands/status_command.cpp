@@ -54,7 +54,11 @@ void print_nodes(const ClusterStatus& cluster) {
 ClusterStatus find_status(const ClusterOptions& options) {
   try {
     Reporter reporter(false);
-    return Connection(options, reporter).ask<ClusterStatus>(&Client::status);
+    ClusterStatus status;
+    ask_whichever_cluster(options, reporter, [&](Connection& connection) {
+      status = connection.ask<ClusterStatus>(&Client::status);
+    });
+    return status;
   } catch (const RunAtRest&) {
     ClusterStatus at_rest;
     *at_rest.add_runs() = RunFolder::existing(options.cluster).status_at_rest();

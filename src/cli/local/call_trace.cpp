@@ -9,6 +9,7 @@
 
 #include "agents/model_call.hpp"
 #include "base/checksum.hpp"
+#include "base/descriptor.hpp"
 #include "cli/local/machine.hpp"
 
 namespace halo::cli {
@@ -65,6 +66,7 @@ bool read(std::ifstream& file, Plain& value) {
 CallTrace::CallTrace(const fs::path& data_folder, size_t threads) : sites_(threads + other_threads) {
   const std::string owner = fmt::format("{} {}", machine_name(), fs::absolute(data_folder).string());
   file_ = fs::path(shared_memory) / fmt::format("{}{:016x}", file_prefix, checksum(view_of(owner)));
+  setup_file_ = file_.string() + "-setup";
 }
 
 std::optional<Death> CallTrace::take_death() const {
@@ -118,5 +120,20 @@ void CallTrace::end() {
   ThreadCalls::trace_into({});
   if (std::exchange(tracing_, false)) unlink(file_.c_str());
 }
+
+KillsInSetup CallTrace::take_kills_in_setup() const {
+  if (!is_own_file(setup_file_)) return {};
+  std::ifstream file(setup_file_, std::ios::binary);
+  end_setup();
+  KillsInSetup kills;
+  return read(file, kills) ? kills : KillsInSetup{};
+}
+
+void CallTrace::begin_setup(const KillsInSetup& if_killed) const {
+  const Descriptor file(open(setup_file_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (file.is_open()) std::ignore = write(file.number(), &if_killed, sizeof if_killed);
+}
+
+void CallTrace::end_setup() const { unlink(setup_file_.c_str()); }
 
 }  // namespace halo::cli

@@ -1,4 +1,5 @@
-// Lets a node's next process learn which agents' rules were running when this one was killed.
+// Lets a node's next process learn which agents' rules, or which setup, were running when this one was
+// killed.
 //
 // While a trace lasts, the threads' call sites lie in a file of shared memory. It is not in the data folder,
 // where a disk that hangs would stop the steps. Without shared memory there is no trace, and no error.
@@ -11,6 +12,11 @@
 
 namespace halo::cli {
 
+struct KillsInSetup {
+  uint64_t run = 0;
+  uint64_t count = 0;  ///< of processes in a row
+};
+
 class CallTrace {
  public:
   CallTrace(const std::filesystem::path& data_folder, size_t threads);
@@ -21,8 +27,13 @@ class CallTrace {
   void begin(const ModelWork& work);
   void end();
 
+  /// Reads and removes what `begin_setup` left, if the last process did not get to `end_setup`.
+  KillsInSetup take_kills_in_setup() const;
+  void begin_setup(const KillsInSetup& if_killed) const;
+  void end_setup() const;
+
  private:
-  std::filesystem::path file_;
+  std::filesystem::path file_, setup_file_;
   size_t sites_;
   void* mapping_ = nullptr;
   bool tracing_ = false;

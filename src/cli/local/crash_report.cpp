@@ -8,7 +8,7 @@
 #include <future>
 
 #include "agents/model_call.hpp"
-#include "agents/model_output.hpp"
+#include "agents/model_life.hpp"
 #include "base/signal_stack.hpp"
 #include "model/source_lines.hpp"
 
@@ -20,27 +20,53 @@ constexpr unsigned patience_s = 10;
 std::array<struct sigaction, NSIG> earlier_actions;
 std::atomic<bool> reporting = false;
 
+/// What this thread is running, other than a call; null unless that is the model's code.
+const char* other_code_of_model() {
+  if (ModelTeardown::is_running()) return "a destructor of the model";
+  if (ModelSetup::is_running()) return "the model's setup";
+  bool is_any_in_call = false;
+  ThreadCalls::for_each(
+      [&](const ThreadCalls& thread) { is_any_in_call |= thread.progress().subject != nullptr; });
+  const bool may_be_a_rules = is_any_in_call && ThreadCalls::own() == nullptr && gettid() != getpid();
+  return ModelSetup::of_this_thread() != 0 || may_be_a_rules ? "a thread of the model" : nullptr;
+}
+
+void give_up_report(int) {
+  constexpr std::string_view text = "halo: the model crashed\n";
+  std::ignore = write(STDERR_FILENO, text.data(), text.size());
+  _exit(EXIT_FAILURE);
+}
+
 /// Much of this is unsafe in a signal handler. The process is lost anyway, and the alarm ends a deadlock.
-void report(int signal, ThreadCalls* call) {
+[[noreturn]] void report(int signal, ThreadCalls* call, const char* other_code) {
+  std::signal(SIGALRM, give_up_report);
   alarm(patience_s);
   CallStack stack;
   stack.capture();
   if (call != nullptr) call->complete_site();
   // On another thread, since libdw needs more stack than a handler has.
-  const std::string lines = std::async(std::launch::async, source_lines_of, std::cref(stack)).get();
-  const std::string text = fmt::format("halo: {} crashed ({}){}{}\n",
-                                       call != nullptr ? call->site().describe() : "the model's setup",
-                                       strsignal(signal), lines.empty() ? "" : " at ", lines);
+  // A global's constructor or destructor runs under the loader's lock, for which that thread may wait for
+  // ever.
+  auto lookup = std::async(std::launch::async, source_lines_of, std::cref(stack));
+  const auto time_for_lines = std::chrono::seconds(patience_s / 2);
+  const std::string lines = lookup.wait_for(time_for_lines) == std::future_status::ready ? lookup.get() : "";
+  const std::string text =
+      fmt::format("halo: {} crashed ({}){}{}\n", call != nullptr ? call->site().describe() : other_code,
+                  strsignal(signal), lines.empty() ? "" : " at ", lines);
   std::ignore = write(STDERR_FILENO, text.data(), text.size());
-  alarm(0);
+  _exit(EXIT_FAILURE);
 }
 
 void on_crash(int signal, siginfo_t* cause, void*) {
   CallStack::escape_from_capture();
   ThreadCalls* call = ThreadCalls::own();
   if (call != nullptr && call->progress().subject == nullptr) call = nullptr;
-  if (call != nullptr || ModelSetup::is_running()) {
-    reporting.exchange(true) ? void(sleep(patience_s)) : report(signal, call);
+  const bool own_fault = cause->si_code > 0 || cause->si_pid == getpid();
+  if (const char* other_code = other_code_of_model();
+      own_fault && (call != nullptr || other_code != nullptr)) {
+    if (!reporting.exchange(true)) report(signal, call, other_code);
+    sleep(patience_s);
+    give_up_report(signal);
   }
   sigaction(signal, &earlier_actions[signal], nullptr);
   const bool comes_again = cause->si_code > 0 && signal != SIGTRAP;  // when the instruction is tried again

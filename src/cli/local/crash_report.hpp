@@ -4,7 +4,7 @@
 
 namespace halo::cli {
 
-/// After the report the signal takes its usual course, so that a debugger or a core file still gets it.
+/// After the report the process exits with 1. A crash outside the model takes its usual course.
 void report_crashes_in_models();
 
 }  // namespace halo::cli

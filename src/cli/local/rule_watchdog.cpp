@@ -10,8 +10,11 @@
 #include <future>
 #include <thread>
 
-#include "agents/model_output.hpp"
+#include "cli/local/load_trial.hpp"
+#include "cli/local/machine.hpp"
 #include "cluster/memory.hpp"
+#include "model/isolation.hpp"
+#include "model/load.hpp"
 #include "model/source_lines.hpp"
 
 namespace halo::cli {
@@ -24,11 +27,15 @@ constexpr Duration interval_during_long_call = 10ms;
 constexpr Duration time_to_tell = 2s;
 /// How long a call of an earlier run may keep the present one from its threads.
 constexpr Duration longest_overstay = 1s;
+constexpr Duration least_time_for_teardown = 5s;
 /// A call that uses no processor may only be waiting for a machine that is overloaded or swapping.
 constexpr int timeouts_while_blocked = 10;
 /// A call is blamed for a lack of memory only once it has computed and grown this much.
 constexpr Duration least_time_of_hog = 20ms;
 constexpr uint64_t least_bytes_of_hog = uint64_t{64} << 20;
+
+/// One may have come from outside.
+constexpr uint64_t kills_to_refuse_model = 2;
 
 constexpr const char* death_variable = "HALO_LAST_DEATH";
 constexpr const char* load_variable = "HALO_FAILED_LOAD";
@@ -38,9 +45,15 @@ std::atomic<int> crash_signal = 0;
 std::atomic<const ThreadCalls*> crashed_thread = nullptr;
 std::atomic<bool> ending = false;
 constexpr int exit_call = -1;
-/// A signal, or exit_call. The stack is complete once this is set.
-std::atomic<int> end_of_setup = 0;
-CallStack stack_of_setup;
+
+/// The end of a model's code other than a call.
+struct Mishap {
+  std::atomic<bool> is_taken = false;
+  std::atomic<int> cause = 0;  ///< a signal, or exit_call; the rest is complete once this is set
+  const char* part = nullptr;
+  LoadNumber load = 0;
+  CallStack stack;
+} mishap;
 
 [[noreturn]] void sleep_for_ever() {
   while (true) pause();
@@ -61,17 +74,22 @@ void wait_for_watchdog() {
   for (unsigned left = 10; left != 0;) left = sleep(left);  // in case it cannot act
 }
 
-void leave_setup_to_watchdog(int cause) {
-  stack_of_setup.capture();
-  end_of_setup = cause;
+/// Does nothing unless this thread is in a model's setup or destructors, or is one that a setup has started.
+void leave_model_to_watchdog(int cause) {
+  const bool is_teardown = ModelTeardown::is_running();
+  if (!is_teardown && ModelSetup::of_this_thread() == 0) return;
+  if (!mishap.is_taken.exchange(true)) {
+    mishap.part = is_teardown ? "destructor" : ModelSetup::is_running() ? "setup" : "setup's thread";
+    mishap.load = is_teardown ? ModelTeardown::progress().load : ModelSetup::of_this_thread();
+    mishap.stack.capture();
+    mishap.cause = cause;
+  }
   wait_for_watchdog();
 }
 
 /// `exit` destroys its thread's objects first, while the rest of the process is still whole.
 struct ExitTrap {
-  ~ExitTrap() {
-    if (ModelSetup::is_running()) leave_setup_to_watchdog(exit_call);
-  }
+  ~ExitTrap() { leave_model_to_watchdog(exit_call); }
 };
 
 void report_crash(int signal, siginfo_t* cause, void*) {
@@ -79,7 +97,7 @@ void report_crash(int signal, siginfo_t* cause, void*) {
   const bool own_fault = cause->si_code > 0 || cause->si_pid == getpid();
   constexpr std::string_view last_words = "halo: this node has crashed\n";
   std::ignore = write(STDERR_FILENO, last_words.data(), last_words.size());
-  if (own_fault && ModelSetup::is_running()) leave_setup_to_watchdog(signal);
+  if (own_fault) leave_model_to_watchdog(signal);
   const ThreadCalls* call = own_call();
   // Outside the model, a crash of a thread that computes may still be due to memory that the model damaged.
   if (own_fault && (call != nullptr || gettid() != getpid())) {
@@ -89,12 +107,6 @@ void report_crash(int signal, siginfo_t* cause, void*) {
   }
   std::signal(signal, SIG_DFL);
   std::raise(signal);
-}
-
-uint64_t resident_bytes() {
-  uint64_t mapped_pages = 0, resident_pages = 0;
-  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
-  return resident_pages * sysconf(_SC_PAGESIZE);
 }
 
 Duration time_of(clockid_t clock) {
@@ -131,17 +143,32 @@ std::optional<Death> take_over() {
   return read && death.run() != 0 ? std::optional(death) : std::nullopt;
 }
 
+Death refusal(uint64_t run, const std::string& what) {
+  Death failure;
+  failure.set_run(run);
+  failure.set_text(
+      fit_for_record(fmt::format("its {}. That node tries it again only after a restart", what)));
+  return failure;
+}
+
 }  // namespace
 
 RuleWatchdog::RuleWatchdog(const std::filesystem::path& data_folder, const NodeOptions& node)
     : memory_limit_bytes_(node.memory_limit_bytes),
       trace_(data_folder, node.threads),
-      last_death_(trace_.take_death()) {
+      last_death_(trace_.take_death()),
+      kills_(trace_.take_kills_in_setup()) {
   prctl(PR_GET_PDEATHSIG, &signal_at_parents_death_);
   if (std::optional<Death> death = take_over()) last_death_ = std::move(death);
   if (last_death_) spdlog::warn("the last process of this node ended thus: {}", last_death_->text());
   if (const char* text = std::getenv(load_variable))
     google::protobuf::TextFormat::ParseFromString(text, &failed_load_);
+  if (kills_.count < kills_to_refuse_model) return;
+  failed_load_ =
+      refusal(kills_.run, fmt::format("setup was running on each of the last {} occasions when its node was "
+                                      "killed: look for what takes too much memory there",
+                                      kills_.count));
+  spdlog::error("a model is refused: {}", failed_load_.text());
 }
 
 void RuleWatchdog::start(std::function<void(const Death&)> dying) {
@@ -166,40 +193,60 @@ void RuleWatchdog::note(const ModelWork& work) {
 void RuleWatchdog::note_load(const ModelLoad& load) {
   [[maybe_unused]] thread_local const ExitTrap trap;
   const std::scoped_lock lock(mutex_);
-  load_.reset();
+  if (std::exchange(load_, std::nullopt)) {
+    trace_.end_setup();
+    kills_ = {};
+  }
   if (load.run == 0) return;
   if (load.run == failed_load_.run()) throw BadInput(failed_load_.text());
   clockid_t clock = 0;
   pthread_getcpuclockid(pthread_self(), &clock);
-  load_ = {
-      load.rule_timeout, load.run, clock, {.cpu_time = time_of(clock), .resident_bytes = resident_bytes()}};
+  latest_load_ = load;
+  load_ = {clock, {.cpu_time = time_of(clock), .resident_bytes = resident_bytes()}};
+  trace_.begin_setup({load.run, kills_.run == load.run ? kills_.count + 1 : 1});
+}
+
+ModelPtr RuleWatchdog::load(ByteView plugin, const Settings& settings) const {
+  if (declares_outside_calls(plugin))
+    try_load_apart(plugin, settings, latest_load_.rule_timeout,
+                   memory_limit_bytes_ - std::min(memory_limit_bytes_, resident_bytes()));
+  return load_model(plugin, settings);
 }
 
 void RuleWatchdog::watch_load(Duration interval) {
   const std::scoped_lock lock(mutex_);
-  if (!load_) return;
-  if (const int cause = end_of_setup) {
-    // A constructor of a global runs under the loader's lock, for which this would wait for ever.
-    auto lookup = std::async(std::launch::async, source_lines_of, std::cref(stack_of_setup));
+  if (const int cause = mishap.cause) {
+    // A global's constructor or destructor runs under the loader's lock, for which this would wait for ever.
+    auto lookup = std::async(std::launch::async, source_lines_of, std::cref(mishap.stack));
     const std::string lines = lookup.wait_for(time_to_tell) == std::future_status::ready ? lookup.get() : "";
-    end_load(fmt::format("{}{}{}",
-                         cause == exit_call ? "called exit" : fmt::format("crashed ({})", strsignal(cause)),
-                         lines.empty() ? "" : " at ", lines));
+    end_model(mishap.load == ModelSetup::latest(),
+              fmt::format("{} {}{}{}", mishap.part,
+                          cause == exit_call ? "called exit" : fmt::format("crashed ({})", strsignal(cause)),
+                          lines.empty() ? "" : " at ", lines));
   }
+  if (!load_) return;
+  const Duration cpu_time = time_of(load_->cpu_clock);
+  // A load first destroys the globals of earlier models, which is not its time.
+  if (teardown_.is_under_way()) load_->call = {.cpu_time = cpu_time, .resident_bytes = resident_bytes()};
   load_->call.waited += interval;
-  if (const auto what =
-          excess_of(load_->call, time_of(load_->cpu_clock), resident_bytes(), load_->rule_timeout))
-    end_load(*what);
+  if (const auto what = excess_of(load_->call, cpu_time, resident_bytes(), latest_load_.rule_timeout))
+    end_model(/*is_latest=*/true, "setup " + *what);
 }
 
-void RuleWatchdog::end_load(const std::string& what) {
-  Death failure;
-  failure.set_run(load_->run);
-  failure.set_text(
-      fit_for_record(fmt::format("its setup {}. That node tries it again only after a restart", what)));
-  setenv(load_variable, failure.ShortDebugString().c_str(), 1);
+void RuleWatchdog::watch_teardown(Duration interval) {
+  const std::scoped_lock lock(mutex_);
+  const ModelTeardown::Progress now = ModelTeardown::progress();
+  const bool lasts = std::exchange(teardown_, now) == now && now.is_under_way();
+  teardown_waited_ = lasts ? teardown_waited_ + interval : Duration{};
+  if (teardown_waited_ > std::max(latest_load_.rule_timeout, least_time_for_teardown))
+    end_model(now.load == ModelSetup::latest(), "destructor has not returned");
+}
+
+void RuleWatchdog::end_model(bool is_latest, const std::string& what) {
+  if (is_latest) setenv(load_variable, refusal(latest_load_.run, what).ShortDebugString().c_str(), 1);
   trace_.end();
-  spdlog::error("the model's setup {}; this node will start again", what);
+  trace_.end_setup();
+  spdlog::error("{} model's {}; this node will start again", is_latest ? "the" : "an earlier", what);
   start_again({}, signal_at_parents_death_);
 }
 
@@ -207,6 +254,7 @@ void RuleWatchdog::end_load(const std::string& what) {
 void RuleWatchdog::watch() {
   for (Duration interval = usual_interval;;) {
     std::this_thread::sleep_for(interval);
+    watch_teardown(interval);
     watch_load(interval);
     if (const int signal = crash_signal)
       end_process(crashed_thread, Death::CRASHED, fmt::format("crashed ({})", strsignal(signal)));
@@ -284,6 +332,7 @@ void RuleWatchdog::end_process(const ThreadCalls* culprit, Death::Cause cause, c
       death.set_epoch(work_.epoch);
     }
     trace_.end();
+    trace_.end_setup();
   }
   spdlog::error("{}; this node will start again", death.text());
   if (death.run() != 0) {

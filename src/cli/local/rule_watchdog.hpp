@@ -5,13 +5,15 @@
 // repeats the message. That needs no supervisor, and gives back whatever the model had taken.
 //
 // `setup` runs on the loop, so a node that is lost in it can tell nobody. Its next process refuses that
-// run's model without loading it, and is then like any node that cannot load a model.
+// run's model without loading it, and is then like any node that cannot load a model. The same goes
+// for the threads and the destructors of the latest model. Those of an earlier one only cost a restart.
 #pragma once
 
 #include <mutex>
 #include <optional>
 
 #include "agents/model_call.hpp"
+#include "agents/model_life.hpp"
 #include "cli/local/call_trace.hpp"
 #include "cluster/node/node.hpp"
 
@@ -32,6 +34,8 @@ class RuleWatchdog {
   void note(const ModelWork& work);
   /// A LoadWatcher. Call it on the thread that loads.
   void note_load(const ModelLoad& load);
+  /// A ModelLoader, for the load that has been noted.
+  ModelPtr load(ByteView plugin, const Settings& settings) const;
 
  private:
   /// A call that has been seen at each look since the figures here were taken.
@@ -43,33 +47,36 @@ class RuleWatchdog {
   };
 
   struct Load {
-    Duration rule_timeout{};
-    uint64_t run = 0;
     clockid_t cpu_clock = 0;
     Sighting call;
   };
 
   [[noreturn]] void watch();
   void watch_load(Duration interval);
+  void watch_teardown(Duration interval);
   /// What is wrong with the call, if anything.
   std::optional<std::string> judge(const Sighting& call, Duration cpu_time, uint64_t resident_bytes) const;
   std::optional<std::string> excess_of(const Sighting& call, Duration cpu_time, uint64_t resident_bytes,
                                        Duration rule_timeout) const;
-  /// The mutex must be held.
-  [[noreturn]] void end_load(const std::string& what);
+  /// The mutex must be held. `what` begins with the part of the model, as in "setup crashed".
+  [[noreturn]] void end_model(bool is_latest, const std::string& what);
   [[noreturn]] void end_process(const ThreadCalls* culprit, Death::Cause cause, const std::string& what);
 
   const uint64_t memory_limit_bytes_;
   int signal_at_parents_death_ = 0;
   CallTrace trace_;
   std::optional<Death> last_death_;
-  Death failed_load_;  ///< the latest that made this node start again; its run is 0 if none has
+  Death failed_load_;   ///< the latest that made this node start again; its run is 0 if none has
+  KillsInSetup kills_;  ///< of the processes before this one
   std::function<void(const Death&)> dying_;
   std::map<const ThreadCalls*, Sighting> sightings_;
+  ModelTeardown::Progress teardown_;
+  Duration teardown_waited_{};
 
   std::mutex mutex_;
   ModelWork work_;
-  std::optional<Load> load_;
+  ModelLoad latest_load_;
+  std::optional<Load> load_;  ///< while that lasts
 };
 
 }  // namespace halo::cli

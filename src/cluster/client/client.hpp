@@ -114,8 +114,8 @@ class Client {
   /// Answers once the node with this name or address has no region, and no copy that is needed.
   void drain(const std::string& node, Done<ClusterStatus> done);
 
-  /// Until this client asks again, this coordinator deletes no save that is listed. Place a Hold to be sure.
-  /// `with_history` waits until any part of the history that is lost has been recomputed.
+  /// This coordinator deletes no save that is listed while the client is connected. A Hold binds the next
+  /// too. `with_history` waits until any part of the history that is lost has been recomputed.
   void catalogue(uint64_t run, Done<RunCatalogue> done, bool with_history = false);
   Vault& vault();
 

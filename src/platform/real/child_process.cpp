@@ -76,6 +76,11 @@ std::optional<std::string> ChildProcess::ending() {
                                : fmt::format("exited with code {}", WEXITSTATUS(*status_));
 }
 
+std::optional<int> ChildProcess::exit_code() const {
+  const int status = status_.value_or(0);
+  return status_ && WIFEXITED(status) ? std::optional(WEXITSTATUS(status)) : std::nullopt;
+}
+
 bool ChildProcess::failed() const {
   const int status = status_.value_or(0);
   if (!WIFSIGNALED(status)) return WEXITSTATUS(status) != 0;

@@ -33,6 +33,8 @@ class ChildProcess {
 
   /// How it ended, in words, once it has.
   std::optional<std::string> ending();
+  /// Once it has ended, unless by a signal.
+  std::optional<int> exit_code() const;
   /// Once it has ended: whether that was its own doing, and not a request or a kill from outside.
   bool failed() const;
 

@@ -1,0 +1,14 @@
+# P30: a model's crash killed the command
+
+**How it showed.** When a rule overflowed its stack or crashed otherwise, `halo reference`, `check` and `verify --sample` named the line and then died of the signal.
+So did any command in whose process `setup` crashed. A crash in a destructor or in a model's own thread was not named at all. P30 promises that no command dies of a signal.
+
+**Cause.** The handler raised the signal again, for the sake of core files.
+
+**The fix.** It exits with 1 after its report, and knows those other parts of a model (`agents/model_life.hpp`). A crash of the engine itself still takes its usual course.
+
+**Tests.** `test_stacks.py` and `test_model_debugging.py`. Three of their checks had asked for the signal, and now ask for 1.
+
+**Cost.** A model's crash leaves no core file. A debugger still stops at it.
+
+**What is left.** A thread that the model itself starts has no second stack for the handler, so its overflow still ends the process by the signal.
