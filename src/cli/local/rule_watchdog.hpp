@@ -36,6 +36,8 @@ class RuleWatchdog {
   void note_load(const ModelLoad& load);
   /// A ModelLoader, for the load that has been noted.
   ModelPtr load(ByteView plugin, const Settings& settings) const;
+  /// Starts the process again, under its id, and blames no model.
+  [[noreturn]] void restart() const;
 
  private:
   /// A call that has been seen at each look since the figures here were taken.
