@@ -10,7 +10,7 @@ broke `--json`, and `halosim.run` never returned. `status` of a local run failed
 | A node was silent until its whole answer had come, with 5 s for the coordinator and 8 s for a holder | The network tells how much of a message has arrived, and a client waits while that grows |
 | Two broken connections barred a holder for the rest of a read. A reader whose disk stalls breaks its own | A client waits 30 s for a holder that it cannot do without |
 | A watch never gave up | It does if `--timeout` is given. Without, it still outlasts any outage |
-| Text was the model's only inside a rule or `setup` | Only the first thread may write to standard output, and not while it destroys a model or exits |
+| Text was the model's only inside a rule or `setup` | That of its destructors, and of the threads that `setup` starts, goes to standard error |
 | A line that was not JSON ended Python's reading thread | It passes over what is not an event, since a model can still write to descriptor 1 |
 | `halo resume` takes the folder's lock, and only then replaces its cluster file. `status` found no file, or called the old ports | `status` and `watch` wait for the file, and begin again if it changes |
 

@@ -69,7 +69,9 @@ void add_text(uint64_t step, std::string source, std::string_view text) {
   }
 }
 
-bool may_print_results() { return gettid() == getpid() && !ModelTeardown::is_running(); }
+int outlet_for(int descriptor) {
+  return ModelTeardown::is_running() || ModelSetup::of_this_thread() != 0 ? STDERR_FILENO : descriptor;
+}
 
 template <int descriptor>
 ssize_t write_to_stream(void*, const char* bytes, size_t size) {
@@ -79,7 +81,7 @@ ssize_t write_to_stream(void*, const char* bytes, size_t size) {
       add_text(thread->site().step, thread->caller(), {bytes, size});
     } else if (ModelSetup::is_running() && !ModelTeardown::is_running()) {
       add_text(0, "setup", {bytes, size});
-    } else if (!write_all(may_print_results() ? descriptor : STDERR_FILENO, {bytes, size})) {
+    } else if (!write_all(outlet_for(descriptor), {bytes, size})) {
       return 0;
     }
   } catch (const std::exception&) {  // it must not pass through printf, and must not change a result

@@ -2,8 +2,8 @@
 //
 // A model writes to stdout, stderr, std::cout or std::cerr like any program. Those are replaced by streams
 // that look at the calling thread: text from inside the model is cut into lines and bounded, and the
-// engine's own text goes through as before. Only the first thread prints results, so the text of a model's
-// own threads goes to standard error. So does that of its destructors.
+// engine's own text goes through as before. The text of a model's destructors, and of the threads that its
+// setup starts, goes to standard error.
 #pragma once
 
 #include <cstdint>
