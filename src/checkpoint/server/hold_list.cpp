@@ -1,0 +1,26 @@
+#include "checkpoint/server/hold_list.hpp"
+
+#include "checkpoint/hold.hpp"
+
+namespace halo {
+
+void HoldList::add(const Address& reader, const SaveId& save) {
+  Held& held = holds_[reader];
+  held.saves.insert(save);
+  held.lapse.reset();
+}
+
+std::set<SaveId> HoldList::saves() const {
+  std::set<SaveId> saves;
+  for (const auto& [reader, held] : holds_) saves.insert(held.saves.begin(), held.saves.end());
+  return saves;
+}
+
+void HoldList::broken(const Address& reader) {
+  const auto found = holds_.find(reader);
+  if (found == holds_.end() || found->second.lapse) return;
+  found->second.lapse = std::make_unique<Lifetime>();
+  loop_.after(Hold::grace, found->second.lapse->guard([this, reader] { holds_.erase(reader); }));
+}
+
+}  // namespace halo
