@@ -180,6 +180,72 @@ TEST_P(RandomDishes, AreWithinTheirToleranceInEveryVoxel) {
 
 INSTANTIATE_TEST_SUITE_P(Tolerance, RandomDishes, testing::Range<uint64_t>(0, 4));
 
+/// Up to three layers of walls, in which and beside which rates may be lost in the rounding error of diffusion.
+Dish extreme_dish(uint64_t seed) {
+  std::mt19937_64 bits(seed);
+  const auto one_of = [&](std::initializer_list<double> choices) {
+    return choices.begin()[bits() % choices.size()];
+  };
+  const auto below = [&](double high) { return high * 0x1p-53 * static_cast<double>(bits() >> 11); };
+  const auto faint = [&] { return std::ldexp(1.0, -20 - static_cast<int>(bits() % 50)); };
+  Dish dish{std::array{Voxel{19, 14, 1}, Voxel{8, 7, 6}, Voxel{90, 2, 1}}[bits() % 3]};
+  const Vec3 size{1.0 * dish.voxels[0], 1.0 * dish.voxels[1], 1.0 * dish.voxels[2]};
+  SubstanceSettings& settings = dish.settings;
+  settings = {.diffusion = one_of({1e-3, 1, 1e5}), .tolerance = one_of({0.1, 0.01, 0.01, 1e-5, 1e-9})};
+  settings.decay = settings.diffusion * one_of({0, 0, faint(), 1e-30});
+  settings.steady = bits() % 4 != 0;
+  settings.time_step = 1 / (settings.diffusion * faint());
+  if (bits() % 2 == 0) settings.faces = {{Face::x_high, GridWall::fixed, 0.5}};
+  const double step = below(size.x);
+  settings.initial = [=](Vec3 at) { return at.x < step ? 1 : 0.3 * at.y / size.y; };
+  std::vector<double> relative(dish.count(), 1);
+  const uint64_t layers = bits() % 4;
+  for (uint64_t layer = 0; layer < layers; ++layer) {
+    const uint64_t shape = bits() % 5;
+    const double factor = one_of({0, faint(), faint(), 1e-25}), radius = 1 + below(5);
+    const Vec3 centre{below(size.x), below(size.y), below(size.z)};
+    dish.for_each_centre([&](Vec3 at) {
+      const double out = length(at - centre) - radius;
+      if (std::array{int(at.x) == int(centre.x), std::abs(out) < 0.9, out < 0, bits() % 3 == 0,
+                     int(at.x) % 5 == 3 || int(at.y) % 4 == 2}[shape])
+        relative[dish.index(at)] = factor;
+    });
+  }
+  if (layers != 0)
+    settings.relative_diffusion = [relative, empty = Dish{dish.voxels}](Vec3 at) { return relative[empty.index(at)]; };
+  if (bits() % 4 == 0)
+    settings.fixed = [x = int(below(size.x))](Vec3 at) {
+      return int(at.x) == x && at.y < 3 ? std::optional(0.25) : std::nullopt;
+    };
+  for (uint64_t left = bits() % 4; left > 0; --left) {
+    const double clearance = settings.diffusion * one_of({faint(), faint(), 1, 1e9});
+    dish.agents.push_back({0, {below(size.x), below(size.y), below(size.z)}, clearance * one_of({0, 2}), clearance});
+  }
+  return dish;
+}
+
+class ExtremeDishes : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(ExtremeDishes, AreWithinTheirToleranceInEveryVoxel) {
+  const uint64_t dishes = std::getenv("HALO_LONG") != nullptr ? 2500 : 30;
+  for (uint64_t seed = GetParam() * dishes; seed < (GetParam() + 1) * dishes; ++seed) {
+    const Dish dish = extreme_dish(seed);
+    const std::vector<double> truth = eliminated(dish);
+    double worst = 0;
+    try {
+      const std::vector<double> values = dish.after(1);
+      for (size_t i = 0; i < truth.size(); ++i) worst = std::max(worst, std::abs(values[i] - truth[i]));
+    } catch (const ModelFailure& failure) {
+      ADD_FAILURE() << "seed " << seed << ": " << failure.what();
+    }
+    // Where nothing is supplied, the tolerance is a share of what there was.
+    const double largest = std::ranges::max(truth) < 1e-50 ? 1 : std::ranges::max(truth);
+    EXPECT_LE(worst, dish.settings.tolerance * largest) << "seed " << seed;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Tolerance, ExtremeDishes, testing::Range<uint64_t>(0, 4));
+
 /// A wall parts the left, where agents make and use the drug, from the right, where none does.
 Dish two_chambers(double in_the_wall) {
   return {{24, 8, 1},
@@ -335,15 +401,15 @@ TEST(Solver, ADepositOfNothingActsAlikeOnAllLayouts) {
   EXPECT_EQ(nodes.digest(), plain.digest());
 }
 
-/// The digest is from before the solver bounded its errors. Do not compute it anew.
-TEST(Solver, AnEarlierPlugInKeepsItsBits) {
+/// Of two steps of those among 40 dishes that do not fail.
+std::string digest_of(Dish (*make)(uint64_t), bool version) {
   Digest all;
   for (uint64_t seed = 0; seed < 40; ++seed) {
-    const Dish dish = random_dish(seed);
-    const ModelPtr earlier = dish.model(true);
-    Nodes nodes(earlier, halved(earlier->domain, 2));
+    const Dish dish = make(seed);
+    const ModelPtr model = dish.model(version);
+    Nodes nodes(model, halved(model->domain, 2));
     nodes.generate();
-    PlainGrids plain(*earlier);
+    PlainGrids plain(*model);
     try {
       for (uint64_t state = 0; state < 2; ++state) plain.step(state, dish.agents);
     } catch (const ModelFailure&) {
@@ -353,7 +419,21 @@ TEST(Solver, AnEarlierPlugInKeepsItsBits) {
     EXPECT_EQ(nodes.digest(), plain.digest());
     all += plain.digest();
   }
-  EXPECT_EQ(all.hex(), "5f0673b7834c261711e57cd06c729f5d");
+  return all.hex();
+}
+
+// These digests are from the versions that had those solvers. Do not compute them anew.
+
+TEST(Solver, AnEarlierPlugInKeepsItsBits) {
+  EXPECT_EQ(digest_of(random_dish, true), "5f0673b7834c261711e57cd06c729f5d");
+}
+
+TEST(Solver, APlugInOfTheSecondSolverKeepsItsBitsEvenWhereTheyAreWrong) {
+  EXPECT_EQ(digest_of(extreme_dish, false), "SECOND");
+}
+
+TEST(Solver, OrdinaryDishesHaveTheBitsThatTheSecondSolverGaveThem) {
+  EXPECT_EQ(digest_of(random_dish, false), "ORDINARY");
 }
 
 }  // namespace
