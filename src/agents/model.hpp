@@ -21,15 +21,20 @@ using detail::Simd;
 /// Parameter values by name, as a user writes them.
 using Settings = std::map<std::string, std::string>;
 
+/// A save holds its plug-in, and must go on with the same bits. So a plug-in keeps the solver of its version.
+enum class SolverVersion : uint8_t {
+  first,   ///< stopped when a cycle changed little
+  second,  ///< tested each voxel's residual, but not what error its rounding could hide
+  current
+};
+
 struct Model {
   std::unique_ptr<detail::Plugin> rules;
   std::vector<detail::Parameter> parameters;  ///< with the values in force
   World world;
   Domain domain;
   std::set<uint32_t> unseen_kinds;  ///< no rule or pair term can look at these, so they need no ghosts
-  /// Its plug-in is from before the solver bounded its errors. A save holds its plug-in, and must go on with
-  /// the same bits, so such a model keeps the earlier arithmetic.
-  bool has_earlier_solver = false;
+  SolverVersion solver = SolverVersion::current;
 };
 
 using ModelPtr = std::shared_ptr<const Model>;

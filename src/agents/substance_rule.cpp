@@ -170,9 +170,27 @@ std::optional<double> evaluate(const SubstanceRule& rule, std::string_view name,
                                  at.y, at.z, problem));
 }
 
+/// A(x) is at least the diagonal for a large enough constant, and for a parabola that rises from a fixed
+/// wall.
+double amplification_of(const SubstanceRule& rule) {
+  if (rule.settings->relative_diffusion) return INFINITY;
+  const double diffusive = 4 * (rule.coupling.x + rule.coupling.y + rule.coupling.z);
+  if (diffusive == 0) return 1;
+  const double least_loss = rule.storage + rule.settings->decay;
+  double longest_stay = least_loss > 0 ? 1 / least_loss : INFINITY;
+  for (size_t axis = 0; axis < 3; ++axis) {
+    const auto fixed = std::ranges::count(rule.faces[axis], GridWall::fixed, &FaceRule::wall);
+    if (fixed == 0 || rule.coupling[axis] == 0) continue;
+    const double depth = rule.grid.voxels[axis] / static_cast<double>(fixed);
+    longest_stay = std::min(longest_stay, (depth * depth / 2 + 1) / rule.coupling[axis]);
+  }
+  return 1 + diffusive * longest_stay;
+}
+
 }  // namespace
 
-std::vector<SubstanceRule> substance_rules(const World& world, bool earlier) {
+std::vector<SubstanceRule> substance_rules(const World& world, SolverVersion version) {
+  const bool is_first = version == SolverVersion::first;
   std::vector<SubstanceRule> rules;
   for (const auto& [settings, handle] : world.substances) {
     check_settings(world, settings);
@@ -183,16 +201,18 @@ std::vector<SubstanceRule> substance_rules(const World& world, bool earlier) {
     rule.grid = grid_rule(world, handle.index);
     rule.faces = face_rules(world, settings, rule.grid);
     rule.varying = settings.fixed || settings.relative_diffusion;
-    rule.earlier = earlier;
+    rule.version = version;
     const bool has_barriers = settings.relative_diffusion || settings.diffusion == 0;
-    rule.surveyed = !earlier && (has_barriers || (settings.steady && settings.decay == 0));
+    rule.surveyed = !is_first && (has_barriers || (settings.steady && settings.decay == 0));
     rule.allowed_error = has_barriers ? 0 : settings.tolerance / 2;
-    if (settings.relative_diffusion && settings.steady && settings.decay == 0) {
+    if (version == SolverVersion::second && settings.relative_diffusion && settings.steady &&
+        settings.decay == 0) {
       const auto voxels = static_cast<double>(VoxelRange{{}, rule.grid.voxels}.count());
       rule.least_way_out = std::min(SubstanceRule::rounding * voxels / settings.tolerance, 0x1p-20);
     }
     // Local corrections travel one voxel in a cycle.
-    if (!earlier) rule.most_cycles += 100 * (rule.grid.voxels[0] + rule.grid.voxels[1] + rule.grid.voxels[2]);
+    if (!is_first)
+      rule.most_cycles += 100 * (rule.grid.voxels[0] + rule.grid.voxels[1] + rule.grid.voxels[2]);
     double volume = 1;
     for (size_t axis = 0; axis < 3; ++axis) {
       const double spacing = rule.grid.spacing[axis];
@@ -212,8 +232,24 @@ std::vector<SubstanceRule> substance_rules(const World& world, bool earlier) {
     const double least_loss = rule.settings->relative_diffusion ? 0 : rule.storage + rule.settings->decay;
     rule.levels = multigrid_levels(rule.grid.voxels, rule.coupling, rule.faces, least_loss);
     rule.levels[0].background_loss = rule.storage + rule.settings->decay;
+    if (version == SolverVersion::current) rule.amplification = amplification_of(rule);
   }
   return rules;
+}
+
+std::optional<std::string> earlier_solver_warning(const Model& model) {
+  const auto is_at_risk = [&](const SubstanceRule& rule) {
+    return model.solver == SolverVersion::first || rule.amplification > rule.most_amplification();
+  };
+  if (model.solver == SolverVersion::current ||
+      std::ranges::none_of(substance_rules(model.world), is_at_risk))
+    return std::nullopt;
+  return fmt::format(
+      "the model's plug-in is of an earlier version, and keeps that version's solver, which can miss a "
+      "substance's tolerance {}. For the present solver, name the model's source, also with --from",
+      model.solver == SolverVersion::first
+          ? "and let it through walls"
+          : "where its decay, its sinks or a leak are far slower than its diffusion");
 }
 
 bool belongs_to_substance(const World& world, uint32_t grid) {
@@ -288,6 +324,23 @@ void SubstanceRule::fail_as_unsolved(uint64_t state, bool had_demand) const {
   }
   throw ModelFailure(fmt::format("step {}: the solver found no answer for substance '{}'; {}", state + 1,
                                  settings->name, fmt::join(advice, "; or ")));
+}
+
+void SubstanceRule::fail_as_too_large(uint64_t state) const {
+  throw ModelFailure(fmt::format(
+      "step {}: the solver found no answer for substance '{}': in some place it is removed or let through so "
+      "much more slowly than it diffuses that rounding error could exceed its tolerance, and it has too many "
+      "voxels to be solved directly; raise its tolerance, or give it more decay{}{}, or fewer voxels",
+      state + 1, settings->name, settings->steady ? "" : ", or more sub_steps",
+      settings->relative_diffusion ? ", or values of relative_diffusion that are 0 or nearer to each other"
+                                   : ""));
+}
+
+void SubstanceRule::fail_as_out_of_range(uint64_t state) const {
+  throw ModelFailure(fmt::format(
+      "step {}: the solver found no answer for substance '{}': in some place it is removed at a rate below "
+      "1e-150, or would rise above 1e150; give it more decay, or use other units",
+      state + 1, settings->name));
 }
 
 double SubstanceRule::law(const Reaction& reaction, std::span<const double> reactants, uint64_t state,

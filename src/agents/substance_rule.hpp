@@ -4,8 +4,10 @@
 
 #include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
+#include "agents/model.hpp"
 #include "agents/multigrid_levels.hpp"
 
 namespace halo {
@@ -17,6 +19,9 @@ struct SubstanceRule {
   static constexpr int most_multigrid_cycles = 100;
   /// A residual of this share of a voxel's diagonal, times the largest value, may be mere rounding error.
   static constexpr double rounding = 0x1p-48;
+  /// A probe for the amplification ends when each residual is an eighth of its diagonal, or gives up when its
+  /// values are so many times most_amplification().
+  static constexpr double probe_excess = 0.125 / rounding, probe_overshoot = 16;
   /// A smaller total supply need not balance, since its voxels may all be rounded to 0.
   static constexpr double negligible_supply = 0x1p-800;
 
@@ -36,22 +41,32 @@ struct SubstanceRule {
   int sub_steps = 1;
   double storage = 0;    ///< 1 / a sub-step's time, or 0 if the substance is steady
   bool varying = false;  ///< it has fixed voxels, or diffusion that varies
-  bool earlier = false;  ///< see Model::has_earlier_solver
+  SolverVersion version = SolverVersion::current;
   /// Some voxels may be cut off from others, or from any way out, so each sub-step begins with a survey.
   bool surveyed = false;
   /// The error, as a share of the largest value, that a voxel's residual may stand for. It is 0 where
   /// diffusion varies, since behind a barrier the errors of all steps would add up.
   double allowed_error = 0;
-  /// Removal is a way out if it is above this share of a voxel's diffusive loss. Less could pass for rounding
-  /// error, and behind a wall the balance of all mass would not show that.
+  /// Removal is a way out if it is above this share of a voxel's diffusive loss. Only the second solver has
+  /// one.
   double least_way_out = 0;
+  /// A residual of some share of each voxel's diagonal stands for an error of at most that share times the
+  /// *amplification*, which is the largest x for which A(x) is the diagonal. This is a bound on it that the
+  /// settings alone give. It may be infinite, and is 0 for earlier solvers, which ignored it.
+  double amplification = 0;
   int most_cycles = 500;
   std::vector<Yield> yields;
   std::vector<Level> levels;
 
   /// The power of two by which factors are multiplied if the values are about `size`, lest products
   /// underflow.
-  double magnifier(double size) const { return size < 0x1p-300 && !earlier ? 0x1p500 : 1; }
+  double magnifier(double size) const {
+    return size < 0x1p-300 && version != SolverVersion::first ? 0x1p500 : 1;
+  }
+
+  /// With more, rounding could hide too much of an iteration's error, and the equations are eliminated
+  /// instead.
+  double most_amplification() const { return settings->tolerance / (rounding / 2) / 4; }
 
   // Each calls the model's function at the voxel's centre, and throws ModelFailure if that throws or gives
   // what is negative or not finite.
@@ -65,17 +80,24 @@ struct SubstanceRule {
   /// Throws std::out_of_range unless an agent may set these rates.
   void check_rates(double mass_per_time, double clearance) const;
 
-  // Both throw ModelFailure, for the step that reads `state`.
+  // All throw ModelFailure, for the step that reads `state`.
   /// Reactions take `loss` for each unit of time from a voxel that holds only `value`.
   [[noreturn]] void fail_as_unstable(const World& world, uint64_t state, Voxel voxel, double value,
                                      double loss) const;
   /// `had_demand` says whether, in any cycle, some of the substance was being removed.
   [[noreturn]] void fail_as_unsolved(uint64_t state, bool had_demand) const;
+  /// The equations need elimination, and are too many for it.
+  [[noreturn]] void fail_as_too_large(uint64_t state) const;
+  [[noreturn]] void fail_as_out_of_range(uint64_t state) const;
 };
 
 /// One for each of the world's substances. They point into it. Throws BadInput, naming the substance or the
-/// reaction and what to change. `earlier` is Model::has_earlier_solver.
-std::vector<SubstanceRule> substance_rules(const World& world, bool earlier = false);
+/// reaction and what to change.
+std::vector<SubstanceRule> substance_rules(const World& world,
+                                           SolverVersion version = SolverVersion::current);
+
+/// What to tell the user if the model keeps an earlier solver, whose mistakes can affect its substances.
+std::optional<std::string> earlier_solver_warning(const Model& model);
 
 /// Whether the grid holds a substance's values or its means.
 bool belongs_to_substance(const World& world, uint32_t grid);

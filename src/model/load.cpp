@@ -57,6 +57,12 @@ std::set<uint32_t> unseen_kinds(void* library, const World& world) {
   return unseen;
 }
 
+SolverVersion solver_of(void* library) {
+  if (dlsym(library, "halo_bounds_rounding_errors") != nullptr) return SolverVersion::current;
+  return dlsym(library, "halo_bounds_solver_errors") != nullptr ? SolverVersion::second
+                                                                : SolverVersion::first;
+}
+
 Model instantiate(void* library, const Settings& settings) {
   std::unique_ptr<detail::Plugin> rules = make_plugin(library);
   Parameters parameters;
@@ -73,13 +79,12 @@ Model instantiate(void* library, const Settings& settings) {
   }
   const Domain domain(world);
   const std::set<uint32_t> unseen = unseen_kinds(library, world);
-  const bool earlier = !world.substances.empty() && dlsym(library, "halo_bounds_solver_errors") == nullptr;
   return {.rules = std::move(rules),
           .parameters = std::move(parameters.list),
           .world = std::move(world),
           .domain = domain,
           .unseen_kinds = unseen,
-          .has_earlier_solver = earlier};
+          .solver = solver_of(library)};
 }
 
 struct LoadedModel {

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "agents/elimination.hpp"
 #include "agents/exact_total.hpp"
 #include "reference/plain_multigrid.hpp"
 
@@ -125,15 +126,18 @@ class Advance {
   }
 
   struct Survey {
-    bool is_sealed = false;  ///< some voxel exchanges with no other, or has no way out
-    double enclosed = 0;     ///< the largest diagonal of those with no way out
-    Cells inverse;           ///< a local correction is this times the residual
+    bool is_sealed = false;    ///< some voxel exchanges with no other, or has no way out
+    bool is_uneven = false;    ///< some voxel's rates are lost in the rounding error of another's
+    double enclosed = 0;       ///< the largest diagonal of those with no way out
+    double amplification = 0;  ///< a bound on it
+    Cells inverse;             ///< a local correction is this times the residual
+    Cells scales;              ///< of a residual's rounding error; 0 for a voxel with no way out
   };
 
-  /// Fails if the equations have no answer, or none that rounding would leave within the tolerance.
+  /// Fails if the equations have no answer.
   Survey survey(const Cells& gain) const {
     const Cells is_drained = drained();
-    Survey found{.is_sealed = has_wall_, .inverse = Cells(voxels_)};
+    Survey found{.is_sealed = has_wall_, .inverse = Cells(voxels_), .scales = Cells(voxels_)};
     bool has_removal = false, piles_up = false;
     double fastest = 0, slowest = 0;
     for_each_voxel(all(), [&](Voxel voxel) {
@@ -146,51 +150,67 @@ class Advance {
       fastest = std::max(fastest, diffusive);
       if (diagonal > 0) slowest = std::max(slowest, 1 / diagonal);
     });
-    if (piles_up || SubstanceRule::rounding * (fastest * slowest) > rule_.settings->tolerance)
+    found.is_uneven = SubstanceRule::rounding * (fastest * slowest) > rule_.settings->tolerance;
+    if (piles_up || (found.is_uneven && rule_.version != SolverVersion::current))
       rule_.fail_as_unsolved(state_, has_removal);
     for_each_voxel(all(), [&](Voxel voxel) {
       const double diagonal = is_drained[voxel] == 0 ? found.enclosed : equations_.diagonal(voxel);
       found.inverse[voxel] = diagonal > 0 ? 1 / diagonal : 0;
+      if (is_drained[voxel] == 0 || is_fixed(voxel)) return;
+      found.scales[voxel] = std::max(diagonal, found.enclosed);
+      found.amplification =
+          std::max(found.amplification, removal(voxel) > 0 ? diagonal / removal(voxel) : INFINITY);
     });
+    if (found.enclosed > 0) found.amplification = INFINITY;
     return found;
   }
 
   /// A guess plus its correction, and the numbers by which it is judged.
   struct Candidate {
     Cells values;
-    double supply = 0, demand = 0, largest = 0, change = 0, last_change = 0;
+    double supply = 0, demand = 0, largest = 0, change = 0, last_change = 0, highest = 0;
     double size = 0;    ///< the value of which errors are a share
     double excess = 0;  ///< the least size for which every voxel's residual is small enough
   };
 
   /// `left` is the residual after the correction.
   Candidate candidate(const Cells& start, const Cells& gain, const Cells& values, const Cells& correction,
-                      const Cells& left, double enclosed) const {
+                      const Cells& left, double allowed_error, double enclosed) const {
     Candidate next{Cells(voxels_)};
     for_each_voxel(all(), [&](Voxel voxel) {
-      const double result = next.values[voxel] = std::max(values[voxel] + correction[voxel], 0.0);
-      next.largest = std::max({next.largest, start[voxel], result});
-      next.change = std::max(next.change, std::abs(result - start[voxel]));
+      const double most =
+          is_fixed(voxel) && rule_.version == SolverVersion::current ? fixed_[voxel] : INFINITY;
+      const double before = std::min(start[voxel], most);
+      const double result = next.values[voxel] =
+          std::max(std::min(values[voxel] + correction[voxel], most), 0.0);
+      next.largest = std::max({next.largest, before, result});
+      next.change = std::max(next.change, std::abs(result - before));
       next.last_change = std::max(next.last_change, std::abs(correction[voxel]));
-      next.size = std::max(next.size, result);
-      const double allowed = rule_.allowed_error * removal(voxel) +
+      next.highest = std::max(next.highest, result);
+      const double allowed = allowed_error * removal(voxel) +
                              SubstanceRule::rounding * std::max(equations_.diagonal(voxel), enclosed);
       if (left[voxel] != 0) next.excess = std::max(next.excess, std::abs(left[voxel]) / allowed);
     });
     next.supply = grid_sum(voxels_, [&](Voxel voxel) { return gain[voxel]; });
     next.demand = grid_sum(voxels_, [&](Voxel voxel) { return removal(voxel) * next.values[voxel]; });
-    if (next.supply <= SubstanceRule::negligible_supply) next.size = next.largest;
-    next.size = std::max(next.size, GridRule::negligible);
+    next.size = std::max(next.supply <= SubstanceRule::negligible_supply ? next.largest : next.highest,
+                         GridRule::negligible);
     return next;
   }
 
-  bool is_solved(const Candidate& next) const {
+  bool is_solved(const Candidate& next, double scale, double amplification) const {
     const double tolerance = rule_.settings->tolerance;
     if (next.last_change >
         tolerance * (rule_.varying ? std::max(next.change, next.largest / 1024) : next.largest))
       return false;
-    if (!rule_.earlier && next.excess > next.size) return false;
-    return std::abs(next.supply - next.demand) <= (rule_.earlier ? tolerance : tolerance / 2) * next.demand ||
+    const bool is_first = rule_.version == SolverVersion::first;
+    if (!is_first && next.excess > next.size) return false;
+    const double hidden = SubstanceRule::rounding * amplification;
+    const double error =
+        (next.excess * (rule_.allowed_error + hidden) + hidden * (next.size / 2 + next.last_change)) +
+        (next.supply > 0 ? std::abs(scale - 1) * next.highest : 0);
+    if (rule_.version == SolverVersion::current && !(error <= tolerance * next.size)) return false;
+    return std::abs(next.supply - next.demand) <= (is_first ? tolerance : tolerance / 2) * next.demand ||
            next.supply <= SubstanceRule::negligible_supply;
   }
 
@@ -202,21 +222,65 @@ class Advance {
     return values;
   }
 
-  /// Flexible conjugate gradients, with a multigrid cycle or a local correction as the preconditioner.
   Cells solve(const Cells& start, const Cells& gain) const {
+    const double most = rule_.most_amplification();
+    const bool surveys = rule_.surveyed || rule_.amplification > most;
+    const Survey found = surveys ? survey(gain) : Survey{};
+    double amplification = surveys ? std::min(rule_.amplification, found.amplification) : rule_.amplification;
+    if (found.is_uneven) return eliminated(start, gain);
+    if (amplification > most) {
+      const std::optional<Cells> amplified = iterate(Cells(voxels_), found.scales, gain, found, std::nullopt);
+      if (amplified) amplification = std::ranges::max(amplified->values);
+    }
+    if (amplification > most) return eliminated(start, gain);
+    std::optional<Cells> values = iterate(start, gain, gain, found, amplification);
+    return values ? *std::move(values) : eliminated(start, gain);
+  }
+
+  double link(Voxel voxel, size_t axis) const {
+    return rule_.levels[0].axes[axis][voxel[axis]].link[1] * equations_.openness[axis][1][voxel];
+  }
+
+  Cells eliminated(const Cells& start, const Cells& gain) const {
+    std::vector<VoxelEquation> equations;
+    for_each_voxel(all(), [&](Voxel at) {
+      equations.push_back({gain[at], removal(at), start[at], {link(at, 0), link(at, 1), link(at, 2)}});
+    });
+    Cells values(voxels_);
+    values.values = solve_by_elimination(rule_, state_, equations);
+    return finished(values, 1);
+  }
+
+  /// The largest difference across an open face of a voxel with no way out.
+  double largest_jump(const Cells& values, const Survey& found) const {
+    double jump = 0;
+    for_each_voxel(all(), [&](Voxel at) {
+      for (size_t axis = 0; axis < 3; ++axis) {
+        if (found.scales[at] == 0 && link(at, axis) > 0)
+          jump = std::max(jump, std::abs(values[at] - values[across(at, axis, 1)]));
+      }
+    });
+    return jump;
+  }
+
+  /// Flexible conjugate gradients for A(x) = `right`, with a multigrid cycle or a local correction as the
+  /// preconditioner. Without an `amplification`, the largest value of the result is a bound on that.
+  std::optional<Cells> iterate(const Cells& start, const Cells& right, const Cells& gain, Survey found,
+                               std::optional<double> amplification) const {
     Cells values = start, direction(voxels_), residual(voxels_), correction(voxels_), response(voxels_),
           left(voxels_);
-    Survey found = rule_.surveyed ? survey(gain) : Survey{};
-    double curvature = 0, length = 0, magnifier = 1, fresh_excess = 0;
+    double curvature = 0, length = 0, magnifier = 1, fresh_excess = 0, drift = 0, direction_drift = 0;
+    found.is_sealed &= rule_.surveyed;
     bool is_local = found.is_sealed, is_fresh = true, had_demand = false;
     for (int cycle = 0; cycle < rule_.most_cycles; ++cycle) {
-      if (cycle == SubstanceRule::most_multigrid_cycles && !is_local && !rule_.earlier) {
+      if (cycle == SubstanceRule::most_multigrid_cycles && !is_local &&
+          rule_.version != SolverVersion::first) {
         found = survey(gain);
         is_local = true;
         curvature = 0;
       }
       for_each_voxel(all(), [&](Voxel at) {
-        residual[at] = is_fresh ? gain[at] - equations_.apply(values, at)
+        residual[at] = is_fresh ? right[at] - equations_.apply(values, at)
                                 : residual[at] - length * equations_.apply(direction, at);
       });
       if (is_local) {
@@ -228,11 +292,25 @@ class Advance {
         response[at] = equations_.apply(correction, at);
         left[at] = residual[at] - response[at];
       });
-      const Candidate next = candidate(start, gain, values, correction, left, found.enclosed);
+      Candidate next = candidate(start, gain, values, correction, left,
+                                 amplification ? rule_.allowed_error : 0, found.enclosed);
       had_demand |= next.demand > 0;
-      if (!std::isfinite(next.supply + next.demand)) break;
-      if (is_fresh && is_solved(next))
-        return finished(next.values, next.demand > 0 && !found.is_sealed ? next.supply / next.demand : 1);
+      if (!std::isfinite(next.supply + next.demand)) rule_.fail_as_unsolved(state_, had_demand);
+      drift += SubstanceRule::rounding * next.largest;
+      const double scale = next.demand > 0 && !found.is_sealed ? next.supply / next.demand : 1;
+      if (!amplification) {
+        next.size = SubstanceRule::probe_excess;
+        const double reach = next.highest + 2 * next.last_change;
+        if (reach > SubstanceRule::probe_overshoot * rule_.most_amplification()) return std::nullopt;
+        const double unmet = SubstanceRule::rounding * (next.excess + reach / 2);
+        if (is_fresh && next.excess <= next.size && unmet < 0.5)
+          return Cells({1, 1, 1}, next.highest / (1 - unmet));
+      } else if (is_fresh && is_solved(next, scale, *amplification)) {
+        Cells result = finished(next.values, scale);
+        if (rule_.version != SolverVersion::current || found.enclosed == 0) return result;
+        const double error = largest_jump(result, found) * static_cast<double>(all().count()) + drift;
+        return error <= rule_.settings->tolerance * next.size ? std::optional(result) : std::nullopt;
+      }
 
       const auto product = [&](const Cells& a, const Cells& b) {
         return grid_sum(voxels_, [&](Voxel at) { return (magnifier * a[at]) * (magnifier * b[at]); });
@@ -246,13 +324,16 @@ class Advance {
         direction[at] = correction[at] - kept * direction[at];
         values[at] += length * direction[at];
       });
+      direction_drift = SubstanceRule::rounding * next.largest + std::abs(kept) * direction_drift;
+      drift += std::abs(length) * direction_drift;
       if (std::exchange(magnifier, rule_.magnifier(next.size)) != rule_.magnifier(next.size)) curvature = 0;
       if (!is_local) continue;
       if (is_fresh) fresh_excess = next.excess;
       is_fresh = next.excess <= std::min(fresh_excess, next.size) / 2;
       if (is_fresh) curvature = 0;
     }
-    rule_.fail_as_unsolved(state_, had_demand);
+    if (rule_.version != SolverVersion::current) rule_.fail_as_unsolved(state_, had_demand);
+    return std::nullopt;
   }
 
   const SubstanceRule& rule_;

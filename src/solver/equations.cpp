@@ -175,7 +175,7 @@ void Equations::react(const World& world, uint64_t state, const std::vector<Shar
   }
 }
 
-void Equations::set_residual(const TileArrays& start, const TileArrays& values) {
+void Equations::set_residual(const TileArrays& start, const TileArrays& values, const TileArrays* right) {
   LevelArrays& finest = multigrid_.finest();
   for (size_t tile = 0; tile < rates_.size(); ++tile) {
     with_constant(rule_.varying, [&](auto varying) {
@@ -183,9 +183,10 @@ void Equations::set_residual(const TileArrays& start, const TileArrays& values) 
         const Row<varying()> row(*this, tile, first, start);
         const RowAndNeighbours rows = RowAndNeighbours::in(values[tile], first);
         double *const loss = finest.loss[tile].at(first), *const residual = finest.residual[tile].at(first);
+        const double* const given = right != nullptr ? (*right)[tile].at(first) : nullptr;
         for (size_t i = 0; i < width; ++i) {
           const double own_loss = row.loss(i);
-          residual[i] = row.gain(i) - row.stencil.apply(i, own_loss, rows);
+          residual[i] = (given != nullptr ? given[i] : row.gain(i)) - row.stencil.apply(i, own_loss, rows);
           loss[i] = own_loss;
         }
       });
@@ -216,8 +217,12 @@ void Equations::measure_row(const Row<varying>& row, size_t width, const double*
     const double most = maxima[maximum * stride + i];
     maxima[maximum * stride + i] = most < value ? value : most;
   };
+  // What a dose has added to a fixed voxel is no part of the answer, and must not widen the tolerance.
+  const bool caps = varying && rule_.version == SolverVersion::current;
   for (size_t i = 0; i < width; ++i) {
-    const double own = correction.own[i], start = row.start[i], sum = values[i] + own;
+    const double most = caps && row.fixed[i] >= 0 ? row.fixed[i] : INFINITY;
+    const double own = correction.own[i], start = std::min(row.start[i], most),
+                 sum = std::min(values[i] + own, most);
     const double result = sum < 0 ? 0 : sum;
     columns[Totals::supply * stride + i] += row.gain(i);
     columns[Totals::demand * stride + i] += (row.loss(i) + row.stencil.loss_to_walls(i)) * result;
@@ -226,7 +231,7 @@ void Equations::measure_row(const Row<varying>& row, size_t width, const double*
     raise(Totals::last_change, i, std::abs(own));
     raise(Totals::highest, i, result);
   }
-  const double allowed_error = rule_.allowed_error, magnifier = scales.magnifier, enclosed = scales.enclosed;
+  const double allowed_error = scales.allowed_error, magnifier = scales.magnifier, enclosed = scales.enclosed;
   for (size_t i = 0; i < width; ++i) {
     const double loss = row.loss(i), response = row.stencil.apply(i, loss, correction);
     const double own = magnifier * correction.own[i];
@@ -307,7 +312,7 @@ void Equations::for_each_equation(const TileArrays& start, size_t tile, const Vo
                       .diffusive = diffusive,
                       .diagonal = loss + diffusive,
                       .is_way_out = removal > rule_.least_way_out * diffusive,
-                      .open_faces = row.stencil.open_faces(i)});
+                      .links = row.stencil.links(i)});
       }
     });
   });

@@ -23,11 +23,13 @@ class Equations {
   void react(const World& world, uint64_t state, const std::vector<SharedArrays>& values);
 
   /// `start` is where the sub-step began, and `values` are the latest guess at where it ends.
-  void set_residual(const TileArrays& start, const TileArrays& values);
+  /// `right`, if given, stands for the gains.
+  void set_residual(const TileArrays& start, const TileArrays& values, const TileArrays* right);
   /// In place of that, if the guess has since moved by `length` times `direction`.
   void move_residual(const TileArrays& start, double length, const TileArrays& direction);
   struct Scales {
-    double magnifier = 1;  ///< see SubstanceRule::magnifier
+    double magnifier = 1;      ///< see SubstanceRule::magnifier
+    double allowed_error = 0;  ///< see SubstanceRule
     double enclosed = 0;  ///< see Findings. Rounding errors of this size spread to all voxels with no way out
   };
   /// Our part of the totals. `direction` is null in the first cycle.
@@ -42,8 +44,8 @@ class Equations {
     double gain = 0;
     double removal = 0;  ///< the rate of loss, other than to the next voxels
     double diffusive = 0, diagonal = 0;
-    bool is_way_out = false;  ///< see SubstanceRule::least_way_out
-    uint8_t open_faces = 0;   ///< bit 2 * axis + side is set if the voxel exchanges with the next one there
+    bool is_way_out = false;        ///< see SubstanceRule::least_way_out
+    std::array<double, 6> links{};  ///< the rates of exchange with the next voxels, at 2 * axis + side
   };
   /// `range` is within Multigrid::margin of the tile.
   void for_each_equation(const TileArrays& start, size_t tile, const VoxelRange& range,

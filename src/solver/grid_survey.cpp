@@ -1,5 +1,7 @@
 #include "solver/grid_survey.hpp"
 
+#include <cmath>
+
 namespace halo {
 namespace {
 
@@ -15,7 +17,7 @@ bool mark_ways_out(const Mesh& mesh, const Equations& equations, const TileArray
   VoxelArray open_faces(mesh, range);
   bool has_marked = false;
   equations.for_each_equation(start, tile, range, [&](Voxel voxel, const Equations::Terms& terms) {
-    *open_faces.at(voxel) = terms.open_faces;
+    for (size_t face = 0; face < 6; ++face) *open_faces.at(voxel) += terms.links[face] > 0 ? 1 << face : 0;
     if (terms.is_fixed || terms.is_way_out) has_marked |= std::exchange(*marks.at(voxel), 1) == 0;
   });
   const auto for_each_next = [&](Voxel voxel, const auto& visit) {
@@ -52,6 +54,7 @@ void note(const Equations::Terms& terms, bool has_way_out, Findings& findings) {
   if (terms.removal > 0) raise(Findings::removes, 1);
   if (!has_way_out && (terms.gain > 0 || terms.removal > 0)) raise(Findings::piles_up, 1);
   if (!has_way_out) raise(Findings::enclosed, terms.diagonal);
+  if (has_way_out) raise(Findings::retention, terms.removal > 0 ? terms.diagonal / terms.removal : INFINITY);
   raise(Findings::fastest, terms.diffusive);
   if (terms.diagonal > 0) raise(Findings::slowest, 1 / terms.diagonal);
 }
@@ -62,6 +65,7 @@ Task GridSurvey::run(Mail& mail, const Partition& partition, size_t fan_out, con
                      const TileArrays& start, Findings& findings) {
   const Mesh& mesh = partition.shape.mesh;
   factors_ = arrays_for(mesh, partition.held, partition.self);
+  fit_arrays(scales_, mesh, partition.held, partition.self);
   for (bool settled = false; !settled;) {
     findings = {};
     if (equations.has_wall()) findings.maxima[Findings::sealed] = 1;
@@ -83,11 +87,30 @@ Task GridSurvey::run(Mail& mail, const Partition& partition, size_t fan_out, con
   for (size_t tile = 0; tile < factors_.size(); ++tile) {
     const auto set_factor = [&](Voxel voxel, const Equations::Terms& terms) {
       double& factor = *factors_[tile].at(voxel);
+      *scales_[tile].at(voxel) =
+          factor != 0 && !terms.is_fixed ? std::max(terms.diagonal, findings.maxima[Findings::enclosed]) : 0;
       const double divisor = factor != 0 ? terms.diagonal : findings.maxima[Findings::enclosed];
       factor = divisor > 0 ? 1 / divisor : 0;
     };
-    equations.for_each_equation(start, tile, mesh.widened(partition.own[tile], 1), set_factor);
+    equations.for_each_equation(start, tile, mesh.widened(partition.own[tile], Multigrid::margin),
+                                set_factor);
   }
+}
+
+Task GridSurvey::find_jump(Mail& mail, const Partition& partition, size_t fan_out, const Equations& equations,
+                           const TileArrays& values, Findings& findings) const {
+  double& jump = findings.maxima[Findings::jump];
+  for (size_t tile = 0; tile < scales_.size(); ++tile) {
+    equations.for_each_equation(
+        values, tile, partition.own[tile], [&](Voxel voxel, const Equations::Terms& terms) {
+          for (size_t face = 1; face < 6 && *scales_[tile].at(voxel) == 0; face += 2) {
+            if (terms.links[face] > 0)
+              jump =
+                  std::max(jump, std::abs(*values[tile].at(voxel) - *values[tile].at(across(voxel, face))));
+          }
+        });
+  }
+  for (Task task = all_reduce(mail, partition.nodes, fan_out, findings); task.run();) co_yield next_round;
 }
 
 void GridSurvey::correct(const Partition& partition, const Processors& processors, const TileArrays& residual,

@@ -22,12 +22,20 @@ class GridSurvey {
   void correct(const Partition& partition, const Processors& processors, const TileArrays& residual,
                TileArrays& correction) const;
 
-  uint64_t memory_bytes() const { return memory_bytes_of(factors_); }
+  /// The scale of each residual's rounding error, or 0 for a voxel that is fixed or has no way out.
+  const TileArrays& scales() const { return scales_; }
+
+  /// Sets Findings::jump on all nodes.
+  Task find_jump(Mail& mail, const Partition& partition, size_t fan_out, const Equations& equations,
+                 const TileArrays& values, Findings& findings) const;
+
+  uint64_t memory_bytes() const { return memory_bytes_of(factors_) + memory_bytes_of(scales_); }
 
  private:
   /// On the residuals. During a survey, 1 for each voxel that is known to have a way out, and 0 for the
   /// others.
   TileArrays factors_;
+  TileArrays scales_;
 };
 
 }  // namespace halo

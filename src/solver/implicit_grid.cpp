@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "agents/elimination.hpp"
+
 namespace halo {
 namespace {
 
@@ -9,6 +11,11 @@ namespace {
 double size_of(const Totals& totals) {
   const bool is_supplied = totals.sums[Totals::supply].rounded() > SubstanceRule::negligible_supply;
   return std::max(totals.maxima[is_supplied ? Totals::highest : Totals::largest], GridRule::negligible);
+}
+
+bool is_uneven(const Findings& findings, double tolerance) {
+  const double contrast = findings.maxima[Findings::fastest] * findings.maxima[Findings::slowest];
+  return SubstanceRule::rounding * contrast > tolerance;
 }
 
 }  // namespace
@@ -29,76 +36,174 @@ void ImplicitGrid::follow(const Layout& layout, const std::shared_ptr<const Part
 
 Task ImplicitGrid::sub_step(Mail& mail, uint64_t state, SharedArrays& values) {
   const SharedArrays start = values;
-  const std::shared_ptr<TileArrays> correction = partition_->new_arrays();
+  const std::shared_ptr<TileArrays> result = partition_->new_arrays();
+  const double most = rule_.most_amplification();
+  findings_ = {};
+  amplification_ = rule_.amplification;
+  has_result_ = false;
+  if (rule_.surveyed || amplification_ > most) {
+    for (Task task = survey(mail, state, *start); task.run();) co_yield next_round;
+    if (findings_.maxima[Findings::enclosed] == 0)
+      amplification_ = std::min(amplification_, findings_.maxima[Findings::retention]);
+  }
+  const bool iterates = !is_uneven(findings_, rule_.settings->tolerance);
+  if (iterates && amplification_ > most) {
+    for (Task task = iterate(mail, state, Goal::amplification, *start, *result); task.run();)
+      co_yield next_round;
+  }
+  if (iterates && amplification_ <= most) {
+    for (Task task = iterate(mail, state, Goal::values, *start, *result); task.run();) co_yield next_round;
+  }
+  if (!has_result_) {
+    for (Task task = eliminate(mail, state, *start, *result); task.run();) co_yield next_round;
+  }
+  partition_->fill_beyond_walls(*result, processors_.workers);
+  values = result;
+}
+
+/// Lowers `amplification_`, or turns `correction` into the result. It may fail to do either.
+Task ImplicitGrid::iterate(Mail& mail, uint64_t state, Goal goal, const TileArrays& start,
+                           TileArrays& correction) {
+  const bool probes = goal == Goal::amplification;
+  const TileArrays zeros = probes ? new_zeros() : TileArrays();
+  const TileArrays& first = probes ? zeros : start;
   bool had_demand = false;
-  search_ = {};
+  const bool is_sealed = rule_.surveyed && findings_.maxima[Findings::sealed] != 0;
+  search_ = {.is_sealed = is_sealed,
+             .is_local = is_sealed,
+             .scales = {.allowed_error = probes ? 0 : rule_.allowed_error,
+                        .enclosed = findings_.maxima[Findings::enclosed]}};
   for (int cycle = 0; cycle < rule_.most_cycles; ++cycle) {
-    const bool gives_up =
-        cycle == SubstanceRule::most_multigrid_cycles && !search_.is_local && !rule_.earlier;
-    if (gives_up || (cycle == 0 && rule_.surveyed)) {
-      for (Task task = survey(mail, state, *start); task.run();) co_yield next_round;
-      search_.is_local = gives_up || search_.is_sealed;
+    if (cycle == SubstanceRule::most_multigrid_cycles && !search_.is_local &&
+        rule_.version != SolverVersion::first) {
+      for (Task task = survey(mail, state, start); task.run();) co_yield next_round;
+      search_.is_sealed = findings_.maxima[Findings::sealed] != 0;
+      search_.is_local = true;
       search_.curvature = 0;
     }
-    const TileArrays& guess = cycle == 0 ? *start : guess_;
+    const TileArrays& guess = cycle == 0 ? first : guess_;
     if (search_.is_fresh) {
-      equations_.set_residual(*start, guess);
+      equations_.set_residual(start, guess, probes ? &survey_.scales() : nullptr);
     } else {
-      equations_.move_residual(*start, search_.length, direction_);
+      equations_.move_residual(start, search_.length, direction_);
     }
     if (search_.is_local) {
-      survey_.correct(*partition_, processors_, multigrid_.finest().residual, *correction);
+      survey_.correct(*partition_, processors_, multigrid_.finest().residual, correction);
     } else {
-      for (Task task = multigrid_.cycle(mail, *correction); task.run();) co_yield next_round;
+      for (Task task = multigrid_.cycle(mail, correction); task.run();) co_yield next_round;
     }
 
     Totals totals =
-        equations_.measure(*start, guess, *correction, cycle == 0 ? nullptr : &direction_, search_.scales);
+        equations_.measure(start, guess, correction, cycle == 0 ? nullptr : &direction_, search_.scales);
     std::vector<Task> tasks;
-    tasks.push_back(partition_->margins.run(mail, *correction, *correction));
+    tasks.push_back(partition_->margins.run(mail, correction, correction));
     tasks.push_back(all_reduce(mail, partition_->nodes, fan_out_, totals));
     while (run_all(tasks)) co_yield next_round;
 
     const double supply = totals.sums[Totals::supply].rounded(),
                  demand = totals.sums[Totals::demand].rounded();
     had_demand |= demand > 0;
-    if (!std::isfinite(supply + demand)) break;
-    if (search_.is_fresh && is_solved(totals)) {
-      // The factor makes the mass balance exactly, but would carry some across a wall.
-      equations_.finish(guess, demand > 0 && !search_.is_sealed ? supply / demand : 1, *correction);
-      partition_->fill_beyond_walls(*correction, processors_.workers);
-      values = correction;
+    if (!std::isfinite(supply + demand)) rule_.fail_as_unsolved(state, had_demand);
+    search_.drift += SubstanceRule::rounding * totals.maxima[Totals::largest];
+    // The factor makes the mass balance exactly, but would carry some across a wall.
+    const double scale = demand > 0 && !search_.is_sealed ? supply / demand : 1;
+    if (probes && ends_probe(totals)) co_return;
+    if (!probes && search_.is_fresh && is_solved(totals, scale)) {
+      equations_.finish(guess, scale, correction);
+      for (Task task = check_levels(mail, correction, size_of(totals)); task.run();) co_yield next_round;
       co_return;
     }
-    descend(totals, guess, *correction);
-    plan_next_cycle(totals);
+    descend(totals, guess, correction);
+    plan_next_cycle(probes ? SubstanceRule::probe_excess : size_of(totals), totals.maxima[Totals::excess]);
   }
-  rule_.fail_as_unsolved(state, had_demand);
+  if (rule_.version != SolverVersion::current) rule_.fail_as_unsolved(state, had_demand);
 }
 
-/// Fails if the equations have no answer, or none that rounding would leave within the tolerance.
+/// Fails if the equations have no answer.
 Task ImplicitGrid::survey(Mail& mail, uint64_t state, const TileArrays& start) {
-  Findings findings;
-  for (Task task = survey_.run(mail, *partition_, fan_out_, equations_, start, findings); task.run();)
+  for (Task task = survey_.run(mail, *partition_, fan_out_, equations_, start, findings_); task.run();)
     co_yield next_round;
-  const double contrast = findings.maxima[Findings::fastest] * findings.maxima[Findings::slowest];
-  if (findings.maxima[Findings::piles_up] != 0 ||
-      SubstanceRule::rounding * contrast > rule_.settings->tolerance)
-    rule_.fail_as_unsolved(state, findings.maxima[Findings::removes] != 0);
-  search_.scales.enclosed = findings.maxima[Findings::enclosed];
-  search_.is_sealed = findings.maxima[Findings::sealed] != 0;
+  if (findings_.maxima[Findings::piles_up] != 0 ||
+      (is_uneven(findings_, rule_.settings->tolerance) && rule_.version != SolverVersion::current))
+    rule_.fail_as_unsolved(state, findings_.maxima[Findings::removes] != 0);
+}
+
+/// If A(x) falls short of each diagonal by at most a share `unmet`, the amplification is at most the largest
+/// x over 1 - `unmet`.
+bool ImplicitGrid::ends_probe(const Totals& totals) {
+  const auto [largest, change, last_change, highest, excess] = totals.maxima;
+  const double reach = highest + 2 * last_change, unmet = SubstanceRule::rounding * (excess + reach / 2);
+  if (reach > SubstanceRule::probe_overshoot * rule_.most_amplification()) return true;
+  if (!(search_.is_fresh && excess <= SubstanceRule::probe_excess && unmet < 0.5)) return false;
+  amplification_ = highest / (1 - unmet);
+  return true;
+}
+
+/// A place with no way out must be level, and have the mass that it had. No residual shows either.
+Task ImplicitGrid::check_levels(Mail& mail, const TileArrays& result, double size) {
+  has_result_ = true;
+  if (rule_.version != SolverVersion::current || search_.scales.enclosed == 0) co_return;
+  for (Task task = survey_.find_jump(mail, *partition_, fan_out_, equations_, result, findings_); task.run();)
+    co_yield next_round;
+  const auto longest_path = static_cast<double>(VoxelRange{{}, rule_.grid.voxels}.count());
+  has_result_ =
+      findings_.maxima[Findings::jump] * longest_path + search_.drift <= rule_.settings->tolerance * size;
+}
+
+/// The first node takes all equations, and gives each node the values that it holds.
+Task ImplicitGrid::eliminate(Mail& mail, uint64_t state, const TileArrays& start, TileArrays& result) {
+  require_few_voxels(rule_, state);
+  const Mesh& mesh = partition_->shape.mesh;
+  const Tile whole{partition_->nodes[0], {{}, mesh.cells}};
+  for (size_t tile = 0; tile < start.size(); ++tile) {
+    Bytes& out = mail.to(whole.node);
+    equations_.for_each_equation(start, tile, partition_->own[tile],
+                                 [&](Voxel voxel, const Equations::Terms& terms) {
+                                   put(out, VoxelEquation{terms.gain,
+                                                          terms.removal,
+                                                          *start[tile].at(voxel),
+                                                          {terms.links[1], terms.links[3], terms.links[5]}});
+                                 });
+  }
+  const bool solves = whole.node == partition_->self;
+  for (const NodeIndex node : partition_->nodes) {
+    if (solves) mail.expect(node);
+  }
+  co_yield next_round;
+
+  TileArrays solved = arrays_for(mesh, {whole}, partition_->self);
+  if (solves) {
+    const auto index = [&](Voxel at) {
+      return at[0] + size_t{1} * mesh.cells[0] * (at[1] + size_t{1} * mesh.cells[1] * at[2]);
+    };
+    std::vector<VoxelEquation> equations(whole.range.count());
+    for (const Tile& tile : partition_->tiles)
+      for_each_voxel(tile.range,
+                     [&](Voxel at) { equations[index(at)] = mail.from(tile.node).get<VoxelEquation>(); });
+    const std::vector<double> values = solve_by_elimination(rule_, state, equations);
+    for_each_voxel(whole.range, [&](Voxel at) { *solved[0].at(at) = values[index(at)]; });
+  }
+  const Transfer back(mesh, {whole}, partition_->held, partition_->self, false);
+  for (Task task = back.run(mail, solved, result); task.run();) co_yield next_round;
+  equations_.finish(new_zeros(), 1, result);
 }
 
 /// If no voxel's residual is above its rate of removal times some number, then no voxel's error is above that
 /// number. `excess` tests this, with half of the tolerance. The other half is for the factor that balances
-/// mass.
-bool ImplicitGrid::is_solved(const Totals& totals) const {
+/// mass. What `excess` puts down to rounding, and the residual's own rounding error, are amplified, and must
+/// fit too.
+bool ImplicitGrid::is_solved(const Totals& totals, double scale) const {
   const double supply = totals.sums[Totals::supply].rounded(), demand = totals.sums[Totals::demand].rounded();
   const auto [largest, change, last_change, highest, excess] = totals.maxima;
   const double tolerance = rule_.settings->tolerance;
   if (last_change > tolerance * (rule_.varying ? std::max(change, largest / 1024) : largest)) return false;
-  if (!rule_.earlier && excess > size_of(totals)) return false;
-  return std::abs(supply - demand) <= (rule_.earlier ? tolerance : tolerance / 2) * demand ||
+  const bool is_first = rule_.version == SolverVersion::first;
+  const double size = size_of(totals), hidden = SubstanceRule::rounding * amplification_;
+  if (!is_first && excess > size) return false;
+  const double error = (excess * (rule_.allowed_error + hidden) + hidden * (size / 2 + last_change)) +
+                       (supply > 0 ? std::abs(scale - 1) * highest : 0);
+  if (rule_.version == SolverVersion::current && !(error <= tolerance * size)) return false;
+  return std::abs(supply - demand) <= (is_first ? tolerance : tolerance / 2) * demand ||
          supply <= SubstanceRule::negligible_supply;
 }
 
@@ -113,8 +218,11 @@ void ImplicitGrid::descend(const Totals& totals, const TileArrays& from, const T
     length = 1;
   }
   search_.length = length;
+  search_.direction_drift =
+      SubstanceRule::rounding * totals.maxima[Totals::largest] + std::abs(kept) * search_.direction_drift;
+  search_.drift += std::abs(length) * search_.direction_drift;
   for (TileArrays* arrays : {&guess_, &direction_}) {
-    if (arrays->empty()) *arrays = arrays_for(partition_->shape.mesh, partition_->held, partition_->self);
+    if (arrays->empty()) *arrays = new_zeros();
   }
   for (size_t tile = 0; tile < guess_.size(); ++tile) {
     processors_.for_each_row(guess_[tile].range(), [&, kept, length](Voxel voxel, size_t width) {
@@ -131,14 +239,17 @@ void ImplicitGrid::descend(const Totals& totals, const TileArrays& from, const T
 /// Local corrections take many cycles, and the rounding error of a fresh residual in each would keep them
 /// from converging. So the residual is moved along with the guess until it is half of what is needed. Less
 /// would be within its own rounding error, which no guess can remove in a place with no way out.
-void ImplicitGrid::plan_next_cycle(const Totals& totals) {
-  const double size = size_of(totals), excess = totals.maxima[Totals::excess];
+void ImplicitGrid::plan_next_cycle(double size, double excess) {
   if (std::exchange(search_.scales.magnifier, rule_.magnifier(size)) != rule_.magnifier(size))
     search_.curvature = 0;
   if (!search_.is_local) return;
   if (search_.is_fresh) search_.fresh_excess = excess;
   search_.is_fresh = excess <= std::min(search_.fresh_excess, size) / 2;
   if (search_.is_fresh) search_.curvature = 0;
+}
+
+TileArrays ImplicitGrid::new_zeros() const {
+  return arrays_for(partition_->shape.mesh, partition_->held, partition_->self);
 }
 
 uint64_t ImplicitGrid::memory_bytes() {

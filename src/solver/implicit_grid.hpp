@@ -1,6 +1,10 @@
 // One node's part in a substance's sub-steps: flexible conjugate gradients, preconditioned by a multigrid
 // cycle, or by local corrections where that would cross a wall or is too slow. Each cycle ends with one round
 // that carries both the correction's margins and the totals, from which every node comes to the same verdict.
+//
+// A result is accepted only with a bound on its error, which needs one on the amplification
+// (substance_rule.hpp). If neither the settings nor the survey give that, a *probe* does: the same iteration,
+// with the diagonals in place of the gains. Equations for which no bound is found are eliminated on one node.
 #pragma once
 
 #include "solver/grid_survey.hpp"
@@ -43,13 +47,23 @@ class ImplicitGrid {
     double fresh_excess = 0;  ///< of the last such residual
     double curvature = 0;     ///< along `direction_`; 0 to forget that
     double length = 0;        ///< of the last move along it
+    /// Bounds on what rounding has added to the guess and to the direction, in the mean of a place with no
+    /// way out.
+    double drift = 0, direction_drift = 0;
     Equations::Scales scales;
   };
 
+  enum class Goal : uint8_t { amplification, values };
+
   Task survey(Mail& mail, uint64_t state, const TileArrays& start);
-  bool is_solved(const Totals& totals) const;
+  Task iterate(Mail& mail, uint64_t state, Goal goal, const TileArrays& start, TileArrays& correction);
+  Task eliminate(Mail& mail, uint64_t state, const TileArrays& start, TileArrays& result);
+  bool is_solved(const Totals& totals, double scale) const;
+  bool ends_probe(const Totals& totals);
+  Task check_levels(Mail& mail, const TileArrays& result, double size);
   void descend(const Totals& totals, const TileArrays& from, const TileArrays& correction);
-  void plan_next_cycle(const Totals& totals);
+  void plan_next_cycle(double size, double excess);
+  TileArrays new_zeros() const;
 
   const SubstanceRule& rule_;
   std::shared_ptr<const Partition> partition_;
@@ -59,7 +73,11 @@ class ImplicitGrid {
   Equations equations_;
   GridSurvey survey_;
   TileArrays guess_, direction_;  ///< none until a sub-step needs a second cycle
+  // Of the present sub-step, and the same on all nodes.
   Search search_;
+  Findings findings_;
+  double amplification_ = 0;  ///< the least bound that is known
+  bool has_result_ = false;
 };
 
 }  // namespace halo

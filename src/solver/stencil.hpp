@@ -107,14 +107,11 @@ class RowStencil {
     return over_faces(i, inflow_[0][i], inflow_[1][i], y_.inflow[0], y_.inflow[1], z_.inflow[0],
                       z_.inflow[1]);
   }
-  /// Has bit 2 * axis + side if the cell exchanges with the next one there.
-  uint8_t open_faces(size_t i) const {
-    const std::array links{link_[0][i], link_[1][i], y_.link[0], y_.link[1], z_.link[0], z_.link[1]};
-    uint8_t bits = 0;
-    for (size_t face = 0; face < 6; ++face) {
-      if (links[face] * (varying ? openness_[face][i] : 1) > 0) bits |= 1 << face;
-    }
-    return bits;
+  /// The rates of exchange with the next cells, at 2 * axis + side.
+  std::array<double, 6> links(size_t i) const {
+    std::array links{link_[0][i], link_[1][i], y_.link[0], y_.link[1], z_.link[0], z_.link[1]};
+    for (size_t face = 0; face < 6 && varying; ++face) links[face] *= openness_[face][i];
+    return links;
   }
 
  private:

@@ -24,13 +24,16 @@ struct Totals {
 /// What a survey of the equations finds. Each is a maximum over the voxels, and the first four are 0 or 1.
 struct Findings {
   enum Maximum : uint8_t {
-    grown,     ///< a voxel was found to have a way out, in the last pass
-    sealed,    ///< a voxel exchanges with no other, or has no way out
-    removes,   ///< a voxel loses substance other than to its neighbours
-    piles_up,  ///< a voxel has no way out, but gains or loses
-    enclosed,  ///< the diagonal, among voxels with no way out
-    fastest,   ///< the diffusive part of the diagonal
-    slowest,   ///< 1 / the diagonal, where that is not 0
+    grown,      ///< a voxel was found to have a way out, in the last pass
+    sealed,     ///< a voxel exchanges with no other, or has no way out
+    removes,    ///< a voxel loses substance other than to its neighbours
+    piles_up,   ///< a voxel has no way out, but gains or loses
+    enclosed,   ///< the diagonal, among voxels with no way out
+    fastest,    ///< the diffusive part of the diagonal
+    slowest,    ///< 1 / the diagonal, where that is not 0
+    retention,  ///< the diagonal over the removal, among voxels with a way out
+    jump,  ///< of values across an open face, among voxels with no way out. Only GridSurvey::find_jump sets
+           ///< it
     maximum_count
   };
 

@@ -116,7 +116,6 @@ def first_voxel(run_dir, folder):
     return float((folder / "last.grids.csv").read_text().splitlines()[1].split(",")[-1])
 
 
-@known_bug("W4")
 def test_a_steady_chamber_with_very_weak_sinks_is_emptied(run_dir, tmp_path):
     """Left of the wall nothing is supplied, so the steady state there is 0, however slow the sinks."""
     source = write_model(
@@ -135,7 +134,6 @@ def test_a_steady_chamber_with_very_weak_sinks_is_emptied(run_dir, tmp_path):
     assert abs(first_voxel(run_dir, tmp_path)) <= 0.01
 
 
-@known_bug("W4")
 @pytest.mark.parametrize(
     ("length", "wall", "decay", "is_fixed", "answer"),
     [(20, 0.0, 1e-16, "true", 0.0), (2000, 2e-12, 0.0, "false", 0.5)],

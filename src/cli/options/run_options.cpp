@@ -5,6 +5,7 @@
 #include <map>
 
 #include "agents/feedback.hpp"
+#include "agents/substance_rule.hpp"
 #include "base/utf8.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/opened_run.hpp"
@@ -45,12 +46,7 @@ Submission with_model(const ModelOptions& options, SavedRun* origin, ScenarioOpt
     submission.model = file.empty() ? load_model(submission.plugin, settings) : load_model(file, settings);
     require_savable(submission.model->world);
   }
-  if (submission.model->has_earlier_solver) {
-    reporter.warning(
-        "the model's plug-in is of an earlier version, and keeps that version's solver, which can miss a "
-        "substance's tolerance and let it through walls. For the present solver, name the model's source, "
-        "also with --from");
-  }
+  if (const auto warning = earlier_solver_warning(*submission.model)) reporter.warning(*warning);
   submission.definition.mutable_settings()->insert(settings.begin(), settings.end());
   return submission;
 }

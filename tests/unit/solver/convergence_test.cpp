@@ -14,12 +14,12 @@ using testing::ThrowsMessage;
 
 constexpr int side = 16;
 
-ModelPtr model_with(SubstanceSettings settings) {
+ModelPtr model_with(SubstanceSettings settings, SolverVersion solver = SolverVersion::current) {
   World world{.size = {side, side, side}};
   settings.name = std::string("food");
-  settings.voxels = side;
+  if (settings.voxels[0] == 1) settings.voxels = side;
   world.substance(std::move(settings));
-  return model_of(world);
+  return std::make_shared<const Model>(Model{.world = world, .domain = Domain(world), .solver = solver});
 }
 
 /// A hundred agents at random, which draw the concentration towards `saturation`.
@@ -77,8 +77,9 @@ TEST(Convergence, AgentsWithHugeClearancesActLikeFixedVoxels) {
 }
 
 /// The engine's message, which must also be the reference's.
-std::string failure_of(const SubstanceSettings& settings, const std::vector<AgentDeposit>& agents) {
-  const ModelPtr model = model_with(settings);
+std::string failure_of(const SubstanceSettings& settings, const std::vector<AgentDeposit>& agents,
+                       SolverVersion solver = SolverVersion::current) {
+  const ModelPtr model = model_with(settings, solver);
   try {
     PlainGrids(*model).step(0, agents);
   } catch (const ModelFailure& failure) {
@@ -114,9 +115,11 @@ TEST(Advice, ASealedPlaceIsToldOfDecayAndNotOfTheConsumersThatItHas) {
 TEST(Advice, AHugeContrastOfDiffusionIsNamedAndNotTheDecayThatIsThere) {
   SubstanceSettings settings{
       .diffusion = 1, .decay = 0.01, .steady = true, .source = one, .relative_diffusion = in_a_ball(1e15)};
-  EXPECT_THAT(failure_of(settings, sinks(1)),
+  EXPECT_EQ(failure_of(settings, sinks(1)), "");
+  EXPECT_THAT(failure_of(settings, sinks(1), SolverVersion::second),
               AllOf(HasSubstr("relative_diffusion"), Not(HasSubstr("give it")), Not(HasSubstr("tolerance"))));
   settings.relative_diffusion = in_a_ball(1e9);
+  EXPECT_EQ(failure_of(settings, sinks(1), SolverVersion::second), "");
   EXPECT_EQ(failure_of(settings, sinks(1)), "");
 }
 
@@ -125,9 +128,31 @@ TEST(Advice, AToleranceBelowTheRoundingErrorIsNamed) {
       .diffusion = 1e10, .decay = 0.01, .steady = true, .tolerance = 1e-9, .source = [](Vec3 at) {
         return at.x;
       }};
-  EXPECT_THAT(failure_of(settings, {}),
+  EXPECT_EQ(failure_of(settings, {}), "");
+  EXPECT_THAT(failure_of(settings, {}, SolverVersion::second),
               AllOf(HasSubstr("tolerance"), Not(HasSubstr("give it")), Not(HasSubstr("relative_diffusion"))));
   settings.tolerance = 0.01;
+  EXPECT_EQ(failure_of(settings, {}, SolverVersion::second), "");
+  EXPECT_EQ(failure_of(settings, {}), "");
+}
+
+TEST(Advice, EquationsThatNeedEliminationAndAreTooManyForItAreToldOfFewerVoxels) {
+  SubstanceSettings settings{.voxels = 64,
+                             .diffusion = 1,
+                             .decay = 0.01,
+                             .steady = true,
+                             .source = one,
+                             .relative_diffusion = in_a_ball(1e15)};
+  EXPECT_THAT(failure_of(settings, {}), AllOf(HasSubstr("rounding error"), HasSubstr("fewer voxels")));
+  settings.voxels = 16;
+  EXPECT_EQ(failure_of(settings, {}), "");
+}
+
+TEST(Advice, ARateBeyondTheRangeOfDoublesIsNamed) {
+  SubstanceSettings settings{
+      .diffusion = 1, .decay = 1e-200, .steady = true, .source = one, .relative_diffusion = in_a_ball(0)};
+  EXPECT_THAT(failure_of(settings, {}), HasSubstr("give it more decay"));
+  settings.decay = 1e-90;
   EXPECT_EQ(failure_of(settings, {}), "");
 }
 

@@ -91,13 +91,38 @@ Grid add_explicit_grid(World& world, Dice& dice) {
   return world.grid(grid);
 }
 
-ModelPtr random_model(Dice& dice) {
+World random_space(Dice& dice) {
   World world{.longest_move = dice.one_in(4) ? 20.0 : 1.0};
   const int flat_axis = dice.below(9);
   for (int axis = 0; axis < 3; ++axis) {
     world.size[axis] = axis == flat_axis ? 0 : dice.one_in(2) ? 8 : 4 + 8 * dice.uniform();
     world.walls[axis] = dice.one_in(2) ? Wall::closed : Wall::periodic;
   }
+  return world;
+}
+
+/// Its substance is removed so slowly, or leaks so little, that it takes probes and elimination.
+ModelPtr faint_model(Dice& dice) {
+  World world = random_space(dice);
+  SubstanceSettings settings = random_mesh(world, dice);
+  for (size_t axis = 0; axis < 3; ++axis)
+    settings.voxels[axis] = std::min(settings.voxels[axis], axis == 0 ? 30 : 9);
+  settings.name = std::string("faint");
+  settings.diffusion = std::ldexp(1.0, dice.below(50));
+  settings.steady = dice.one_in(2);
+  settings.decay = 1e-9;
+  settings.initial = [](Vec3 at) { return at.x + at.y; };
+  if (!dice.one_in(3)) {
+    settings.relative_diffusion = [leak = std::array{0.0, 1e-6, 1e-11, 1e-20}[dice.below(4)]](Vec3 at) {
+      return std::fmod(at.x + at.y + at.z, 5) < 2 ? leak : 1;
+    };
+  }
+  world.substance(settings);
+  return model_of(world);
+}
+
+ModelPtr random_model(Dice& dice) {
+  World world = random_space(dice);
   const int choice = dice.below(6);
   if (choice < 2) add_explicit_grid(world, dice);
   if (choice > 0) add_substance(world, random_mesh(world, dice), true, dice);
@@ -183,9 +208,9 @@ void expect_same_readings(const Model& model, const Nodes& nodes, const PlainGri
   }
 }
 
-void compare_with_reference(uint64_t seed) {
+void compare_with_reference(uint64_t seed, ModelPtr (*make)(Dice&) = random_model) {
   Dice dice(seed);
-  const ModelPtr model = random_model(dice);
+  const ModelPtr model = make(dice);
   const auto new_nodes = [&] {
     const size_t threads = dice.one_in(4) ? 3 : 1;
     const SolverTuning tuning{size_t{1} << dice.below(8), static_cast<size_t>(2 + dice.below(6))};
@@ -226,6 +251,14 @@ TEST_P(RandomWorlds, EqualTheReferenceUnderLayoutsThatChangeAtEveryStep) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Solver, RandomWorlds, testing::Range<uint64_t>(0, 4));
+
+TEST(Solver, FaintRatesGiveTheReferencesBitsUnderLayoutsThatChangeAtEveryStep) {
+  const uint64_t worlds = std::getenv("HALO_LONG") != nullptr ? 1000 : 25;
+  for (uint64_t seed = 0; seed < worlds && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    compare_with_reference(seed, faint_model);
+  }
+}
 
 World oxygen_world(Voxel voxels, int every = 1) {
   World world{.size = {20.0 * voxels[0], 20.0 * voxels[1], 20.0 * voxels[2]}};

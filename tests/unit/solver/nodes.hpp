@@ -179,7 +179,7 @@ class Nodes {
 class PlainGrids {
  public:
   explicit PlainGrids(const Model& model)
-      : world_(model.world), rules_(substance_rules(world_, model.has_earlier_solver)) {
+      : world_(model.world), rules_(substance_rules(world_, model.solver)) {
     for (uint32_t grid = 0; grid < world_.grids.size(); ++grid)
       grids.emplace_back(world_, grid, std::vector{model.domain.box()}, substance_of(rules_, grid))
           .generate();

@@ -18,15 +18,14 @@ struct Dish {
   SubstanceSettings settings;
   std::vector<AgentDeposit> agents;
 
-  ModelPtr model(bool has_earlier_solver = false) const {
+  ModelPtr model(SolverVersion solver = SolverVersion::current) const {
     World world{.size = {1.0 * voxels[0], 1.0 * voxels[1], 1.0 * voxels[2]}};
     SubstanceSettings own = settings;
     own.name = std::string("drug");
     own.voxels = {voxels[0], voxels[1], voxels[2]};
     own.sub_steps = 1;
     world.substance(own);
-    return std::make_shared<const Model>(
-        Model{.world = world, .domain = Domain(world), .has_earlier_solver = has_earlier_solver});
+    return std::make_shared<const Model>(Model{.world = world, .domain = Domain(world), .solver = solver});
   }
   size_t count() const { return VoxelRange{{}, voxels}.count(); }
   size_t index(Vec3 at) const {
@@ -180,7 +179,8 @@ TEST_P(RandomDishes, AreWithinTheirToleranceInEveryVoxel) {
 
 INSTANTIATE_TEST_SUITE_P(Tolerance, RandomDishes, testing::Range<uint64_t>(0, 4));
 
-/// Up to three layers of walls, in which and beside which rates may be lost in the rounding error of diffusion.
+/// Up to three layers of walls, in which and beside which rates may be lost in the rounding error of
+/// diffusion.
 Dish extreme_dish(uint64_t seed) {
   std::mt19937_64 bits(seed);
   const auto one_of = [&](std::initializer_list<double> choices) {
@@ -212,36 +212,47 @@ Dish extreme_dish(uint64_t seed) {
     });
   }
   if (layers != 0)
-    settings.relative_diffusion = [relative, empty = Dish{dish.voxels}](Vec3 at) { return relative[empty.index(at)]; };
+    settings.relative_diffusion = [relative, empty = Dish{dish.voxels}](Vec3 at) {
+      return relative[empty.index(at)];
+    };
   if (bits() % 4 == 0)
     settings.fixed = [x = int(below(size.x))](Vec3 at) {
       return int(at.x) == x && at.y < 3 ? std::optional(0.25) : std::nullopt;
     };
   for (uint64_t left = bits() % 4; left > 0; --left) {
     const double clearance = settings.diffusion * one_of({faint(), faint(), 1, 1e9});
-    dish.agents.push_back({0, {below(size.x), below(size.y), below(size.z)}, clearance * one_of({0, 2}), clearance});
+    dish.agents.push_back(
+        {0, {below(size.x), below(size.y), below(size.z)}, clearance * one_of({0, 2}), clearance});
   }
   return dish;
 }
 
 class ExtremeDishes : public testing::TestWithParam<uint64_t> {};
 
-TEST_P(ExtremeDishes, AreWithinTheirToleranceInEveryVoxel) {
-  const uint64_t dishes = std::getenv("HALO_LONG") != nullptr ? 2500 : 30;
-  for (uint64_t seed = GetParam() * dishes; seed < (GetParam() + 1) * dishes; ++seed) {
-    const Dish dish = extreme_dish(seed);
-    const std::vector<double> truth = eliminated(dish);
+void expect_within_tolerance(const Dish& dish) {
+  const std::vector<double> truth = eliminated(dish);
+  // Where nothing is supplied, the tolerance is a share of what there was.
+  const double largest = std::ranges::max(truth) < 1e-50 ? 1 : std::ranges::max(truth);
+  try {
+    const std::vector<double> values = dish.after(1);
     double worst = 0;
-    try {
-      const std::vector<double> values = dish.after(1);
-      for (size_t i = 0; i < truth.size(); ++i) worst = std::max(worst, std::abs(values[i] - truth[i]));
-    } catch (const ModelFailure& failure) {
-      ADD_FAILURE() << "seed " << seed << ": " << failure.what();
-    }
-    // Where nothing is supplied, the tolerance is a share of what there was.
-    const double largest = std::ranges::max(truth) < 1e-50 ? 1 : std::ranges::max(truth);
-    EXPECT_LE(worst, dish.settings.tolerance * largest) << "seed " << seed;
+    for (size_t i = 0; i < truth.size(); ++i) worst = std::max(worst, std::abs(values[i] - truth[i]));
+    EXPECT_LE(worst, dish.settings.tolerance * largest);
+  } catch (const ModelFailure& failure) {
+    ADD_FAILURE() << failure.what();
   }
+}
+
+TEST_P(ExtremeDishes, AreWithinTheirToleranceInEveryVoxel) {
+  const uint64_t dishes = std::getenv("HALO_LONG") != nullptr ? 10000 : 100;
+  for (uint64_t seed = GetParam() * dishes; seed < (GetParam() + 1) * dishes; ++seed) {
+    SCOPED_TRACE(seed);
+    expect_within_tolerance(extreme_dish(seed));
+  }
+}
+
+TEST(Tolerance, HoldsInDishesThatTheSecondSolverGotWrong) {
+  for (const uint64_t seed : {443, 3571, 3716}) expect_within_tolerance(extreme_dish(seed));
 }
 
 INSTANTIATE_TEST_SUITE_P(Tolerance, ExtremeDishes, testing::Range<uint64_t>(0, 4));
@@ -346,6 +357,78 @@ TEST(Walls, AChamberWhoseSinksAreLostInRoundingDoesNotPassForSolved) {
   }
 }
 
+TEST(Walls, AChamberIsAtItsSupplyOverItsRemovalHoweverFaintTheyAre) {
+  for (const double clearance : {1e-5, 1e-7, 1e-9, 1e-11, 1e-13, 1e-16, 1e-40, 1e-120}) {
+    SCOPED_TRACE(clearance);
+    Dish dish = two_chambers(0);
+    dish.settings.steady = true;
+    dish.agents.push_back({0, {20, 4, 0.5}, 0, clearance});
+    expect_on_the_right(dish, 2, 0, 0.01);
+    dish.agents.push_back({0, {14, 1, 0.5}, 7 * clearance, 0});
+    expect_on_the_right(dish, 2, 7, 0.01);
+  }
+}
+
+TEST(Walls, ChambersWithNoWayOutLevelOutThroughTheFaintestLeak) {
+  for (const double leak : {1e-6, 1e-9, 1e-11, 3e-12, 1e-12, 1e-14, 1e-90}) {
+    SCOPED_TRACE(leak);
+    const Dish dish{{400, 2, 1},
+                    {.diffusion = 1,
+                     .steady = true,
+                     .initial = [](Vec3 at) { return at.x < 200 ? 1.01 : 0.95; },
+                     .relative_diffusion = [=](Vec3 at) { return at.x == 200.5 ? leak : 1; }}};
+    expect_on_the_right(dish, 1, 0.98, 0.01);
+  }
+}
+
+/// Faint walls cut a ring into three chambers, of which one is fed and one drained. They are resistors.
+TEST(Walls, FaintLeaksRoundAPeriodicWorldShareTheFlow) {
+  constexpr double leak = 1e-20;
+  const auto relative = [](Vec3 at) { return int(at.x) % 8 == 0 ? leak : 1; };
+  World world{.size = {24, 2, 1}, .walls = Wall::periodic};
+  world.substance({.name = "drug",
+                   .voxels = {24, 2, 1},
+                   .diffusion = 1,
+                   .steady = true,
+                   .walls = GridWall::periodic,
+                   .relative_diffusion = relative});
+  const ModelPtr model = model_of(world);
+  Nodes nodes(model, halved(model->domain, 2));
+  nodes.generate();
+  nodes.step({{0, {4, 1, 0.5}, 0, 1}, {0, {20, 1, 0.5}, 6 * leak, 0}});
+  nodes.for_each_value(0, [](Vec3 at, double value) {
+    if (int(at.x) % 8 != 0) {
+      EXPECT_NEAR(value, std::floor(at.x / 8), 1e-12) << at.x;
+    }
+  });
+}
+
+TEST(Tolerance, IsNoShareOfADoseThatAFixedVoxelDoesNotKeep) {
+  const auto after = [](double dose) {
+    World world{.size = {24, 24, 24}};
+    world.substance({.name = "drug",
+                     .voxels = 24,
+                     .diffusion = 1,
+                     .decay = 0.01,
+                     .steady = true,
+                     .source = [](Vec3 at) { return at.x < 3 ? 1 : 0; },
+                     .fixed = [](Vec3 at) { return at.x > 23 ? std::optional(0.0) : std::nullopt; }});
+    world.change_grid(at_step(0), Grid{0}, {{23, 0, 0}, world.size}, [=](double, Vec3) { return dose; });
+    const ModelPtr model = model_of(world);
+    const std::vector<AgentDeposit> agents{{0, {12, 12, 12}, 0, 1000}};
+    Nodes nodes(model, halved(model->domain, 1));
+    nodes.generate();
+    nodes.step({});
+    nodes.step(agents);
+    PlainGrids plain(*model);
+    plain.step(0, {});
+    plain.step(1, agents);
+    EXPECT_EQ(nodes.digest(), plain.digest());
+    return plain.digest();
+  };
+  EXPECT_EQ(after(1e6), after(0));
+}
+
 TEST(Walls, AWallIsAsTightIfItsVoxelsAreFixedToo) {
   Dish dish = two_chambers(0);
   dish.settings.initial = nullptr;
@@ -402,7 +485,7 @@ TEST(Solver, ADepositOfNothingActsAlikeOnAllLayouts) {
 }
 
 /// Of two steps of those among 40 dishes that do not fail.
-std::string digest_of(Dish (*make)(uint64_t), bool version) {
+std::string digest_of(Dish (*make)(uint64_t), SolverVersion version) {
   Digest all;
   for (uint64_t seed = 0; seed < 40; ++seed) {
     const Dish dish = make(seed);
@@ -425,15 +508,15 @@ std::string digest_of(Dish (*make)(uint64_t), bool version) {
 // These digests are from the versions that had those solvers. Do not compute them anew.
 
 TEST(Solver, AnEarlierPlugInKeepsItsBits) {
-  EXPECT_EQ(digest_of(random_dish, true), "5f0673b7834c261711e57cd06c729f5d");
+  EXPECT_EQ(digest_of(random_dish, SolverVersion::first), "5f0673b7834c261711e57cd06c729f5d");
 }
 
 TEST(Solver, APlugInOfTheSecondSolverKeepsItsBitsEvenWhereTheyAreWrong) {
-  EXPECT_EQ(digest_of(extreme_dish, false), "SECOND");
+  EXPECT_EQ(digest_of(extreme_dish, SolverVersion::second), "98e61dbeeb74854bbfd49262d3202522");
 }
 
 TEST(Solver, OrdinaryDishesHaveTheBitsThatTheSecondSolverGaveThem) {
-  EXPECT_EQ(digest_of(random_dish, false), "ORDINARY");
+  EXPECT_EQ(digest_of(random_dish, SolverVersion::current), "6217308ac1a1ec8e1245638d734264b2");
 }
 
 }  // namespace
