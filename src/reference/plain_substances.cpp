@@ -295,7 +295,7 @@ class Advance {
       Candidate next = candidate(start, gain, values, correction, left,
                                  amplification ? rule_.allowed_error : 0, found.enclosed);
       had_demand |= next.demand > 0;
-      if (!std::isfinite(next.supply + next.demand)) rule_.fail_as_unsolved(state_, had_demand);
+      if (!std::isfinite(next.supply + next.demand)) break;
       drift += SubstanceRule::rounding * next.largest;
       const double scale = next.demand > 0 && !found.is_sealed ? next.supply / next.demand : 1;
       if (!amplification) {

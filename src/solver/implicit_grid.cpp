@@ -55,6 +55,11 @@ Task ImplicitGrid::sub_step(Mail& mail, uint64_t state, SharedArrays& values) {
     for (Task task = iterate(mail, state, Goal::values, *start, *result); task.run();) co_yield next_round;
   }
   if (!has_result_) {
+    // A failed iteration may have left infinities, which would spoil even a product with 0.
+    guess_.clear();
+    direction_.clear();
+    multigrid_.clear_corrections();
+    *result = new_zeros();
     for (Task task = eliminate(mail, state, *start, *result); task.run();) co_yield next_round;
   }
   partition_->fill_beyond_walls(*result, processors_.workers);
@@ -103,7 +108,7 @@ Task ImplicitGrid::iterate(Mail& mail, uint64_t state, Goal goal, const TileArra
     const double supply = totals.sums[Totals::supply].rounded(),
                  demand = totals.sums[Totals::demand].rounded();
     had_demand |= demand > 0;
-    if (!std::isfinite(supply + demand)) rule_.fail_as_unsolved(state, had_demand);
+    if (!std::isfinite(supply + demand)) break;
     search_.drift += SubstanceRule::rounding * totals.maxima[Totals::largest];
     // The factor makes the mass balance exactly, but would carry some across a wall.
     const double scale = demand > 0 && !search_.is_sealed ? supply / demand : 1;

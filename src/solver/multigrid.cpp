@@ -175,6 +175,15 @@ void Multigrid::smooth_level(size_t level, TileArrays& correction) {
   }
 }
 
+void Multigrid::clear_corrections() {
+  scratch_ = std::vector<Array<double>>(scratch_.size());
+  for (Grid& grid : grids_) {
+    for (TileArrays* arrays : {&grid.correction, &grid.returned}) {
+      for (VoxelArray& array : *arrays) array = VoxelArray(grid.mesh, array.range());
+    }
+  }
+}
+
 uint64_t Multigrid::memory_bytes() {
   uint64_t bytes = 0;
   const auto add = [&](const TileArrays& arrays) { bytes += memory_bytes_of(arrays); };

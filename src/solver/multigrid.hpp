@@ -32,6 +32,8 @@ class Multigrid {
   const LevelConstants& finest_constants(size_t tile) const { return grids_[0].constants[tile]; }
 
   Task cycle(Mail& mail, TileArrays& correction);
+  /// Leaves zeros wherever a cycle has left a correction.
+  void clear_corrections();
   uint64_t memory_bytes();
 
  private:

@@ -251,6 +251,8 @@ TEST_P(ExtremeDishes, AreWithinTheirToleranceInEveryVoxel) {
   }
 }
 
+TEST(Tolerance, HoldsWhereTheIterationOverflows) { expect_within_tolerance(extreme_dish(575)); }
+
 TEST(Tolerance, HoldsInDishesThatTheSecondSolverGotWrong) {
   for (const uint64_t seed : {443, 3571, 3716}) expect_within_tolerance(extreme_dish(seed));
 }
