@@ -137,8 +137,7 @@ std::string build_plugin(const Compiler& compiler, const fs::path& source, const
   const fs::path text = scratch / "model.ii", copy = scratch / "copy.ii", embedding = scratch / "embedding.s";
   const std::string compile = fmt::format("{} {}", compiler.command, compiler.flags());
   fs::copy_file(text, copy);
-  auto purity =
-      std::async(std::launch::async, check_purity, compile + " " + for_shell(text), scratch / "probe.o");
+  auto purity = std::async(std::launch::async, check_purity, compile, text, scratch / "probe.o");
   auto rewritten = std::async(std::launch::async,
                               [&] { return !compiler.is_clang() && keep_zero_subtractions(compile, copy); });
   const std::string warnings = build_both(compiler, source, scratch);

@@ -74,7 +74,7 @@ std::string compile_plainly(std::vector<std::string> command, const std::string&
   if (!is_c && !is_clang(compile)) keep_zero_subtractions(compile, text);
   const std::string compile_text = fmt::format("{} -w {}", compile, for_shell(text));
   if (last_flags.find("-DHALO_PLAIN_BUILD") != std::string::npos) {
-    auto purity = std::async(std::launch::async, check_purity, compile_text, object + ".probe.o");
+    auto purity = std::async(std::launch::async, check_purity, compile, text, object + ".probe.o");
     compile_and_inspect(compile_text + " -fno-lto", object + ".s");
     purity.get();
   }

@@ -10,6 +10,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -49,6 +50,8 @@ constexpr std::string_view use_formula =
 /// node has evaluated.
 constexpr std::string_view use_default_mode = "ordinary rounding, std::isnan and std::isinf";
 constexpr std::string_view use_step = "self.step()";
+
+constexpr std::string_view stand_in = "halo_stand_in_for_";
 
 struct Symbol {
   std::string name;
@@ -131,7 +134,8 @@ std::optional<Offence> judge_cpp(const std::string& mangled) {
   const auto has = [&](std::string_view part) { return name.find(part) != std::string_view::npos; };
   for (const std::string_view function :
        sign_dependent) {  // inline overloads, which call no function of libm
-    if (name.starts_with(fmt::format("std::{}(", function))) return judge_maths(function);
+    if (name.starts_with(fmt::format("std::{}(", function)) || has(fmt::format("{}{}", stand_in, function)))
+      return judge_maths(function);
   }
   if (has("std::random_device")) return {{"std::random_device", std::string(use_own_numbers)}};
   if (has("std::chrono::") && has("_clock::now(")) return {{"a std::chrono clock", std::string(use_step)}};
@@ -154,6 +158,28 @@ std::optional<Offence> judge(const Symbol& symbol) {
   return judge_cpp(symbol.name);
 }
 
+/// Compilers expand these builtins even without optimisation, so each gives way to a function with a symbol.
+std::string without_sign_builtins(std::string text, bool is_c) {
+  constexpr std::string_view builtin = "__builtin_";
+  std::set<std::string> names;
+  for (size_t at = 0; (at = text.find(builtin, at)) != std::string::npos; ++at) {
+    const size_t start = at + builtin.size();
+    const std::string name =
+        text.substr(start, text.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_", start) - start);
+    if (std::ranges::none_of(sign_dependent,
+                             [&](std::string_view function) { return is_form_of(function, name); }))
+      continue;
+    text.replace(at, builtin.size(), is_c ? "" : stand_in);
+    if (!is_c) names.insert(name);
+  }
+  std::string head;
+  for (const std::string& name : names) {
+    head += fmt::format("template <class... A> constexpr auto {0}{2}(A... a) {{ return {1}{2}(a...); }}\n",
+                        stand_in, builtin, name);
+  }
+  return head + text;
+}
+
 }  // namespace
 
 void refuse_impure(ByteView object) {
@@ -169,11 +195,15 @@ void refuse_impure(ByteView object) {
   throw BadInput(text);
 }
 
-void check_purity(const std::string& compile, const std::filesystem::path& object) {
+void check_purity(const std::string& compile, const std::filesystem::path& text,
+                  const std::filesystem::path& object) {
+  const std::filesystem::path copy = object.string() + text.extension().string();
+  write_file(copy,
+             view_of(without_sign_builtins(std::string(text_of(read_file(text))), text.extension() == ".i")));
   std::string flags = "-O0 -w -fno-lto";
   for (const std::string_view name : refused_maths())
     flags += fmt::format(" -fno-builtin-{0} -fno-builtin-{0}f -fno-builtin-{0}l", name);
-  run_compiler(compile, fmt::format("{} -c -o {}", flags, for_shell(object)));
+  run_compiler(compile, fmt::format("{} -c {} -o {}", flags, for_shell(copy), for_shell(object)));
   refuse_impure(read_file(object));
 }
 

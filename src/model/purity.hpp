@@ -13,8 +13,9 @@ namespace halo {
 /// without optimisation tells more than a finished plug-in.
 void refuse_impure(ByteView object);
 
-/// The same for `compile`, a command with its flags and its input but no output. An optimiser folds exp(1.0)
-/// and inlines distributions, so this makes an `object` without one.
-void check_purity(const std::string& compile, const std::filesystem::path& object);
+/// The same for preprocessed `text`. `compile` is a command with its flags. An optimiser folds exp(1.0) and
+/// inlines distributions, so this makes an `object` without one.
+void check_purity(const std::string& compile, const std::filesystem::path& text,
+                  const std::filesystem::path& object);
 
 }  // namespace halo

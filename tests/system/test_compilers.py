@@ -174,6 +174,15 @@ def test_their_names_from_c_are_refused_too(compiler, tmp_path):
         assert f"instead of {name}, use halo::{name}" in errors
 
 
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_their_builtins_are_refused_too(compiler, tmp_path):
+    calls = ["__builtin_fmax(-0.0, 0.0)", "__builtin_fminf(b, c)", "__builtin_copysign(1.0, d)"]
+    source = write_expressions(tmp_path, [*calls, "1.0 * __builtin_signbit(d)"])
+    errors = halo("describe", source, env={"HALO_CXX": compiler}, code=2).errors
+    for name in ("fmax", "fmin", "copysign", "signbit"):
+        assert f"instead of {name}, use halo::{name}" in errors
+
+
 def test_the_processors_rounding_mode_and_flags_are_refused(tmp_path):
     source = write_expressions(tmp_path, ["1.0 * fesetround(FE_UPWARD)", "1.0 * fetestexcept(FE_INEXACT)"])
     source.write_text("#include <cfenv>" + source.read_text())
