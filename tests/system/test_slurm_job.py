@@ -11,6 +11,7 @@ import pytest
 from harness import HALO, ROOT, Process, Scenario, halo, reference, wait_until
 from known_bugs import expect
 from networks import Namespace, needs_root
+from small_model import write_model
 
 pytestmark = needs_root
 
@@ -152,3 +153,15 @@ def test_a_job_whose_config_file_has_changed_does_not_go_on_from_the_latest_of_t
     second = queue.run(dataclasses.replace(first, steps=20), "--config", config, code=None)
     assert second.code in (0, 2), second.errors
     expect(queue.archives() == ["step-10"], "steps 11 to 20 had other parameters than the first ten")
+
+
+def test_a_job_whose_model_has_an_edited_header_does_not_give_the_old_models_result(queue):
+    source = write_model(queue.folder, head='#include "speed.hpp"', rule="self.move_by(self.jitter(speed));")
+    header, first = queue.folder / "speed.hpp", Scenario(source, 10)
+    header.write_text("constexpr double speed = 0.5;\n")
+    queue.run(first)
+    header.write_text("constexpr double speed = 0.25;\n")
+    assert "another model" in queue.run(first, code=2).errors
+    header.write_text("constexpr double speed = 0.5;\n")
+    queue.run(dataclasses.replace(first, steps=20))
+    assert queue.held_by("latest") == result_of(dataclasses.replace(first, steps=20))

@@ -20,6 +20,7 @@ export HALO_CLUSTER=$folder/cluster.toml
 
 latest() { [[ ! -L $results/latest ]] || readlink "$results/latest"; }
 contents_of() { if [[ -f $1 ]]; then sha256sum <"$1" | cut -c-16; else echo "$1"; fi; }
+sources_of() { halo describe --sources "$1" | sed -E 's, .*/, ,' | LC_ALL=C sort; }
 step_in() { sed -En 's/^step-([0-9]+).*/\1/p' <<<"$1"; }
 
 # The job does its own watching. Where the first state came from matters only until there is a `latest`.
@@ -29,12 +30,14 @@ options=()
 goes_on=${#options[@]}
 shift
 run=$(contents_of "$1")
+sources=
 while (($#)); do
   case $1 in
   --seed | --set) run+=" $1=${2:-}" ;;
   --seed=* | --set=*) run+=" $1" ;;
   --config) run+=" --config=$(contents_of "${2:-}")" ;;
   --config=*) run+=" --config=$(contents_of "${1#*=}")" ;;
+  *.cpp | *.cc | *.cxx | *.so) [[ ! -f $1 ]] || sources+=$(sources_of "$1") ;;
   esac
   case $1 in
   --watch | --watch=*) ;;
@@ -49,6 +52,12 @@ done
 # Going on from `latest` with another model, seed or parameters would mix two runs.
 ((!goes_on)) || [[ ! -e $results/run || $(<"$results/run") == "$run" ]] ||
   { echo "$results holds another run, which its file 'run' describes. Name another folder." >&2 && exit 2; }
+if ((goes_on)) && [[ -e $results/sources ]]; then
+  [[ $(<"$results/sources") == "$sources" ]] ||
+    { echo "$results holds a run of another model, whose files are listed in 'sources'. Name another folder." >&2 && exit 2; }
+elif ((goes_on)) && [[ $sources ]]; then
+  echo "$results does not say which files its model was built from. They are taken to be unchanged." >&2
+fi
 
 # Replaces no archive, and never moves `latest` back.
 archived=" $(step_in "$origin") "
@@ -62,6 +71,7 @@ archive_step() {
   newest=$(step_in "$(latest)")
   if (($1 >= ${newest:-0})); then
     [[ $(cat "$results/run" 2>/dev/null) == "$run" ]] || echo "$run" >"$results/run" || return
+    [[ -e $results/sources && $(<"$results/sources") == "$sources" ]] || echo "$sources" >"$results/sources" || return
     ln -sfT "$name" "$results/latest" || return
   fi
   sync "$results" && archived+="$1 "

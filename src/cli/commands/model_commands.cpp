@@ -36,9 +36,19 @@ void write_starter(const NewOptions& options) {
              file.stem().string());
 }
 
-void describe(const ModelOptions& options) {
+struct DescribeOptions {
+  ModelOptions model;
+  bool sources = false;
+};
+
+void describe(const DescribeOptions& options) {
   Reporter reporter(false);
-  const ModelPtr model = load_model(options.build(reporter).plugin, options.settings());
+  const BuiltModel built = options.model.build(reporter);
+  if (options.sources) {
+    for (const auto& [file, sum] : built.sources) fmt::print("{:016x} {}\n", sum, file);
+    return;
+  }
+  const ModelPtr model = load_model(built.plugin, options.model.settings());
   const World& world = model->world;
   fmt::print("{}: a world of {} x {} x {}, radius {}\n", model->rules->name(), world.size.x, world.size.y,
              world.size.z, world.radius);
@@ -85,9 +95,12 @@ void add_model_commands(CLI::App& app) {
       add_command(app, "new", "Write a small model to start from", "halo new colony.cpp", write_starter);
   starter.add_option("file", starter_options.file, "The .cpp file to make")->required();
 
-  auto [description, model] = add_command(app, "describe", "List a model's parameters, kinds and observables",
-                                          "halo describe spheres --set side=60", describe);
-  model.add_to(description);
+  auto [description, described] =
+      add_command(app, "describe", "List a model's parameters, kinds and observables",
+                  "halo describe spheres --set side=60", describe);
+  described.model.add_to(description);
+  description.add_flag("--sources", described.sources,
+                       "List only the files that it is built from, each after its checksum");
 
   auto [compiler, files] =
       add_command(app, "compile", "Build a model's plug-in, for machines with no compiler",
