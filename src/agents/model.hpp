@@ -23,8 +23,8 @@ using Settings = std::map<std::string, std::string>;
 
 /// A save holds its plug-in, and must go on with the same bits. So a plug-in keeps the solver of its version.
 enum class SolverVersion : uint8_t {
-  first,   ///< stopped when a cycle changed little
-  second,  ///< tested each voxel's residual, but not what error its rounding could hide
+  first = 1,  ///< stopped when a cycle changed little
+  second,     ///< tested each voxel's residual, but not what error its rounding could hide
   current
 };
 
@@ -35,6 +35,9 @@ struct Model {
   Domain domain;
   std::set<uint32_t> unseen_kinds;  ///< no rule or pair term can look at these, so they need no ghosts
   SolverVersion solver = SolverVersion::current;
+  /// Those of an earlier plug-in, which does not know where they are. The schemas of a model that is loaded
+  /// to be read leave them out, as its digests did.
+  std::vector<std::string> bit_fields;
 };
 
 using ModelPtr = std::shared_ptr<const Model>;

@@ -4,6 +4,8 @@
 
 #include "cli/commands/commands.hpp"
 #include "cli/local/run_folder.hpp"
+#include "output/import/import.hpp"
+#include "output/tables/provenance.hpp"
 
 namespace halo::cli {
 namespace {
@@ -110,6 +112,12 @@ void Connection::follow(WatchOrder order, const RunDefinition* asked) {
       (asked_steps_of(now) != asked_steps_of(*asked) || now.passed_ending() != asked->passed_ending())) {
     throw std::runtime_error(fmt::format(
         "run {} was given another last step meanwhile, and is done at step {}", run.run(), run.saved_step()));
+  }
+  if (run.phase() == RUN_DONE && !known_salt(now)) {
+    const auto catalogue =
+        ask<RunCatalogue>([&](Client& client, auto done) { client.catalogue(run.run(), done, false); });
+    SavedRun saved({nullptr, &loop_, &client_.vault(), catalogue.holders}, catalogue.run);
+    refuse_repeated_ids(saved);
   }
   reporter_.ended(run);
 }

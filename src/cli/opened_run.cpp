@@ -1,6 +1,7 @@
 #include "cli/opened_run.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <thread>
 
@@ -103,6 +104,11 @@ uint32_t OpenedRun::copies() const {
 void OpenedRun::report_faults() const {
   for (const CopyFault& fault : saved_->faults())
     fmt::print(stderr, "halo: {}; another copy was read\n", fault.text());
+  if (const std::vector<std::string>& fields = saved_->model()->bit_fields; !fields.empty()) {
+    fmt::print(stderr,
+               "halo: the bit-fields {} are left out, since the run's plug-in does not know where they are\n",
+               fmt::join(fields, ", "));
+  }
 }
 
 }  // namespace halo::cli

@@ -27,7 +27,7 @@ class OpenedRun {
   bool on_cluster() const { return on_cluster_; }
   /// How many there should be of each piece.
   uint32_t copies() const;
-  /// Warns of the damaged copies that reading has met.
+  /// Warns of the damaged copies that reading has met, and of the fields that it has had to leave out.
   void report_faults() const;
 
  private:

@@ -63,16 +63,41 @@ SolverVersion solver_of(void* library) {
                                                                 : SolverVersion::first;
 }
 
-Model instantiate(void* library, const Settings& settings) {
+enum class Purpose : uint8_t { run, read };
+
+/// Plug-ins of earlier versions give a bit-field an offset that is outside its struct. Returns the names.
+std::vector<std::string> remove_bit_fields(World& world) {
+  std::vector<std::string> names;
+  for (auto* schemas : {&world.kinds, &world.messages}) {
+    for (Schema& schema : *schemas) {
+      const auto is_outside = [&](const detail::Field& field) {
+        return uint64_t{field.offset} + field.bytes > schema.bytes;
+      };
+      for (const detail::Field& field : schema.fields) {
+        if (is_outside(field)) names.push_back(fmt::format("'{}' of {}", field.name, schema.name));
+      }
+      std::erase_if(schema.fields, is_outside);
+    }
+  }
+  return names;
+}
+
+Model instantiate(void* library, const Settings& settings, Purpose purpose) {
   std::unique_ptr<detail::Plugin> rules = make_plugin(library);
   Parameters parameters;
   World world;
+  std::vector<std::string> bit_fields;
   try {
     rules->parameters(parameters);
     validate_parameters(parameters.list);
     apply_settings(settings, parameters.list);
     rules->setup(world);
     check_float_mode();
+    bit_fields = remove_bit_fields(world);
+    if (!bit_fields.empty() && purpose == Purpose::run) {
+      throw BadInput(fmt::format(
+          "the field {} is a bit-field, a reference or static: make it an ordinary member", bit_fields[0]));
+    }
     validate_world(world);
   } catch (const std::exception& error) {
     throw BadInput(fmt::format("{}: {}", rules->name(), error.what()));
@@ -84,21 +109,23 @@ Model instantiate(void* library, const Settings& settings) {
           .world = std::move(world),
           .domain = domain,
           .unseen_kinds = unseen,
-          .solver = solver_of(library)};
+          .solver = solver_of(library),
+          .bit_fields = std::move(bit_fields)};
 }
 
 struct LoadedModel {
-  LoadedModel(ByteView plugin, const std::filesystem::path& origin, const Settings& settings)
-      : library(plugin, origin), model(instantiate(library.handle(), settings)) {}
+  LoadedModel(ByteView plugin, const std::filesystem::path& origin, const Settings& settings, Purpose purpose)
+      : library(plugin, origin), model(instantiate(library.handle(), settings, purpose)) {}
 
   Library library;
   Model model;
 };
 
-ModelPtr load(ByteView plugin, const std::filesystem::path& origin, const Settings& settings) {
+ModelPtr load(ByteView plugin, const std::filesystem::path& origin, const Settings& settings,
+              Purpose purpose) {
   const ModelSetup setup;
   const FloatModeGuard float_mode;
-  const auto loaded = std::make_shared<const LoadedModel>(plugin, origin, settings);
+  const auto loaded = std::make_shared<const LoadedModel>(plugin, origin, settings, purpose);
   return {loaded, &loaded->model};
 }
 
@@ -108,7 +135,7 @@ ModelPtr load_to_run(ByteView plugin, const std::filesystem::path& origin, const
   } catch (const BadInput& error) {
     throw BadInput(fmt::format("the model is refused, because {}", error.what()));
   }
-  return load(plugin, origin, settings);
+  return load(plugin, origin, settings, Purpose::run);
 }
 
 }  // namespace
@@ -120,6 +147,8 @@ ModelPtr load_model(const std::filesystem::path& plugin, const Settings& setting
 
 ModelPtr load_model(ByteView plugin, const Settings& settings) { return load_to_run(plugin, {}, settings); }
 
-ModelPtr load_model_to_read(ByteView plugin, const Settings& settings) { return load(plugin, {}, settings); }
+ModelPtr load_model_to_read(ByteView plugin, const Settings& settings) {
+  return load(plugin, {}, settings, Purpose::read);
+}
 
 }  // namespace halo

@@ -146,15 +146,6 @@ void validate_pair_sum(const World& world, size_t index) {
   }
 }
 
-/// Plug-ins of earlier versions give a bit-field an offset that is far outside its struct.
-void validate_offsets(const detail::Schema& schema) {
-  for (const detail::Field& field : schema.fields) {
-    require(uint64_t{field.offset} + field.bytes <= schema.bytes,
-            "the field '{}' of {} is a bit-field, a reference or static: make it an ordinary member",
-            field.name, schema.name);
-  }
-}
-
 void validate_observable(const detail::ObservableSpec& spec) {
   if (spec.type != detail::ObservableSpec::Type::histogram) return;
   require(spec.bins >= 1 && spec.bins <= most_bins, "histogram '{}' must have 1 to {} bins, not {}",
@@ -176,8 +167,6 @@ void validate_world(const World& world) {
   std::ranges::for_each(world.observables, validate_observable);
   require_unique_names(world.kinds, "kind");
   for (const detail::Schema& kind : world.kinds) require_unique_names(kind.fields, "field");
-  std::ranges::for_each(world.kinds, validate_offsets);
-  std::ranges::for_each(world.messages, validate_offsets);
   require_unique_names(world.grids, "grid");
   for (uint32_t grid = 0; grid < world.grids.size(); ++grid) grid_rule(world, grid);
   substance_rules(world);

@@ -3,7 +3,7 @@
 import pytest
 
 from harness import Scenario, halo, reference, run
-from known_bugs import expect, known_bug
+from known_bugs import expect
 from small_model import scattered, write_model
 
 
@@ -95,7 +95,6 @@ def test_a_branch_that_shortens_the_longest_move_keeps_its_meters_on_any_nodes(s
     assert spread.done["digest"] == plain.done["digest"]
 
 
-@known_bug("H6")
 def test_an_import_with_no_provenance_and_distant_meters_fares_the_same_on_any_nodes(run_dir, tmp_path):
     source = metered_model(tmp_path)
     run(Scenario(source, 5), tmp_path / "first")

@@ -8,6 +8,7 @@
 #include "cli/local/run_folder.hpp"
 #include "cli/opened_run.hpp"
 #include "cli/options/run_options.hpp"
+#include "output/import/import.hpp"
 
 namespace halo::cli {
 namespace {
@@ -106,6 +107,7 @@ void watch(const RunOptions& options) {
     run->for_each_saved_step([&](const SavedStep& saved) {
       if (saved.step() >= next_step) reporter.saved(saved);
     });
+    if (run->record().phase() == RUN_DONE) refuse_repeated_ids(*run);
     reporter.ended(status_of(run->record()));
   }
 }

@@ -48,6 +48,8 @@ void diff(const DiffOptions& options) {
   require_comparable(a, b);
   require_intact(a, here, options.first);
   require_intact(b, there, options.second);
+  if (here.digest == there.digest && !(a.model()->bit_fields.empty() && b.model()->bit_fields.empty()))
+    throw std::runtime_error(subject + " are the same but for their bit-fields, which cannot be compared");
   if (here.digest == there.digest)
     return fmt::print("The same: {}, with digest {}\n", subject, here.digest.hex());
 

@@ -6,6 +6,7 @@
 
 #include "agents/moves.hpp"
 #include "base/checksum.hpp"
+#include "output/import/meters.hpp"
 #include "output/import/parcel_maker.hpp"
 #include "output/output_file.hpp"
 #include "output/tables/provenance.hpp"
@@ -245,11 +246,13 @@ Import import_file(const ModelPtr& model, const fs::path& path, uint64_t seed, u
   };
   import.next_parcel = read();
   import.read_again = read;
+  import.meter_reach = std::max(import.meter_reach, reach_of_meters(*model, parcels_of(model, files)));
 
   const bool whole =
       of_this_step &&
       origin->digest == digest_of(world, with_globals(model, import.globals, parcels_of(model, files)));
   import.salt = whole && keeps_salt(*origin, seed) ? origin->salt : fresh_salt_of(*files);
+  if (!import.salt) import.warning = repeated_ids_warning;
   if (!whole && step != 0 && (origin || import.salt != 0 || !world.readings.empty())) {
     import.warning = fmt::format(
         "{} is not known to be a whole, unchanged export of step {}, so this run does not continue that one: "
@@ -284,6 +287,8 @@ Import import_state(const ModelPtr& model, std::shared_ptr<SavedRun> run, const 
     for_each_id(*run, state, [&](Id id) { salt.add(id); });
     import.salt = salt.value();
   }
+  if (!import.salt && !may_repeat_ids(*run)) import.salt = 0;
+  if (!import.salt) import.warning = repeated_ids_warning;
 
   const auto read = [model, seed, numbers, run = std::move(run), state, globals = import.globals] {
     return with_globals(model, globals,
@@ -292,6 +297,20 @@ Import import_state(const ModelPtr& model, std::shared_ptr<SavedRun> run, const 
   import.next_parcel = read();
   import.read_again = read;
   return import;
+}
+
+bool may_repeat_ids(SavedRun& run) {
+  if (known_salt(run.definition())) return false;
+  if (!run.files().imported) return true;
+  FreshSalt salt;
+  for_each_id(run, *run.files().imported, [&](Id id) { salt.add(id); });
+  return salt.value() != 0;
+}
+
+void refuse_repeated_ids(SavedRun& run) {
+  if (known_salt(run.definition()) || run.states().empty()) return;
+  if (const std::string repeated = find_repeated_id(run, run.state()); !repeated.empty())
+    throw std::runtime_error(repeated);
 }
 
 std::string find_repeated_id(SavedRun& run, const Manifest& state) {

@@ -36,6 +36,17 @@ Import import_file(const ModelPtr& model, const std::filesystem::path& path, uin
 Import import_state(const ModelPtr& model, std::shared_ptr<SavedRun> run, const Manifest& state,
                     uint64_t seed = 0);
 
+/// Whether an earlier version began the run with ids that a run has made, and gave it no salt.
+bool may_repeat_ids(SavedRun& run);
+inline constexpr std::string_view repeated_ids_warning =
+    "an earlier version began this run, or one that it continues, with another run's agents. If that run had "
+    "the "
+    "same seed and had got further, ids can come twice, and results are then wrong. The last step is checked "
+    "for that. "
+    "To be sure of all steps, import the agents again, or branch with --from and another --seed";
+/// Throws std::runtime_error if it is such a run, and its last saved step has an id twice.
+void refuse_repeated_ids(SavedRun& run);
+
 /// Words for the user if two agents of the state have one id, as can be in a run with no known salt.
 /// Otherwise empty.
 std::string find_repeated_id(SavedRun& run, const Manifest& state);
