@@ -10,7 +10,8 @@
 
 **Tests.** `tests/system/test_sound_models.py`, `tests/unit/api/geometry_test.cpp`, and `Tolerance.AnAnswerIsFoundForATinyDoseAsForALargeOne`.
 
-**What is left.** An import with no provenance, whose meters are farther from their agents than a move, still fails only where a node lacks that voxel. A test that is expected to fail shows it.
+**Imports.** One with no provenance, or whose agents had been moved by an edit, still failed where a node lacked a meter's voxel. An import now measures how far each agent is from
+its meters, which takes one more reading of the file if a substance is metered. A meter outside the world, on which only the nodes failed, is refused.
 
 **Cost.** Such a branch keeps the wider margins throughout. One more pass over each batch of pairs, and one more dot product in `unit`. Neither was measured. Digests change only where `unit` was given a
 vector shorter than 10^-144, or 10^-15 for floats, or longer than the inverse of that.

@@ -19,4 +19,8 @@ first one's `latest`. Kept steps are now archived after the last, and `RESULTS/r
 **Cost.** A run that is repeated from its start leaves a second archive of the same step.
 
 **A second attack** found that `RESULTS/run` held only names, so a job whose `--config` file had changed went on from `latest` with the new parameters.
-It now has checksums of that file and of the model's. A change in a header that the model includes is not seen.
+It now has checksums of that file and of the model's.
+
+**An edited header** was still not seen, so the job gave the old model's result, or mixed the two (W7). `RESULTS/sources` now has what `halo describe --sources` says of the model's own files,
+without their folders. The plug-in's hash would not do, since it changes with the compiler. A folder that an earlier job left has no such file: the job says so, and goes on.
+It costs one more look into the cache of plug-ins.

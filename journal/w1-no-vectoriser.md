@@ -54,7 +54,10 @@ The figures in `docs/` and `bench/` are from before. A CMake project's `-march` 
 An independent attack got no wrong answer. It found forms of `0.0 - n` that were still refused, since we had looked for the one operator, whose place g++ often does not give.
 Now the whole statement is rewritten. `__builtin_cpu_supports` and `target_clones` were accepted, and are now refused.
 
+`__builtin_copysign`, `_signbit`, `_fmax` and `_fmin` passed, since compilers expand them even without optimisation, and leave no symbol. In the text that is
+compiled for the check, each now gives way to a function that has one (`test_their_builtins_are_refused_too`). That costs one more copy of the text.
+
 ## What remains
 
-A statement with both `0.0 - n` and a sign that only looks binary, as in `(Real)-x`, is still refused, with what to write. `__builtin_copysign` can read a NaN's sign, as `std::bit_cast` can.
+A statement with both `0.0 - n` and a sign that only looks binary, as in `(Real)-x`, is still refused, with what to write. `std::bit_cast` can read a NaN's sign.
 A plug-in of an earlier version still loads, and goes on with its own bits, right or wrong. Two draws in one expression still differ between g++ and clang++, since C++ leaves their order open. Each run agrees with its reference.

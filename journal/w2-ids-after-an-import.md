@@ -21,7 +21,12 @@ A plot of an addition acts as a parent with an id that is no hash, so a file cou
 A run that began with an import before this has no salt, and goes on with its old bits. Nobody knows how its first agents were made,
 so a branch with another seed is salted, and `verify` and `--from` look for ids that are there twice.
 
-**Tests.** `tests/system/test_continuing.py`, `test_an_old_plugin_that_imports_its_own_agents_repeats_no_id`, and `UnsaltedRun` in `tests/unit/output`.
+Such a run could still be resumed, or continued, into repeated ids with no word and exit code 0. Whether it will cannot be told from its ids, since every 128 bits are the id of
+some parent's child. Refusing them all would end every sound run that began with `--from`, and salting them would change their bits. So `resume` refuses one whose saved step has an id twice, and
+warns of the others, unless their imported ids are plain numbers. Whatever reports such a run as done first looks through its last step, and fails if an id is there twice. An id that came twice
+in between, and of which one agent has died, is not found.
+
+**Tests.** `tests/system/test_old_mistakes.py`, `test_continuing.py`, `test_an_old_plugin_that_imports_its_own_agents_repeats_no_id`, and `UnsaltedRun` in `tests/unit/output`.
 
 **Cost.** An import reads its file twice, or three times if it is an export of its step that has been edited. Imports of ids that a run has made give other bits than before,
 unless they continue that run. An edited export, and a CSV export of an earlier version, no longer draw their run's random numbers, and say so.

@@ -1,6 +1,7 @@
 """Writes old_mistakes.tar.xz: the folders of runs that earlier versions saved, and would get wrong.
 
-In the committed file, `second_chamber` is from 8f2c6a8 and the others are from 1c83617, on x86-64. To make it again:
+In the committed file, `second_chamber` is from 8f2c6a8 and the others are from 1c83617, on x86-64.
+To make it again:
 
     build/venv/bin/python tests/system/old_mistakes.py /path/to/1c83617/bin/halo /path/to/8f2c6a8/bin/halo
 """
@@ -22,7 +23,7 @@ BIT_FIELDS = {
     "fields": "int32_t age = 0; uint8_t phase : 3 = 0; uint8_t type : 5 = 0; HALO_PRIVATE(age, phase, type)",
     "rule": "self->age += 1; self->phase = 5;",
 }
-DIVIDING = {"rule": f"if (self.step() == {BIRTH_STEP}) self.spawn(Cell{{}}, self.position());"}
+DIVIDING = {"rule": f"if (self.step() == {BIRTH_STEP}) self.give_birth(Cell{{}});"}
 # The chamber stays near 1, where the answer is 0.
 CHAMBER = {
     "members": "halo::Substance drug;",
@@ -44,9 +45,22 @@ def main(first, second):
         def save(name, parts, *options, program=first):
             write_model(scratch, **parts)
             words = ["cells.cpp", "--seed=1", *options]
-            halo("run", *words, "--steps", SAVED_STEP, "--threads=1", "--dir", name, program=program, cwd=scratch)
-            later = halo("reference", *words, "--steps", LATER_STEP, "--json", program=program, cwd=scratch)
-            print(name, later.done["digest"])
+            halo(
+                "run",
+                *words,
+                "--steps",
+                SAVED_STEP,
+                "--threads=1",
+                "--dir",
+                name,
+                program=program,
+                cwd=scratch,
+            )
+            if parts is not BIT_FIELDS:  # on which that version's reference crashes
+                later = halo(
+                    "reference", *words, "--steps", LATER_STEP, "--json", program=program, cwd=scratch
+                )
+                print(name, later.done["digest"])
             shutil.copytree(scratch / name, scratch / "kept" / name, ignore=LEFT_OUT)
             (scratch / "kept" / name / "sources.json").unlink()
             bundle.add(scratch / "kept" / name, arcname=name, filter=without_owner)

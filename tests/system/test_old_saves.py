@@ -78,7 +78,7 @@ def test_a_cluster_goes_on_from_its_data_folders_and_then_outlives_its_record(ol
         shutil.copytree(old / "cluster" / node.name, node.data)
         node.start()
     assert verified(cluster.ask("verify", "--json")) == cortex_at(KEPT_STEP, SAVED_STEP)
-    cluster.ask("resume", "--steps", LATER_STEP)
+    assert cluster.ask("resume", "--steps", LATER_STEP, "--json").events("warning") == []
     history = cluster.ask("watch", "--json")
     assert {event["step"]: event["digest"] for event in history.events("saved")} == CORTEX_DIGESTS
     assert history.events("recovery") == []

@@ -110,6 +110,24 @@ def test_an_import_with_no_provenance_and_distant_meters_fares_the_same_on_any_n
         assert spread.done["digest"] == plain.done["digest"]
 
 
+@pytest.mark.parametrize(("column", "value", "code"), [("x", "1.5", 0), ("meter.place.x", "-7", 2)])
+def test_an_edited_export_with_meters_fares_the_same_on_any_nodes(column, value, code, run_dir, tmp_path):
+    source, file = metered_model(tmp_path), tmp_path / "first.csv"
+    run(Scenario(source, 5, "speed=0.5"), tmp_path / "first")
+    halo("export", tmp_path / "first", "--format", "csv", "--out", file)
+    head, *rows = (line.split(",") for line in file.read_text().splitlines())
+    for row in rows:
+        row[head.index(column)] = value
+    file.write_text("".join(",".join(row) + "\n" for row in [head, *rows]))
+    words = [source, "--seed=1", "--import", file, "--from-step=5", "--set=speed=0.5", "--steps=8", "--json"]
+    plain = halo("reference", *words, code=code)
+    spread = halo("run", *words, "--nodes=4", "--threads=1", "--dir", run_dir, code=code)
+    if code == 0:
+        assert spread.done["digest"] == plain.done["digest"]
+    else:
+        assert "'meter.place' of agent" in spread.errors
+
+
 def first_voxel(run_dir, folder):
     halo("export", run_dir, "--format", "csv", "--out", folder / "last.csv")
     return float((folder / "last.grids.csv").read_text().splitlines()[1].split(",")[-1])

@@ -232,6 +232,15 @@ std::string digest_of(const World& world, const std::function<Bytes()>& next_par
   return digest.hex();
 }
 
+std::string words_for_repeated_id(DuplicateFinder&& finder, uint64_t step) {
+  const auto twice = std::move(finder).find();
+  if (!twice) return "";
+  return fmt::format(
+      "two agents of step {} have the id {}, so the run's results are wrong. An earlier version of halo did "
+      "that to runs that import another run's agents. Run it again from the imported file",
+      step, to_string(twice->first.id));
+}
+
 }  // namespace
 
 Import import_file(const ModelPtr& model, const fs::path& path, uint64_t seed, uint64_t step) {
@@ -316,12 +325,14 @@ void refuse_repeated_ids(SavedRun& run) {
 std::string find_repeated_id(SavedRun& run, const Manifest& state) {
   DuplicateFinder finder;
   for_each_id(run, state, [&](Id id) { finder.add({id}); });
-  const auto twice = std::move(finder).find();
-  if (!twice) return "";
-  return fmt::format(
-      "two agents of step {} have the id {}, so the run's results are wrong. An earlier version of halo did "
-      "that to runs that import another run's agents. Run it again from the imported file",
-      state.id.step, to_string(twice->first.id));
+  return words_for_repeated_id(std::move(finder), state.id.step);
+}
+
+std::string find_repeated_id(const ParcelView& state, uint64_t step) {
+  DuplicateFinder finder;
+  for (const AgentColumns& agents : state.kinds)
+    std::for_each_n(agents.ids, agents.count, [&](Id id) { finder.add({id}); });
+  return words_for_repeated_id(std::move(finder), step);
 }
 
 }  // namespace halo

@@ -50,5 +50,7 @@ void refuse_repeated_ids(SavedRun& run);
 /// Words for the user if two agents of the state have one id, as can be in a run with no known salt.
 /// Otherwise empty.
 std::string find_repeated_id(SavedRun& run, const Manifest& state);
+/// The same for a state in memory.
+std::string find_repeated_id(const ParcelView& state, uint64_t step);
 
 }  // namespace halo

@@ -1,0 +1,111 @@
+"""A run that an earlier version began keeps its bits, and nobody takes them for right without a word."""
+
+import csv
+import platform
+import subprocess
+
+import pytest
+
+from harness import halo
+from old_mistakes import BIRTH_STEP, BUNDLE, CHAMBER, LATER_STEP, SAVED_STEP
+from small_model import write_model
+
+pytestmark = pytest.mark.skipif(platform.machine() != "x86_64", reason="the plug-ins are for x86-64")
+
+# From those versions' `halo reference`, at LATER_STEP.
+DIGESTS = {
+    "numbered": "5ff87d00210844f58e5750c768f42c43",
+    "first_chamber": "9caebab495e6c663ef4b835d4947b8b8",
+    "second_chamber": "0e0074eb1d9b96cfb6feb9b85b588c78",
+}
+
+
+@pytest.fixture
+def old(run_dir):
+    subprocess.run(["tar", "--extract", "--no-same-owner", "-f", BUNDLE, "-C", run_dir.parent], check=True)
+    return run_dir.parent
+
+
+def warnings(outcome):
+    return " ".join(event["text"] for event in outcome.events("warning"))
+
+
+def resume(folder, steps, code=0):
+    return halo("resume", folder, "--steps", steps, "--threads=1", "--json", code=code)
+
+
+def exported(folder, table=""):
+    outcome = halo("export", folder, "--format=csv", "--out", folder.with_suffix(".csv"))
+    with folder.with_suffix(f"{table}.csv").open() as file:
+        return list(csv.DictReader(file)), outcome.errors
+
+
+@pytest.mark.parametrize("name", ["first_chamber", "second_chamber"])
+def test_an_earlier_solver_keeps_its_bits_with_a_warning(old, name):
+    branch = halo("reference", "--from", old / name, "--steps", LATER_STEP, "--json")
+    for outcome in (branch, resume(old / name, LATER_STEP)):
+        assert "keeps that version's solver" in warnings(outcome)
+        assert outcome.done["digest"] == DIGESTS[name]
+
+
+def test_a_branch_that_names_the_source_gets_the_present_solver_and_is_told_so(old):
+    words = ["--from", old / "second_chamber", "--steps", SAVED_STEP + 1, "--dir", old / "new"]
+    assert "the present solver" in halo("run", write_model(old, **CHAMBER), *words, "--threads=1").errors
+    assert warnings(resume(old / "new", LATER_STEP)) == ""
+    assert float(exported(old / "second_chamber", ".grids")[0][0]["value"]) > 0.9
+    assert float(exported(old / "new", ".grids")[0][0]["value"]) == 0
+
+
+def test_an_import_with_no_salt_warns_and_fails_once_an_id_comes_twice(old):
+    assert "ids can come twice" in warnings(resume(old / "imported", BIRTH_STEP - 1))
+    failed = resume(old / "imported", LATER_STEP, code=1)
+    assert "have the id" in failed.errors
+    assert failed.events("done") == []
+    assert "have the id" in halo("watch", old / "imported", code=1).errors
+    assert "have the id" in resume(old / "imported", LATER_STEP + 1, code=2).errors
+
+
+@pytest.mark.parametrize("start", ["--from", "--import"])
+def test_so_does_a_run_that_continues_it(old, start):
+    words = ["--from", old / "imported"]
+    if start == "--import":
+        exported(old / "imported")
+        words = [old / "imported" / "model.so", "--seed=1", "--from-step", SAVED_STEP]
+        words += ["--import", old / "imported.csv"]
+    words += ["--steps", LATER_STEP, "--json"]
+    for command in (["run", "--threads=1", "--dir", old / "new"], ["reference"]):
+        outcome = halo(*command, *words, code=1)
+        assert "ids can come twice" in warnings(outcome)
+        assert "have the id" in outcome.errors
+
+
+def test_a_branch_with_another_seed_repeats_no_id(old):
+    words = ["--from", old / "imported", "--seed=2", "--steps", LATER_STEP, "--dir", old / "new", "--json"]
+    assert warnings(halo("run", *words, "--threads=1")) == ""
+    ids = [row["id"] for row in exported(old / "new")[0]]
+    assert len(set(ids)) == len(ids) == 800
+
+
+def test_an_import_of_plain_numbers_needs_no_salt(old):
+    branch = halo("reference", "--from", old / "numbered", "--steps", LATER_STEP, "--json")
+    for outcome in (branch, resume(old / "numbered", LATER_STEP)):
+        assert warnings(outcome) == ""
+        assert outcome.done["digest"] == DIGESTS["numbered"]
+
+
+def test_a_save_with_bit_fields_is_read_without_them_and_does_not_go_on(old):
+    folder = old / "bit_fields"
+    halo("verify", folder)
+    halo("archive", folder, "--out", old / "archive")
+    for source in (folder, old / "archive"):
+        rows, said = exported(source)
+        assert [row["age"] for row in rows] == [str(SAVED_STEP)] * 200
+        assert "phase" not in rows[0]
+        assert "'phase' of Cell, 'type' of Cell are left out" in said
+    assert "bit-fields" in halo("diff", folder, old / "archive", code=1).errors
+    assert "bit-fields" in resume(folder, LATER_STEP, code=2).errors
+    assert "bit-field" in halo("reference", "--from", folder, "--steps", LATER_STEP, code=2).errors
+
+    fields = "int32_t age = 0; uint8_t phase = 0, type = 0; HALO_PRIVATE(age, phase, type)"
+    words = ["--seed=1", "--import", folder.with_suffix(".csv"), "--steps=1", "--json"]
+    assert halo("reference", write_model(old, fields=fields), *words).done["agents"] == 200
