@@ -24,7 +24,7 @@ so a branch with another seed is salted, and `verify` and `--from` look for ids 
 Such a run could still be resumed, or continued, into repeated ids with no word and exit code 0. Whether it will cannot be told from its ids, since every 128 bits are the id of
 some parent's child. Refusing them all would end every sound run that began with `--from`, and salting them would change their bits. So `resume` refuses one whose saved step has an id twice, and
 warns of the others, unless their imported ids are plain numbers. Whatever reports such a run as done first looks through its last step, and fails if an id is there twice. An id that came twice
-in between, and of which one agent has died, is not found.
+in between, and of which one agent has died, is not found; a test that is expected to fail shows that. Finding it would take the imported ids on every node.
 
 **Tests.** `tests/system/test_old_mistakes.py`, `test_continuing.py`, `test_an_old_plugin_that_imports_its_own_agents_repeats_no_id`, and `UnsaltedRun` in `tests/unit/output`.
 

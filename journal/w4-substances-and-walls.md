@@ -49,8 +49,29 @@ since it does nothing for a wall of 10^-9.
 answer is 0: their residual passed for rounding error. Such sinks no longer count as a way out, and a place that has no other fails the step. The limit is cautious, so it
 also fails some that had a right answer. Computing that level would take sums for each chamber. A wall whose voxels were also `fixed` was not seen as one, and let a trace through; now it is.
 
-**Still open,** each with a test in `test_sound_models.py` that is expected to fail. The chamber with weak sinks fails, though it has an answer. Two other steady chambers
-are wrong, with no error. One has a decay of 10^-15 of its diffusion or less, behind a wall whose voxels are `fixed`: it keeps its level, where the answer is 0. The other is 2,000 voxels
-long, behind a wall of 2 · 10^-12: it is off by 3.7% with a tolerance of 1%. No fix has been tried for those two.
+## The second fix: a bound on the error
+
+**How it showed.** Two steady chambers were still wrong, with no error. One had a decay of 10^-16 of its diffusion, behind a wall of `fixed` voxels: it kept its level, where the answer is 0. The other was 2,000 voxels
+long, behind a wall of 2 · 10^-12, and was off by 3.7%. Of 5,000 random dishes with such faint rates, 3 were wrong and 2,904 failed, though all have an answer. A dose that fell on a fixed voxel also widened the tolerance.
+
+**Cause.** A residual below 2^-48 of the diagonal passed for rounding error. The error that it stands for is that share times the *amplification*, the number of jumps that a molecule makes before it is removed. Nothing bounded that.
+
+**Fix.** [semantics.md](../docs/semantics.md#substances) has the details.
+
+- *The amplification is bounded first.* Mostly the settings or the survey do that. Otherwise a probe solves the equations roughly with the diagonals as gains. The inverse has no negative entry, so any such approximate answer is a proof.
+- *The stopping test adds up* the residual's share, the amplified rounding error and the scaling for mass. A place with no way out must also be level, and its mass may have drifted only so far.
+- *Where no bound is found, one node eliminates.* Removal is kept apart from the links, so nothing is subtracted, and the level of a chamber is as exact as any other value. The reference shares that code.
+- *Earlier runs.* Plug-ins export `halo_bounds_rounding_errors`. One without keeps its solver, and `resume` now warns of that, as `run` did. Saves of both earlier solvers resume to their own digests (`test_old_mistakes.py`).
+
+**Tests.** `ExtremeDishes` and `Walls` in `tolerance_test.cpp`, against a banded elimination and analytic levels; with `HALO_LONG=1`, 40,000 dishes are all solved within the tolerance. `Solver.FaintRates...` compares random layouts
+with the reference. Three digests pin the first solver, the second, and that ordinary dishes have the second's bits. The `Advice` tests for a huge contrast and a tight tolerance now show the second solver's advice, and that the present one solves both.
+
+**Cost.** The iteration is unchanged, so bits change only where the old answer could not be shown to be right. Eleven settings of a ball of cells, on 40³ and 100³ voxels, kept their digests, and took up to a third longer where they needed a probe. A survey
+takes 8 more bytes a voxel. Elimination takes 10 s on 40³ voxels and a minute on 50³, during which the other nodes wait, and up to 1 GB that no memory limit counts. The protocol's version is raised, and a run's definition has `solver_version`.
+
+**What failed.** An iteration that cannot converge sometimes overflows, which at first failed 17 dishes in some thousands. It is now eliminated too, and its arrays are cleared. A bound from the resistance of the shortest way out needs no probe, but would refuse
+ordinary walls on large grids. Twice the precision would only move the limit.
+
+**Still open.** Equations that need elimination fail on a grid of over about 50³ voxels, with the reason, though they have an answer. That includes a few for which the second solver's answer happened to be right. `test_sound_models.py` has a test that is expected to fail.
 
 **Not changed.** A plain grid takes secretion once a step, as it does uptake. That is its definition, which semantics.md gives, and what substances are for.

@@ -174,8 +174,11 @@ std::string without_sign_builtins(std::string text, bool is_c) {
   }
   std::string head;
   for (const std::string& name : names) {
-    head += fmt::format("template <class... A> constexpr auto {0}{2}(A... a) {{ return {1}{2}(a...); }}\n",
-                        stand_in, builtin, name);
+    // The question keeps g++ from folding a call with constant arguments.
+    head += fmt::format(
+        "template <class... A> constexpr auto {0}{2}(A... a) {{ if (__builtin_is_constant_evaluated()) {{}} "
+        "return {1}{2}(a...); }}\n",
+        stand_in, builtin, name);
   }
   return head + text;
 }

@@ -24,6 +24,11 @@ BIT_FIELDS = {
     "rule": "self->age += 1; self->phase = 5;",
 }
 DIVIDING = {"rule": f"if (self.step() == {BIRTH_STEP}) self.give_birth(Cell{{}});"}
+# Those that were imported die before LATER_STEP.
+AGEING = {
+    "fields": "int32_t age = 0; HALO_PRIVATE(age)",
+    "rule": f"{DIVIDING['rule']} if (++self->age > 4 && self.step() == {BIRTH_STEP + 1}) self.die();",
+}
 # The chamber stays near 1, where the answer is 0.
 CHAMBER = {
     "members": "halo::Substance drug;",
@@ -39,8 +44,8 @@ CHAMBER = {
 
 
 def main(first, second):
-    with tempfile.TemporaryDirectory() as name, tarfile.open(BUNDLE, "w:xz") as bundle:
-        scratch = Path(name)
+    with tempfile.TemporaryDirectory() as folder, tarfile.open(BUNDLE, "w:xz") as bundle:
+        scratch = Path(folder)
 
         def save(name, parts, *options, program=first):
             write_model(scratch, **parts)
@@ -65,11 +70,13 @@ def main(first, second):
             (scratch / "kept" / name / "sources.json").unlink()
             bundle.add(scratch / "kept" / name, arcname=name, filter=without_owner)
 
-        write_model(scratch, **DIVIDING)
-        halo("run", "cells.cpp", "--seed=1", "--steps", LATER_STEP, "--dir=grown", program=first, cwd=scratch)
-        halo("export", "grown", "--format=csv", "--out=grown.csv", program=first, cwd=scratch)
+        for name, parts in {"imported": DIVIDING, "outlived": AGEING}.items():
+            write_model(scratch, **parts)
+            words = ["cells.cpp", "--seed=1", "--steps", BIRTH_STEP + 1, f"--dir={name}-origin"]
+            halo("run", *words, program=first, cwd=scratch)
+            halo("export", f"{name}-origin", "--format=csv", f"--out={name}.csv", program=first, cwd=scratch)
+            save(name, parts, f"--import={name}.csv")
         (scratch / "numbered.csv").write_text("x,y,z\n1,2,3\n4,5,6\n")
-        save("imported", DIVIDING, "--import=grown.csv")
         save("numbered", DIVIDING, "--import=numbered.csv")
         save("bit_fields", BIT_FIELDS)
         save("first_chamber", CHAMBER)

@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 from harness import halo
+from known_bugs import expect, known_bug
 from old_mistakes import BIRTH_STEP, BUNDLE, CHAMBER, LATER_STEP, SAVED_STEP
 from small_model import write_model
 
@@ -79,6 +80,17 @@ def test_so_does_a_run_that_continues_it(old, start):
         assert "have the id" in outcome.errors
 
 
+@known_bug("W2")
+def test_it_fails_too_if_one_of_the_two_has_died_by_the_last_step(old):
+    assert (
+        "have the id"
+        in halo("reference", "--from", old / "outlived", "--steps", BIRTH_STEP + 1, code=1).errors
+    )
+    outcome = resume(old / "outlived", LATER_STEP, code=None)
+    assert "ids can come twice" in warnings(outcome)
+    expect(outcome.code != 0, f"ids were there twice in step {BIRTH_STEP + 1}, and the run is done")
+
+
 def test_a_branch_with_another_seed_repeats_no_id(old):
     words = ["--from", old / "imported", "--seed=2", "--steps", LATER_STEP, "--dir", old / "new", "--json"]
     assert warnings(halo("run", *words, "--threads=1")) == ""
@@ -89,7 +101,7 @@ def test_a_branch_with_another_seed_repeats_no_id(old):
 def test_an_import_of_plain_numbers_needs_no_salt(old):
     branch = halo("reference", "--from", old / "numbered", "--steps", LATER_STEP, "--json")
     for outcome in (branch, resume(old / "numbered", LATER_STEP)):
-        assert warnings(outcome) == ""
+        assert "twice" not in warnings(outcome)
         assert outcome.done["digest"] == DIGESTS["numbered"]
 
 

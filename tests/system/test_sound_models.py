@@ -3,7 +3,7 @@
 import pytest
 
 from harness import Scenario, halo, reference, run
-from known_bugs import expect
+from known_bugs import expect, known_bug
 from small_model import scattered, write_model
 
 
@@ -187,6 +187,20 @@ def test_a_steady_chamber_is_within_the_tolerance_or_fails(
         return
     level = first_voxel(run_dir, tmp_path)
     expect(abs(level - answer) <= 0.005, f"the chamber is at {level}, and should be at {answer}")
+
+
+@known_bug("W4")
+def test_a_faint_leak_is_solved_on_a_large_grid_too(run_dir, tmp_path):
+    source = write_model(
+        tmp_path,
+        members="halo::Substance drug;",
+        setup="""drug = world.substance({
+                .name = "drug", .voxels = 64, .diffusion = 1, .steady = true,
+                .faces = {{halo::Face::x_high, halo::GridWall::fixed, 0.5}},
+                .relative_diffusion = [](halo::Vec3 at) { return int(at.x) == 10 ? 1e-15 : 1.0; }});""",
+    )
+    expect_success(run(Scenario(source, 1), run_dir, code=None), "too many voxels to be solved directly")
+    assert abs(first_voxel(run_dir, tmp_path) - 0.5) <= 0.005
 
 
 def test_cortex_runs_with_a_first_layer_that_is_in_its_range():
