@@ -95,7 +95,6 @@ def test_a_branch_that_shortens_the_longest_move_keeps_its_meters_on_any_nodes(s
     assert spread.done["digest"] == plain.done["digest"]
 
 
-@known_bug("H6")
 def test_an_import_with_no_provenance_and_distant_meters_fares_the_same_on_any_nodes(run_dir, tmp_path):
     source = metered_model(tmp_path)
     run(Scenario(source, 5), tmp_path / "first")
@@ -111,12 +110,29 @@ def test_an_import_with_no_provenance_and_distant_meters_fares_the_same_on_any_n
         assert spread.done["digest"] == plain.done["digest"]
 
 
+@pytest.mark.parametrize(("column", "value", "code"), [("x", "1.5", 0), ("meter.place.x", "-7", 2)])
+def test_an_edited_export_with_meters_fares_the_same_on_any_nodes(column, value, code, run_dir, tmp_path):
+    source, file = metered_model(tmp_path), tmp_path / "first.csv"
+    run(Scenario(source, 5, "speed=0.5"), tmp_path / "first")
+    halo("export", tmp_path / "first", "--format", "csv", "--out", file)
+    head, *rows = (line.split(",") for line in file.read_text().splitlines())
+    for row in rows:
+        row[head.index(column)] = value
+    file.write_text("".join(",".join(row) + "\n" for row in [head, *rows]))
+    words = [source, "--seed=1", "--import", file, "--from-step=5", "--set=speed=0.5", "--steps=8", "--json"]
+    plain = halo("reference", *words, code=code)
+    spread = halo("run", *words, "--nodes=4", "--threads=1", "--dir", run_dir, code=code)
+    if code == 0:
+        assert spread.done["digest"] == plain.done["digest"]
+    else:
+        assert "'meter.place' of agent" in spread.errors
+
+
 def first_voxel(run_dir, folder):
     halo("export", run_dir, "--format", "csv", "--out", folder / "last.csv")
     return float((folder / "last.grids.csv").read_text().splitlines()[1].split(",")[-1])
 
 
-@known_bug("W4")
 def test_a_steady_chamber_with_very_weak_sinks_is_emptied(run_dir, tmp_path):
     """Left of the wall nothing is supplied, so the steady state there is 0, however slow the sinks."""
     source = write_model(
@@ -135,7 +151,6 @@ def test_a_steady_chamber_with_very_weak_sinks_is_emptied(run_dir, tmp_path):
     assert abs(first_voxel(run_dir, tmp_path)) <= 0.01
 
 
-@known_bug("W4")
 @pytest.mark.parametrize(
     ("length", "wall", "decay", "is_fixed", "answer"),
     [(20, 0.0, 1e-16, "true", 0.0), (2000, 2e-12, 0.0, "false", 0.5)],
@@ -172,6 +187,20 @@ def test_a_steady_chamber_is_within_the_tolerance_or_fails(
         return
     level = first_voxel(run_dir, tmp_path)
     expect(abs(level - answer) <= 0.005, f"the chamber is at {level}, and should be at {answer}")
+
+
+@known_bug("W4")
+def test_a_faint_leak_is_solved_on_a_large_grid_too(run_dir, tmp_path):
+    source = write_model(
+        tmp_path,
+        members="halo::Substance drug;",
+        setup="""drug = world.substance({
+                .name = "drug", .voxels = 64, .diffusion = 1, .steady = true,
+                .faces = {{halo::Face::x_high, halo::GridWall::fixed, 0.5}},
+                .relative_diffusion = [](halo::Vec3 at) { return int(at.x) == 10 ? 1e-15 : 1.0; }});""",
+    )
+    expect_success(run(Scenario(source, 1), run_dir, code=None), "too many voxels to be solved directly")
+    assert abs(first_voxel(run_dir, tmp_path) - 0.5) <= 0.005
 
 
 def test_cortex_runs_with_a_first_layer_that_is_in_its_range():

@@ -9,6 +9,7 @@
 #include "cli/opened_run.hpp"
 #include "cli/options/run_options.hpp"
 #include "keeper/cluster_file.hpp"
+#include "output/import/import.hpp"
 
 namespace halo::cli {
 namespace {
@@ -114,6 +115,7 @@ void watch(const RunOptions& options) {
     run->for_each_saved_step([&](const SavedStep& saved) {
       if (saved.step() >= rest.from_step) reporter.saved(saved);
     });
+    if (run->record().phase() == RUN_DONE) refuse_repeated_ids(*run);
     reporter.ended(status_of(run->record()));
   }
 }
