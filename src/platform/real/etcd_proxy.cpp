@@ -20,7 +20,6 @@ using Clock = std::chrono::steady_clock;
 using Local = asio::local::stream_protocol;
 
 constexpr Duration client_timeout = 30s;
-constexpr Duration wait_for_sockets = 5ms;
 constexpr Duration wait_after_error = 100ms;
 
 /// Sockets are named through descriptors, since their own paths may be too long, or may go.
@@ -96,14 +95,9 @@ class Entrance {
         path_(std::move(socket)),
         link_timeout_(link_timeout) {}
 
-  bool find_socket() {
-    if (!socket_.is_open()) socket_ = pin(path_);
-    return socket_.is_open();
-  }
-  void open() { port_.open(); }
-
  private:
   Loop::Task answer(Tcp::socket socket, GuardedPort::Place place) {
+    if (!socket_.is_open()) socket_ = pin(path_);
     tune_socket(socket, link_timeout_);
     Local::socket member(socket.get_executor());
     const auto relay = std::make_shared<Relay>(std::move(socket), std::move(member));
@@ -111,6 +105,7 @@ class Entrance {
     tls.async_handshake(TlsStream::server, [this, relay, &tls, place](SocketError error) {
       if (error) return port_.release(place);
       port_.admit(place);
+      if (!socket_.is_open()) return;
       if (!relay->member.open(Local(), error)) close_on_exec(relay->member.native_handle());
       relay->member.async_connect(path_of(socket_), [relay, &tls](SocketError refusal) {
         if (!refusal) relay->join(tls);
@@ -199,7 +194,6 @@ class EtcdProxy::State {
         peers_(listen_at(context_, options.listen_host, options.peer_port), tls_,
                options.folder / peer_socket, options.peer_timeout) {
     keep_exits(options.peers);
-    asio::post(context_, [this] { open_when_member_listens(); });
     thread_ = std::thread([this] { context_.run(); });
     pthread_setname_np(thread_.native_handle(), "halo-etcd-proxy");
   }
@@ -213,15 +207,6 @@ class EtcdProxy::State {
   }
 
  private:
-  void open_when_member_listens() {
-    if (!clients_.find_socket() || !peers_.find_socket()) {
-      pause_.expires_after(wait_for_sockets);
-      return pause_.async_wait([this](SocketError) { open_when_member_listens(); });
-    }
-    clients_.open();
-    peers_.open();
-  }
-
   void keep_exits(const std::set<Address>& peers) {
     std::erase_if(exits_, [&](const auto& exit) { return !peers.contains(exit.first); });
     for (const Address& peer : peers) {
@@ -238,7 +223,6 @@ class EtcdProxy::State {
   const Descriptor folder_;
   const Duration longest_silence_;
   asio::io_context context_{1};
-  asio::steady_timer pause_{context_};
   Entrance clients_;
   Entrance peers_;
   std::map<Address, Exit> exits_;

@@ -29,7 +29,7 @@ class EtcdProxy {
 
   struct Options {
     Keys keys;                     ///< the certificate must name the host
-    std::filesystem::path folder;  ///< where the member's sockets will appear; callers wait until then
+    std::filesystem::path folder;  ///< where the member's sockets will appear; calls fail until then
     std::string listen_host;       ///< an IP address
     uint16_t client_port = 0;
     uint16_t peer_port = 0;

@@ -56,6 +56,7 @@ GuardedPort::GuardedPort(Tcp::acceptor acceptor, asio::ssl::context& tls, Durati
   const int silence_s = time_for_stranger.count();
   ::setsockopt(acceptor_.native_handle(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &silence_s, sizeof silence_s);
   acceptor_.non_blocking(true);
+  pause({});
 }
 
 void GuardedPort::admit(Place place) {

@@ -30,9 +30,6 @@ class GuardedPort {
   /// `patience` is for the whole handshake.
   GuardedPort(Tcp::acceptor acceptor, asio::ssl::context& tls, Duration patience, Answer answer);
 
-  /// Until then, callers wait in the kernel's queue.
-  void open() { pause({}); }
-
   /// The stranger has proved the key.
   void admit(Place place);
   void release(Place place) { strangers_.erase(place); }

@@ -38,7 +38,6 @@ class TcpNetwork::Links final : Connection::Owner {
     address = options_.listen.empty() ? fmt::format("client-{:016x}", process_) : bind();
     if (!options_.advertise.empty()) address = options_.advertise;
     if (address.size() > max_address_bytes) throw BadInput("the address " + address + " is too long");
-    if (port_) port_->open();
   }
 
   ~Links() {
