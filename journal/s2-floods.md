@@ -47,7 +47,7 @@ The node had at most 159 descriptors and 47 MiB. With up to 10,000 calls a secon
 - **A low limit of descriptors for etcd** would bound its memory, and let a flood keep the nodes out.
 - **Trusting hosts at the peer port.** Members called each other directly, and each proxy first made its host known to the others. A flood from a member's own host then
   kept a new member out for all of the 21 s that we waited.
-- **Keeping callers waiting until the member listens.** Each founding member first asks the others, and waits a second for each, so every founding took over 2 s. Such calls now fail at once.
+- **Keeping callers waiting until the member listens.** Each founding member first asks the others, and waits a second for each, so no founding took under 2 s, as some had. Such calls now fail at once.
 
 ## What cannot be mended here
 
