@@ -165,3 +165,21 @@ def test_a_job_whose_model_has_an_edited_header_does_not_give_the_old_models_res
     header.write_text("constexpr double speed = 0.5;\n")
     queue.run(dataclasses.replace(first, steps=20))
     assert queue.held_by("latest") == result_of(dataclasses.replace(first, steps=20))
+
+
+def test_a_job_with_another_import_does_not_go_on_from_the_latest_of_the_first(queue):
+    file, later = queue.folder / "agents.csv", dataclasses.replace(SHORT, steps=20)
+    file.write_text("x,y,z\n1,2,3\n")
+    queue.run(SHORT, "--import", file)
+    file.write_text("x,y,z\n3,2,1\n")
+    for start in (["--import", file], [f"--import={file}"], ["--from", queue.results / "step-10"]):
+        assert "another first state" in queue.run(later, *start, code=2).errors
+    file.unlink()
+    queue.run(later, "--import", file)
+    assert queue.archives() == ["step-10", "step-20"]
+
+
+def test_a_job_must_name_its_model_first_so_that_another_is_noticed(queue):
+    words = (JOB, queue.results, "--seed=1", "--steps=1", "jumpers")
+    env = {"PATH": f"{HALO.parent}:{os.environ['PATH']}", "SLURM_JOB_ID": "1"}
+    assert "model first" in halo(*words, program="bash", env=env, code=2).errors
