@@ -24,3 +24,6 @@ It now has checksums of that file and of the model's.
 **An edited header** was still not seen, so the job gave the old model's result, or mixed the two (W7). `RESULTS/sources` now has what `halo describe --sources` says of the model's own files,
 without their folders. The plug-in's hash would not do, since it changes with the compiler. A folder that an earlier job left has no such file: the job says so, and goes on.
 It costs one more look into the cache of plug-ins.
+
+**A further attack** found that a job with another `--import` or `--from` went on from the first one's `latest`, or gave its result, with exit code 0. `RESULTS/start` now says
+what the first job began with, and another is refused. A shipped model was compared only if it was the first word, which it must now be. A folder of an earlier version has no `start`, and is not checked.

@@ -20,6 +20,7 @@ export HALO_CLUSTER=$folder/cluster.toml
 
 latest() { [[ ! -L $results/latest ]] || readlink "$results/latest"; }
 contents_of() { if [[ -f $1 ]]; then sha256sum <"$1" | cut -c-16; else echo "$1"; fi; }
+contents_if_there() { if [[ -e $1 ]]; then contents_of "$1"; else echo gone; fi; }
 sources_of() { halo describe --sources "$1" | sed -E 's, .*/, ,' | LC_ALL=C sort; }
 step_in() { sed -En 's/^step-([0-9]+).*/\1/p' <<<"$1"; }
 
@@ -29,14 +30,20 @@ options=()
 [[ ! -L $results/latest && ! -e $results/latest ]] || options=(--from "$(realpath -m "$results/latest")")
 goes_on=${#options[@]}
 shift
+[[ $1 != -* || $1 == --from* ]] || { echo "Name the model first, after the folder." >&2 && exit 2; }
 run=$(contents_of "$1")
 sources=
+start=
 while (($#)); do
   case $1 in
   --seed | --set) run+=" $1=${2:-}" ;;
   --seed=* | --set=*) run+=" $1" ;;
   --config) run+=" --config=$(contents_of "${2:-}")" ;;
   --config=*) run+=" --config=$(contents_of "${1#*=}")" ;;
+  --import) start+=" --import=$(contents_if_there "${2:-}")" ;;
+  --import=*) start+=" --import=$(contents_if_there "${1#*=}")" ;;
+  --from | --from-step) start+=" $1=${2:-}" ;;
+  --from=* | --from-step=*) start+=" $1" ;;
   *.cpp | *.cc | *.cxx | *.so) [[ ! -f $1 ]] || sources+=$(sources_of "$1") ;;
   esac
   case $1 in
@@ -58,6 +65,9 @@ if ((goes_on)) && [[ -e $results/sources ]]; then
 elif ((goes_on)) && [[ $sources ]]; then
   echo "$results does not say which files its model was built from. They are taken to be unchanged." >&2
 fi
+if ((goes_on)) && [[ $start && $start != *--import=gone* && -e $results/start && $(<"$results/start") != "$start" ]]; then
+  echo "$results holds a run from another first state, which its file 'start' describes. Name another folder." >&2 && exit 2
+fi
 
 # Replaces no archive, and never moves `latest` back.
 archived=" $(step_in "$origin") "
@@ -72,6 +82,7 @@ archive_step() {
   if (($1 >= ${newest:-0})); then
     [[ $(cat "$results/run" 2>/dev/null) == "$run" ]] || echo "$run" >"$results/run" || return
     [[ -e $results/sources && $(<"$results/sources") == "$sources" ]] || echo "$sources" >"$results/sources" || return
+    ((goes_on)) || echo "$start" >"$results/start" || return
     ln -sfT "$name" "$results/latest" || return
   fi
   sync "$results" && archived+="$1 "
