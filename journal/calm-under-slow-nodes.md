@@ -31,3 +31,12 @@ If the cuts do fall behind, the run is now [laid out again](h1-uneven-states.md)
 
 Those ten runs took 0.2 to 1.06 times as long as with no balancing and unlimited memory, but for one that took 1.32 times as long, with spells of 150 steps that are ten times slower.
 A first form of the test allowed 1.1. That is a matter of speed, which is not promised for such machines, and the test no longer asks it.
+
+**On real processes,** once each: `tumour` for 300 steps on one busy machine. Some nodes, drawn anew every 8 s, were stopped for four fifths of the time.
+
+| Nodes; slowed | Agents | Fullest state, of its budget | Largest process, of its limit | Moves | Moved | Recoveries |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| 16; 3 | 1.3 million | 36 of 47 MiB | 130 of 150 MiB | 27 | 0.85 GB | 0 |
+| 32; 5 | 2.5 million | 31 of 41 MiB | 123 of 130 MiB | 18 | 1.4 GB | 0 |
+
+The state was looked at once a second. The second run had the digest of a run on one node.
