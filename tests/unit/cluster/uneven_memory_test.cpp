@@ -63,6 +63,23 @@ TEST(UnevenMemory, CellsThatGatherFasterThanTheCutsFollowDoNotEndTheRun) {
   cluster.expect_right_ending(cluster.run_until_saved(gathering(40), 40));
 }
 
+TEST(UnevenMemory, SuchARunCanBeRecomputed) {
+  SmallCluster cluster(4, filled(4, 0.5));
+  RunDefinition definition = gathering(40);
+  definition.set_save_every(0);
+  cluster.expect_right_ending(cluster.run_until_saved(definition, 40));
+  const auto last_save = [&] {
+    const auto ask = [](Client& client, auto done) { client.catalogue(0, done); };
+    return RunFiles::of(cluster.ask<RunCatalogue>(ask).value.run).saves.back();
+  };
+  const Manifest lost = last_save();
+  for (size_t node = 0; node < 4; ++node)
+    cluster.machine(node).process().disk().remove(lost.pieces.at(0).name, [](auto) {});
+  cluster.world.run_for(3min);
+  EXPECT_NE(last_save().id, lost.id);
+  EXPECT_EQ(last_save().digest, lost.digest);
+}
+
 /// The saved layout knows nothing of the huddle, since its nodes had memory to spare.
 TEST(UnevenMemory, ARunIsResumedOnNodesThatJustHoldIt) {
   for (const size_t added : {0, 1, 5}) {
