@@ -159,12 +159,6 @@ std::string Historian::describe_launch(const Launch& launch) {
                      replay_.definition().steps());
 }
 
-void Historian::steer(Epoch& epoch) {
-  if (!epoch.shortage()) return;
-  launcher_.note_shortage(replay_, {.text = epoch.shortage()->text}, false);
-  control_.end_epoch();
-}
-
 void Historian::take(Epoch& epoch, StoredState state) {
   launcher_.note_progress(control_.nodes());
   draft_->take(state);
@@ -172,8 +166,9 @@ void Historian::take(Epoch& epoch, StoredState state) {
     ending_ = std::move(state);
     return control_.end_epoch();
   }
-  if (draft_->can_follow(state.manifest.id.step)) set_waypoint(std::move(state));
-  epoch.release(roster_);
+  const uint64_t step = state.manifest.id.step;
+  if (draft_->can_follow(step)) set_waypoint(std::move(state));
+  if (!end_if_halted(epoch, step)) epoch.release(roster_);
 }
 
 /// The blob is named after `ending_`, which is later than the waypoint, so no housekeeping deletes it.

@@ -53,7 +53,6 @@ class Historian final : public Job {
   Launcher::Verdict consider_launch() override;
   std::string describe_launch(const Launch& launch) override;
   const RunRecord& run() override { return replay_; }
-  void steer(Epoch& epoch) override;
   void take(Epoch& epoch, StoredState state) override;
   void note_fault(const Epoch& epoch, const std::string& reporter, const wire::Trouble& trouble) override;
   void epoch_ends(const Epoch& epoch) override;

@@ -61,7 +61,7 @@ class Job {
 
   /// Called also while the record is being changed. No node of the epoch has been lost.
   virtual void watch_members(Epoch& /*epoch*/) {}
-  virtual void steer(Epoch& epoch) = 0;
+  virtual void steer(Epoch& /*epoch*/) {}
   /// The job must release or end the epoch, now or later.
   virtual void take(Epoch& epoch, StoredState state) = 0;
   /// Goes on with a state that it has taken. Returns whether that is holding the epoch up.
@@ -84,10 +84,9 @@ class Job {
 
   Epoch* epoch() const { return control_.epoch_of(*this); }
   const StoredState* waypoint() const { return waypoint_ ? &*waypoint_ : nullptr; }
-  /// What is to be made of a node that could not hold `trouble.step()`.
-  virtual Shortage shortage_of(const Epoch& /*epoch*/, const wire::Trouble& trouble) const {
-    return {.text = trouble.text()};
-  }
+  /// The epoch has stored that step, which is dealt with. Ends the epoch if it halts there, and returns
+  /// whether.
+  bool end_if_halted(Epoch& epoch, uint64_t step);
 
   const Services& services_;
   Registry& registry_;

@@ -241,16 +241,13 @@ void RunJob::commit_announcement(Epoch& epoch) {
 void RunJob::after_save(uint64_t step, bool is_cramped) {
   Epoch* const epoch = this->epoch();
   if (!epoch) return;
-  if (!epoch->shortage()) launcher_.note_fit();
-  if (!epoch->halts_at(step) && step < run().definition().steps()) {
-    if (historian_.has_work()) return control_.fault(mending_history);
-    if (!is_cramped) return epoch->release(roster_);
-    deletion_wait_ = {.until = services_.loop.now() + time_for_deletions};
+  if (end_if_halted(*epoch, step)) {
+    orderly_ = true;
     return;
   }
-  if (epoch->shortage()) launcher_.note_shortage(run(), *epoch->shortage(), epoch->has_resized());
-  orderly_ = true;
-  control_.end_epoch();
+  if (historian_.has_work()) return control_.fault(mending_history);
+  if (!is_cramped) return epoch->release(roster_);
+  deletion_wait_ = {.until = services_.loop.now() + time_for_deletions};
 }
 
 /// On disks that hold only two saves, the next must not begin until the one before the last is gone.
@@ -285,12 +282,6 @@ void RunJob::judge_deaths() {
   } else {
     registry_.change([&](Record& record) { latest_run(record) = judged; });
   }
-}
-
-Shortage RunJob::shortage_of(const Epoch& epoch, const wire::Trouble& trouble) const {
-  Shortage shortage{.text = trouble.text()};
-  if (trouble.step() > epoch.first_step() + 1) shortage.pause_step = trouble.step() - 1;
-  return shortage;
 }
 
 void RunJob::note_fault(const Epoch& epoch, const std::string& reporter, const wire::Trouble& trouble) {

@@ -38,7 +38,6 @@ class RunJob final : public Job {
   bool is_at_rest() const;
 
  private:
-  Shortage shortage_of(const Epoch& epoch, const wire::Trouble& trouble) const override;
   void note_room(RunRecord& run) const;
   struct DeletionWait {
     Duration until{}, next_look{};
