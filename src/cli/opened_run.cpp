@@ -1,9 +1,12 @@
 #include "cli/opened_run.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
+#include <set>
 #include <thread>
 
+#include "checkpoint/hold.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/local/run_folder.hpp"
 #include "keeper/cluster_file.hpp"
@@ -39,17 +42,49 @@ size_t nodes_of(const RunFolder& folder, const SavedRun& run) {
   }
 }
 
+/// A Hold with a thread of its own, which mends its connections while the command computes or waits for a
+/// disk.
+class HoldingThread {
+ public:
+  HoldingThread(const ClusterFile& cluster, HoldersPtr nodes, const SaveId& save)
+      : network_(loop_, {.keys = keys_in(cluster.keys), .encrypt_bulk = cluster.encrypt_bulk}),
+        hold_(loop_, network_, std::move(nodes), save, [this] { loop_.stop(); }) {
+    loop_.run();
+    thread_ = std::jthread([this] { loop_.run(); });
+  }
+  ~HoldingThread() { loop_.stop(); }
+
+ private:
+  RealLoop loop_;
+  TcpNetwork network_;
+  Hold hold_;
+  std::jthread thread_;
+};
+
 struct Link {
   explicit Link(const ClusterOptions& options) : connection(options, reporter) {}
   Reporter reporter{/*json=*/false};
   Connection connection;
+  std::optional<HoldingThread> hold;
 };
+
+/// Reads the chapters that are not known to be `sound`, and adds those that are. Reading all of them each
+/// time could take so long that the run has always merged some meanwhile.
+bool can_read_history(SavedRun& run, std::set<std::string>& sound) {
+  std::vector<Piece> chapters = run.files().chapters;
+  std::erase_if(chapters, [&](const Piece& chapter) { return !sound.insert(chapter.name).second; });
+  if (chapters.empty()) return true;
+  const CheckResult check = run.verify(chapters);
+  for (const std::string& name : check.unreadable) sound.erase(name);
+  return check.unreadable.empty();
+}
 
 /// Nodes learn that a copy is lost only by reading it. So all of the history is read first, and if a part is
 /// lost, the next catalogue waits until it has been recomputed.
 std::shared_ptr<SavedRun> open_on_cluster(const SourceOptions& options, bool with_history) {
   const auto link = std::make_shared<Link>(options.place);
   Connection& connection = link->connection;
+  std::set<std::string> sound;
   for (uint64_t id = options.run;; std::this_thread::sleep_for(time_for_news_of_a_loss)) {
     const auto catalogue = connection.ask<RunCatalogue>(
         [&](Client& client, auto done) { client.catalogue(id, done, with_history); });
@@ -59,8 +94,11 @@ std::shared_ptr<SavedRun> open_on_cluster(const SourceOptions& options, bool wit
           SavedRun::Access{link, &connection.loop(), &connection.client().vault(), catalogue.holders},
           catalogue.run);
     };
-    const std::vector<Piece> chapters = RunFiles::of(catalogue.run).chapters;
-    if (!with_history || chapters.empty() || open()->verify(chapters).unreadable.empty()) return open();
+    const RunFiles files = RunFiles::of(catalogue.run);
+    // The saves before the last are kept anyway, unless they have lost a piece.
+    if (!files.saves.empty())
+      link->hold.emplace(read_cluster_file(options.place.cluster), catalogue.holders, files.saves.back().id);
+    if (!with_history || can_read_history(*open(), sound)) return open();
   }
 }
 
@@ -93,6 +131,9 @@ OpenedRun::OpenedRun(const SourceOptions& options, bool with_history) {
   }
   if (options.run != 0 && saved_->record().id() != options.run)
     throw BadInput(fmt::format("{} holds run {}, and not run {}", path, saved_->record().id(), options.run));
+  SourceOptions same = options;
+  same.run = saved_->record().id();
+  saved_->set_reopen([same] { return OpenedRun(same).saved(); });
 }
 
 uint32_t OpenedRun::copies() const {
@@ -103,6 +144,11 @@ uint32_t OpenedRun::copies() const {
 void OpenedRun::report_faults() const {
   for (const CopyFault& fault : saved_->faults())
     fmt::print(stderr, "halo: {}; another copy was read\n", fault.text());
+  if (const std::vector<std::string>& fields = saved_->model()->bit_fields; !fields.empty()) {
+    fmt::print(stderr,
+               "halo: the bit-fields {} are left out, since the run's plug-in does not know where they are\n",
+               fmt::join(fields, ", "));
+  }
 }
 
 }  // namespace halo::cli
