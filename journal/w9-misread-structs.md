@@ -22,6 +22,9 @@ So a base works if it has one field, which is listed. The engine also refuses an
 An independent attack found three that the first count of bytes let through: an unnamed union whose members have one size, one that overlays a part's padding, and a base with a field
 in a `[[no_unique_address]]` part's padding. The last two lost values once [padding was zeroed](f3-padding.md). No union is now accepted, and a base is counted by its own fields.
 
+A second attack found two more: a union inside a struct that is unnamed or has no list, and a list that names a piece of one field, such as `heading.y`, in place of another field. The search for unions now
+goes into such structs, and no two fields may share any byte.
+
 ## What it costs
 
 Such models must use a [part](../docs/api.md#parts) or whole integers. A saved run whose plug-in has a bit-field does not go on, since that plug-in does not know where the field is, and its digest

@@ -225,6 +225,21 @@ constexpr size_t bytes_unless_empty = std::is_empty_v<T> ? 0 : sizeof(T);
 template <class Record>
 constexpr size_t declared_bytes();
 
+/// Looks into unnamed structs too, and into any other that has no list of its own to be checked.
+template <class T>
+constexpr bool holds_union() {
+  if constexpr (requires {
+                  std::tuple_size<T>::value;
+                  typename T::value_type;
+                }) {
+    return holds_union<typename T::value_type>();
+  } else if constexpr (std::is_class_v<T> && std::is_aggregate_v<T> && !holds_parts<T>) {
+    return declared_bytes<T>() > sizeof(T);
+  } else {
+    return std::is_union_v<T>;
+  }
+}
+
 /// Stands for any field or base of `Record`, and counts its bytes. No list can account for a union.
 template <class Record>
 struct MeasuredField {
@@ -235,7 +250,7 @@ struct MeasuredField {
     if constexpr (std::is_base_of_v<T, Record>) {
       total += declared_bytes<T>();
     } else {
-      total += std::is_union_v<T> ? sizeof(Record) + 1 : bytes_unless_empty<T>;
+      total += holds_union<T>() ? sizeof(Record) + 1 : bytes_unless_empty<T>;
     }
     return T{};
   }
@@ -302,16 +317,11 @@ void add_fields(const Record& record, const Field& whole, std::vector<Field>& fi
         "a field is inherited, is in a union, or is left out of the lists: list each once, and in place "
         "of a base use a part, as in struct Tumour { Cell cell; ... }");
   }
-  std::set<size_t> offsets;
-  for_each_field(record, [&]<class T>(const char* name, const T& value, bool visible) {
+  for_each_field(record, [&](const char* name, const auto& value, bool visible) {
     const size_t offset = offset_in(record, value);  // a bit-field arrives as a copy, which is elsewhere
     if (offset >= sizeof record) {
       throw std::invalid_argument("the field '" + whole.name + name +
                                   "' is a bit-field, a reference or static: make it an ordinary member");
-    }
-    if (!std::is_empty_v<T> && !offsets.insert(offset).second) {
-      throw std::invalid_argument("the field '" + whole.name + name +
-                                  "' is listed twice, or shares its bytes with another");
     }
     add_field(value,
               {.name = whole.name + name,
@@ -321,10 +331,23 @@ void add_fields(const Record& record, const Field& whole, std::vector<Field>& fi
   });
 }
 
+inline void refuse_shared_bytes(const Schema& schema) {
+  std::vector<char> is_taken(schema.bytes);
+  for (const Field& field : schema.fields) {
+    for (uint32_t at = field.offset; at < field.offset + field.bytes; ++at) {
+      if (is_taken[at]++ != 0) {
+        throw std::invalid_argument("the field '" + field.name +
+                                    "' is listed twice, or shares its bytes with another");
+      }
+    }
+  }
+}
+
 template <class Record>
 Schema schema_of(std::string name) {
   Schema schema{std::move(name), sizeof(Record), visible_bytes<Record>, {}};
   add_fields(Record{}, {.name = "", .visible = true}, schema.fields);
+  refuse_shared_bytes(schema);
   if constexpr (HasVisible<Record>) {
     std::stable_partition(schema.fields.begin(), schema.fields.end(),
                           [](const Field& field) { return field.visible; });

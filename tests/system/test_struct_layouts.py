@@ -22,6 +22,18 @@ UNFIT = {
         INHERITED,
     ),
     "union": ("union Odd { float a; double b; HALO_FIELDS(a) };", "must be a plain struct"),
+    "union in an unnamed struct": (
+        "struct Odd { struct { union { float a; int b; }; }; HALO_FIELDS(a) };",
+        INHERITED,
+    ),
+    "union in a struct with no list": (
+        "struct B { union { float a; int b; }; }; struct Odd { B b; HALO_FIELDS(b.a) };",
+        INHERITED,
+    ),
+    "a piece of one field in place of another": (
+        "struct Odd { halo::Vec3 a; double b; HALO_FIELDS(a, a.y) };",
+        "'a.y' is listed twice",
+    ),
     "unlisted, with a constructor": (
         "struct B { int n = 0; B() = default; B(auto) {} }; struct Odd { int a; B b; HALO_FIELDS(a) };",
         "list every field once",
