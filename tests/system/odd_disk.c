@@ -3,16 +3,20 @@
 //   no_locks          nor is any other lock
 //   nfs               a folder's lock binds nobody, as between two hosts
 //   fails_at_close    the first write to a file with $ODD_NAME in its path is lost, and only close says so
+//   no_sockets        no socket can be made in a folder with $ODD_NAME in its path
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <libgen.h>
 #include <linux/magic.h>
 #include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/file.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
@@ -39,6 +43,15 @@ int fstatfs(int file, struct statfs* system) {
   const int result = REAL(fstatfs)(file, system);
   if (is("nfs")) system->f_type = NFS_SUPER_MAGIC;
   return result;
+}
+
+int bind(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
+  if (is("no_sockets") && address.__sockaddr__->sa_family == AF_UNIX) {
+    char name[sizeof(struct sockaddr_un)] = {0}, folder[4096];
+    strncpy(name, address.__sockaddr_un__->sun_path, sizeof name - 1);
+    if (realpath(dirname(name), folder) && strstr(folder, getenv("ODD_NAME"))) return fail(EPERM);
+  }
+  return REAL(bind)(socket, address, size);
 }
 
 static _Atomic int has_lost, lost_in = -1;

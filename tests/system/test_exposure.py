@@ -78,6 +78,17 @@ def test_only_its_owner_can_read_etcds_files_which_last_only_while_the_run_does(
         assert [file for file in files if not is_private(file)] == []
 
 
+def test_etcds_sockets_are_private_also_if_the_data_folder_can_have_none(run_dir, tmp_path, odd_disk):
+    (scratch := tmp_path / "scratch").mkdir()
+    env = odd_disk("no_sockets", str(run_dir)) | {"TMPDIR": str(scratch)}
+    with start_run(ENDLESS, run_dir, "--nodes=2", "--save-every=50", env=env, prefix=PERMISSIVE) as process:
+        process.wait_for("saved")
+        assert [file for file in run_dir.rglob("*:*") if file.is_socket()] == []
+        sockets = list(scratch.glob("*/*:*"))
+        assert sockets and all(is_private(file.parent) for file in sockets)
+        assert any(run_dir.glob("nodes/*/keeper/etcd/data/member"))
+
+
 def test_a_node_keeps_its_data_private_and_closes_folders_that_were_open(tmp_path):
     host = f"127.0.0.1:{free_port()}"
     halo("cluster", "init", host, "--out", tmp_path / "cluster.toml")

@@ -123,6 +123,33 @@ TEST_F(TcpNetworkTest, APeerDoesNotWaitBehindOneHostThatHasCopiedThePass) {
   expect_service_behind_flood(1, pass_of(tls));
 }
 
+TEST_F(TcpNetworkTest, ACallerWithThePassOutlastsAFloodFromItsOwnHost) {
+  call(keys, [](RawCaller& caller) {
+    const auto began = std::chrono::steady_clock::now();
+    asio::write(caller.socket, asio::buffer(pass_of(caller.tls_context)));
+    std::deque<Tcp::socket> flood;
+    while (flood.size() < 200) {
+      flood.emplace_back(caller.context).connect(caller.socket.remote_endpoint());
+      asio::write(flood.back(), asio::buffer("\x16", 1));
+    }
+    SocketError ended;
+    flood.back().wait(Tcp::socket::wait_read, ended);
+    try {
+      caller.greet({.address = "x:1"});
+    } catch (const boost::system::system_error&) {
+      EXPECT_GE(std::chrono::steady_clock::now() - began, 3s) << "it was closed before it had had its time";
+    }
+  });
+}
+
+TEST_F(TcpNetworkTest, DoesNoCostlyExchangeOfKeysForAStranger) {
+  call(keys, [](RawCaller& caller) {
+    std::string groups = "P-384:P-521:ffdhe8192";
+    SSL_ctrl(caller.tls.native_handle(), SSL_CTRL_SET_GROUPS_LIST, 0, groups.data());
+    EXPECT_ANY_THROW(caller.greet({.address = "x:1"}));
+  });
+}
+
 TEST_F(TcpNetworkTest, RefusesAnotherClustersKey) {
   Keys intruder = generate_keys(folder / "intruder");
   intruder.authority = keys.authority;
