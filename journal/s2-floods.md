@@ -18,7 +18,7 @@ those who have proved the key. etcd cannot show a pass, so it calls its peers at
 The proxy sets the [timeout of the peers' streams](etcd-old-disks.md#replacing-a-silent-member-in-seconds) itself. So the borrowing of etcd's sockets with `pidfd_getfd` has gone, and with it the wait
 of 90 s on kernels that refuse that.
 
-**Tests.** `tests/system/test_floods.py`, `EtcdProxyTest`, and the three tests of floods in `TcpNetworkTest`.
+**Tests.** `tests/system/test_floods.py`, `EtcdProxyTest`, and the tests of floods in `TcpNetworkTest`.
 
 Floods from 5,000 addresses on loopback, with 15,000 calls held open, on a machine with three times as much work as cores. `halo status` had 5 s for each try:
 
@@ -36,7 +36,8 @@ The node had at most 159 descriptors and 47 MiB. With up to 10,000 calls a secon
 
 - The protocol's version is 5, since members of etcd have other URLs and send the pass.
 - A node that runs etcd has one more thread, and two descriptors and some tens of KB for each connection of its member. Its member stops talking when its process is paused.
-- The data folder's file system must allow sockets. A killed node leaves some in `keeper/etcd`, which a few tools will not copy. Nothing in that folder is ever needed.
+- A killed node leaves sockets in `keeper/etcd`, which a few tools will not copy. Nothing in that folder is ever needed. Where the data folder can have no sockets, or cannot keep them private,
+  they are in a new folder in `$TMPDIR`, which a killed node and every local run leave behind.
 - A tool that has the key and shows no pass, such as `curl` at etcd's port, can be turned away during a flood. So can the calls to a member whose address has over 80 characters, which is too long for a socket's name.
 - etcd's own timeouts do not apply to its calls through a socket, so the proxy ends one that has carried nothing for 5 s. A member can call a new one only once its node has seen that in the list of members, within about a second.
 
@@ -48,6 +49,14 @@ The node had at most 159 descriptors and 47 MiB. With up to 10,000 calls a secon
 - **Trusting hosts at the peer port.** Members called each other directly, and each proxy first made its host known to the others. A flood from a member's own host then
   kept a new member out for all of the 21 s that we waited.
 - **Keeping callers waiting until the member listens.** Each founding member first asks the others, and waits a second for each, so no founding took under 2 s, as some had. Such calls now fail at once.
+
+## The attack
+
+Callers with no key or another were refused at both of etcd's ports. Floods at six ports cost a run no rollback, though on a machine five times overloaded it nearly stopped saving. Three things were mended, each with a test:
+
+- A caller with the pass was closed along with a flood from its own address, if that host had not yet proved the key and its round trip was long. Those with and without the pass are now counted apart.
+- etcd could not start in a data folder that takes no sockets. That was shown, and is tested, by making `bind` fail, and not on such a file system.
+- A stranger could choose a costly exchange of keys. Only X25519 and P-256 are now offered. The 128 handshakes in a second had taken a third of the node's loop.
 
 ## What cannot be mended here
 

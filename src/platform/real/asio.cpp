@@ -27,6 +27,9 @@ asio::ssl::context make_tls_context(const Keys& keys) {
   SSL_CTX_set_num_tickets(tls.native_handle(), 0);
   SSL_CTX_set_mode(tls.native_handle(), SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_ciphersuites(tls.native_handle(), "TLS_AES_128_GCM_SHA256");
+  // A stranger could otherwise choose an exchange of keys that takes many times as long.
+  std::string groups = "X25519:P-256";
+  SSL_CTX_ctrl(tls.native_handle(), SSL_CTRL_SET_GROUPS_LIST, 0, groups.data());
   return tls;
 }
 

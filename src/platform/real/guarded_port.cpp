@@ -130,21 +130,21 @@ bool GuardedPort::take_ration() {
 std::optional<GuardedPort::Place> GuardedPort::least_welcome() const {
   const auto& [oldest_place, oldest] = *strangers_.begin();
   if (Clock::now() - oldest.since >= time_for_stranger) return oldest_place;
-  std::map<asio::ip::address, size_t> counts;
-  for (const auto& [place, stranger] : strangers_) ++counts[stranger.host];
-  std::optional<std::tuple<bool, bool, Place>> least;
+  std::map<std::pair<asio::ip::address, bool>, size_t> counts;
+  for (const auto& [place, stranger] : strangers_) ++counts[{stranger.host, stranger.has_pass}];
+  std::optional<std::tuple<bool, bool, bool, Place>> least;
   size_t unwelcome = 0;
   for (const auto& [place, stranger] : strangers_) {
-    const bool is_calm = counts[stranger.host] <= strangers_of_a_calm_host;
+    const bool is_calm = counts[{stranger.host, stranger.has_pass}] <= strangers_of_a_calm_host;
     const bool is_known = known_hosts_.contains(stranger.host);
     if (stranger.has_pass && (is_calm || is_known)) continue;  // Otherwise the pass may be a copy.
     ++unwelcome;
-    const std::tuple claim{is_calm, is_known, place};
+    const std::tuple claim{stranger.has_pass, is_calm, is_known, place};
     if (!least || claim < *least) least = claim;
   }
   // So few may be true callers whose first bytes are late, and the others will soon have made room.
   if (2 * unwelcome <= room_) return std::nullopt;
-  return least ? std::optional(std::get<2>(*least)) : std::nullopt;
+  return least ? std::optional(std::get<3>(*least)) : std::nullopt;
 }
 
 void GuardedPort::evict(Place place) {
