@@ -21,7 +21,7 @@ class FixedKeeper final : public Keeper {
   void secure(Anchor, std::function<void(bool)> done) override { check_generation(1, std::move(done)); }
 
   void check_generation(uint64_t, std::function<void(bool)> done) override {
-    loop_.after({}, lifetime_.guard([done = std::move(done)] { done(true); }));
+    loop_.after(time_to_answer_, lifetime_.guard([done = std::move(done)] { done(true); }));
   }
 
   /// As a keeper does that is cut off from the others.
@@ -29,10 +29,12 @@ class FixedKeeper final : public Keeper {
   void name_witnesses(std::vector<std::string> witnesses) { learned_({.witnesses = std::move(witnesses)}); }
   /// Hands the node its store, which makes it look up who leads.
   void offer_store() { ready_(1, store_, {}); }
+  void answer_after(Duration time) { time_to_answer_ = time; }
 
  private:
   Loop& loop_;
   Store& store_;
+  Duration time_to_answer_{};
   std::function<void(const std::string&)> waiting_;
   decltype(Listener::ready) ready_;
   decltype(Listener::learned) learned_;

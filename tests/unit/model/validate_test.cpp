@@ -42,6 +42,11 @@ TEST(Validate, NamesWhatIsWrongWithSpace) {
   expect_refusal("world.plot_side", [](World& world) { world.plot_side = 1e-9; });
 }
 
+TEST(Validate, RefusesLengthsWhoseVolumesCannotBeComputed) {
+  expect_refusal("world.radius", [](World& world) { world.radius = 1e300; });
+  expect_refusal("world.size.y", [](World& world) { world.size.y = 1e-120; });
+}
+
 TEST(Validate, FixedPointMustHoldTheFarWallAndThePeriod) {
   expect_refusal("does not fit 32 bits", [](World& world) {
     world.size.x = 16;

@@ -1,0 +1,138 @@
+// Troubles that do not pass. The sound machines do the run, or it ends and says why. All times are simulated.
+#include "small_cluster.hpp"
+
+namespace halo {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Le;
+using testing::SizeIs;
+
+/// Its saves are about 15 s apart.
+RunDefinition seldom_saved(uint64_t steps) {
+  RunDefinition definition = gossips(steps);
+  definition.set_save_every(400);
+  return definition;
+}
+
+Ticker every(SmallCluster& cluster, Duration period, Loop::Task task) {
+  return {cluster.world.add_client("timer").process().loop(), period, std::move(task)};
+}
+
+bool is_piece(const std::string& path) { return path.find(".piece") != std::string::npos; }
+
+TEST(LastingTroubles, DisksThatFillAreNotChosenAgain) {
+  SmallCluster cluster(6);
+  const Transcript& told = cluster.run_until_saved(gossips(200), 20);
+  for (const size_t node : {3, 4}) {
+    sim::Drive& drive = cluster.machine(node).drive();
+    drive.capacity_bytes = VaultSettings().reserve_bytes + 1000;
+  }
+  cluster.expect_right_ending(told);
+  EXPECT_THAT(told.rollbacks, SizeIs(Le(1)));
+}
+
+TEST(LastingTroubles, NorAreDisksThatSpoilOnlyPieces) {
+  SmallCluster cluster(6);
+  const Transcript& told = cluster.run_until_saved(gossips(200), 20);
+  for (const size_t node : {2, 3, 4}) cluster.machine(node).faults.disk_fails = is_piece;
+  cluster.expect_right_ending(told);
+  EXPECT_THAT(told.rollbacks, SizeIs(Le(2)));
+}
+
+TEST(LastingTroubles, IfNoDiskTakesPiecesTheRunWaitsAndSaysWhy) {
+  SmallCluster cluster(3);
+  const Transcript& told = cluster.run_until_saved(gossips(200), 20);
+  for (const size_t node : {0, 1, 2}) cluster.machine(node).faults.disk_fails = is_piece;
+  cluster.world.run_for(10min);
+  EXPECT_THAT(told.rollbacks, SizeIs(Le(10)));
+  EXPECT_THAT(cluster.reasons_to_wait, Contains(HasSubstr("cannot write to its disk")));
+  for (const size_t node : {0, 1, 2}) cluster.machine(node).faults = {};
+  cluster.expect_right_ending(told);
+}
+
+TEST(LastingTroubles, OnDisksThatAreAllSlowTheSaveIsOnlyLate) {
+  SmallCluster cluster(2);
+  const Transcript& told = cluster.run_until_saved(gossips(40), 20);
+  for (const size_t node : {0, 1}) {
+    sim::Machine::Faults& faults = cluster.machine(node).faults;
+    faults.disk_fails = [&cluster, &faults](const std::string& path) {
+      if (!is_piece(path) || std::exchange(faults.disk_hangs, true)) return false;
+      cluster.world.after(12s, [&faults] { faults.disk_hangs = false; });
+      return false;
+    };
+  }
+  cluster.expect_right_ending(told);
+  EXPECT_THAT(told.rollbacks, IsEmpty());
+}
+
+TEST(LastingTroubles, ACoordinatorWhoseConnectionsKeepBeingResetPassesItsRoleOn) {
+  SmallCluster cluster(5);
+  const Transcript& told = cluster.run_until_saved(seldom_saved(1600), 400);
+  sim::Machine& victim = cluster.coordinator();
+  const Ticker resets = every(cluster, 4s, [&] { victim.process().network().reset_connections(); });
+  cluster.expect_right_ending(told);
+  EXPECT_FALSE(cluster.node(victim).is_coordinator());
+}
+
+TEST(LastingTroubles, ANodeThatKeepsDamagingWhatItSendsIsLeftOut) {
+  for (size_t node = 0; node < 4; ++node) {
+    SmallCluster cluster(4);
+    const Transcript& told = cluster.run_until_saved(seldom_saved(1600), 400);
+    const Ticker damage = every(cluster, 2s, [&] { cluster.machine(node).faults.messages_to_garble = 1; });
+    cluster.expect_right_ending(told);
+    EXPECT_THAT(told.rollbacks, Contains(testing::Property(
+                                    &Rollback::reason, HasSubstr(fmt::format("m{}:1 is set aside", node)))));
+    EXPECT_THAT(told.rollbacks, SizeIs(Le(6)));
+  }
+}
+
+TEST(LastingTroubles, OneThatComesBackOnAllNodesFailsTheRunWhichCanBeResumed) {
+  SmallCluster cluster(4);
+  const Transcript& told = cluster.run_until_saved(seldom_saved(800), 400);
+  const sim::Machine& first_coordinator = cluster.coordinator();
+  size_t garbled = 1;
+  const Ticker damage = every(cluster, 2s, [&] {
+    for (size_t node = 0; node < 4; ++node) cluster.machine(node).faults.messages_to_garble = garbled;
+  });
+  cluster.await([&] { return told.ending.has_value(); });
+  EXPECT_EQ(told.ending->phase(), RUN_FAILED);
+  EXPECT_THAT(told.ending->reason(), HasSubstr("checksum is wrong"));
+  EXPECT_NE(&cluster.coordinator(), &first_coordinator);
+
+  garbled = 0;
+  cluster.world.run_for(2s);
+  cluster.ask<RunStatus>([&](Client& client, auto done) { client.resume(told.ending->run(), 0, done); });
+  cluster.expect_right_ending(cluster.watch());
+}
+
+TEST(LastingTroubles, AClientIsAnsweredHoweverLongTheProofOfOfficeTakes) {
+  SmallCluster cluster(3);
+  cluster.run_until_saved(gossips(20), 20);
+  cluster.keeper(cluster.coordinator()).answer_after(7s);
+  EXPECT_FALSE(cluster.ask<ClusterStatus>(&Client::status).refusal);
+}
+
+TEST(LastingTroubles, ANodeThatKeepsComingBackAsAnotherIsLeftOut) {
+  for (const bool keeps_address : {true, false}) {
+    SmallCluster cluster(5);
+    const Transcript& told = cluster.run_until_saved(seldom_saved(2000), 400);
+    sim::Machine* victim = cluster.followers()[0];
+    const Ticker restarts = every(cluster, 10s, [&] {
+      cluster.options.name += "x";
+      if (keeps_address) {
+        victim->restart();
+      } else {
+        victim->cut_power();
+        victim = &cluster.add_node();
+      }
+    });
+    cluster.expect_right_ending(told);
+    EXPECT_THAT(told.rollbacks, SizeIs(2)) << keeps_address;
+  }
+}
+
+}  // namespace
+}  // namespace halo
