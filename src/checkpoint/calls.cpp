@@ -8,6 +8,7 @@ namespace {
 using vault_wire::Reply;
 
 constexpr int ticks_of_patience = 8;
+constexpr int ticks_with_no_other_hope = 4 * ticks_of_patience;
 constexpr int longest_call_ticks = 8 * ticks_of_patience;
 
 }  // namespace
@@ -24,14 +25,15 @@ Calls::Calls(Loop& loop, Network& network, VaultSettings settings, Server server
 }
 
 void Calls::call(const Holder& holder, vault_wire::Request request, Bytes payload, Answer answer,
-                 bool last_resort) {
+                 bool last_resort, std::shared_ptr<const bool> no_other_hope) {
   request.set_serial(++serials_);
   request.set_holder(holder.name);
   vault_wire::Envelope envelope;
   *envelope.mutable_request() = std::move(request);
   Bytes bytes = encode(envelope, std::move(payload));
   const Address& address = holder.name == settings_.name ? network_.address() : holder.address;
-  pending_.emplace(vault_wire::checksum_in(bytes), Pending{address, std::move(answer), last_resort});
+  pending_.emplace(vault_wire::checksum_in(bytes),
+                   Pending{address, std::move(answer), last_resort, std::move(no_other_hope)});
   network_.send(address, Lane::bulk, std::move(bytes));
   schedule_tick();
 }
@@ -54,7 +56,7 @@ void Calls::receive(const Address& from, Bytes bytes) {
     if (call.address == answered->second.address && reply.status() != Reply::BUSY) call.silent_ticks = 0;
   }
   if (reply.status() == Reply::WORKING) {
-    if (answered->second.last_resort) answered->second.ticks = 0;
+    if (answered->second.last_resort || answered->second.insists()) answered->second.ticks = 0;
     return;
   }
   pending_.extract(answered).mapped().answer(std::move(reply), std::move(message.payload));
@@ -109,7 +111,8 @@ void Calls::schedule_tick() {
   loop_.after(settings_.patience / ticks_of_patience, lifetime_.guard([this] {
     give_up_if(
         [](Pending& call) {
-          return ++call.silent_ticks >= ticks_of_patience || ++call.ticks >= longest_call_ticks;
+          return ++call.silent_ticks >= (call.insists() ? ticks_with_no_other_hope : ticks_of_patience) ||
+                 ++call.ticks >= longest_call_ticks;
         },
         "does not answer");
     ticking_ = false;

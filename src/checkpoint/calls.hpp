@@ -22,8 +22,10 @@ class Calls {
   /// Always answers: with SILENT if the connection breaks, or the holder answers nothing for too long.
   /// A holder that is slow but shows progress is waited for several times as long, or, if it is the caller's
   /// `last_resort`, for as long as it says that it is working on this request.
+  /// While `no_other_hope` is set it counts as that, and its silence is borne for about as long as it takes
+  /// to tell a slow disk from one that hangs.
   void call(const Holder& holder, vault_wire::Request request, Bytes payload, Answer answer,
-            bool last_resort = false);
+            bool last_resort = false, std::shared_ptr<const bool> no_other_hope = nullptr);
 
   /// Tells those who have long been waiting for an answer that this node is slow, not stuck.
   void show_progress();
@@ -42,7 +44,10 @@ class Calls {
     Address address;
     Answer answer;
     bool last_resort = false;
+    std::shared_ptr<const bool> no_other_hope;
     int ticks = 0, silent_ticks = 0;
+
+    bool insists() const { return no_other_hope && *no_other_hope; }
   };
   struct Serving {
     Address from;

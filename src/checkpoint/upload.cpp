@@ -132,8 +132,14 @@ void Upload::send(Bytes payload, bool last) {
                 lifetime_.guard([this, &target](const vault_wire::Reply& reply, const Bytes&) {
                   answered(target, reply);
                 }),
-                /*last_resort=*/targets_.size() == 1);
+                /*last_resort=*/targets_.size() == 1, all_are_late_);
   }
+  note_who_is_late();
+}
+
+void Upload::note_who_is_late() {
+  *all_are_late_ =
+      std::ranges::all_of(targets_, [](const Target& to) { return to.failed || to.unanswered != 0; });
 }
 
 void Upload::answered(Target& target, const vault_wire::Reply& reply) {
@@ -142,6 +148,7 @@ void Upload::answered(Target& target, const vault_wire::Reply& reply) {
     result_.failed.push_back(target.holder.name);
     result_.reason = target.holder.name + " " + reply.reason();
   }
+  note_who_is_late();
   pump();
 }
 

@@ -49,11 +49,14 @@ class Upload : public VaultJob {
   bool must_wait_for_pace();
   void send(Bytes payload, bool last);
   void answered(Target& target, const vault_wire::Reply& reply);
+  void note_who_is_late();
   void end();
 
   uint64_t expected_bytes_;
   Vault::Done<Result> done_;
   std::vector<Target> targets_;
+  /// No target has answered all that it was sent, so passing over a silent one would gain nothing.
+  std::shared_ptr<bool> all_are_late_ = std::make_shared<bool>();
   Result result_;
   PieceIndex index_;
 

@@ -127,6 +127,8 @@ uint64_t Vault::unanswered_calls() const { return parts_->calls.unanswered(); }
 
 bool Vault::disk_hangs() const { return parts_->server.value().shelf().hangs(); }
 
+DiskRefusal Vault::disk_refusal() const { return parts_->server.value().intake().disk_refusal(); }
+
 void Vault::keep_only(const KeepOrder& order, std::function<void()> done) {
   parts_->server.value().keep_only(order, std::move(done));
 }

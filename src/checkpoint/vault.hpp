@@ -50,6 +50,14 @@ struct VaultSettings {
   uint64_t piece_bytes = uint64_t{32} << 20;  ///< a node's part is not cut into pieces smaller than this
 };
 
+/// Whether a disk has lately refused a piece. That is remembered for a minute, and for twice as long after
+/// each relapse.
+enum class DiskRefusal : uint8_t {
+  none,
+  some,
+  over_quota,  ///< it had no room, although it said that it had
+};
+
 /// One copy that is not as it should be.
 struct CopyFault {
   enum class Kind : uint8_t {
@@ -198,6 +206,7 @@ class Vault {
   /// Whether an inventory has long been waiting for a disk that ends no operation. Meanwhile this vault
   /// holds nothing and refuses every request at once, so that copies are made elsewhere.
   bool disk_hangs() const;
+  DiskRefusal disk_refusal() const;
   /// How many of its requests to holders have been given up, for silence or a broken connection.
   uint64_t unanswered_calls() const;
 

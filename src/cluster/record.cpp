@@ -142,6 +142,12 @@ std::optional<uint64_t> last_saved_step(const RunRecord& run) {
   return run.has_last_saved() ? std::optional(run.last_saved().step()) : std::nullopt;
 }
 
+int64_t rollbacks_in_a_row(const History& history) {
+  const auto& recent = history.recent();
+  return std::find_if(recent.rbegin(), recent.rend(), std::mem_fn(&Announcement::has_saved)) -
+         recent.rbegin();
+}
+
 uint64_t announcements_in(const History& history) {
   return (history.chapters().empty() ? 0 : history.chapters().rbegin()->end()) + history.recent_size();
 }

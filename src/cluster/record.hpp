@@ -71,6 +71,8 @@ uint64_t asked_steps_of(const RunDefinition& definition);
 std::optional<uint64_t> last_saved_step(const RunRecord& run);
 /// How many there have been.
 uint64_t announcements_in(const History& history);
+/// Since the last saved step, as far as they are listed.
+int64_t rollbacks_in_a_row(const History& history);
 /// All that the record alone can tell. Throws Corrupt.
 RunStatus status_of(const RunRecord& run);
 

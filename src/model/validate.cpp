@@ -19,6 +19,8 @@ namespace {
 
 constexpr std::string_view axis_names = "xyz";
 constexpr double most_radii_along_a_side = 0x1p30;
+/// Within these, volumes and their ratios neither overflow nor vanish.
+constexpr double least_length = 1e-50, most_length = 1e50;
 constexpr double most_plots = 0x1p40;
 constexpr int most_bins = 4096;
 constexpr int64_t longest_lag = 10000;
@@ -38,9 +40,15 @@ void require_unique_names(const auto& items, std::string_view what) {
   }
 }
 
+void validate_length(std::string_view name, double length) {
+  require(length >= least_length && length <= most_length,
+          "{} must be from {} to {}, not {}: choose other units", name, least_length, most_length, length);
+}
+
 void validate_space(const World& world) {
   require(std::isfinite(world.radius) && world.radius > 0, "world.radius must be above 0, not {}",
           world.radius);
+  validate_length("world.radius", world.radius);
   require(world.longest_move >= 0, "world.longest_move must be 0 or more, not {}", world.longest_move);
   for (const detail::LongMove& move : world.long_moves) {
     require(move.kind < world.kinds.size(), "world.allow_long_moves names a kind that HALO_MODEL does not");
@@ -54,6 +62,7 @@ void validate_space(const World& world) {
             side);
     require(side <= most_radii_along_a_side * world.radius,
             "world.size.{} must be at most 2^30 radii, not {}", axis_names[axis], side / world.radius);
+    if (side != 0) validate_length(fmt::format("world.size.{}", axis_names[axis]), side);
   }
 }
 

@@ -49,7 +49,6 @@ def begin_paced(cluster, save_every):
     return cluster
 
 
-@known_bug("H2")
 def test_a_world_too_small_to_lay_out_is_not_tried_for_ever(run_dir, tmp_path):
     setup = "world.size = {1e-120, 1e-120, 1e-120}; world.radius = world.longest_move = 1e-121;"
     source = write_model(tmp_path, setup=setup, populate=scattered(10), rule="")
@@ -68,7 +67,6 @@ def test_a_history_larger_than_one_file_is_saved_or_refused(run_dir, tmp_path):
 
 @needs_root
 @pytest.mark.long
-@known_bug("H2", race=True)
 def test_a_coordinator_whose_connections_keep_being_reset_is_left_out(make_cluster):
     cluster = begin_paced(make_cluster(5), save_every=300)
     victim = cluster.role("coordinator")
@@ -85,7 +83,6 @@ def test_a_coordinator_whose_connections_keep_being_reset_is_left_out(make_clust
 
 @needs_root
 @pytest.mark.long
-@known_bug("H2", race=True)
 def test_two_small_disks_do_not_hold_up_four_that_have_room(make_cluster):
     cluster = make_cluster(6)
     for node in cluster.nodes[3:5]:
@@ -119,7 +116,6 @@ def test_a_rule_that_gets_nodes_killed_does_not_take_them_all_if_nothing_restart
 
 
 @pytest.mark.long
-@known_bug("A4", race=True)
 def test_a_node_that_keeps_restarting_under_new_names_is_left_out(make_cluster):
     """Under one name it is, after its second failure."""
     cluster = begin_paced(make_cluster(5), save_every=200)

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cerrno>
 #include <charconv>
 
 #include "checkpoint/server/shelf.hpp"
@@ -14,6 +15,9 @@ using vault_wire::Reply;
 /// Far longer than a sender waits for the slowest of its holders.
 constexpr Duration longest_silence = std::chrono::minutes(5);
 constexpr Duration pause_after_failed_listing = std::chrono::seconds(5);
+constexpr Duration first_refusal_term = std::chrono::minutes(1);
+/// A refusal is a relapse if it comes within this time, which is also the longest term.
+constexpr Duration time_to_forget_refusal = std::chrono::hours(4);
 
 std::string temporary_path(std::string name, uint64_t serial) {
   std::ranges::replace(name, '/', '+');
@@ -28,10 +32,6 @@ bool is_temporary(const std::string& path) {
 }
 
 Reply refusal(const std::string& reason) { return reply_of(Reply::REFUSED, reason); }
-
-Reply refusal(std::error_code error) { return refusal("cannot write to its disk: " + error.message()); }
-
-Reply no_room() { return refusal("has no room on its disk"); }
 
 constexpr const char* name_in_use = "has another piece of that name";
 
@@ -67,7 +67,7 @@ void Intake::write(const Address& from, const std::string& name, const vault_wir
   if (write.offset() == 0) {
     if (const auto earlier = arrivals_.find(key); earlier != arrivals_.end()) cancel(earlier);
     const bool is_repeat = shelf_.holds(name);
-    if (!is_repeat && room() < write.expected_bytes()) return answer(no_room(), {});
+    if (!is_repeat && room() < write.expected_bytes()) return answer(refuse(), {});
     ++serials_;
     arrivals_[key] = {serials_, is_repeat ? "" : temporary_path(name, serials_),
                       is_repeat ? 0 : write.expected_bytes()};
@@ -83,7 +83,7 @@ void Intake::write(const Address& from, const std::string& name, const vault_wir
   Arrival& arrival = found->second;
   if (!arrival.temporary.empty() && write.offset() > arrival.expected_bytes && room() < payload.size()) {
     cancel(found);
-    return answer(no_room(), {});
+    return answer(refuse(), {});
   }
   arrival.next_offset += payload.size();
   arrival.heard = calls_.loop().now();
@@ -102,6 +102,23 @@ uint64_t Intake::room() const {
     bytes -= std::min(bytes, arrival.expected_bytes - std::min(arrival.expected_bytes, arrival.next_offset));
   }
   return bytes;
+}
+
+Reply Intake::refuse(std::error_code error) {
+  const Duration now = calls_.loop().now();
+  if (now >= refusal_ends_) {
+    if (now > refusal_ends_ + time_to_forget_refusal) refusal_term_ = {};
+    refusal_term_ = std::clamp(2 * refusal_term_, first_refusal_term, time_to_forget_refusal);
+    refusal_ = DiskRefusal::some;
+  }
+  refusal_ends_ = now + refusal_term_;
+  if (error == std::errc::no_space_on_device || error.value() == EDQUOT) refusal_ = DiskRefusal::over_quota;
+  return refusal(error ? "cannot write to its disk: " + error.message() : "has no room on its disk");
+}
+
+DiskRefusal Intake::disk_refusal() const {
+  if (calls_.loop().now() < refusal_ends_) return refusal_;
+  return disk_.free_bytes() <= calls_.settings().reserve_bytes ? DiskRefusal::some : DiskRefusal::none;
 }
 
 void Intake::complete(const Key& key, uint64_t offset, Bytes tail, const Calls::Answer& answer) {
@@ -141,7 +158,7 @@ void Intake::publish(const std::string& temporary, const Piece& piece, const Cal
     return discard(refusal("is taking the piece from another node"));
   const auto renamed = shelf_.from_disk([=, this](std::error_code error) {
     publishing_.erase(piece.name);
-    if (error) return discard(refusal(error));
+    if (error) return discard(refuse(error));
     shelf_.add(piece);
     answer(reply_of(Reply::DONE), {});
   });
@@ -164,7 +181,7 @@ Disk::Done Intake::unless_failed(const Key& key, Calls::Answer answer, std::func
     }
     if (!error) return next();
     cancel(arrival);
-    answer(refusal(error), {});
+    answer(refuse(error), {});
   });
 }
 

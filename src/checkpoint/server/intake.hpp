@@ -33,6 +33,8 @@ class Intake {
   /// The same for uploads whose senders have long been silent.
   void cancel_stale();
 
+  DiskRefusal disk_refusal() const;
+
  private:
   /// A piece that one sender is writing. It is forgotten at any failure, which fails the rest.
   struct Arrival {
@@ -48,6 +50,8 @@ class Intake {
   /// Tries until the folder has been listed without an error.
   void remove_leftovers();
   uint64_t room() const;
+  /// Remembers that the disk has refused a piece: with `error`, or else for lack of room.
+  vault_wire::Reply refuse(std::error_code error = {});
   void complete(const Key& key, uint64_t offset, Bytes tail, const Calls::Answer& answer);
   void publish(const std::string& temporary, const Piece& piece, const Calls::Answer& answer);
   Disk::Done unless_failed(const Key& key, Calls::Answer answer, std::function<void()> next);
@@ -61,6 +65,8 @@ class Intake {
   /// Those that this process has made, for as long as an earlier one's may be left.
   std::optional<std::set<std::string>> own_temporaries_{std::in_place};
   std::set<std::string> publishing_;  ///< names that are being given to a temporary file
+  DiskRefusal refusal_ = DiskRefusal::none;
+  Duration refusal_term_{}, refusal_ends_{};
   Lifetime lifetime_;
 };
 

@@ -17,6 +17,7 @@ class VaultServer {
 
   void serve(const Address& from, vault_wire::Request request, Bytes payload, Calls::Answer answer);
   const Shelf& shelf() const { return shelf_; }
+  const Intake& intake() const { return intake_; }
 
   /// For these, see Vault.
   void set_model(uint64_t run, ModelPtr model);

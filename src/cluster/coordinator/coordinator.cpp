@@ -47,10 +47,8 @@ void Coordinator::broken(const Address& peer) {
 
 bool Coordinator::should_resign(const std::vector<Address>& complainants) {
   const Member* self = roster_.find(services_.name);
-  const bool others_can_lead =
-      std::ranges::any_of(roster_.members(), [](const auto& entry) { return !entry.second.leaving; });
-  return registry_.superseded() || director_.cannot_load_model() || hears_too_few(complainants) ||
-         (self && self->leaving && others_can_lead && director_.run_job().is_at_rest());
+  return registry_.superseded() || director_.needs_other_coordinator() || hears_too_few(complainants) ||
+         (self && self->leaving && roster_.others_can_lead() && director_.run_job().is_at_rest());
 }
 
 /// With no successor, the role is left to chance only if that costs a run nothing, since it cannot step

@@ -13,7 +13,7 @@ Director::Director(const Services& services, Registry& registry, Roster& roster,
       historian_(context_),
       run_job_(context_, historian_) {}
 
-bool Director::cannot_load_model() const {
+bool Director::needs_other_coordinator() const {
   return historian_.launcher().needs_other_coordinator() || run_job_.launcher().needs_other_coordinator();
 }
 
@@ -104,7 +104,7 @@ void Director::supervise() {
   if (epoch_->trouble()) return fault(context_.services.name, wire::Trouble(*epoch_->trouble()));
   const bool held_up = job_->commit_taken(*epoch_);
   if (goes_on() && stall_watch_.is_stalled(*epoch_, context_.roster, context_.services.loop.now(), held_up))
-    fault("all nodes were waiting");
+    fault(context_.services.name, unexplained_trouble("all nodes were waiting"));
 }
 
 void Director::receive(const wire::Report& report) {

@@ -24,8 +24,9 @@ class Director final : EpochControl {
   const RunJob& run_job() const { return run_job_; }
   Historian& historian() { return historian_; }
 
-  /// Whether this node cannot load a model that is needed, and another can.
-  bool cannot_load_model() const;
+  /// Whether this node cannot load a model that is needed, and another can, or may itself be the cause of
+  /// faults that keep coming back.
+  bool needs_other_coordinator() const;
 
   /// Does whatever is due. Call it after every change, and at every tick.
   void advance();

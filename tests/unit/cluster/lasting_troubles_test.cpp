@@ -10,11 +10,12 @@ using testing::IsEmpty;
 using testing::Le;
 using testing::SizeIs;
 
-/// Its saves are about 15 s apart.
-RunDefinition seldom_saved(uint64_t steps) {
+/// Begins a run whose saves are 40 steps and about 15 s apart, and waits for the first.
+const Transcript& begin_slow_run(SmallCluster& cluster, uint64_t steps) {
+  cluster.world.conditions().compute = {50ms, 150ms};
   RunDefinition definition = gossips(steps);
-  definition.set_save_every(400);
-  return definition;
+  definition.set_save_every(40);
+  return cluster.run_until_saved(definition, 40);
 }
 
 Ticker every(SmallCluster& cluster, Duration period, Loop::Task task) {
@@ -70,7 +71,7 @@ TEST(LastingTroubles, OnDisksThatAreAllSlowTheSaveIsOnlyLate) {
 
 TEST(LastingTroubles, ACoordinatorWhoseConnectionsKeepBeingResetPassesItsRoleOn) {
   SmallCluster cluster(5);
-  const Transcript& told = cluster.run_until_saved(seldom_saved(1600), 400);
+  const Transcript& told = begin_slow_run(cluster, 160);
   sim::Machine& victim = cluster.coordinator();
   const Ticker resets = every(cluster, 4s, [&] { victim.process().network().reset_connections(); });
   cluster.expect_right_ending(told);
@@ -80,7 +81,7 @@ TEST(LastingTroubles, ACoordinatorWhoseConnectionsKeepBeingResetPassesItsRoleOn)
 TEST(LastingTroubles, ANodeThatKeepsDamagingWhatItSendsIsLeftOut) {
   for (size_t node = 0; node < 4; ++node) {
     SmallCluster cluster(4);
-    const Transcript& told = cluster.run_until_saved(seldom_saved(1600), 400);
+    const Transcript& told = begin_slow_run(cluster, 160);
     const Ticker damage = every(cluster, 2s, [&] { cluster.machine(node).faults.messages_to_garble = 1; });
     cluster.expect_right_ending(told);
     EXPECT_THAT(told.rollbacks, Contains(testing::Property(
@@ -91,19 +92,21 @@ TEST(LastingTroubles, ANodeThatKeepsDamagingWhatItSendsIsLeftOut) {
 
 TEST(LastingTroubles, OneThatComesBackOnAllNodesFailsTheRunWhichCanBeResumed) {
   SmallCluster cluster(4);
-  const Transcript& told = cluster.run_until_saved(seldom_saved(800), 400);
+  const Transcript& told = begin_slow_run(cluster, 80);
   const sim::Machine& first_coordinator = cluster.coordinator();
-  size_t garbled = 1;
-  const Ticker damage = every(cluster, 2s, [&] {
-    for (size_t node = 0; node < 4; ++node) cluster.machine(node).faults.messages_to_garble = garbled;
-  });
-  cluster.await([&] { return told.ending.has_value(); });
+  size_t damaged_epochs = 0;
+  while (!told.ending) {
+    cluster.await([&] { return told.ending || told.progress > 45; });
+    for (size_t node = 0; node < 4; ++node) cluster.machine(node).faults.messages_to_garble = 1;
+    ASSERT_LT(++damaged_epochs, 20);
+    cluster.world.run_for(1s);
+    for (size_t node = 0; node < 4; ++node) cluster.machine(node).faults = {};
+    cluster.await([&] { return told.ending || told.progress <= 45; });
+  }
   EXPECT_EQ(told.ending->phase(), RUN_FAILED);
   EXPECT_THAT(told.ending->reason(), HasSubstr("checksum is wrong"));
   EXPECT_NE(&cluster.coordinator(), &first_coordinator);
 
-  garbled = 0;
-  cluster.world.run_for(2s);
   cluster.ask<RunStatus>([&](Client& client, auto done) { client.resume(told.ending->run(), 0, done); });
   cluster.expect_right_ending(cluster.watch());
 }
@@ -118,7 +121,7 @@ TEST(LastingTroubles, AClientIsAnsweredHoweverLongTheProofOfOfficeTakes) {
 TEST(LastingTroubles, ANodeThatKeepsComingBackAsAnotherIsLeftOut) {
   for (const bool keeps_address : {true, false}) {
     SmallCluster cluster(5);
-    const Transcript& told = cluster.run_until_saved(seldom_saved(2000), 400);
+    const Transcript& told = begin_slow_run(cluster, 200);
     sim::Machine* victim = cluster.followers()[0];
     const Ticker restarts = every(cluster, 10s, [&] {
       cluster.options.name += "x";

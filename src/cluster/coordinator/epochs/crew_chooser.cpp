@@ -52,6 +52,7 @@ Crew CrewChooser::choose(const RunRecord& run) {
   if (std::exchange(roster_version_, roster_.version()) != roster_.version()) narrow();
   Reasons unable;
   for (const auto& [name, member] : roster_.members()) {
+    probation_.inherit(name, member.forerunner);
     if (const std::string failure = load_failure(member, run.id()); !failure.empty())
       unable[name] = "it " + failure;
   }
@@ -73,7 +74,15 @@ Crew CrewChooser::choose(const RunRecord& run) {
 /// `linked` is the crew to fall back on, for which `left_out_` is set.
 Crew CrewChooser::choose_among_linked(const Crew& linked, Reasons unfit, const RunDefinition& definition) {
   const size_t unable = unfit.size();
+  Duration failing_nodes_heard = Duration::max();
   for (const auto& [name, member] : roster_.members()) {
+    if (probation_.remembers(name)) failing_nodes_heard = std::min(failing_nodes_heard, member.heard);
+  }
+  for (const auto& [name, member] : roster_.members()) {
+    if (member.is_stranger && member.arrived > failing_nodes_heard)
+      unfit.try_emplace(name, "it is new, and a node that has failed before has not been heard since");
+    if (elimination_.suspects(name))
+      unfit.try_emplace(name, "a trouble keeps coming back, and the run is being tried without it");
     const auto term = probation_.term_of(name, member.joined, services_.loop.now());
     if (!term || member.leaving) continue;
     unfit.try_emplace(
@@ -155,8 +164,10 @@ void CrewChooser::expect_equal_boxes(const Ownership& old) {
 
 void CrewChooser::note_launch(const Crew& crew) {
   room_launched_ = room_of(crew);
-  for (const Member* member : crew.nodes)
+  for (const Member* member : crew.nodes) {
     probation_.note_work(member->name(), member->joined, services_.loop.now());
+    elimination_.acquit(member->name());
+  }
 }
 
 bool CrewChooser::note_shortage(const RunRecord& run) {
@@ -167,6 +178,7 @@ bool CrewChooser::note_shortage(const RunRecord& run) {
 
 void CrewChooser::forget_run() {
   room_needed_ = 0;
+  elimination_ = {};
   narrow();
   left_out_.clear();
 }

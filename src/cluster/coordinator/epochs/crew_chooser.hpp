@@ -3,12 +3,13 @@
 // It leaves out, in this order:
 //   1. those that cannot load the model;
 //   2. as few as it takes for the rest to reach each other;
-//   3. those on probation, and those too small for their share.
+//   3. those on probation or under suspicion, and those too small for their share.
 // If the rest are too few, or lack the memory, it takes the third kind after all, and then the second, since
 // nodes whose link is broken may not need it. A crew's *room* is the size of the state that it could hold if
 // every node had an equal share: its smallest node's memory times their number.
 #pragma once
 
+#include "cluster/coordinator/epochs/elimination.hpp"
 #include "cluster/coordinator/epochs/launch.hpp"
 #include "cluster/coordinator/epochs/probation.hpp"
 #include "cluster/coordinator/facts/link_graph.hpp"
@@ -35,6 +36,7 @@ class CrewChooser {
   bool note_shortage(const RunRecord& run);
 
   Probation& probation() { return probation_; }
+  Elimination& elimination() { return elimination_; }
   void forget_run();
 
  private:
@@ -49,6 +51,7 @@ class CrewChooser {
   const Roster& roster_;
   Probation& probation_;
   LinkGraph& links_;
+  Elimination elimination_;
   double room_needed_ = 0;
   double room_launched_ = 0;
   int kinds_taken_back_ = 0;

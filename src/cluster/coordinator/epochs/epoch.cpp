@@ -86,7 +86,7 @@ void Epoch::receive(const wire::Report& report) {
     for (const auto& survey : report.surveys()) steering_.take(survey, schedule_.last_step(), planned_step_);
     for (const auto& part : report.parts()) add_part(part);
   } catch (const Corrupt& error) {
-    give_up(wire::Trouble::PASSING, error.what());
+    give_up(wire::Trouble::UNEXPLAINED, error.what());
   }
   extend();
 }

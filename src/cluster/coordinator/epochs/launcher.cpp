@@ -14,6 +14,9 @@ constexpr Duration time_between_tries_of_full_disks = 100s;
 constexpr Duration time_for_old_coordinator = 1s;
 constexpr Duration longest_back_off = 8s;
 constexpr Duration longest_lack_of_nodes = 20s;
+constexpr uint32_t failed_saves_to_wait = 3;
+/// A round under each of two coordinators. The fault at which the first passes its role on is not recorded.
+constexpr uint32_t unexplained_faults_to_fail = 2 * Elimination::trials_in_a_round - 1;
 constexpr size_t most_nodes_named = 4;
 
 /// Such as "node a was" or "nodes a, b were".
@@ -55,6 +58,12 @@ wire::Trouble passing_trouble(const std::string& text) {
   return trouble;
 }
 
+wire::Trouble unexplained_trouble(const std::string& text) {
+  wire::Trouble trouble = passing_trouble(text);
+  trouble.set_kind(wire::Trouble::UNEXPLAINED);
+  return trouble;
+}
+
 wire::Trouble broken_link_to(const Address& peer) {
   wire::Trouble trouble = passing_trouble(fmt::format("the link from the coordinator to {} broke", peer));
   trouble.set_kind(wire::Trouble::BROKEN_LINK);
@@ -81,6 +90,7 @@ void Launcher::note_fault(Enrolments nodes, const std::string& reporter, const w
 void Launcher::note_failed_save(uint64_t bytes) {
   const Duration now = services_.loop.now();
   if (!unsaved_since_) unsaved_since_ = now;
+  ++failed_saves_;
   try_full_disks_at_ = now + time_between_tries_of_full_disks;
   uint64_t free_bytes = 0;
   for (const auto& [name, member] : roster_.members()) free_bytes += usable_disk_bytes(member);
@@ -98,18 +108,21 @@ bool Launcher::note_shortage(const RunRecord& run, const std::string& text) {
 
 void Launcher::note_progress(const Enrolments& nodes) {
   for (const auto& [name, enrolment] : nodes) chooser_.probation().note_save(name, services_.loop.now());
+  chooser_.elimination().note_save(chooser_.probation(), services_.loop.now());
   links_.note_save();
   note_lack_of_nodes(false);
   unsaved_since_.reset();
   try_full_disks_at_ = {};
   disks_too_small_.clear();
-  unexplained_faults_ = 0;
+  failed_saves_ = faults_without_loss_ = unrecorded_faults_ = 0;
+  doubtful_faults_.clear();
+  passes_role_on_ = false;
   missing_since_.reset();
 }
 
 void Launcher::forget_run() {
-  note_progress({});
   chooser_.forget_run();
+  note_progress({});
   models_.forget_run();
   relay_.reset();
   fault_.reset();
@@ -147,7 +160,11 @@ Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* wa
   if (fault_) judge(*std::exchange(fault_, std::nullopt));
   if (link_fault_ && links_.is_testing()) return verdict;
   if (link_fault_) blame_link(*std::exchange(link_fault_, std::nullopt));
-  if (!gathered(run, verdict)) return verdict;
+  if (is_hopeless(run, verdict)) return verdict;
+  passes_role_on_ = should_pass_role_on(run);
+  if (passes_role_on_)
+    verdict.waiting = "a trouble keeps coming back, so another node is to coordinate: " + cause_;
+  if (passes_role_on_ || !gathered(run, verdict)) return verdict;
   Source source = choose_source(custodian_, run, waypoint);
   verdict.done = last_saved_step(run) == run.definition().steps() &&
                  source.step == run.definition().steps() && source.manifest && source.manifest->id.epoch != 0;
@@ -187,6 +204,7 @@ Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* wa
   }
   for (const Member* member : chosen.nodes) verdict.nodes[member->name()] = member->enrolment;
   verdict.launch = std::move(launch);
+  verdict.unexplained_faults = run.unexplained_faults() + std::exchange(unrecorded_faults_, 0);
   has_launched_ = true;
   relay_.reset();
   shortage_.clear();
@@ -203,7 +221,7 @@ void Launcher::judge(const Fault& fault) {
   const Duration now = services_.loop.now();
   Probation& probation = chooser_.probation();
   for (const std::string& node : lost) set_aside(probation.note_loss(node, now), lost.size() == 1);
-  if (!lost.empty()) return;
+  if (!lost.empty()) return doubtful_faults_.push_back(lost);
   if (trouble.kind() == wire::Trouble::CANNOT_LOAD) {
     // A node forgets that it failed when it restarts.
     set_aside(probation.note_loss(fault.reporter, now), false);
@@ -213,10 +231,41 @@ void Launcher::judge(const Fault& fault) {
   link_fault_ = fault;
   const Member* accused = roster_.at(trouble.peer());
   links_.begin_test({fault.reporter, accused ? accused->name() : fault.reporter});
-  if (++unexplained_faults_ > 2) {
-    not_before_ = now + std::min<Duration>(tick_period * (1 << std::min(unexplained_faults_ - 2, 8u)),
+  const auto refuses = [](const auto& entry) { return entry.second.as_holder().last_resort; };
+  const bool is_unexplained = trouble.kind() == wire::Trouble::UNEXPLAINED;
+  if (is_unexplained ||
+      (trouble.kind() == wire::Trouble::NOT_SAVED && std::ranges::none_of(roster_.members(), refuses)))
+    chooser_.elimination().note_fault(roster_, probation, accused ? accused->name() : fault.reporter);
+  if (is_unexplained) ++unrecorded_faults_;
+  if (is_unexplained || (accused && (accused->name() == services_.name || fault.reporter == services_.name)))
+    doubtful_faults_.emplace_back();
+  if (++faults_without_loss_ > 2) {
+    not_before_ = now + std::min<Duration>(tick_period * (1 << std::min(faults_without_loss_ - 2, 8u)),
                                            longest_back_off);
   }
+}
+
+bool Launcher::is_hopeless(const RunRecord& run, Verdict& verdict) const {
+  const uint32_t faults = run.unexplained_faults() + unrecorded_faults_;
+  if (unrecorded_faults_ == 0 || faults < unexplained_faults_to_fail) return false;
+  verdict.fatal = fmt::format(
+      "{}: such a trouble has come back {} times with no step saved, also on other nodes where there were "
+      "any; "
+      "check the machines and their network, and the model with `halo check`, then resume",
+      cause_, faults);
+  return true;
+}
+
+/// A node that has restarted, or is gone, was not lost by the coordinator's fault. Each coordinator in turn
+/// gets as many tries as all before it had, since what it learns of the nodes and links is lost with it.
+bool Launcher::should_pass_role_on(const RunRecord& run) const {
+  const auto has_returned = [this](const std::string& name) {
+    return roster_.find(name) != nullptr && roster_.find(name)->has_returned;
+  };
+  const auto faults = std::ranges::count_if(
+      doubtful_faults_, [&](const auto& lost) { return std::ranges::all_of(lost, has_returned); });
+  return faults >= Elimination::trials_in_a_round && 2 * faults >= rollbacks_in_a_row(run.history()) &&
+         roster_.others_can_lead();
 }
 
 /// A connection that breaks once is forgiven. If a test shows nothing, the fault may be of either node.
@@ -224,7 +273,7 @@ void Launcher::blame_link(const Fault& fault) {
   chooser_.narrow();
   may_be_left_out_ = fault.nodes;
   const Member* accused = roster_.at(fault.trouble.peer());
-  if (!accused) return;
+  if (!accused || fault.trouble.kind() == wire::Trouble::UNEXPLAINED) return;
   const bool is_shown = links_.fails_test(fault.reporter, accused->name());
   std::optional<Probation::Sentence> sentence;
   if (!is_shown) {
@@ -283,7 +332,10 @@ bool Launcher::gathered(const RunRecord& run, Verdict& verdict) {
 
 bool Launcher::has_room(const Crew& chosen, Verdict& verdict) const {
   if (services_.loop.now() >= try_full_disks_at_) return true;
-  const auto roomy = [](const Member* member) { return usable_disk_bytes(*member) != 0; };
+  const auto roomy = [this](const Member* member) {
+    return usable_disk_bytes(*member) != 0 &&
+           (failed_saves_ < failed_saves_to_wait || !member->latest.disk_refuses());
+  };
   if (std::ranges::count_if(chosen.nodes, roomy) >= chosen.redundancy.copies) return true;
   verdict.waiting = fmt::format("waiting for room on {} disks: {}", chosen.redundancy.copies, cause_);
   return false;

@@ -4,6 +4,11 @@
 // machines, the model, a state and the memory for it. If the last saved step cannot be had, its holders
 // get some time to come back, and then it is recomputed from an older state. If no lost node explains
 // the last fault, the members first test their links.
+//
+// No trouble comes back for ever. Nodes and links that keep failing are put on probation, and disks that
+// refuse pieces become last resorts. For any other trouble the nodes are left out in turn (elimination.hpp).
+// After a round of faults that the coordinator may have caused, it passes its role on. A trouble that
+// outlasts a second round fails the run.
 #pragma once
 
 #include <optional>
@@ -25,6 +30,7 @@ void list_members(Record& record, const Enrolments& nodes);
 void begin_epoch(Record& record, const Enrolments& nodes);
 /// One that the next epoch may well not have.
 wire::Trouble passing_trouble(const std::string& text);
+wire::Trouble unexplained_trouble(const std::string& text);
 wire::Trouble broken_link_to(const Address& peer);
 
 class Launcher {
@@ -48,7 +54,9 @@ class Launcher {
     std::string rollback;  ///< the reason, if the launch is a recovery
     std::string waiting;   ///< with no launch: why not, unless that will pass in a moment
     std::string fatal;     ///< why there will never be one
-    bool done = false;     ///< the last step is saved and can be had
+    /// For the record, with a launch: see RunRecord::unexplained_faults.
+    uint32_t unexplained_faults = 0;
+    bool done = false;  ///< the last step is saved and can be had
   };
   /// `orderly` is whether the last epoch ended by storing its state, and not by a fault.
   Verdict consider(const RunRecord& run, const StoredState* waypoint, bool orderly);
@@ -68,7 +76,7 @@ class Launcher {
   bool lacks_nodes() const { return lacks_nodes_; }
   /// Whether part of the last saved step is on no member.
   bool lacks_saved_step() const { return missing_since_.has_value(); }
-  bool needs_other_coordinator() const { return models_.needs_other_coordinator(); }
+  bool needs_other_coordinator() const { return models_.needs_other_coordinator() || passes_role_on_; }
 
  private:
   struct Fault {
@@ -78,6 +86,8 @@ class Launcher {
   };
 
   void judge(const Fault& fault);
+  bool is_hopeless(const RunRecord& run, Verdict& verdict) const;
+  bool should_pass_role_on(const RunRecord& run) const;
   void blame_link(const Fault& fault);
   void tell_of_left_out(const Enrolments& nodes);
   void note_lack_of_nodes(bool lacks);
@@ -103,11 +113,16 @@ class Launcher {
   Enrolments may_be_left_out_;       ///< for the last fault, which clients are yet to be told
   std::string cause_;
   bool has_launched_ = false;
-  uint32_t unexplained_faults_ = 0;  ///< since the last save, with no node lost
+  uint32_t faults_without_loss_ = 0;  ///< since the last save
+  uint32_t unrecorded_faults_ = 0;    ///< unexplained ones, since the last launch
+  /// Those since the last save that this coordinator may have caused, each with the nodes that were lost.
+  std::vector<std::vector<std::string>> doubtful_faults_;
+  bool passes_role_on_ = false;
   Duration not_before_{};
   std::optional<Duration> missing_since_;  ///< the last saved step
 
   std::optional<Duration> unsaved_since_;
+  uint32_t failed_saves_ = 0;  ///< in a row
   Duration try_full_disks_at_{};
   std::string disks_too_small_;
 

@@ -38,6 +38,15 @@ std::optional<Probation::Sentence> Probation::note_broken_link(const std::string
   return sentence(accuser_goes ? accuser : accused);
 }
 
+void Probation::convict(const std::string& node, Duration now) {
+  count_failure(node, now);
+  sentence(node);
+}
+
+void Probation::inherit(const std::string& node, const std::string& forerunner) {
+  if (auto failures = failures_.extract(forerunner)) failures_.try_emplace(node, failures.mapped());
+}
+
 void Probation::note_work(const std::string& node, Duration joined, Duration now) {
   const auto found = failures_.find(node);
   if (found == failures_.end() || found->second.served || term_of(node, joined, now)) return;

@@ -28,11 +28,18 @@ class Probation {
   std::optional<Sentence> note_broken_link(const std::string& accuser, const std::string& accused,
                                            const std::string& coordinator, Duration now);
 
+  /// A trouble has ceased while the node was left out.
+  void convict(const std::string& node, Duration now);
+  /// `node` may be `forerunner` under a new name, so it takes over those failures, unless it has its own.
+  void inherit(const std::string& node, const std::string& forerunner);
+
   /// The node has been given a part in an epoch, perhaps only because it was needed.
   void note_work(const std::string& node, Duration joined, Duration now);
   /// A step has been saved with the node's help.
   void note_save(const std::string& node, Duration now);
 
+  /// Whether the node has failures that are not forgiven.
+  bool remembers(const std::string& node) const { return failures_.contains(node); }
   /// The term that the node is serving, if it is. It has been a member since `joined`.
   std::optional<Duration> term_of(const std::string& node, Duration joined, Duration now) const;
 

@@ -171,7 +171,7 @@ bool Custodian::has_room_for(uint64_t bytes, const Redundancy& redundancy,
   std::map<std::string_view, uint64_t> machines;
   for (const auto& [name, member] : roster_.members()) {
     uint64_t& free_bytes = machines[member.status().machine()];
-    const uint64_t reported = member.status().free_disk_bytes();
+    const uint64_t reported = member.latest.disk_over_quota() ? 0 : member.status().free_disk_bytes();
     if (!member.leaving) free_bytes = std::max(free_bytes, reported - std::min(reported, unreported[name]));
   }
   uint64_t room = 0;

@@ -81,13 +81,12 @@ void Announcer::apply(RunRecord& run, bool keeps_previous) const {
   keep_worst_uptake(announcement_.saved(), *run.mutable_excess_uptake());
   *run.mutable_ownership() = state_.ownership;
   add_costs(*run.mutable_costs(), state_.pages.costs);
+  run.clear_unexplained_faults();
   excuse_deaths(run, state_.manifest.id.epoch - 1, step());
 }
 
 void announce_rollback(RunRecord& run, uint64_t from_step, const std::string& reason) {
-  const auto& recent = run.history().recent();
-  const auto last_saved = std::find_if(recent.rbegin(), recent.rend(), std::mem_fn(&Announcement::has_saved));
-  if (last_saved - recent.rbegin() >= most_rollbacks_in_a_row) return;
+  if (rollbacks_in_a_row(run.history()) >= most_rollbacks_in_a_row) return;
   Rollback& rollback = *run.mutable_history()->add_recent()->mutable_recovery();
   rollback.set_from_step(from_step);
   rollback.set_reason(fit_for_record(reason));

@@ -1,0 +1,39 @@
+#include "cluster/coordinator/epochs/elimination.hpp"
+
+namespace halo {
+namespace {
+
+/// Of the nodes, if there are fewer than three machines.
+std::set<std::string> third_of(const Roster& roster, size_t which) {
+  std::map<std::string, std::vector<std::string>> machines, nodes;
+  for (const auto& [name, member] : roster.members()) {
+    if (member.leaving) continue;
+    machines[member.status().machine()].push_back(name);
+    nodes[name] = {name};
+  }
+  std::set<std::string> third;
+  for (size_t index = 0; const auto& [unit, names] : machines.size() < 3 ? nodes : machines) {
+    if (index++ % 3 == which) third.insert(names.begin(), names.end());
+  }
+  return third;
+}
+
+}  // namespace
+
+void Elimination::note_fault(const Roster& roster, const Probation& probation, const std::string& likeliest) {
+  std::erase_if(convicts_, [&](const std::string& node) { return !probation.remembers(node); });
+  const uint32_t trial = ++faults_ % trials_in_a_round;
+  suspects_.clear();
+  if (trial == 1) suspects_ = convicts_;
+  if (trial == 2) suspects_ = {likeliest};
+  if (trial >= 3) suspects_ = third_of(roster, trial - 3);
+}
+
+void Elimination::note_save(Probation& probation, Duration now) {
+  faults_ = 0;
+  if (suspects_.empty()) return;
+  convicts_ = std::exchange(suspects_, {});
+  for (const std::string& node : convicts_) probation.convict(node, now);
+}
+
+}  // namespace halo
