@@ -6,7 +6,7 @@ import pytest
 
 from cluster import ENDLESS
 from harness import ROOT, Scenario, halo, start_run, wait_until
-from known_bugs import expect, known_bug
+from known_bugs import expect
 from networks import needs_root
 from small_model import scattered, write_model
 
@@ -96,7 +96,6 @@ def test_two_small_disks_do_not_hold_up_four_that_have_room(make_cluster):
 
 
 @pytest.mark.long
-@known_bug("A3", race=True)
 def test_a_rule_that_gets_nodes_killed_does_not_take_them_all_if_nothing_restarts_them(make_cluster):
     cluster = make_cluster(7)
     for node in cluster.nodes:

@@ -102,7 +102,7 @@ void Director::supervise() {
     if (!goes_on()) return;
   }
   if (epoch_->trouble()) return fault(context_.services.name, wire::Trouble(*epoch_->trouble()));
-  const bool held_up = job_->commit_taken(*epoch_);
+  const bool held_up = job_->commit_taken(*epoch_) || (goes_on() && epoch_->is_holding());
   if (goes_on() && stall_watch_.is_stalled(*epoch_, context_.roster, context_.services.loop.now(), held_up))
     fault(context_.services.name, unexplained_trouble("all nodes were waiting"));
 }

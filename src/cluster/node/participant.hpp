@@ -49,6 +49,7 @@ class Participant {
   void hang_up(bool was_out_of_touch);
 
   void describe(wire::Heartbeat& heartbeat) const;
+  wire::Heartbeat::Part part() const;
 
  private:
   void join_tree(const wire::Begin& begin);
@@ -104,6 +105,9 @@ class Participant {
   const uint64_t earlier_unanswered_calls_ = services_.vault.unanswered_calls();
   uint64_t through_step_ = 0;
   uint64_t hurry_step_ = 0;
+  std::optional<uint64_t> single_steps_through_;
+  bool restores_;  ///< its first state, for which no rule runs
+  const Duration began_ = services_.loop.now();
   double save_seconds_ = 0;
   std::optional<uint64_t> reached_step_;
   std::optional<Duration> stepped_at_;

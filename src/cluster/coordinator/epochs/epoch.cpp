@@ -22,6 +22,7 @@ wire::Begin begin_message(wire::Begin begin, const Services& services, const Lau
   begin.set_layout(string_of(launch.layout.serialise()));
   begin.set_copies(launch.redundancy.copies);
   begin.set_step(launch.opening.step);
+  if (launch.single_steps) begin.set_single_steps_through(launch.single_steps->last_step);
   if (launch.source) begin.set_source(string_of(launch.source->serialise()));
   return begin;
 }
@@ -57,6 +58,7 @@ Epoch::Epoch(const Services& services, const RunRecord& run, uint64_t number, La
       steering_(model_->domain, membership_, launch.capacities, run.definition(), launch.layout,
                 std::move(launch.speeds)),
       may_end_after_(launch.may_end_after),
+      single_steps_(launch.single_steps),
       planned_step_(launch.opening.step),
       final_step_(run.definition().steps()),
       torn_off_step_(std::max(launch.opening.step, launch.opening.announced_step) -
@@ -102,6 +104,7 @@ void Epoch::enter(const StepTotal& step) {
   save_cost_.note(sum);
   schedule_.reached(last_progress_, save_cost_.forecast_seconds());
   reached_step_ = sum.step();
+  if (single_steps_ && sum.step() + 1 == single_steps_->last_step) hold();
   lead_.note(sum, last_progress_, steering_.is_pressed());
   ledger_.costs().set_rebalances(ledger_.costs().rebalances() +
                                  steering_.note(sum.step(), sum.seconds().total() / nodes));
@@ -120,6 +123,14 @@ void Epoch::enter(const StepTotal& step) {
     save_->state.ownership.set_layout(string_of(save_->membership->by_place(steering_.layout()).serialise()));
   }
   if (sum.step() == membership_->first_step() || (save_ && save_->step == sum.step())) changed_();
+}
+
+void Epoch::hold() {
+  is_holding_ = true;
+  services_.loop.after(single_steps_->hold, lifetime_.guard([this] {
+    is_holding_ = false;
+    extend();
+  }));
 }
 
 void Epoch::feed_back(const StepTotal& step) {
@@ -240,6 +251,13 @@ Duration Epoch::time_of_planned_step() const {
   return services_.loop.now() + std::chrono::duration_cast<Duration>(steps * lead_.time_between_steps());
 }
 
+uint64_t Epoch::step_to_plan() const {
+  if (halting_) return final_step_;
+  if (single_steps_ && reached_step_ < single_steps_->last_step)
+    return reached_step_ && !is_holding_ ? *reached_step_ + 1 : planned_step_;
+  return lead_.through_step(reached_step_.value_or(first_step_), planned_step_);
+}
+
 wire::Plan Epoch::next_plan() {
   wire::Plan plan;
   const uint64_t from_step = planned_step_;
@@ -247,8 +265,7 @@ wire::Plan Epoch::next_plan() {
   if (halting_) final_step_ = std::min(final_step_, from_step + (ends_with_save ? 0 : 1));
   const double seconds_left = static_cast<double>(final_step_ - from_step) * lead_.step_seconds();
   const bool save_now = halting_ || schedule_.is_due(time_of_planned_step(), seconds_left);
-  const uint64_t wanted_step =
-      look_ahead(halting_ ? final_step_ : lead_.through_step(reached_step_.value_or(first_step_), from_step));
+  const uint64_t wanted_step = look_ahead(step_to_plan());
   while (planned_step_ < wanted_step) {
     const uint64_t full_step =
         std::max(planned_step_ + 1, torn_off_step_ + most_steps_between_saves(model_->world));

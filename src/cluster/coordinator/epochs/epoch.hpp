@@ -37,6 +37,8 @@ class Epoch {
     return {(save_ ? save_->membership : membership_)->copies(), shares_machines_};
   }
   void note_speeds(SpeedMemory& memory) const;
+  /// See SingleSteps.
+  bool is_holding() const { return is_holding_; }
   bool sends_to(const Address& node) const;
 
   void receive(const wire::Report& report);
@@ -93,11 +95,13 @@ class Epoch {
 
   void enter(const StepTotal& step);
   void add_part(const wire::Report::SavePart& part);
+  void hold();
   void feed_back(const StepTotal& step);
   uint64_t look_ahead(uint64_t step);
   void add_feedback(wire::Plan& plan);
   void check_memory(const wire::StepSum& sum);
   Duration time_of_planned_step() const;
+  uint64_t step_to_plan() const;
   wire::Plan next_plan();
   wire::Plan plan_of_no_steps() const;
   void plan_save(wire::Plan& plan, uint64_t step);
@@ -131,6 +135,8 @@ class Epoch {
   std::deque<Moment> moments_;        ///< of the steps after the planned one
   Bytes globals_;                     ///< of the save, until a plan takes them
   const uint64_t may_end_after_;
+  const std::optional<SingleSteps> single_steps_;
+  bool is_holding_ = false;
   std::optional<uint64_t> end_step_;  ///< that the model has chosen
 
   uint64_t plans_ = 0;
@@ -149,6 +155,7 @@ class Epoch {
   std::string shortage_;
   std::optional<wire::Trouble> mistake_;  ///< the earliest
   std::optional<wire::Trouble> trouble_;
+  Lifetime lifetime_;
 };
 
 }  // namespace halo

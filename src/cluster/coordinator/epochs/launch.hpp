@@ -64,6 +64,12 @@ struct Team {
 Team team_of(const std::vector<std::string>& names, const Roster& roster, const RunDefinition& definition,
              const SpeedMemory& speeds);
 
+/// Up to `last_step`, a step is allowed only when all nodes have reached the one before.
+struct SingleSteps {
+  uint64_t last_step = 0;
+  Duration hold{};  ///< before that step
+};
+
 struct Launch {
   HoldersPtr holders;
   Redundancy redundancy;
@@ -74,6 +80,7 @@ struct Launch {
   std::vector<Piece> last_saved;  ///< see Source
   Ledger::Opening opening;
   uint64_t may_end_after = UINT64_MAX;  ///< the run has gone on from any ending up to this step
+  std::optional<SingleSteps> single_steps;
   Layout layout;
   std::string lack;  ///< why the state does not fit, if it does not
 };

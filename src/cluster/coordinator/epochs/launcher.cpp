@@ -84,6 +84,7 @@ Launcher::Launcher(const Services& services, const Registry& registry, Roster& r
 
 void Launcher::note_fault(Enrolments nodes, const std::string& reporter, const wire::Trouble& trouble) {
   fault_ = {std::move(nodes), reporter, trouble};
+  is_last_fault_unexplained_ = false;
 }
 
 /// A full disk may be emptied, so this gives up only after a while.
@@ -114,9 +115,9 @@ void Launcher::note_progress(const Enrolments& nodes) {
   unsaved_since_.reset();
   try_full_disks_at_ = {};
   disks_too_small_.clear();
-  failed_saves_ = faults_without_loss_ = unrecorded_faults_ = 0;
+  failed_saves_ = faults_without_loss_ = 0;
   doubtful_faults_.clear();
-  passes_role_on_ = false;
+  is_last_fault_unexplained_ = passes_role_on_ = false;
   missing_since_.reset();
 }
 
@@ -165,6 +166,11 @@ Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* wa
   if (passes_role_on_)
     verdict.waiting = "a trouble keeps coming back, so another node is to coordinate: " + cause_;
   if (passes_role_on_ || !gathered(run, verdict)) return verdict;
+  VanishingWatch::Finding finding =
+      vanishing_watch_.consider(registry_.record(), run, roster_, services_.loop.now());
+  verdict.fatal = finding.fatal;
+  verdict.waiting = finding.waiting;
+  if (!verdict.fatal.empty() || !verdict.waiting.empty()) return verdict;
   Source source = choose_source(custodian_, run, waypoint);
   verdict.done = last_saved_step(run) == run.definition().steps() &&
                  source.step == run.definition().steps() && source.manifest && source.manifest->id.epoch != 0;
@@ -203,8 +209,10 @@ Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* wa
     return verdict;
   }
   for (const Member* member : chosen.nodes) verdict.nodes[member->name()] = member->enrolment;
+  launch.single_steps = finding.single_steps;
   verdict.launch = std::move(launch);
-  verdict.unexplained_faults = run.unexplained_faults() + std::exchange(unrecorded_faults_, 0);
+  verdict.suspicions = {run.unexplained_faults() + (is_last_fault_unexplained_ ? 1 : 0),
+                        std::move(finding.vanishings)};
   has_launched_ = true;
   relay_.reset();
   shortage_.clear();
@@ -236,7 +244,7 @@ void Launcher::judge(const Fault& fault) {
   if (is_unexplained ||
       (trouble.kind() == wire::Trouble::NOT_SAVED && std::ranges::none_of(roster_.members(), refuses)))
     chooser_.elimination().note_fault(roster_, probation, accused ? accused->name() : fault.reporter);
-  if (is_unexplained) ++unrecorded_faults_;
+  is_last_fault_unexplained_ = is_unexplained;
   if (is_unexplained || (accused && (accused->name() == services_.name || fault.reporter == services_.name)))
     doubtful_faults_.emplace_back();
   if (++faults_without_loss_ > 2) {
@@ -246,8 +254,8 @@ void Launcher::judge(const Fault& fault) {
 }
 
 bool Launcher::is_hopeless(const RunRecord& run, Verdict& verdict) const {
-  const uint32_t faults = run.unexplained_faults() + unrecorded_faults_;
-  if (unrecorded_faults_ == 0 || faults < unexplained_faults_to_fail) return false;
+  const uint32_t faults = run.unexplained_faults() + 1;
+  if (!is_last_fault_unexplained_ || faults < unexplained_faults_to_fail) return false;
   verdict.fatal = fmt::format(
       "{}: such a trouble has come back {} times with no step saved, also on other nodes where there were "
       "any; "

@@ -16,6 +16,7 @@
 #include "cluster/coordinator/epochs/crew_chooser.hpp"
 #include "cluster/coordinator/epochs/model_supply.hpp"
 #include "cluster/coordinator/epochs/relay.hpp"
+#include "cluster/coordinator/epochs/vanishings.hpp"
 
 namespace halo {
 
@@ -48,15 +49,19 @@ class Launcher {
   void note_progress(const Enrolments& nodes);
   void forget_run();
 
+  /// What the record must keep of the faults, since the coordinator may change. See RunRecord.
+  struct Suspicions {
+    uint32_t unexplained_faults = 0;
+    Vanishings vanishings;
+  };
   struct Verdict {
     std::optional<Launch> launch;
     Enrolments nodes;
-    std::string rollback;  ///< the reason, if the launch is a recovery
-    std::string waiting;   ///< with no launch: why not, unless that will pass in a moment
-    std::string fatal;     ///< why there will never be one
-    /// For the record, with a launch: see RunRecord::unexplained_faults.
-    uint32_t unexplained_faults = 0;
-    bool done = false;  ///< the last step is saved and can be had
+    std::string rollback;   ///< the reason, if the launch is a recovery
+    std::string waiting;    ///< with no launch: why not, unless that will pass in a moment
+    std::string fatal;      ///< why there will never be one
+    Suspicions suspicions;  ///< with a launch
+    bool done = false;      ///< the last step is saved and can be had
   };
   /// `orderly` is whether the last epoch ended by storing its state, and not by a fault.
   Verdict consider(const RunRecord& run, const StoredState* waypoint, bool orderly);
@@ -107,6 +112,7 @@ class Launcher {
   CrewChooser chooser_;
   ModelSupply models_;
   Relay relay_;
+  VanishingWatch vanishing_watch_;
   std::string shortage_;             ///< until the next launch
   std::optional<Fault> fault_;       ///< until the roll call tells whose it was
   std::optional<Fault> link_fault_;  ///< from then until the links have been tested
@@ -114,7 +120,7 @@ class Launcher {
   std::string cause_;
   bool has_launched_ = false;
   uint32_t faults_without_loss_ = 0;  ///< since the last save
-  uint32_t unrecorded_faults_ = 0;    ///< unexplained ones, since the last launch
+  bool is_last_fault_unexplained_ = false;
   /// Those since the last save that this coordinator may have caused, each with the nodes that were lost.
   std::vector<std::vector<std::string>> doubtful_faults_;
   bool passes_role_on_ = false;

@@ -77,7 +77,7 @@ Launcher::Verdict RunJob::consider_launch() {
     idle_since_ = std::min(*idle_since_, roster_.last_step_time(run.id()).value_or(*idle_since_));
   }
   orderly_ = false;
-  unexplained_faults_ = verdict.unexplained_faults;
+  suspicions_ = verdict.suspicions;
   return verdict;
 }
 
@@ -89,7 +89,8 @@ void RunJob::record_launch(Record& record, uint64_t step, const std::string& rol
   RunRecord& run = latest_run(record);
   open_epoch(record, run);
   run.set_stepping(true);
-  run.set_unexplained_faults(unexplained_faults_);
+  run.set_unexplained_faults(suspicions_.unexplained_faults);
+  *run.mutable_vanishings() = suspicions_.vanishings;
   if (rollback.empty()) return;
   // Clients know of no waypoint, so they are told the step that is safe.
   const uint64_t safe_step = last_saved_step(run).value_or(run.definition().first_step());
@@ -313,6 +314,7 @@ void RunJob::end_latest_run(Record& record, RunPhase phase, const std::string& r
   run.set_reason(fit_for_record(reason));
   run.set_stepping(false);
   run.clear_unexplained_faults();
+  run.clear_vanishings();
   for (const uint64_t order : stop_orders_) note_order(run, order);
   if (phase == RUN_STOPPED) note_command(record, run);
   if (phase == RUN_DONE) run.clear_previous_save();

@@ -84,7 +84,7 @@ class RunJob final : public Job {
   std::set<uint64_t> stop_orders_;
   bool orderly_ = false;
   bool save_failed_ = false;         ///< since the last launch
-  uint32_t unexplained_faults_ = 0;  ///< for the record, with the launch that is beginning
+  Launcher::Suspicions suspicions_;  ///< of the launch that is beginning
   std::string waiting_;
   std::map<std::string, Death> deaths_;    ///< that the record lacks, by node
   std::optional<uint64_t> furthest_step_;  ///< that any of this coordinator's epochs has reached

@@ -1,0 +1,93 @@
+#include "cluster/coordinator/epochs/vanishings.hpp"
+
+#include <fmt/ranges.h>
+
+#include "cluster/record.hpp"
+
+namespace halo {
+namespace {
+
+constexpr int epochs_to_suspect = 2, epochs_to_fail = 4;
+constexpr Duration shortest_rest = 6s, longest_rest = 5min;
+/// Kills from outside that are frequent enough to end the epochs are then likelier to fall into the rest.
+constexpr int rest_per_time_at_work = 5;
+
+/// What the members tell of the epoch. Plans come down a tree, so not all may have had the last.
+std::optional<wire::Heartbeat::Part> part_in(uint64_t epoch, uint64_t run, const Roster& roster) {
+  std::optional<wire::Heartbeat::Part> furthest;
+  for (const auto& [name, member] : roster.members()) {
+    const wire::Heartbeat::Part& part = member.latest.last_part();
+    if (part.epoch() == epoch && part.run() == run && (!furthest || part.step() > furthest->step()))
+      furthest = part;
+  }
+  return furthest;
+}
+
+Duration rest_after(const wire::Heartbeat::Part& part) {
+  const double seconds = std::min(seconds_of(longest_rest), rest_per_time_at_work * part.seconds());
+  return std::max(shortest_rest, duration_cast<Duration>(std::max(0.0, seconds) * 1s));
+}
+
+std::string names_in(const Vanishings& vanishings) {
+  std::vector<std::string> names;
+  for (const Vanishing& vanishing : vanishings) names.push_back(vanishing.node());
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+}  // namespace
+
+VanishingWatch::Finding VanishingWatch::consider(const Record& record, const RunRecord& run,
+                                                 const Roster& roster, Duration now) {
+  const auto is_absent = [&](const std::string& name) { return roster.find(name) == nullptr; };
+  const auto lost = std::ranges::find_if(record.members(), is_absent);
+  const auto part = part_in(record.epoch(), run.id(), roster);
+  const bool is_new = run.stepping() && lost != record.members().end();
+  // In the steps that have been saved, every call has returned.
+  if (is_new && (!part || last_saved_step(run) >= part->step())) return {};
+
+  Finding finding;
+  Vanishings& vanishings = finding.vanishings;
+  for (const Vanishing& earlier : run.vanishings()) {
+    const bool is_past = last_saved_step(run) >= earlier.step() ||
+                         (part && earlier.step() < part->step() && (earlier.is_exact() || part->is_exact()));
+    if (!is_past && is_absent(earlier.node())) *vanishings.Add() = earlier;
+  }
+  if (is_new) {
+    Vanishing& latest = *vanishings.Add();
+    latest.set_node(*lost);
+    latest.set_step(part->step());
+    latest.set_is_exact(part->is_exact());
+  }
+  if (vanishings.size() > epochs_to_fail) vanishings.erase(vanishings.begin());
+  if (vanishings.size() < epochs_to_suspect) return finding;
+  const Vanishing& latest = *vanishings.rbegin();
+  const Vanishing& previous = *std::next(vanishings.rbegin());
+  finding.single_steps = {latest.step()};
+  if (!is_new) return finding;
+
+  if (vanishings.size() == epochs_to_fail && latest.is_exact() && previous.is_exact() &&
+      latest.step() == previous.step()) {
+    finding.fatal = fmt::format(
+        "nodes {} were lost one after another on the way to step {}, and none has come back: look for what "
+        "takes "
+        "too much memory there. If nodes are started again as they end, the run names the agent",
+        names_in(vanishings), latest.step());
+    return finding;
+  }
+  if (latest.is_exact()) finding.single_steps->hold = rest_after(*part);
+  if (!rest_ || rest_->epoch != record.epoch()) {
+    // Nothing can be held before the first state is made.
+    rest_ = {record.epoch(), now + (latest.step() == 0 ? rest_after(*part) : shortest_rest)};
+    for (const auto& [name, member] : roster.members()) {
+      if (!member.leaving) rest_->members.insert(name);
+    }
+  }
+  if (std::ranges::any_of(rest_->members, is_absent)) return {};
+  if (now < rest_->until) {
+    finding.waiting = fmt::format("resting, to tell whether the model is the reason why nodes {} were lost",
+                                  names_in(vanishings));
+  }
+  return finding;
+}
+
+}  // namespace halo

@@ -1,0 +1,123 @@
+// Nodes that are lost one after another, and that nothing starts again. All times are simulated.
+#include "small_cluster.hpp"
+
+namespace halo {
+namespace {
+
+using testing::HasSubstr;
+
+/// A model's rules, which show each batch to `tap` first.
+class TappedRules final : public detail::Plugin {
+ public:
+  TappedRules(ModelPtr model, std::function<void(const detail::Batch&)> tap)
+      : model_(std::move(model)), rules_(*model_->rules), tap_(std::move(tap)) {}
+
+  void step(const World& world, detail::Batch& batch, Simd simd) const override {
+    tap_(batch);
+    rules_.step(world, batch, simd);
+  }
+
+  const char* name() const override { return rules_.name(); }
+  bool fuses_multiply_add() const override { return rules_.fuses_multiply_add(); }
+  bool skips_rounding() const override { return rules_.skips_rounding(); }
+  void parameters(Parameters& parameters) override { rules_.parameters(parameters); }
+  void setup(World& world) override { rules_.setup(world); }
+  void populate(const World& world, uint64_t seed, uint64_t index, detail::Nursery& nursery) const override {
+    rules_.populate(world, seed, index, nursery);
+  }
+  void add_agents(const World& world, uint32_t addition, uint64_t seed, uint64_t step, uint64_t index,
+                  detail::Nursery& nursery) const override {
+    rules_.add_agents(world, addition, seed, step, index, nursery);
+  }
+  void show(uint32_t kind, const std::byte* records, size_t count, std::byte* visible) const override {
+    rules_.show(kind, records, count, visible);
+  }
+  void make_default(uint32_t kind, std::byte* record) const override { rules_.make_default(kind, record); }
+
+ private:
+  ModelPtr model_;
+  detail::Plugin& rules_;
+  std::function<void(const detail::Batch&)> tap_;
+};
+
+class LostInTurn : public testing::TestWithParam<int> {
+ protected:
+  static constexpr size_t nodes = 8;
+
+  const Transcript& begin(uint64_t steps, uint64_t save_every) {
+    RunDefinition definition = gossips(steps);
+    definition.set_save_every(save_every);
+    run = cluster.submit(definition).value.run();
+    return cluster.watch();
+  }
+
+  void tap_rules(const std::function<void(const detail::Batch&)>& tap) {
+    cluster.options.load_model = [load = cluster.options.load_model, tap](ByteView plugin,
+                                                                          const Settings& settings) {
+      const ModelPtr model = load(plugin, settings);
+      return std::make_shared<const Model>(Model{.rules = std::make_unique<TappedRules>(model, tap),
+                                                 .parameters = model->parameters,
+                                                 .world = model->world,
+                                                 .domain = model->domain});
+    };
+    for (size_t node = 0; node < nodes; ++node) cluster.machine(node).restart();
+  }
+
+  SmallCluster cluster{nodes};
+  uint64_t run = 0;
+};
+
+TEST_P(LostInTurn, ARuleTakesFourNodesAndThenFailsTheRun) {
+  const uint64_t fatal_step = 1 + 7 * GetParam();
+  std::optional<Id> guilty;
+  size_t victims = 0;
+  bool kills = true;
+  tap_rules([&](const detail::Batch& batch) {
+    if (!kills || batch.step + 1 != fatal_step || batch.count == 0) return;
+    if (!guilty) guilty = batch.ids[0];
+    if (std::count(batch.ids, batch.ids + batch.count, *guilty) == 0) return;
+    ++victims;
+    cluster.world.after({}, [&victim = cluster.world.current()->machine()] { victim.crash(); });
+  });
+  const Transcript& told = begin(60, GetParam() % 2 == 0 ? 60 : 10);
+  cluster.await([&] { return told.ending || victims > 4; });
+  ASSERT_EQ(victims, 4);
+  EXPECT_EQ(told.ending->phase(), RUN_FAILED);
+  EXPECT_THAT(told.ending->reason(), HasSubstr(fmt::format("on the way to step {},", fatal_step)));
+
+  kills = false;
+  cluster.ask<RunStatus>([&](Client& client, auto done) { client.resume(run, 0, done); });
+  cluster.expect_right_ending(cluster.watch());
+}
+
+/// The steps are so slow that every loss falls into the first.
+TEST_P(LostInTurn, MachinesThatAreSwitchedOffInTurnDoNot) {
+  cluster.world.conditions().compute = {60s, 60s};
+  const Transcript& told = begin(2, 2);
+  cluster.world.run_for(130s);
+  for (size_t victims = 0; victims < 5; ++victims) {
+    cluster.world.run_for((1 + GetParam()) * 8s);
+    cluster.followers()[0]->crash();
+    cluster.world.conditions().compute = {20s, 20s};
+  }
+  cluster.world.conditions().compute = {5ms, 15ms};
+  cluster.expect_right_ending(told);
+}
+
+TEST_P(LostInTurn, NorDoThoseThatAreSwitchedOffAfterEachRecovery) {
+  const Transcript& told = begin(40, 10);
+  cluster.await([&] { return !told.saved.empty(); });
+  if (GetParam() % 2 == 0) cluster.world.conditions().compute = {20s, 20s};
+  for (size_t victims = 0; victims < 5; ++victims) {
+    cluster.await([&] { return told.ending || told.rollbacks.size() >= victims; });
+    cluster.world.run_for(GetParam() % 2 == 0 ? 45s + GetParam() * 1s : GetParam() * 100ms);
+    cluster.followers()[0]->crash();
+  }
+  cluster.world.conditions().compute = {5ms, 15ms};
+  cluster.expect_right_ending(told);
+}
+
+INSTANTIATE_TEST_SUITE_P(Variant, LostInTurn, testing::Range(0, 6));
+
+}  // namespace
+}  // namespace halo
