@@ -1,0 +1,15 @@
+# A4: a node that restarted under a new name escaped probation
+
+**How it showed.** A container that was restarted every 10 s, each time with a new name, got work each time, and cost a rollback each time.
+
+**The cause.** Failures were counted by name.
+
+**The fix.** Its address, machine and data folder may all be new too, so nothing that it says identifies it. The roster goes by order instead: a node with an
+unknown name, which comes after another was last heard, has that one as its *forerunner* and takes over its failures. If the other returns, the tie ends.
+
+The first attempt let a node at a new address in before the silence of its forerunner was noticed, and cost a rollback now and then. So a new node
+also waits until every node with failures has been heard since it came, which takes a second.
+
+**Tests.** `LastingTroubles.ANodeThatKeepsComingBackAsAnotherIsLeftOut`, at the same address and at new ones, and `test_lasting_troubles.py`.
+
+**Cost.** A sound machine that replaces one which had failed twice serves that one's term, from 20 s, unless the run needs it.

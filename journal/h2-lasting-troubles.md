@@ -1,0 +1,37 @@
+# H2: the same trouble came back for ever, and nobody was blamed
+
+**How it showed.** With no fault that the documents exclude, a run went back to one step again and again, and neither saved nor failed:
+two full disks among six, a quota, disks that take 3 s for a sync, a coordinator whose connections were reset every 8 s, a link that damaged
+frames, and a world with a side of 1e-120. In the simulator, no client was answered while a proof of office took over 3 s.
+
+**The cause.** After a fault the next epoch was chosen from the same facts as the last. Only a lost node or a broken link changed those, and never
+the coordinator. There was no bound on the tries.
+
+**The fix** is one ladder, whose count starts anew at each saved step (`epochs/launcher.hpp`):
+
+| If the fault | Then |
+| --- | --- |
+| Is explained by a lost node, a link or a disk | That one is avoided, for twice as long after each relapse. Disks are new here: a node says that its disk has lately refused a piece, and it becomes a last resort. If the kernel said that it was full, the save before the last makes room |
+| Is not | The next epochs leave out the likeliest node, and then each third of the machines (`elimination.hpp`). They stay out until a step is saved, and then go on probation |
+| Has come six times, and the coordinator may be the cause | It passes its role on. Each successor gets as many tries as all before it had, since what it learns is lost with it |
+| Is unexplained for the 11th time, which the record counts | The run fails with the trouble's text, and can be resumed |
+
+Only damaged or missing data and a stall of all nodes count towards a failure. Lost nodes, broken links and refusing disks never do, since they are
+mended from outside. After three failed saves, a run with too few willing disks waits and says why, as it did for full ones.
+
+Three cases had causes of their own.
+- **Slow disks.** A holder was passed over after 8 s of silence, even if all the others were as slow, and a rename syncs several folders. While no
+  holder of a piece is ahead, each now gets 32 s, which is about when a disk counts as hanging.
+- **The proof of office.** Each repeat of a request began a new proof. The response now names the proof that is under way, and the repeat brings that
+  name back. It is as safe: the proof began after the request was first made.
+- **Absurd worlds.** A volume overflowed or vanished. Sides and the radius must be from 1e-50 to 1e50.
+
+**Tests.** `tests/unit/cluster/lasting_troubles_test.cpp`, all of which failed before; `Validate.RefusesLengthsWhoseVolumesCannotBeComputed`; and with
+real processes `test_lasting_troubles.py`.
+
+**Cost.** New fields in the heartbeat, the record, requests and responses, which earlier versions ignore. A disk that has refused one piece is avoided for
+a minute. If a piece's only holder hangs, the save fails after 32 s, not 8 s. Sound nodes are left out with the guilty one, if it takes a third to find it.
+Two guilty machines in different thirds fail the run, which must be resumed without them. A model with lengths outside the bounds is refused, also when resumed.
+
+**Not changed.** If no node can restore, because every link is broken, the run keeps trying and says why. Clients are told of 100 recoveries in a row at
+most, which bounds the record; `halo status` still gives the reason.
