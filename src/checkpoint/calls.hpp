@@ -21,11 +21,15 @@ class Calls {
 
   /// Always answers: with SILENT if the connection breaks, or the holder answers nothing for too long.
   /// A holder that is slow but shows progress is waited for several times as long, or, if it is the caller's
-  /// `last_resort`, for as long as it says that it is working on this request.
+  /// `last_resort`, for as long as it says that it is working on this request. A client also waits for as
+  /// long as the holder's bytes keep coming, since its own link may be what is slow.
   /// While `no_other_hope` is set it counts as that, and its silence is borne for about as long as it takes
   /// to tell a slow disk from one that hangs.
   void call(const Holder& holder, vault_wire::Request request, Bytes payload, Answer answer,
             bool last_resort = false, std::shared_ptr<const bool> no_other_hope = nullptr);
+
+  /// `broken` hears of each connection that fails.
+  void on_broken(std::function<void(const Address& peer)> broken) { broken_ = std::move(broken); }
 
   /// Tells those who have long been waiting for an answer that this node is slow, not stuck.
   void show_progress();
@@ -46,6 +50,7 @@ class Calls {
     bool last_resort = false;
     std::shared_ptr<const bool> no_other_hope;
     int ticks = 0, silent_ticks = 0;
+    size_t arriving_bytes = 0;  ///< from that address, at the last tick
 
     bool insists() const { return no_other_hope && *no_other_hope; }
   };
@@ -59,11 +64,13 @@ class Calls {
   void send_reply(const Address& to, uint64_t request, vault_wire::Reply reply, Bytes payload);
   void give_up_if(const std::function<bool(Pending&)>& hopeless, const std::string& reason);
   void schedule_tick();
+  bool tick(Pending& call) const;
 
   Loop& loop_;
   Network& network_;
   VaultSettings settings_;
   Server server_;
+  std::function<void(const Address&)> broken_;
   TaskJoiner background_{std::bind_front(&Loop::background, &loop_)};
   // Both by the request's checksum.
   std::map<uint64_t, Pending> pending_;

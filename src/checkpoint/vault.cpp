@@ -129,6 +129,8 @@ bool Vault::disk_hangs() const { return parts_->server.value().shelf().hangs(); 
 
 DiskRefusal Vault::disk_refusal() const { return parts_->server.value().intake().disk_refusal(); }
 
+std::set<SaveId> Vault::saves_being_read() const { return parts_->server.value().holds().saves(); }
+
 void Vault::keep_only(const KeepOrder& order, std::function<void()> done) {
   parts_->server.value().keep_only(order, std::move(done));
 }

@@ -1,11 +1,14 @@
 """A state that fits its nodes goes on fitting them, however unevenly its agents lie."""
 
-from harness import Scenario, halo, run
+import h5py
+import numpy as np
+
+from cluster import ENDLESS
+from harness import Scenario, halo, plugin_for_tests, run
 from known_bugs import expect, known_bug
 from small_model import scattered, write_model
 
 
-@known_bug("H1", race=True)
 def test_an_archive_goes_on_with_nodes_that_have_room_for_it(run_dir, tmp_path):
     """All but one cell in a hundred gather at one end. An even share is 24 MiB."""
     source = write_model(
@@ -27,5 +30,41 @@ def test_an_archive_goes_on_with_nodes_that_have_room_for_it(run_dir, tmp_path):
         "--memory-limit=200MiB",
     ]
     outcome = halo("run", *words, "--dir", run_dir, code=None)
+    assert "has memory for" not in outcome.errors, outcome.errors
+    assert outcome.code == 0, outcome.errors
+
+
+def test_an_import_in_one_corner_is_shared_out(run_dir, tmp_path):
+    """Its rows are in no order, and a few lie far off, so the boxes of its parcels tell nothing."""
+    random = np.random.default_rng(1)
+    positions = np.vstack([random.uniform(0, 20, (60_000, 3)), random.uniform(0, 100, (600, 3))])
+    with h5py.File(tmp_path / "cells.h5", "w") as file:
+        file["agents/Cell/position"] = random.permutation(positions)
+    scenario = Scenario(plugin_for_tests("huddles"), 5)
+    words = ["--import", tmp_path / "cells.h5"]
+    outcome = run(scenario, run_dir, *words, "--nodes=4", "--memory-limit=40MiB")
+    assert not outcome.events("recovery")
+    assert outcome.done["digest"] == halo("reference", *scenario.arguments(), *words, "--json").done["digest"]
+
+
+def test_a_huddle_outlives_a_loss_and_takes_a_newcomer(make_cluster):
+    """Four nodes are 60% full, and three 80%."""
+    cluster = make_cluster(4)
+    for node in cluster.nodes:
+        node.options = ["--memory-limit=16MiB"]
+    cluster.begin(Scenario(plugin_for_tests("huddles"), ENDLESS, "cells=20000 huddle_side=10"))
+    victim = cluster.nodes[3]
+    victim.kill()
+    cluster.goes_on(cluster.without(victim))
+    victim.start()
+    cluster.goes_on(cluster.nodes)
+    cluster.finish()
+
+
+@known_bug("H1")
+def test_one_step_may_take_most_agents_to_one_corner(run_dir):
+    """Before the step and after it, some layout would leave each node half full."""
+    scenario = Scenario(plugin_for_tests("huddles"), 5, "cells=16000 pull=0.9 pulled_steps=1")
+    outcome = run(scenario, run_dir, "--nodes=4", "--memory-limit=16MiB", code=None)
     expect("has memory for" not in outcome.errors, outcome.errors)
     assert outcome.code == 0, outcome.errors

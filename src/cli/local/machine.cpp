@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 #include <fmt/format.h>
 #include <netdb.h>
+#include <sys/resource.h>
 #include <tbb/info.h>
 #include <unistd.h>
 
@@ -80,6 +81,9 @@ uint64_t usable_memory_bytes() {
       if (uint64_t limit = 0; file >> limit) bytes = std::min(bytes, limit);
     }
   }
+  for (const auto resource : {RLIMIT_DATA, RLIMIT_AS}) {
+    if (rlimit limit{}; getrlimit(resource, &limit) == 0) bytes = std::min<uint64_t>(bytes, limit.rlim_cur);
+  }
   return bytes - bytes / 10;
 }
 
@@ -116,6 +120,13 @@ Address own_address(const ClusterFile& cluster) {
 bool is_ip_address(const std::string& host) {
   in_addr ignored{};
   return host.find(':') != std::string::npos || inet_pton(AF_INET, host.c_str(), &ignored) == 1;
+}
+
+uint64_t resident_bytes(int process) {
+  uint64_t mapped_pages = 0, resident_pages = 0;
+  std::ifstream("/proc/" + (process == 0 ? "self" : std::to_string(process)) + "/statm") >> mapped_pages >>
+      resident_pages;
+  return resident_pages * sysconf(_SC_PAGESIZE);
 }
 
 }  // namespace halo::cli

@@ -6,6 +6,7 @@
 
 #include "agents/moves.hpp"
 #include "base/checksum.hpp"
+#include "output/import/meters.hpp"
 #include "output/import/parcel_maker.hpp"
 #include "output/output_file.hpp"
 #include "output/tables/provenance.hpp"
@@ -231,6 +232,15 @@ std::string digest_of(const World& world, const std::function<Bytes()>& next_par
   return digest.hex();
 }
 
+std::string words_for_repeated_id(DuplicateFinder&& finder, uint64_t step) {
+  const auto twice = std::move(finder).find();
+  if (!twice) return "";
+  return fmt::format(
+      "two agents of step {} have the id {}, so the run's results are wrong. An earlier version of halo did "
+      "that to runs that import another run's agents. Run it again from the imported file",
+      step, to_string(twice->first.id));
+}
+
 }  // namespace
 
 Import import_file(const ModelPtr& model, const fs::path& path, uint64_t seed, uint64_t step) {
@@ -245,11 +255,13 @@ Import import_file(const ModelPtr& model, const fs::path& path, uint64_t seed, u
   };
   import.next_parcel = read();
   import.read_again = read;
+  import.meter_reach = std::max(import.meter_reach, reach_of_meters(*model, parcels_of(model, files)));
 
   const bool whole =
       of_this_step &&
       origin->digest == digest_of(world, with_globals(model, import.globals, parcels_of(model, files)));
   import.salt = whole && keeps_salt(*origin, seed) ? origin->salt : fresh_salt_of(*files);
+  if (!import.salt) import.warning = repeated_ids_warning;
   if (!whole && step != 0 && (origin || import.salt != 0 || !world.readings.empty())) {
     import.warning = fmt::format(
         "{} is not known to be a whole, unchanged export of step {}, so this run does not continue that one: "
@@ -284,6 +296,8 @@ Import import_state(const ModelPtr& model, std::shared_ptr<SavedRun> run, const 
     for_each_id(*run, state, [&](Id id) { salt.add(id); });
     import.salt = salt.value();
   }
+  if (!import.salt && !may_repeat_ids(*run)) import.salt = 0;
+  if (!import.salt) import.warning = repeated_ids_warning;
 
   const auto read = [model, seed, numbers, run = std::move(run), state, globals = import.globals] {
     return with_globals(model, globals,
@@ -294,15 +308,31 @@ Import import_state(const ModelPtr& model, std::shared_ptr<SavedRun> run, const 
   return import;
 }
 
+bool may_repeat_ids(SavedRun& run) {
+  if (known_salt(run.definition())) return false;
+  if (!run.files().imported) return true;
+  FreshSalt salt;
+  for_each_id(run, *run.files().imported, [&](Id id) { salt.add(id); });
+  return salt.value() != 0;
+}
+
+void refuse_repeated_ids(SavedRun& run) {
+  if (known_salt(run.definition()) || run.states().empty()) return;
+  if (const std::string repeated = find_repeated_id(run, run.state()); !repeated.empty())
+    throw std::runtime_error(repeated);
+}
+
 std::string find_repeated_id(SavedRun& run, const Manifest& state) {
   DuplicateFinder finder;
   for_each_id(run, state, [&](Id id) { finder.add({id}); });
-  const auto twice = std::move(finder).find();
-  if (!twice) return "";
-  return fmt::format(
-      "two agents of step {} have the id {}, so the run's results are wrong. An earlier version of halo did "
-      "that to runs that import another run's agents. Run it again from the imported file",
-      state.id.step, to_string(twice->first.id));
+  return words_for_repeated_id(std::move(finder), state.id.step);
+}
+
+std::string find_repeated_id(const ParcelView& state, uint64_t step) {
+  DuplicateFinder finder;
+  for (const AgentColumns& agents : state.kinds)
+    std::for_each_n(agents.ids, agents.count, [&](Id id) { finder.add({id}); });
+  return words_for_repeated_id(std::move(finder), step);
 }
 
 }  // namespace halo

@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration role_period = 1s;
 constexpr Duration time_for_deletions = 10s;
+/// With fewer, two machines that take the last save with them take the one before it too.
+constexpr uint32_t machines_for_other_pairs = 4;
 constexpr const char* mending_history = "a client is waiting for lost history, which is being recomputed";
 
 void drop_previous_saves(Record& record) {
@@ -91,6 +93,7 @@ void RunJob::record_launch(Record& record, uint64_t step, const std::string& rol
   run.set_stepping(true);
   run.set_unexplained_faults(suspicions_.unexplained_faults);
   *run.mutable_vanishings() = suspicions_.vanishings;
+  note_room(run);
   if (rollback.empty()) return;
   // Clients know of no waypoint, so they are told the step that is safe.
   const uint64_t safe_step = last_saved_step(run).value_or(run.definition().first_step());
@@ -98,7 +101,12 @@ void RunJob::record_launch(Record& record, uint64_t step, const std::string& rol
   halo::note_fault(run);
 }
 
+void RunJob::note_room(RunRecord& run) const {
+  run.set_most_room_bytes(std::max(run.most_room_bytes(), room_bytes_of(roster_)));
+}
+
 std::string RunJob::describe_launch(const Launch& launch) {
+  if (launch.only_maps) return fmt::format("maps where the memory of step {} lies", launch.opening.step);
   return fmt::format("begins at step {} on {} nodes", launch.opening.step, control_.nodes().size());
 }
 
@@ -141,8 +149,11 @@ void RunJob::steer(Epoch& epoch) {
     if (!epoch.reached_step() && !waypoint_) return finish(RUN_STOPPED, "");
     epoch.halt();
   }
-  if (std::exchange(members_changed_, false))
-    registry_.change([this](Record& record) { list_members(record, control_.nodes()); });
+  if (!std::exchange(members_changed_, false)) return;
+  registry_.change([this](Record& record) {
+    list_members(record, control_.nodes());
+    note_room(latest_run(record));
+  });
 }
 
 void RunJob::take(Epoch& epoch, StoredState state) {
@@ -236,13 +247,14 @@ void RunJob::commit_announcement(Epoch& epoch) {
 void RunJob::after_save(uint64_t step, bool is_cramped) {
   Epoch* const epoch = this->epoch();
   if (!epoch) return;
+  if (!epoch->shortage()) launcher_.note_fit();
   if (!epoch->halts_at(step) && step < run().definition().steps()) {
     if (historian_.has_work()) return control_.fault(mending_history);
     if (!is_cramped) return epoch->release(roster_);
     deletion_wait_ = {.until = services_.loop.now() + time_for_deletions};
     return;
   }
-  if (!epoch->shortage().empty()) note_shortage(*epoch, epoch->shortage());
+  if (epoch->shortage()) launcher_.note_shortage(run(), *epoch->shortage(), epoch->has_resized());
   orderly_ = true;
   control_.end_epoch();
 }
@@ -281,8 +293,19 @@ void RunJob::judge_deaths() {
   }
 }
 
+Shortage RunJob::shortage_of(const Epoch& epoch, const wire::Trouble& trouble) const {
+  Shortage shortage{.text = trouble.text()};
+  if (trouble.step() > epoch.first_step() + 1) shortage.pause_step = trouble.step() - 1;
+  return shortage;
+}
+
 void RunJob::note_fault(const Epoch& epoch, const std::string& reporter, const wire::Trouble& trouble) {
   Job::note_fault(epoch, reporter, trouble);
+  // A layout that cannot hold its first state has lost no step.
+  if (trouble.kind() == wire::Trouble::TOO_SMALL && !epoch.reached_step()) {
+    orderly_ = true;
+    return;
+  }
   save_failed_ |= trouble.kind() == wire::Trouble::NOT_SAVED;
   if (!waypoint_ || waypoint_->manifest.id.step <= last_saved_step(run()).value_or(0)) return;
   // A node that fails just after it has been taken in must not cost all the work since the last saved step.
@@ -296,6 +319,7 @@ void RunJob::note_fault(const Epoch& epoch, const std::string& reporter, const w
 
 void RunJob::epoch_ends(const Epoch& epoch) {
   if (!idle_since_) idle_since_ = epoch.last_step_time();
+  orderly_ |= epoch.map() != nullptr;
   announcer_.reset();
   resizer_.reset();
   members_changed_ = false;
@@ -315,9 +339,10 @@ void RunJob::end_latest_run(Record& record, RunPhase phase, const std::string& r
   run.set_stepping(false);
   run.clear_unexplained_faults();
   run.clear_vanishings();
+  run.clear_most_room_bytes();
   for (const uint64_t order : stop_orders_) note_order(run, order);
   if (phase == RUN_STOPPED) note_command(record, run);
-  if (phase == RUN_DONE) run.clear_previous_save();
+  if (phase == RUN_DONE && custodian_.room().machines < machines_for_other_pairs) run.clear_previous_save();
 }
 
 void RunJob::finish(RunPhase phase, const std::string& reason) {
