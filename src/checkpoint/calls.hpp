@@ -23,8 +23,10 @@ class Calls {
   /// A holder that is slow but shows progress is waited for several times as long, or, if it is the caller's
   /// `last_resort`, for as long as it says that it is working on this request. A client also waits for as
   /// long as the holder's bytes keep coming, since its own link may be what is slow.
+  /// While `no_other_hope` is set it counts as that, and its silence is borne for about as long as it takes
+  /// to tell a slow disk from one that hangs.
   void call(const Holder& holder, vault_wire::Request request, Bytes payload, Answer answer,
-            bool last_resort = false);
+            bool last_resort = false, std::shared_ptr<const bool> no_other_hope = nullptr);
 
   /// `broken` hears of each connection that fails.
   void on_broken(std::function<void(const Address& peer)> broken) { broken_ = std::move(broken); }
@@ -46,8 +48,11 @@ class Calls {
     Address address;
     Answer answer;
     bool last_resort = false;
+    std::shared_ptr<const bool> no_other_hope;
     int ticks = 0, silent_ticks = 0;
     size_t arriving_bytes = 0;  ///< from that address, at the last tick
+
+    bool insists() const { return no_other_hope && *no_other_hope; }
   };
   struct Serving {
     Address from;
