@@ -32,7 +32,9 @@ std::vector<uint64_t> Transcript::saved_steps() const {
   return steps;
 }
 
-SmallCluster::SmallCluster(size_t nodes, NodeOptions node_options) : options(std::move(node_options)) {
+SmallCluster::SmallCluster(size_t nodes, NodeOptions node_options, Keepers keepers)
+    : options(std::move(node_options)) {
+  if (keepers == Keepers::agreed) etcd_.emplace(world);
   spdlog::set_level(std::getenv("HALO_LOG") ? spdlog::level::info : spdlog::level::off);
   world.conditions().compute = {5ms, 15ms};
   if (options.modelled_seconds_per_agent == 0) options.modelled_seconds_per_agent = 1e-4;
@@ -52,12 +54,19 @@ sim::Machine& SmallCluster::add_node() {
   machine.install([this](sim::Process& process) {
     options.is_drained = process.machine().drive().find(std::string(drain_mark_path)) != nullptr;
     options.incarnation = world.random().bits();
-    auto& keeper = process.emplace<FixedKeeper>(process.loop(), process.store());
-    keepers_[process.machine().address()] = &keeper;
+    Keeper& keeper = make_keeper(process);
     nodes_[process.machine().address()] =
         &process.emplace<Node>(process.loop(), process.network(), process.disk(), keeper, options);
   });
   return machine;
+}
+
+Keeper& SmallCluster::make_keeper(sim::Process& process) {
+  if (etcd_)
+    return etcd_->make_keeper(process, {.identity = "test", .keepers = {{"m0:1"}, {"m1:1"}, {"m2:1"}}});
+  auto& keeper = process.emplace<FixedKeeper>(process.loop(), process.store());
+  keepers_[process.machine().address()] = &keeper;
+  return keeper;
 }
 
 sim::Machine& SmallCluster::coordinator() { return *world.find(status().coordinator()); }

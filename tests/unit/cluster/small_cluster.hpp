@@ -8,6 +8,7 @@
 #include "cluster/node/node.hpp"
 #include "cluster/timing.hpp"
 #include "keeper/fixed_keeper.hpp"
+#include "keeper/simulated_etcd.hpp"
 #include "platform/sim/world.hpp"
 
 namespace halo {
@@ -29,8 +30,11 @@ struct Transcript {
 
 class SmallCluster {
  public:
+  /// With `agreed`, the first three nodes are the keepers of the real protocol, and `keeper` may not be used.
+  enum class Keepers : uint8_t { fixed, agreed };
+
   /// The nodes are named m0:1, m1:1 and so on.
-  explicit SmallCluster(size_t nodes, NodeOptions options = {});
+  explicit SmallCluster(size_t nodes, NodeOptions options = {}, Keepers keepers = Keepers::fixed);
 
   sim::Machine& add_node();
   sim::Machine& machine(size_t index) { return *machines_.at(index); }
@@ -66,6 +70,9 @@ class SmallCluster {
   std::vector<std::string> reasons_to_wait;  ///< that the client has been given
 
  private:
+  Keeper& make_keeper(sim::Process& process);
+
+  std::optional<keeping::SimulatedEtcd> etcd_;
   std::vector<sim::Machine*> machines_;
   std::map<Address, Node*> nodes_;
   std::map<Address, FixedKeeper*> keepers_;

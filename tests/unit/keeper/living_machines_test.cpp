@@ -156,5 +156,26 @@ TEST_P(LivingMachines, ThoseThatReturnTakeTheNewerRecord) {
   EXPECT_THAT(cluster.violations, IsEmpty());
 }
 
+TEST_P(LivingMachines, AWorkingClusterRemembersWhoIsGone) {
+  cluster[4].cut_power();
+  cluster.world.run_for(GetParam() * 2s);
+  recover(3, {"n4"});
+  ASSERT_TRUE(succeeds());
+  terminal.crash();
+  cluster.world.run_for(1min);
+  for (const size_t node : {0, 1}) cluster[node].cut_power();
+  told.clear();
+  recover(3, {"n0", "n1"});
+  EXPECT_TRUE(succeeds()) << told.back();
+}
+
+TEST_P(LivingMachines, OneThatIsNamedToAWorkingClusterAndStaysIsNotTakenForGone) {
+  recover(3, {"n4"});
+  ASSERT_TRUE(succeeds());
+  terminal.crash();
+  cluster.world.run_for(30s);
+  EXPECT_THAT(cluster.saved(0).record().departed(), IsEmpty());
+}
+
 }  // namespace
 }  // namespace halo::keeping

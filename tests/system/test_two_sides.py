@@ -1,0 +1,58 @@
+"""`halo cluster recover` is given on one side of a partition that nothing crosses."""
+
+import dataclasses
+import json
+
+import pytest
+
+from cluster import JUMPERS
+from harness import Process, wait_until
+from known_bugs import expect, known_bug
+from networks import needs_root
+
+pytestmark = [needs_root, pytest.mark.long]
+
+
+def command_on(node, file, *words):
+    words = (*words, f"--cluster={file}", f"--via={node.address}", "--timeout=280")
+    return Process(*words, prefix=node.prefix)
+
+
+def split_and_submit(cluster):
+    """Returns a node of the side that was named as gone, and a run of the other side."""
+    cluster.begin().finish()
+    for node in cluster.nodes:
+        node.file = cluster.copy_files(f"files-of-{node.name}")
+    most, few = cluster.nodes[:3], cluster.nodes[3:]
+    cluster.partition(few)
+    cluster.ask("cluster", "recover", "--gone", *(node.address for node in most), via=few, on=few[0])
+    words = dataclasses.replace(JUMPERS, steps=5).arguments()
+    (submitted,) = cluster.ask("submit", *words, "--json", via=few, on=few[0]).events("submitted")
+    return most[0], str(submitted["run"])
+
+
+def denies(client, run):
+    """Whether a `status` answers without the run, before it says that it waits for it."""
+    wait_until(lambda: run in client.errors or client.popen.poll() is not None, "an answer")
+    return run not in client.errors and run not in runs_in(client)
+
+
+def runs_in(client):
+    return [run["run"] for run in json.loads(client.finish().output)["runs"]]
+
+
+def test_files_that_have_seen_one_side_are_not_told_less_by_the_other(make_cluster):
+    cluster = make_cluster(5)
+    named, run = split_and_submit(cluster)
+    with command_on(named, cluster.file, "status", "--json") as client:
+        assert not denies(client, run)
+        cluster.network.heal()
+        assert run in runs_in(client)
+
+
+@known_bug("L4")
+def test_nor_are_files_that_have_not(make_cluster):
+    """No system can pass this and survive the loss of two machines of five unattended."""
+    named, run = split_and_submit(make_cluster(5))
+    with command_on(named, named.file, "status", "--json") as client:
+        expect(not denies(client, run), "the side that was named as gone answers without the run")
