@@ -38,6 +38,9 @@ class ClusterKeeper final : public Keeper {
   void check_generation(uint64_t generation, std::function<void(bool)> done) override {
     protocol_->check_generation(generation, std::move(done));
   }
+  void list_nodes(const std::function<void(std::optional<NodeList>)>& done) override {
+    protocol_->list_nodes(done);
+  }
   uint64_t lineage() const override { return protocol_->lineage(); }
   void heard_of_founding(uint64_t lineage) override { protocol_->heard_of_founding(lineage); }
   void leave(const std::function<void()>& released) override { protocol_->leave(released); }

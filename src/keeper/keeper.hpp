@@ -11,7 +11,9 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "keeper/known_cluster.hpp"
 #include "platform/store.hpp"
@@ -23,6 +25,13 @@ struct Anchor {
   uint64_t generation = 0;
   Store::Revision revision = 0;  ///< the store's revision at which `value` was agreed
   std::string value;             ///< the cluster layer's own; at most 1 MiB
+};
+
+/// The nodes that have been in a cluster.
+struct NodeList {
+  std::vector<Address> nodes;
+  std::vector<Address> departed;  ///< were drained or declared gone, and have not been heard of since
+  uint64_t declaration = 0;       ///< differs after each `halo cluster recover`
 };
 
 class Keeper {
@@ -50,6 +59,9 @@ class Keeper {
   /// Asks a quorum whether `generation` is still the latest, and stores nothing. Always answers. A
   /// coordinator needs this to prove its office, since its whole store may have been replaced.
   virtual void check_generation(uint64_t generation, std::function<void(bool is_latest)> done) = 0;
+
+  /// As a quorum has it now. Always answers: with nothing if too few can be reached.
+  virtual void list_nodes(const std::function<void(std::optional<NodeList>)>& done) { done(NodeList()); }
 
   /// The lineage of the last store that was ready. Generations are ordered only within one.
   virtual uint64_t lineage() const { return 0; }

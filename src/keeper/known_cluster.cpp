@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 #include <toml++/toml.h>
 
+#include <algorithm>
 #include <charconv>
 
 #include "base/error.hpp"
@@ -18,11 +19,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr size_t most_runs = 16;
+
 std::string to_toml(const std::string& identity, const KnownCluster& known) {
   return fmt::format(
       "# Nodes and clients keep this up to date. Copy it along with the keys.\n"
-      "identity = {:?}\nfounded = \"{:016x}\"\nwitnesses = [{:?}]\n",
-      identity, known.founded, fmt::join(known.witnesses, ", "));
+      "identity = {:?}\nfounded = \"{:016x}\"\nwitnesses = [{:?}]\nruns = [{}]\n",
+      identity, known.founded, fmt::join(known.witnesses, ", "), fmt::join(known.runs, ", "));
 }
 
 }  // namespace
@@ -31,6 +34,11 @@ void KnownCluster::update(const KnownCluster& news) {
   if (founded != 0 && founded != news.founded) return;
   founded = news.founded;
   if (!news.witnesses.empty()) witnesses = news.witnesses;
+  for (const uint64_t run : news.runs) {
+    if (std::ranges::count(runs, run) > 0) continue;
+    if (runs.size() >= most_runs) runs.erase(runs.begin());
+    runs.push_back(run);
+  }
 }
 
 KnownCluster read_known_cluster(const fs::path& keys, const std::string& identity) {
@@ -45,6 +53,11 @@ KnownCluster read_known_cluster(const fs::path& keys, const std::string& identit
     if (const toml::array* witnesses = table["witnesses"].as_array()) {
       for (const toml::node& witness : *witnesses)
         host_of(known.witnesses.emplace_back(witness.value_or("")));
+    }
+    if (const toml::array* runs = table["runs"].as_array()) {
+      for (const toml::node& run : *runs) {
+        if (const auto id = run.value<int64_t>(); id > 0) known.runs.push_back(*id);
+      }
     }
     return known;
   } catch (const toml::parse_error&) {

@@ -19,6 +19,8 @@ struct KnownCluster {
   uint64_t founded = 0;
   /// The witnesses last heard of, through which the cluster is found once its keepers are gone.
   std::vector<Address> witnesses;
+  /// The latest few runs that clients were told of. A cluster whose record lacks one knows that to be stale.
+  std::vector<uint64_t> runs;
 
   /// Takes in `news`, unless that is of another cluster or from before the founding.
   void update(const KnownCluster& news);

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "base/checksum.hpp"
 #include "keeper/protocol/record_search.hpp"
 
 namespace halo {
@@ -11,6 +12,8 @@ namespace {
 
 /// For so long after a loss, first the steward and then a witness may still believe that the cluster works.
 constexpr Duration time_to_notice = 2 * keeping::steward_silence + std::chrono::seconds(1);
+/// From a new steward to a store that works.
+constexpr Duration time_to_found = std::chrono::seconds(30);
 
 }  // namespace
 
@@ -23,18 +26,29 @@ Recovery::Recovery(Loop& loop, Network& network, const std::vector<Address>& con
       gone_(gone.begin(), gone.end()),
       progress_(std::move(progress)),
       known_(std::move(known)),
-      began_at_(loop.now()) {
+      began_at_(loop.now()),
+      id_(checksum(view_of(fmt::format("{} {}", network.address(), began_at_.count()))) | 1) {
   network_.listen(Lane::keeper,
                   {lifetime_.guard([this](const Address& from, const Bytes& bytes) { heard(from, bytes); }),
                    [](const Address&) {}});
   declare();
 }
 
+void Recovery::withdraw(std::function<void(bool)> failed) {
+  id_ = 0;
+  const Duration time_to_lapse = keeping::declaration_lasts + std::chrono::seconds(1);
+  loop_.after(time_to_lapse, lifetime_.guard([this, failed = std::move(failed)] {
+    if (!has_new_steward_) return failed(false);
+    loop_.after(time_to_found, lifetime_.guard([failed] { failed(true); }));
+  }));
+}
+
 void Recovery::declare() {
   keeping::Envelope envelope;
   envelope.set_founded(known_.founded);
   envelope.mutable_declare()->mutable_referrals()->Assign(known_.witnesses.begin(), known_.witnesses.end());
-  if (!is_held_back()) {
+  envelope.mutable_declare()->set_id(id_);
+  if (id_ != 0 && !is_held_back()) {
     envelope.mutable_declare()->mutable_gone()->Assign(gone_.begin(), gone_.end());
     for (const Address& node : stand_ins()) envelope.mutable_declare()->add_stand_ins(node);
   }
@@ -90,6 +104,8 @@ void Recovery::heard(const Address& from, ByteView message) {
   contacts_.insert(view.witnesses().begin(), view.witnesses().end());
   Answer& answer = answers_[from];
   answer.at = loop_.now();
+  answer.was_without_steward |= envelope.has_view() && view.steward().empty();
+  has_new_steward_ |= answer.was_without_steward && !view.steward().empty();
   const State state = state_in(view);
   if (std::exchange(answer.state, state) != state) answer.since = loop_.now();
   // Both obstacles below are also met for a moment while a cluster gets going.

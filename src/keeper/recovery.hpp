@@ -30,6 +30,10 @@ class Recovery {
            const std::vector<std::string>& gone, std::function<void(const std::string& obstacle)> progress,
            KnownCluster known = {});
 
+  /// Takes the word back. The keepers may have acted on it just before, so this goes on listening, and
+  /// `progress` may yet hear of success. Otherwise `failed` is told whether they have a new steward.
+  void withdraw(std::function<void(bool has_taken_effect)> failed);
+
  private:
   enum class State : uint8_t {
     waits,
@@ -41,6 +45,7 @@ class Recovery {
     Duration at{};
     State state = State::waits;
     Duration since{};  ///< when that state began
+    bool was_without_steward = false;
   };
 
   void declare();
@@ -59,6 +64,8 @@ class Recovery {
   std::function<void(const std::string&)> progress_;
   KnownCluster known_;
   Duration began_at_;
+  uint64_t id_;                   ///< as in Declare
+  bool has_new_steward_ = false;  ///< some node that had none
   std::map<Address, Answer> answers_;
   std::set<std::string> reported_;
   Lifetime lifetime_;

@@ -51,17 +51,26 @@ void recover(const RecoverOptions& options) {
   RealLoop loop;
   TcpNetwork network(loop, {.keys = keys_in(file.keys)});
   std::string obstacle = "no node answers; name one that is running with --via";
-  const Recovery recovery(
+  Recovery recovery(
       loop, network, contacts, options.gone,
       [&](const std::string& latest) {
+        if (latest.empty()) return loop.stop();
         obstacle = latest;
-        if (obstacle.empty()) return loop.stop();
         fmt::print(stderr, "Waiting: {}\n", obstacle);
       },
       file.known);
-  loop.after(std::chrono::seconds(options.cluster.timeout_s), [&] { loop.stop(); });
+  std::string failure;
+  loop.after(std::chrono::seconds(options.cluster.timeout_s), [&] {
+    recovery.withdraw([&, before = obstacle](bool has_taken_effect) {
+      failure = has_taken_effect
+                    ? "the keepers have gone on, but the cluster is still waiting: " + obstacle
+                    : "the command has run out of time and is withdrawn, and the cluster is still waiting: " +
+                          before;
+      loop.stop();
+    });
+  });
   loop.run();
-  if (!obstacle.empty()) throw std::runtime_error("the cluster is still waiting: " + obstacle);
+  if (!failure.empty()) throw std::runtime_error(failure);
   fmt::print("The cluster is working. A machine that was named may return as it is, and will catch up.\n");
 }
 

@@ -14,12 +14,13 @@ Coordinator::Coordinator(const Services& services, const Office& office, size_t 
       custodian_(services, registry_, roster_),
       replicator_(services, roster_, custodian_, office.term.lineage(), [this] { wake(); }),
       record_repairer_(services, registry_, roster_, custodian_, replicator_),
+      run_search_(services, registry_, roster_, office.keeper, [this] { wake(); }),
       repairer_(services, registry_, roster_, custodian_),
       collector_(services, registry_, roster_, replicator_),
       director_(services, registry_, roster_, custodian_, replicator_, repairer_, collector_,
                 [this] { wake(); }),
-      reception_(services, registry_, roster_, custodian_, replicator_, record_repairer_, collector_,
-                 director_.historian(), director_.run_job(), [this] { wake(); }),
+      reception_(services, registry_, roster_, custodian_, replicator_, record_repairer_, run_search_,
+                 collector_, director_.historian(), director_.run_job(), [this] { wake(); }),
       ticker_(services.loop, tick_period, [this] {
         roster_.tick();
         if (director_.run_job().launcher().lacks_nodes()) roster_.invite_absentees();
@@ -81,6 +82,7 @@ void Coordinator::wake() {
 
 void Coordinator::note_entries(const Member& member) {
   replicator_.note(member);
+  run_search_.note(member);
   if (record_repairer_.note(member)) wake();
 }
 
@@ -90,6 +92,7 @@ void Coordinator::advance() {
   if (registry_.ready()) record_repairer_.advance([this] { director_.start_afresh(); });
   reception_.advance();
   if (!record_repairer_.is_record_current()) return;
+  run_search_.advance();
   director_.advance();
   collector_.keep_house();
   repairer_.advance(director_.run_job().pace_of_repairs());

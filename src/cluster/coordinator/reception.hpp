@@ -12,13 +12,14 @@
 #include "cluster/coordinator/jobs/run_job.hpp"
 #include "cluster/coordinator/upkeep/drain_check.hpp"
 #include "cluster/coordinator/upkeep/record_repairer.hpp"
+#include "cluster/coordinator/upkeep/run_search.hpp"
 
 namespace halo {
 
 class Reception {
  public:
   Reception(const Services& services, Registry& registry, Roster& roster, Custodian& custodian,
-            const EntryReplicator& replicator, const RecordRepairer& record_repairer,
+            const EntryReplicator& replicator, const RecordRepairer& record_repairer, RunSearch& run_search,
             GarbageCollector& collector, Historian& historian, RunJob& run_job,
             std::function<void()> changed);
 
@@ -37,6 +38,8 @@ class Reception {
   using Outcome = wire::Response::Outcome;
 
   bool may_answer(Held& held);
+  std::string why_stale(const Held& held);
+  void name_latest_runs(wire::Response& response) const;
   Outcome attempt(Held& held, wire::Response& response);
   Outcome attempt_on_run(Held& held, const RunRecord& run, wire::Response& response);
   Outcome attempt_on_unknown_run(const wire::Request& request, wire::Response& response);
@@ -65,6 +68,7 @@ class Reception {
   Custodian& custodian_;
   const EntryReplicator& replicator_;
   const RecordRepairer& record_repairer_;
+  RunSearch& run_search_;
   GarbageCollector& collector_;
   Historian& historian_;
   RunJob& run_job_;

@@ -15,9 +15,6 @@
 namespace halo::keeping {
 namespace {
 
-/// An operator's declaration lapses unless repeated, so it cannot take effect in some later outage.
-constexpr Duration declaration_lasts = 5s;
-
 class AgreedKeeper final : public Keeper {
  public:
   AgreedKeeper(Loop& loop, Network& network, Disk& disk, Etcd& etcd, ClusterFile file, uint64_t seed,
@@ -47,6 +44,10 @@ class AgreedKeeper final : public Keeper {
 
   void check_generation(uint64_t generation, std::function<void(bool)> done) override {
     follower_->check_generation(generation, std::move(done));
+  }
+
+  void list_nodes(const std::function<void(std::optional<NodeList>)>& done) override {
+    follower_->list_nodes(done);
   }
 
   uint64_t lineage() const override { return follower_->lineage(); }
@@ -326,8 +327,8 @@ class AgreedKeeper final : public Keeper {
     }
     View view = present_view();
     for (const Address& contact : follower_->contacts()) view.add_witnesses(contact);
-    view.set_commits(follower_->commits());
-    follower_->try_commit();
+    view.set_commits(follower_->has_committed(declare));
+    follower_->try_commit(declare);
     context_.send(from, &Envelope::mutable_view, std::move(view));
   }
 

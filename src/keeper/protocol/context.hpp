@@ -22,6 +22,8 @@ constexpr Duration steward_silence = 3s;  ///< after this another node stands
 constexpr Duration node_silence = 5s;     ///< after this a witness is replaced
 constexpr Duration broken_silence = 1s;   ///< the same, if its connection has failed too
 constexpr Duration padding_period = 2s;
+/// An operator's declaration lapses unless repeated, so it cannot take effect in some later outage.
+constexpr Duration declaration_lasts = 5s;
 
 constexpr size_t max_witnesses = 5;
 

@@ -49,6 +49,17 @@ void call_on_past_witnesses(Context& context, const Record& record, bool is_stew
   }
 }
 
+std::set<Address> nodes_of(const Record& record, const ClusterFile& file) {
+  std::set<Address> nodes = nodes_of(record);
+  nodes.insert(file.other_nodes.begin(), file.other_nodes.end());
+  for (const auto& keeper : file.keepers) nodes.insert(keeper.address);
+  return nodes;
+}
+
+bool is_among(const Address& address, const std::set<std::string>& gone) {
+  return gone.contains(address) || gone.contains(address.substr(0, address.rfind(':')));
+}
+
 bool add_departed(Record& record, const Address& address) {
   return add_to(*record.mutable_departed(), address, max_listed);
 }
@@ -64,6 +75,17 @@ void Directory::heard(const Address& from, const Status& status) {
 bool Directory::note_release(Record& record, const Address& address) {
   released_at_[address] = context_.loop.now();
   return add_departed(record, address);
+}
+
+void Directory::note_declaration(Record& record, const Declare& declare) {
+  if (declare.id() == 0) return;
+  record.set_declaration(declare.id());
+  const std::set<std::string> gone(declare.gone().begin(), declare.gone().end());
+  std::set<Address> known = nodes_of(record, context_.file);
+  known.insert(unplanned_.begin(), unplanned_.end());
+  for (const Address& address : known) {
+    if (is_among(address, gone)) note_release(record, address);
+  }
 }
 
 /// Witnesses go on naming a follower for a while after it last asked them.

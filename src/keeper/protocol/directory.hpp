@@ -7,6 +7,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "keeper/protocol/context.hpp"
 
@@ -25,6 +26,12 @@ void call_on_past_witnesses(Context& context, const Record& record, bool is_stew
 void answer_other_steward(Context& context, const Address& caller, const Ballot& ballot,
                           const Record& record);
 
+/// The nodes that the record or the cluster file lists.
+std::set<Address> nodes_of(const Record& record, const ClusterFile& file);
+
+/// Whether `gone` has the address or its host.
+bool is_among(const Address& address, const std::set<std::string>& gone);
+
 /// Lists the node as drained or declared gone. True if it was not listed.
 bool add_departed(Record& record, const Address& address);
 
@@ -38,6 +45,8 @@ class Directory {
   void heard(const Address& from, const Status& status);
   /// The node is being released. True if that changed `record`.
   bool note_release(Record& record, const Address& address);
+  /// Lists the nodes that it names as departed. Those that go on being heard are taken off again.
+  void note_declaration(Record& record, const Declare& declare);
   /// Brings the lists of `record` up to date if it is to be written anyway, or they have waited. True if it
   /// did.
   bool plan(Record& record, bool is_changed);

@@ -171,36 +171,56 @@ void Follower::report() {
 void Follower::secure(Anchor anchor, std::function<void(bool)> done) {
   Secure body;
   *body.mutable_anchor() = to_stored(std::move(anchor));
-  request(std::move(body), std::move(done));
+  request(std::move(body), [done = std::move(done)](const Secured& reply) { done(reply.secured()); });
 }
 
 void Follower::check_generation(uint64_t generation, std::function<void(bool)> done) {
   Secure body;
   body.mutable_check()->set_generation(generation);
-  request(std::move(body), std::move(done));
+  request(std::move(body), [done = std::move(done)](const Secured& reply) { done(reply.secured()); });
 }
 
-void Follower::try_commit() {
-  if (generation_ == 0 || std::exchange(tries_commit_, true)) return;
+void Follower::list_nodes(std::function<void(std::optional<NodeList>)> done) {
+  Secure body;
+  body.mutable_check()->set_generation(generation_);
+  body.mutable_check()->set_with_nodes(true);
+  request(std::move(body), [done = std::move(done)](const Secured& reply) {
+    if (!reply.secured()) return done(std::nullopt);
+    done(NodeList{{reply.nodes().begin(), reply.nodes().end()},
+                  {reply.departed().begin(), reply.departed().end()},
+                  reply.declaration()});
+  });
+}
+
+void Follower::try_commit(const Declare& declare) {
+  std::erase_if(committed_at_, [&](const auto& one) { return context_.since(one.second) > node_silence; });
+  if (generation_ == 0 || !committing_.insert(declare.id()).second) return;
   Secure body;
   body.mutable_check()->set_generation(generation_);
   body.mutable_check()->set_with_write(true);
-  request(std::move(body), [this](bool granted) {
-    tries_commit_ = false;
-    committed_at_ = granted ? std::optional(context_.loop.now()) : std::nullopt;
+  *body.mutable_check()->mutable_declared() = declare;
+  request(std::move(body), [this, id = declare.id()](const Secured& reply) {
+    committing_.erase(id);
+    committed_at_.erase(id);
+    if (reply.secured()) committed_at_[id] = context_.loop.now();
   });
+}
+
+bool Follower::has_committed(const Declare& declare) const {
+  const auto found = committed_at_.find(declare.id());
+  return found != committed_at_.end() && context_.since(found->second) <= node_silence;
 }
 
 void Follower::seek_release(Loop::Task released) {
   Secure body;
   body.set_leaver(context_.seat.incarnation());
-  request(std::move(body), [this, released = std::move(released)](bool granted) {
-    if (granted) return released();
+  request(std::move(body), [this, released = std::move(released)](const Secured& reply) {
+    if (reply.secured()) return released();
     context_.loop.after(tick_interval, lifetime_.guard([this, released] { seek_release(released); }));
   });
 }
 
-void Follower::request(Secure request, std::function<void(bool)> done) {
+void Follower::request(Secure request, std::function<void(const Secured&)> done) {
   const uint64_t id = context_.draw();
   request.set_id(id);
   request.set_lineage(lineage_);
@@ -214,7 +234,7 @@ void Follower::send_anchor(uint64_t id) {
   const auto found = pending_.find(id);
   if (found == pending_.end()) return;
   const int attempt = found->second.attempts++;
-  if (attempt == secure_attempts) return pending_.extract(found).mapped().done(false);
+  if (attempt == secure_attempts) return pending_.extract(found).mapped().done({});
 
   // Every other attempt goes by way of a witness, in case only the direct link is broken.
   // So does the first, if the last answer came that way.
@@ -228,7 +248,7 @@ void Follower::send_anchor(uint64_t id) {
 void Follower::heard(const Address& from, const Secured& reply) {
   detour_ = from == steward_ ? "" : from;
   tell_listener();
-  if (const auto pending = pending_.extract(reply.id())) pending.mapped().done(reply.secured());
+  if (const auto pending = pending_.extract(reply.id())) pending.mapped().done(reply);
 }
 
 }  // namespace halo::keeping

@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "keeper/protocol/context.hpp"
@@ -26,11 +27,12 @@ class Follower {
 
   void secure(Anchor anchor, std::function<void(bool)> done);
   void check_generation(uint64_t generation, std::function<void(bool)> done);
-  /// Has the record written again, unless that is under way. A steward may be heard although it does not hear
-  /// this node, or its witnesses' disks hang.
-  void try_commit();
+  void list_nodes(std::function<void(std::optional<NodeList>)> done);
+  /// Has the operator's word written into the record, unless that is under way. A steward may be heard
+  /// although it does not hear this node, or its witnesses' disks hang.
+  void try_commit(const Declare& declare);
   /// Whether that has lately succeeded.
-  bool commits() const { return committed_at_ && context_.since(*committed_at_) <= node_silence; }
+  bool has_committed(const Declare& declare) const;
   /// Asks the steward until it has released this node.
   void seek_release(Loop::Task released);
   void heard(const Address& from, const Secured& reply);
@@ -49,7 +51,7 @@ class Follower {
  private:
   struct Pending {
     Secure request;
-    std::function<void(bool)> done;
+    std::function<void(const Secured&)> done;
     int attempts = 0;
   };
 
@@ -61,7 +63,7 @@ class Follower {
   void explain(std::string obstacle);
   void report();
   void tell_listener();
-  void request(Secure request, std::function<void(bool)> done);
+  void request(Secure request, std::function<void(const Secured&)> done);
   void send_anchor(uint64_t id);
 
   Context& context_;
@@ -86,8 +88,8 @@ class Follower {
   std::string obstacle_;
   std::string reported_;
 
-  bool tries_commit_ = false;
-  std::optional<Duration> committed_at_;
+  std::set<uint64_t> committing_;  ///< the ids of declarations, as in the next
+  std::map<uint64_t, Duration> committed_at_;
   std::map<uint64_t, Pending> pending_;
   Lifetime lifetime_;
 };

@@ -51,6 +51,12 @@ std::set<Address> witnesses_of(const Record& record) {
   return addresses;
 }
 
+std::set<Address> nodes_of(const Record& record) {
+  std::set<Address> nodes = witnesses_of(record);
+  nodes.insert(record.nodes().begin(), record.nodes().end());
+  return nodes;
+}
+
 std::string majority_machine(const Record& record) {
   for (const Seats* seats : {&record.witnesses(), &record.outgoing()}) {
     for (const Seat& seat : *seats) {

@@ -28,6 +28,8 @@ Anchor from_stored(const StoredAnchor& stored);
 
 /// The witnesses' addresses, those of the outgoing ones included.
 std::set<Address> witnesses_of(const Record& record);
+/// Those, and all other nodes that it lists.
+std::set<Address> nodes_of(const Record& record);
 
 /// The machine that has a majority of the witnesses, or of the outgoing ones. Empty if there is none, and
 /// every quorum thus spans two machines.

@@ -6,8 +6,6 @@
 #include <algorithm>
 #include <iterator>
 
-#include "keeper/protocol/directory.hpp"
-
 namespace halo::keeping {
 namespace {
 
@@ -19,10 +17,6 @@ constexpr Duration straggler_patience = 60s;
 constexpr Duration longest_break = 10s;
 
 }  // namespace
-
-bool is_among(const Address& address, const std::set<std::string>& gone) {
-  return gone.contains(address) || gone.contains(address.substr(0, address.rfind(':')));
-}
 
 std::string still_at_work(const Address& address) {
   return fmt::format(
@@ -60,11 +54,8 @@ bool RecordSearch::is_over(Doubt doubt) const {
 }
 
 std::set<Address> RecordSearch::known_nodes() const {
-  std::set<Address> nodes = witnesses_of(record_);
-  nodes.insert(record_.nodes().begin(), record_.nodes().end());
+  std::set<Address> nodes = nodes_of(record_, context_.file);
   for (const Address& witness : follower_.reported_witnesses()) nodes.insert(witness);
-  nodes.insert(context_.file.other_nodes.begin(), context_.file.other_nodes.end());
-  for (const auto& keeper : context_.file.keepers) nodes.insert(keeper.address);
   return nodes;
 }
 

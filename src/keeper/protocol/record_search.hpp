@@ -10,12 +10,10 @@
 #include <set>
 #include <vector>
 
+#include "keeper/protocol/directory.hpp"
 #include "keeper/protocol/follower.hpp"
 
 namespace halo::keeping {
-
-/// Whether `gone` has the address or its host.
-bool is_among(const Address& address, const std::set<std::string>& gone);
 
 /// The obstacle that such a node is to `halo cluster recover`.
 std::string still_at_work(const Address& address);

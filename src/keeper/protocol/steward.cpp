@@ -117,6 +117,7 @@ bool Steward::take_requests() {
       changed = true;
     }
     changed |= body.check().with_write();
+    directory_.note_declaration(record_, body.check().declared());
     if (body.has_leaver()) changed |= directory_.note_release(record_, body.origin());
     writing_.push_back(std::move(request));
   }
@@ -153,6 +154,11 @@ void Steward::answer(const Request& request, bool secured) {
   reply.set_id(request.body.id());
   reply.set_origin(request.body.origin());
   reply.set_secured(secured);
+  if (secured && request.body.check().with_nodes()) {
+    for (const Address& node : nodes_of(record_)) reply.add_nodes(node);
+    *reply.mutable_departed() = record_.departed();
+    reply.set_declaration(record_.declaration());
+  }
   context_.send(request.from, &Envelope::mutable_secured, std::move(reply));
 }
 

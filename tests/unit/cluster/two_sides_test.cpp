@@ -111,6 +111,7 @@ class TwoSides : public testing::TestWithParam<int> {
       remove_folder(node, "keeper/");
     }
     remove_folder(few[0], entries_folder);
+    cluster.world.run_for(1min);  // What they had sent is no longer on its way.
     cluster.world.heal();
     cluster.machine(few[0]).start();
     cluster.world.run_for(10s);
@@ -143,7 +144,7 @@ TEST_P(TwoSides, NeitherDeniesARunThatAClientBringsWordOf) {
   }
   expect_to_wait_for(run, stranger, here);
   cluster.world.heal();
-  expect_to_hear_of(run, stranger, here);
+  expect_to_hear_of(run, stranger, all);
 }
 
 TEST_P(TwoSides, TheOperatorsNextWordEndsThatWaitAndLosesNothing) {

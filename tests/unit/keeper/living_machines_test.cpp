@@ -42,11 +42,11 @@ class LivingMachines : public testing::TestWithParam<int> {
   }
 
   /// The command runs until it succeeds.
-  void recover(size_t contact = 3, const std::vector<std::string>& gone = {"n0", "n1", "n2"}) {
+  Recovery& recover(size_t contact = 3, const std::vector<std::string>& gone = {"n0", "n1", "n2"}) {
     sim::Process& process = terminal.restart();
-    process.emplace<Recovery>(process.loop(), process.network(),
-                              std::vector{SimulatedCluster::address(contact)}, gone,
-                              [this](const std::string& obstacle) { told.push_back(obstacle); });
+    return process.emplace<Recovery>(process.loop(), process.network(),
+                                     std::vector{SimulatedCluster::address(contact)}, gone,
+                                     [this](const std::string& obstacle) { told.push_back(obstacle); });
   }
 
   bool succeeds() {
@@ -175,6 +175,22 @@ TEST_P(LivingMachines, OneThatIsNamedToAWorkingClusterAndStaysIsNotTakenForGone)
   terminal.crash();
   cluster.world.run_for(30s);
   EXPECT_THAT(cluster.saved(0).record().departed(), IsEmpty());
+}
+
+/// The keepers listen for 20 s before they act on it.
+TEST_P(LivingMachines, RecoverThatRunsOutOfTimeEitherSucceedsOrHasNoEffect) {
+  for (const size_t node : named) cluster[node].cut_power();
+  cluster.world.run_for(10s);
+  Recovery& recovery = recover();
+  cluster.world.run_for(19s + GetParam() * 200ms);
+  std::optional<bool> has_taken_effect;
+  recovery.withdraw([&](bool effect) { has_taken_effect = effect; });
+  ASSERT_TRUE(cluster.world.run_until([&] { return has_taken_effect || told.back().empty(); }, 1min));
+  terminal.crash();
+  EXPECT_NE(has_taken_effect, true);
+  EXPECT_EQ(cluster.progresses(3, 1min), told.back().empty());
+  EXPECT_TRUE(GetParam() != 0 || !told.back().empty());
+  EXPECT_TRUE(GetParam() != 11 || told.back().empty());
 }
 
 }  // namespace
