@@ -77,3 +77,17 @@ def test_a_node_that_restarts_while_it_reaches_no_member_of_etcd_rejoins(make_cl
         return node.name in {each["name"] for each in cluster.status()["nodes"]}
 
     wait_until(has_rejoined, "its return")
+
+
+@needs_root
+def test_all_keepers_can_be_drained_with_only_the_three_ports_open(make_cluster):
+    cluster = make_cluster(5)
+    for node in cluster.nodes:
+        closed = f"tcp dport != {{ {PORT}, {ETCD_PORTS} }}"
+        cluster.network.filter(node.host, f"{closed} tcp flags == syn drop")
+    cluster.begin()
+    for keeper in cluster.nodes[:3]:
+        cluster.ask("drain", keeper.name)
+        keeper.kill()
+    cluster.goes_on(cluster.nodes[3:])
+    cluster.finish()
