@@ -47,7 +47,7 @@ struct ClusterPlan {
   std::vector<Address> nodes;  ///< at least the keepers: the first `keepers` of these
   size_t keepers = 3;          ///< 3 or 5; fewer if there are fewer nodes
   size_t etcd_members = 0;     ///< 0: as many as there are keepers, rounded down to an odd number
-  EtcdPorts etcd;              ///< of the first keeper on a host; the next ones there count up by two
+  EtcdPorts etcd;              ///< of the first node on a host; further keepers there count up by two
   bool encrypt_bulk = true;
   bool replaces = false;  ///< the file and the keys that are there
 };
