@@ -90,8 +90,13 @@ inline count(tally, n) {
 #else
 #define DISK_QUORUM(size) ((size) <= 2 -> (size) : (size) - (size) / 2 + 1)
 #endif
+#ifdef TRUST_A_RETURNER_BESIDE_A_SURVIVOR
+#define SEATED(set, seats, tally) (((set) & tally.heard & SAME_LIVES(seats, tally.lives)) != 0 -> (set) & tally.heard : 0)
+#else
+#define SEATED(set, seats, tally) ((set) & tally.heard & SAME_LIVES(seats, tally.lives))
+#endif
 #define QUORUM_OF(set, seats, tally) \
-  (2 * SIZE((set) & tally.heard & SAME_LIVES(seats, tally.lives)) > SIZE(set) || \
+  (2 * SIZE(SEATED(set, seats, tally)) > SIZE(set) || \
    SIZE((set) & tally.heard & ~tally.blank) + (((set) & tally.blank) != 0) >= DISK_QUORUM(SIZE(set)))
 #ifdef NO_JOINT_QUORUM
 #define QUORUM(record, tally) QUORUM_OF(record.witnesses, record.seats, tally)

@@ -86,6 +86,7 @@ def test_nothing_confirmed_is_lost_or_contradicted(case, tmp_path):
     "case",
     [
         f"{OLD_DISK} TRUST_A_MAJORITY_OF_DISKS",
+        f"{OLD_DISK} TRUST_A_RETURNER_BESIDE_A_SURVIVOR",
         f"{OLD_DISK} BREAK_PROMISES",
         f"{OLD_DISK} ACCEPT_ENDED_GENERATIONS",
         f"{TWO_DISKS_AT_ONCE} KEEP_EARLY_VOTES",

@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from cluster import JUMPERS, long
+from cluster import JUMPERS, erase_known_runs, long
 from harness import Scenario, halo, reference, run, wait_until
 from networks import needs_root
 
@@ -101,6 +101,7 @@ def test_holders_that_come_back_after_newer_runs_bring_theirs(make_cluster, abse
         node.signal(signal.SIGSTOP if absence == "paused" else signal.SIGKILL)
     for node in keepers:
         node.kill()
+    erase_known_runs(cluster.file)
     for node in keepers:
         node.swap_disk(copies[node])
         node.start()
@@ -161,6 +162,7 @@ def test_files_without_an_entry_repair_nothing_and_stay_until_they_are_forgotten
     put_back_records(cluster.nodes, copies)
     for node in cluster.nodes:
         shutil.rmtree(node.data / "entries", ignore_errors=True)
+    erase_known_runs(cluster.file)
     start(cluster.nodes)
     run_to_end(cluster, "next", "--forget-earlier")
     wait_until(lambda: not files_of(cluster.nodes, first), "the forgotten run to be deleted")
@@ -194,3 +196,22 @@ def test_a_last_survivor_tells_of_its_runs_and_lets_them_be_read(make_cluster, r
     assert (status["digest"], status["machines"]) == (reference(SHORT).done["digest"], 1)
     assert "entry" in status["warning"]
     cluster.ask("export", "--format", "csv", "--out", run_dir / "agents.csv")
+
+
+def test_a_run_that_the_client_knows_of_is_denied_only_after_recover(make_cluster):
+    """Every disk has gone back, so nothing but the client's files knows better."""
+    cluster = make_cluster(3)
+    start(cluster.nodes)
+    first = run_to_end(cluster, "first")
+    copies = copy_disks(cluster.nodes)
+    lost = run_to_end(cluster, "lost")
+    cluster.cut_all_power()
+    for node in cluster.nodes:
+        node.swap_disk(copies[node])
+    start(cluster.nodes)
+    with cluster.command("status", "--json") as client:
+        wait_until(lambda: f"lacks run {lost}" in client.errors or client.popen.poll() is not None, "the run")
+        assert not client.output
+        cluster.ask("cluster", "recover")
+        client.finish()
+    assert list(runs(cluster)) == [first]

@@ -152,3 +152,10 @@ def test_a_job_whose_config_file_has_changed_does_not_go_on_from_the_latest_of_t
     second = queue.run(dataclasses.replace(first, steps=20), "--config", config, code=None)
     assert second.code in (0, 2), second.errors
     expect(queue.archives() == ["step-10"], "steps 11 to 20 had other parameters than the first ten")
+
+
+@pytest.mark.long
+def test_a_job_goes_on_without_a_keeper_that_never_starts(queue):
+    queue.add_tool("srun", STAND_INS["srun"].replace("0 1 2", "0 2"))
+    queue.run(SHORT, "--timeout=20")
+    assert queue.held_by("latest") == result_of(SHORT)

@@ -96,7 +96,13 @@ xargs halo cluster init --out "$HALO_CLUSTER" --etcd-client-port 0 --etcd-peer-p
 srun --ntasks-per-node=1 --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0 "$examples/job-node" "$folder" &
 trap 'scancel --signal=TERM "$SLURM_JOB_ID"; wait' EXIT
 
-halo submit "${options[@]}"
+# A new cluster waits for all its keepers, since a silent one might hold earlier runs. This job knows that none does.
+halo submit "${options[@]}" || {
+  code=$?
+  read -ra absent < <(halo status --timeout 15 2>&1 | sed -En '$s/.*waiting for (.*) to start$/\1/p' | tr -d ,) || exit "$code"
+  halo cluster recover --gone "${absent[@]}"
+  halo submit "${options[@]}"
+}
 
 # Only `wait` lets a signal in, so the watch runs in the background.
 code=0

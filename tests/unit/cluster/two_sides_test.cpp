@@ -72,10 +72,10 @@ class TwoSides : public testing::TestWithParam<int> {
                       .learned = [&](const KnownCluster& known) { terminal.known.update(known); }});
   }
 
-  uint64_t finish_a_run(Terminal& terminal, const Side& side, uint64_t steps = 20) {
+  uint64_t finish_a_run(Terminal& terminal, const Side& side) {
     Client& client = command(terminal, side);
     std::optional<Answer<RunStatus>> answer;
-    client.submit({gossips(steps), bytes_of("gossips")}, [&](auto given) { answer = given; });
+    client.submit({gossips(20), bytes_of("gossips")}, [&](auto given) { answer = given; });
     cluster.await([&] { return answer.has_value(); });
     const uint64_t run = answer.value().value.run();
     cluster.world.run_for(20s);
@@ -166,13 +166,17 @@ TEST_P(TwoSides, ARunWhoseFilesHaveReturnedIsNotDeniedWhileItsEntryIsAway) {
   expect_to_hear_of(run, stranger, all);
 }
 
-TEST_P(TwoSides, ARunThatIsOnNoNodeIsSoughtOnlyUntilAllHaveBeenHeard) {
+TEST_P(TwoSides, ARunThatIsOnNoNodeIsGivenUpByAnOperatorIfAClientKnowsOfIt) {
   const uint64_t run = finish_a_run(traveller, few);
   return_with_only_files();
   Terminal& asker = GetParam() == 0 ? stranger : traveller;
   expect_to_wait_for(run, asker, all);
   remove_folder(few[1], entries_folder);
   cluster.machine(few[1]).start();
+  if (&asker == &traveller) {
+    expect_to_wait_for(run, asker, all);
+    recover(all, {});
+  }
   EXPECT_TRUE(runs_told(asker, all));
 
   cluster.machine(few[1]).cut_power();

@@ -30,6 +30,15 @@ fs::path shared_keys(const fs::path& folder) {
   return key;
 }
 
+TEST(KnownCluster, KeepsTheLatestRunsWhoeverWritesNext) {
+  KnownCluster known{7};
+  for (uint64_t run = 1; run <= 20; ++run) known.update({.founded = 7, .runs = {run, run + 1}});
+  known.update({7, {"a:1"}});
+  known.update({.founded = 8, .runs = {99}});
+  EXPECT_EQ(known.runs.size(), 16U);
+  EXPECT_EQ(known.runs.back(), 21U);
+}
+
 TEST(KnownCluster, GetsTheOwnerAndModeOfTheKey) {
   const ScratchFolder scratch;
   const fs::path key = shared_keys(scratch / "keys");

@@ -289,6 +289,27 @@ TEST_P(Scenario, NewWitnessesCannotOutvoteTheOldOnesWhoNeverHeardOfThem) {
   for (size_t i = 0; i < 5; ++i) EXPECT_TRUE(cluster.progresses(i, 60s));
 }
 
+/// The two others cannot tell these cases apart, so neither may go on by itself.
+TEST_P(Scenario, UnusedKeepersWaitForASilentOneWhetherItIsDeadOrHoldsTheCluster) {
+  SimulatedCluster& used = begin(3);
+  SimulatedCluster unused(GetParam(), 3);
+  for (SimulatedCluster* cluster : {&used, &unused}) {
+    cluster->cut_all_power();
+    cluster->world.run_for(1min);
+    for (const size_t wiped : {node(1), node(2)}) {
+      (*cluster)[wiped].drive().restore({});
+      (*cluster)[wiped].start();
+    }
+    EXPECT_FALSE(cluster->progresses(node(1), 2min));
+    EXPECT_EQ(cluster->nodes[node(1)].waiting, "waiting for " + cluster->address(node(0)) + " to start");
+  }
+  EXPECT_TRUE(unused.recover({unused.address(node(0))}, node(1)));
+  EXPECT_TRUE(unused.progresses(node(1)));
+  unused[node(0)].start();
+  EXPECT_TRUE(unused.progresses(node(0)));
+  EXPECT_THAT(unused.violations, IsEmpty());
+}
+
 TEST(ManyNodes, AllLearnEachGenerationAndNoneHasConnectionsToAll) {
   SimulatedCluster cluster(1, 2000);
   for (size_t i = 1; i < cluster.nodes.size(); ++i) cluster.nodes[i].secures = false;

@@ -60,35 +60,42 @@ std::set<uint64_t> RunSearch::sought() const {
   return runs;
 }
 
-std::vector<Address> RunSearch::awaited_for(uint64_t run) const {
-  if (!list_) return {};
+/// A keeper that lists no nodes has no other side, and takes no operator's word.
+bool RunSearch::needs_operator(uint64_t run) const {
+  if (!list_ || list_->nodes.empty()) return false;
   const auto& missing = registry_.record().missing_runs();
-  const bool awaits_departed =
-      missing.contains(run) ? missing.at(run) == list_->declaration : told_.contains(run);
+  return missing.contains(run) ? missing.at(run) == list_->declaration : told_.contains(run);
+}
+
+std::vector<Address> RunSearch::absent_nodes(bool departed_too) const {
+  if (!list_) return {};
   const std::set<Address> departed(list_->departed.begin(), list_->departed.end());
-  std::vector<Address> awaited = list_->nodes;
-  std::erase_if(awaited, [&](const Address& node) {
-    return roster_.at(node) != nullptr || (!awaits_departed && departed.contains(node));
+  std::vector<Address> absent = list_->nodes;
+  std::erase_if(absent, [&](const Address& node) {
+    return roster_.at(node) != nullptr || (!departed_too && departed.contains(node));
   });
-  return awaited;
+  return absent;
 }
 
 std::string RunSearch::obstacle() const {
   const std::set<uint64_t> runs = sought();
   if (runs.empty()) return "";
-  const uint64_t run = *runs.begin();
-  std::vector<Address> awaited = awaited_for(run);
-  if (awaited.empty())
-    return fmt::format("the record lacks run {}, and the nodes are being asked for it", run);
-  if (awaited.size() > most_named_nodes) {
-    awaited.resize(most_named_nodes);
-    awaited.emplace_back("others");
+  const std::string lack =
+      fmt::format("the record lacks run {}, so any answer might be stale", *runs.begin());
+  const bool is_told = needs_operator(*runs.begin());
+  std::vector<Address> absent = absent_nodes(/*departed_too=*/is_told);
+  if (absent.empty() && (!is_told || !roster_.settled())) return lack;
+  if (absent.empty())
+    return lack + ". Start the machines that have it. If it is lost for good, give `halo cluster recover`";
+  if (absent.size() > most_named_nodes) {
+    absent.resize(most_named_nodes);
+    absent.emplace_back("others");
   }
   return fmt::format(
-      "the record lacks run {}, so any answer might be stale. The run may be on {}. Bring them back, or mend "
-      "the network. If they are gone for good, name them to `halo cluster recover`, even if that was done "
-      "before",
-      run, fmt::join(awaited, ", "));
+      "{}. The run may be on {}. Bring them back, or mend the network. If they are gone for good, name them "
+      "to "
+      "`halo cluster recover`, even if that was done before",
+      lack, fmt::join(absent, ", "));
 }
 
 void RunSearch::ask_keepers() {
@@ -109,8 +116,9 @@ void RunSearch::advance() {
   ask_keepers();
   if (!list_ || !registry_.idle()) return;
 
-  std::set<uint64_t> ended = sought();
-  std::erase_if(ended, [&](uint64_t run) { return !roster_.settled() || !awaited_for(run).empty(); });
+  std::set<uint64_t> ended;
+  if (roster_.settled() && absent_nodes(/*departed_too=*/false).empty()) ended = sought();
+  std::erase_if(ended, [this](uint64_t run) { return needs_operator(run); });
   const auto is_settled = [this](const auto& entry) { return !is_missing(entry.first); };
   if (told_.empty() && ended.empty() && std::ranges::none_of(missing, is_settled)) return;
   for (const uint64_t run : told_) services_.log("a client knows of run {}, which the record lacks", run);

@@ -3,13 +3,14 @@
 // Such a run was submitted on another branch of the record: on the other side of a split, or before the
 // record went back. Its entry repairs the record, but may be on a node that is away. There are two signs:
 //
-//   A client has been told of the run. It is waited for until every node that the keepers list has joined,
-//   since even one that was declared gone may be at work. Only a later `halo cluster recover` excuses those.
+//   A client has been told of the run. Even a node that was declared gone may be at work, and a stale record
+//   does not list every node. So the run is given up only after a further `halo cluster recover`.
 //
 //   A node has files of it, under an id that this record has never heard of. That run may never have been
-//   confirmed, so no node that was drained or declared gone is waited for.
+//   confirmed, so it takes no operator to give it up.
 //
-// The record notes the end of each search, so that a node which is lost later does not start it again.
+// Either way, every node that the keepers list must first have joined, or be drained or declared gone. The
+// record notes the end of each search, so that a node which is lost later does not start it again.
 #pragma once
 
 #include <set>
@@ -39,7 +40,8 @@ class RunSearch {
   bool is_missing(uint64_t run) const;
   bool is_stray(uint64_t run) const;
   std::set<uint64_t> sought() const;
-  std::vector<Address> awaited_for(uint64_t run) const;
+  bool needs_operator(uint64_t run) const;
+  std::vector<Address> absent_nodes(bool departed_too) const;
   void ask_keepers();
 
   const Services& services_;
