@@ -15,3 +15,7 @@ A *copy* of a witness's folder may take the seat while the original is silent. I
 
 **Cost.** `keeper/state` and two messages have a new field, and there is one new message. A folder of an earlier version learns its address at its first start.
 No quorum is smaller. If every witness moves at once and no keeper is left at its address, none finds another, and the cluster waits.
+
+**Draining the last keeper hung behind a firewall,** every time, with only ports 7400, 7410 and 7411 open. Nodes that are no keepers offered etcd on free ports, so none could ever join it, and the last member had no successor.
+Such a node now takes the keepers' ports if its machine has no keeper and they are free. Of several nodes on one machine the first gets them, and the others need ports of their own as before.
+`test_all_keepers_can_be_drained_with_only_the_three_ports_open` shows it.
