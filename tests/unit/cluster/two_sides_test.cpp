@@ -186,6 +186,21 @@ TEST_P(TwoSides, ARunThatIsOnNoNodeIsGivenUpByAnOperatorIfAClientKnowsOfIt) {
   EXPECT_TRUE(runs_told(asker, all));
 }
 
+/// No run is missing there, but the one that they have has gone on.
+TEST_P(TwoSides, TheMachinesThatWereNamedStopAnsweringOnceAClientHasBeenOnTheOtherSide) {
+  std::optional<Answer<RunStatus>> answer;
+  command(traveller, few).resume(0, 30, [&](auto given) { answer = given; });
+  cluster.await([&] { return answer.has_value(); });
+  for (Terminal* terminal : {&traveller, &stranger}) {
+    EXPECT_EQ(runs_told(*terminal, most), std::nullopt);
+    EXPECT_THAT(terminal->reasons_to_wait, Contains(HasSubstr("m3:1, m4:1")));
+    for (const size_t node : most) cluster.machine(node).restart();
+  }
+  EXPECT_TRUE(runs_told(traveller, few));
+  GetParam() == 0 ? cluster.world.heal() : recover(most, few);
+  EXPECT_TRUE(runs_told(traveller, GetParam() == 0 ? all : most));
+}
+
 TEST_P(TwoSides, ARunThatIsSoughtCanBeForgotten) {
   const uint64_t run = finish_a_run(traveller, few);
   std::optional<Answer<ClusterStatus>> answer;
