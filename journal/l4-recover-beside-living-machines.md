@@ -38,9 +38,11 @@ holders of a run were back with its files, and the only node with its entry was 
 | What a side can know | How | What it does now |
 | --- | --- | --- |
 | A node has files under an id that the record has never given out | The inventory, when the node joins | It answers nobody until every listed node has joined or is declared gone |
-| A client has been told of a run that the record lacks | Answers name the latest four runs. Clients keep sixteen in `known.toml`, and send them with every request | The same, until the entry arrives or `recover` is given once more. This is committed, so it outlives the coordinator |
+| A client has met a later generation of the store | Answers name the generation, and `recover` notes the one that it founds. Clients keep the highest in `known.toml`, and send it with every request | The same |
+| A client has been told of a run that the record lacks | Answers name the latest four runs. Clients keep sixteen, and send them too | The same, until the entry arrives or `recover` is given once more |
 
-So one client that has been on both sides stops the second from answering anybody, and from taking new runs. That works in both directions, and also when every disk has gone back.
+So the named machines stop answering anybody, and taking new runs, as soon as a client with the operator's files reaches them. The other side stops if it is told of a run that they have taken.
+What a client has told is committed, so it outlives the coordinator. All this also works when every disk has gone back.
 `upkeep/run_search.hpp` has the rules.
 
 **What is left cannot be mended.** Take a client whose files have not been on the other side, and a partition that nothing has crossed. Every message that the named machines
@@ -53,13 +55,13 @@ decide it, such as a switch for the others' power, and the operator is that. `te
 | Answer, with a warning | A script would still take the list for the truth |
 | Give a run up once all listed nodes have joined, even if a client knows of it | Built first. A stale record does not list the nodes that came later, so it denied the run at once |
 | Have `recover` erase the runs from its own `known.toml` | The operator would not hear that a confirmed run is about to be missing |
-| Carry each run's version vector, and not only its id | It would also catch later steps, stops and resumes. But every client would sync its file at every saved step, and a record that is one step behind would need an operator, where the run now computes that step again. Not built |
+| Carry each run's version vector, and not only its id | The side that was recovered would also learn of the other's later steps, stops and resumes. But that is what the operator has agreed to go on without. And every client would sync its file at every saved step, and a record that is one step behind would need an operator, where the run now computes that step again. Not built |
 
 **Two smaller faults.** A working cluster did not remember `recover --gone X`, so the next `recover` waited for X again. The write that the command asks for now lists X as departed, and the command
 succeeds only with a write of its own word. And the word outlived the command by up to 5 s, so `--timeout 20` could fail just before it took effect. The command now withdraws it, and waits to see which came first.
 
 **Tests.** `TwoSides` in `tests/unit/cluster`, three more in `LivingMachines`, `test_two_sides.py`, and `test_a_run_that_the_client_knows_of_is_denied_only_after_recover`.
-The attacks on stale records need a stale side that takes commands, so their clients now begin with files that list no run, as do those of the simulation's even seeds.
+The attacks on stale records need a stale side that takes commands, so their clients now begin with files that know of no run or generation, as do those of the simulation's even seeds.
 
-**Cost.** Availability: while a run is missing no command is answered, and a confirmed run that is lost for good takes an operator. A `recover` that fails takes 6 s longer.
-`known.toml` has a new key, which is written once for each run. The record and five messages have new fields, and files of earlier versions stay readable.
+**Cost.** Availability: while a side knows that it is behind no command is answered, and a confirmed run that is lost for good takes an operator. A `recover` that fails takes 6 s longer.
+`known.toml` has two new keys, and is written once more for each run and generation. The record and six messages have new fields, and files of earlier versions stay readable.

@@ -24,8 +24,9 @@ constexpr size_t most_runs = 16;
 std::string to_toml(const std::string& identity, const KnownCluster& known) {
   return fmt::format(
       "# Nodes and clients keep this up to date. Copy it along with the keys.\n"
-      "identity = {:?}\nfounded = \"{:016x}\"\nwitnesses = [{:?}]\nruns = [{}]\n",
-      identity, known.founded, fmt::join(known.witnesses, ", "), fmt::join(known.runs, ", "));
+      "identity = {:?}\nfounded = \"{:016x}\"\nwitnesses = [{:?}]\nruns = [{}]\ngeneration = {}\n",
+      identity, known.founded, fmt::join(known.witnesses, ", "), fmt::join(known.runs, ", "),
+      known.generation);
 }
 
 }  // namespace
@@ -34,6 +35,7 @@ void KnownCluster::update(const KnownCluster& news) {
   if (founded != 0 && founded != news.founded) return;
   founded = news.founded;
   if (!news.witnesses.empty()) witnesses = news.witnesses;
+  if (founded != 0) generation = std::max(generation, news.generation);
   for (const uint64_t run : news.runs) {
     if (std::ranges::count(runs, run) > 0) continue;
     if (runs.size() >= most_runs) runs.erase(runs.begin());
@@ -59,6 +61,7 @@ KnownCluster read_known_cluster(const fs::path& keys, const std::string& identit
         if (const auto id = run.value<int64_t>(); id > 0) known.runs.push_back(*id);
       }
     }
+    known.generation = std::max<int64_t>(table["generation"].value_or<int64_t>(0), 0);
     return known;
   } catch (const toml::parse_error&) {
     return {};

@@ -21,6 +21,8 @@ struct KnownCluster {
   std::vector<Address> witnesses;
   /// The latest few runs that clients were told of. A cluster whose record lacks one knows that to be stale.
   std::vector<uint64_t> runs;
+  /// The highest generation of the store that clients have met since the founding. It serves the same end.
+  uint64_t generation = 0;
 
   /// Takes in `news`, unless that is of another cluster or from before the founding.
   void update(const KnownCluster& news);

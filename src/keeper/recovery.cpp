@@ -120,6 +120,7 @@ void Recovery::heard(const Address& from, ByteView message) {
   }
   if (keeping::is_among(from, gone_) && is_awaited())
     return has_lasted ? report(keeping::still_at_work(from)) : void();
+  known_.update({.founded = known_.founded, .generation = view.generation()});
   lifetime_.cancel();
   progress_("");
 }

@@ -30,6 +30,9 @@ class Recovery {
            const std::vector<std::string>& gone, std::function<void(const std::string& obstacle)> progress,
            KnownCluster known = {});
 
+  /// With the generation in which it has succeeded.
+  const KnownCluster& known() const { return known_; }
+
   /// Takes the word back. The keepers may have acted on it just before, so this goes on listening, and
   /// `progress` may yet hear of success. Otherwise `failed` is told whether they have a new steward.
   void withdraw(std::function<void(bool has_taken_effect)> failed);

@@ -37,7 +37,7 @@ class Cluster {
   std::vector<Address> contacts(const KnownCluster& known) const;
   /// What the machine's copy of the cluster's files says.
   KnownCluster& known_to(const sim::Machine& machine);
-  /// With even seeds their files list no runs, so that a stale side goes on taking commands.
+  /// With even seeds their files keep no runs or generation, so that a stale side goes on taking commands.
   void tell_clients(KnownCluster known);
   bool is_operated() const { return scenario_.operation != Operation::none; }
   void reach(Moment moment, sim::Machine& actor) const;

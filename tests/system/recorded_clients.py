@@ -13,7 +13,7 @@ import time
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from cluster import erase_known_runs
+from cluster import erase_known_history
 from harness import Process, Scenario
 
 SAVE_EVERY = 5
@@ -64,9 +64,9 @@ class RecordedClients:
     def start(self, *words, at=None, timeout_s=30):
         """With `at`, the client runs on that machine, has its files, and asks it first.
 
-        It knows of no earlier run, so that a side with a stale record does go on.
+        It knows nothing of earlier answers, so that a side with a stale record does go on.
         """
-        erase_known_runs(at.file if at else self.cluster.file)
+        erase_known_history(at.file if at else self.cluster.file)
         if at is None:
             return self.cluster.command(*words, timeout_s=timeout_s)
         where = [f"--cluster={at.file}", f"--via={at.address}", f"--timeout={timeout_s}"]

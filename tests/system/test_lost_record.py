@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from cluster import JUMPERS, erase_known_runs, long
+from cluster import JUMPERS, erase_known_history, long
 from harness import Scenario, halo, reference, run, wait_until
 from networks import needs_root
 
@@ -101,7 +101,7 @@ def test_holders_that_come_back_after_newer_runs_bring_theirs(make_cluster, abse
         node.signal(signal.SIGSTOP if absence == "paused" else signal.SIGKILL)
     for node in keepers:
         node.kill()
-    erase_known_runs(cluster.file)
+    erase_known_history(cluster.file)
     for node in keepers:
         node.swap_disk(copies[node])
         node.start()
@@ -162,7 +162,7 @@ def test_files_without_an_entry_repair_nothing_and_stay_until_they_are_forgotten
     put_back_records(cluster.nodes, copies)
     for node in cluster.nodes:
         shutil.rmtree(node.data / "entries", ignore_errors=True)
-    erase_known_runs(cluster.file)
+    erase_known_history(cluster.file)
     start(cluster.nodes)
     run_to_end(cluster, "next", "--forget-earlier")
     wait_until(lambda: not files_of(cluster.nodes, first), "the forgotten run to be deleted")

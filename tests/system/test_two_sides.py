@@ -12,29 +12,37 @@ from networks import needs_root
 
 pytestmark = [needs_root, pytest.mark.long]
 
+SHORT = dataclasses.replace(JUMPERS, steps=5)
+WAITS = "any answer might be stale"
+
 
 def command_on(node, file, *words):
     words = (*words, f"--cluster={file}", f"--via={node.address}", "--timeout=280")
     return Process(*words, prefix=node.prefix)
 
 
-def split_and_submit(cluster):
-    """Returns a node of the side that was named as gone, and a run of the other side."""
-    cluster.begin().finish()
+def split(cluster):
+    """Returns the side that was named as gone, and the other."""
     for node in cluster.nodes:
         node.file = cluster.copy_files(f"files-of-{node.name}")
+    cluster.begin().finish()
     most, few = cluster.nodes[:3], cluster.nodes[3:]
     cluster.partition(few)
     cluster.ask("cluster", "recover", "--gone", *(node.address for node in most), via=few, on=few[0])
-    words = dataclasses.replace(JUMPERS, steps=5).arguments()
-    (submitted,) = cluster.ask("submit", *words, "--json", via=few, on=few[0]).events("submitted")
+    return most, few
+
+
+def split_and_submit(cluster):
+    """Returns a node of the side that was named as gone, and a run of the other side."""
+    most, few = split(cluster)
+    (submitted,) = cluster.ask("submit", *SHORT.arguments(), "--json", via=few, on=few[0]).events("submitted")
     return most[0], str(submitted["run"])
 
 
 def denies(client, run):
-    """Whether a `status` answers without the run, before it says that it waits for it."""
-    wait_until(lambda: run in client.errors or client.popen.poll() is not None, "an answer")
-    return run not in client.errors and run not in runs_in(client)
+    """Whether a `status` answers without the run, before it says that it must wait."""
+    wait_until(lambda: WAITS in client.errors or client.popen.poll() is not None, "an answer")
+    return WAITS not in client.errors and run not in runs_in(client)
 
 
 def runs_in(client):
@@ -50,8 +58,18 @@ def test_files_that_have_seen_one_side_are_not_told_less_by_the_other(make_clust
         assert run in runs_in(client)
 
 
+def test_the_named_machines_take_no_run_from_the_operators_files(make_cluster):
+    cluster = make_cluster(5)
+    most, _ = split(cluster)
+    with command_on(most[0], cluster.file, "submit", *SHORT.arguments()) as client:
+        wait_until(lambda: WAITS in client.errors or client.popen.poll() is not None, "an answer")
+        assert WAITS in client.errors
+        cluster.network.heal()
+        client.finish()
+
+
 @known_bug("L4")
-def test_nor_are_files_that_have_not(make_cluster):
+def test_files_that_have_seen_only_the_named_side_are_not_told_less(make_cluster):
     """No system can pass this and survive the loss of two machines of five unattended."""
     named, run = split_and_submit(make_cluster(5))
     with command_on(named, named.file, "status", "--json") as client:

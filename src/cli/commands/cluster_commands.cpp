@@ -71,6 +71,8 @@ void recover(const RecoverOptions& options) {
   });
   loop.run();
   if (!failure.empty()) throw std::runtime_error(failure);
+  const KnownCluster& known = recovery.known();
+  update_known_cluster(file.keys, file.identity, {.founded = known.founded, .generation = known.generation});
   fmt::print("The cluster is working. A machine that was named may return as it is, and will catch up.\n");
 }
 

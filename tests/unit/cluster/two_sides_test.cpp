@@ -202,12 +202,12 @@ TEST_P(TwoSides, TheMachinesThatWereNamedStopAnsweringOnceAClientHasBeenOnTheOth
 }
 
 TEST_P(TwoSides, ARunThatIsSoughtCanBeForgotten) {
-  const uint64_t run = finish_a_run(traveller, few);
+  const uint64_t run = finish_a_run(traveller, most);
   std::optional<Answer<ClusterStatus>> answer;
-  command(traveller, most).forget(run, [&](auto given) { answer = given; });
+  command(traveller, few).forget(run, [&](auto given) { answer = given; });
   cluster.await([&] { return answer.has_value(); });
   EXPECT_FALSE(answer.value().refusal);
-  EXPECT_TRUE(runs_told(traveller, most));
+  EXPECT_TRUE(runs_told(traveller, few));
 }
 
 }  // namespace

@@ -55,6 +55,7 @@ class Registry {
   void leave_store();
   void move_to(Office office);
 
+  uint64_t generation() const { return office_->term.generation(); }
   const Record& record() const { return record_; }
   /// The latest run, if it is active.
   const RunRecord* active_run() const;

@@ -46,8 +46,17 @@ void RunSearch::note(const Member& member) {
   std::ranges::for_each(member.inventory.unreadable(), note_file);
 }
 
-void RunSearch::hear_of(uint64_t run) {
-  if (is_missing(run) && !registry_.record().missing_runs().contains(run)) told_.insert(run);
+void RunSearch::hear(const wire::Request& request) {
+  for (const uint64_t run : request.known_runs()) {
+    if (is_missing(run) && !registry_.record().missing_runs().contains(run)) told_.insert(run);
+  }
+  if (request.generation() > registry_.generation())
+    later_generation_ = std::max(later_generation_, request.generation());
+}
+
+bool RunSearch::seeks_generation() const {
+  const Record& record = registry_.record();
+  return std::max(later_generation_, record.later_generation()) > record.sought_generation();
 }
 
 std::set<uint64_t> RunSearch::sought() const {
@@ -79,10 +88,11 @@ std::vector<Address> RunSearch::absent_nodes(bool departed_too) const {
 
 std::string RunSearch::obstacle() const {
   const std::set<uint64_t> runs = sought();
-  if (runs.empty()) return "";
-  const std::string lack =
-      fmt::format("the record lacks run {}, so any answer might be stale", *runs.begin());
-  const bool is_told = needs_operator(*runs.begin());
+  if (runs.empty() && !seeks_generation()) return "";
+  const std::string lack = (runs.empty() ? "the cluster has gone on elsewhere"
+                                         : fmt::format("the record lacks run {}", *runs.begin())) +
+                           ", so any answer might be stale";
+  const bool is_told = !runs.empty() && needs_operator(*runs.begin());
   std::vector<Address> absent = absent_nodes(/*departed_too=*/is_told);
   if (absent.empty() && (!is_told || !roster_.settled())) return lack;
   if (absent.empty())
@@ -92,7 +102,8 @@ std::string RunSearch::obstacle() const {
     absent.emplace_back("others");
   }
   return fmt::format(
-      "{}. The run may be on {}. Bring them back, or mend the network. If they are gone for good, name them "
+      "{}. There is no word from {}. Bring them back, or mend the network. If they are gone for good, name "
+      "them "
       "to "
       "`halo cluster recover`, even if that was done before",
       lack, fmt::join(absent, ", "));
@@ -112,17 +123,22 @@ void RunSearch::advance() {
   const auto& missing = registry_.record().missing_runs();
   std::erase_if(told_, [&](uint64_t run) { return !is_missing(run) || missing.contains(run); });
   std::erase_if(stray_, [&](uint64_t run) { return !is_stray(run); });
-  if (told_.empty() && stray_.empty() && missing.empty()) return list_.reset();
+  if (told_.empty() && stray_.empty() && missing.empty() && !seeks_generation()) return list_.reset();
   ask_keepers();
   if (!list_ || !registry_.idle()) return;
 
-  std::set<uint64_t> ended;
-  if (roster_.settled() && absent_nodes(/*departed_too=*/false).empty()) ended = sought();
-  std::erase_if(ended, [this](uint64_t run) { return needs_operator(run); });
+  const bool all_are_heard = roster_.settled() && absent_nodes(/*departed_too=*/false).empty();
+  std::set<uint64_t> ended = sought();
+  std::erase_if(ended, [&](uint64_t run) { return !all_are_heard || needs_operator(run); });
   const auto is_settled = [this](const auto& entry) { return !is_missing(entry.first); };
-  if (told_.empty() && ended.empty() && std::ranges::none_of(missing, is_settled)) return;
-  for (const uint64_t run : told_) services_.log("a client knows of run {}, which the record lacks", run);
+  const bool has_news = !told_.empty() || later_generation_ > registry_.record().later_generation();
+  const bool has_result =
+      !ended.empty() || std::ranges::any_of(missing, is_settled) || (all_are_heard && seeks_generation());
+  if (!has_news && !has_result) return;
+  if (has_news) services_.log("a client knows of more than the record has");
   registry_.change([&, declaration = list_->declaration](Record& record) {
+    record.set_later_generation(std::max(later_generation_, record.later_generation()));
+    if (all_are_heard) record.set_sought_generation(record.later_generation());
     auto& noted = *record.mutable_missing_runs();
     for (const auto& entry : missing) {
       if (is_settled(entry)) noted.erase(entry.first);
