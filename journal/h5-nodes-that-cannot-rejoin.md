@@ -19,3 +19,6 @@ No quorum is smaller. If every witness moves at once and no keeper is left at it
 **Draining the last keeper hung behind a firewall,** every time, with only ports 7400, 7410 and 7411 open. Nodes that are no keepers offered etcd on free ports, so none could ever join it, and the last member had no successor.
 Such a node now takes the keepers' ports if its machine has no keeper and they are free. Of several nodes on one machine the first gets them, and the others need ports of their own as before.
 `test_all_keepers_can_be_drained_with_only_the_three_ports_open` shows it.
+
+**A coordinator invited nobody** if it had been in no epoch since it started, since it knew of other nodes only from epochs. With many broken links, the holders of an import then never found it, and the run waited for good.
+The simulation met that once other changes had shifted its schedules. A coordinator that lacks nodes now asks the keepers for their list. `ACoordinatorThatHasBeenInNoEpochInvitesTheNodesThatTheKeepersList` shows it.

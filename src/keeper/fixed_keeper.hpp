@@ -24,11 +24,15 @@ class FixedKeeper final : public Keeper {
     loop_.after({}, lifetime_.guard([done = std::move(done)] { done(true); }));
   }
 
+  void list_nodes(const std::function<void(std::optional<NodeList>)>& done) override { done(nodes); }
+
   /// As a keeper does that is cut off from the others.
   void report_waiting(const std::string& reason) { waiting_(reason); }
   void name_witnesses(std::vector<std::string> witnesses) { learned_({.witnesses = std::move(witnesses)}); }
   /// Hands the node its store, which makes it look up who leads.
   void offer_store() { ready_(1, store_, {}); }
+
+  NodeList nodes;
 
  private:
   Loop& loop_;

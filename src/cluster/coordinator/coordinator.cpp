@@ -4,6 +4,7 @@ namespace halo {
 
 Coordinator::Coordinator(const Services& services, const Office& office, size_t expected_nodes)
     : services_(services),
+      keeper_(office.keeper),
       registry_(
           services, office, [this] { wake(); },
           [this](const Record& record, auto done) { replicator_.replicate(record, std::move(done)); }),
@@ -23,7 +24,7 @@ Coordinator::Coordinator(const Services& services, const Office& office, size_t 
                  collector_, director_.historian(), director_.run_job(), [this] { wake(); }),
       ticker_(services.loop, tick_period, [this] {
         roster_.tick();
-        if (director_.run_job().launcher().lacks_nodes()) roster_.invite_absentees();
+        if (director_.run_job().launcher().lacks_nodes()) invite_absentees();
         wake();
       }) {}
 
@@ -70,6 +71,19 @@ bool Coordinator::hears_too_few(const std::vector<Address>& complainants) {
   if (unheard.empty()) return false;
   const bool has_no_work = roster_.members().size() < 2 || !registry_.ready() || !registry_.active_run();
   return launcher.lacks_nodes() || (is_outnumbered && has_no_work);
+}
+
+/// A node that has been in no epoch since it started knows of no others, so the keepers are asked, once.
+void Coordinator::invite_absentees() {
+  roster_.invite_absentees();
+  if (std::exchange(has_asked_for_nodes_, true)) return;
+  keeper_.list_nodes(lifetime_.guard([this](const std::optional<NodeList>& list) {
+    has_asked_for_nodes_ = list.has_value();
+    if (!list) return;
+    for (const Address& node : list->nodes) {
+      if (std::ranges::count(list->departed, node) == 0) roster_.note_earlier_node(node);
+    }
+  }));
 }
 
 void Coordinator::wake() {

@@ -151,6 +151,23 @@ TEST_P(NodesThatReachNoStore, OneThatRestartsLearnsFromAWitnessWhoLeads) {
   EXPECT_LT(cluster.world.now() - restarted_at, 90s);
 }
 
+TEST(BrokenLinks, ACoordinatorThatHasBeenInNoEpochInvitesTheNodesThatTheKeepersList) {
+  SmallCluster cluster(4);
+  RunDefinition definition = gossips(10);
+  definition.set_copies(4);
+  cluster.expect_right_ending(cluster.run_until_saved(definition, 10));
+  for (size_t node = 0; node < 4; ++node) cluster.machine(node).restart();
+  cluster.world.run_for(30s);
+  const sim::Machine& absent = *cluster.followers()[0];
+  sim::Machine& first = cluster.coordinator();
+  cluster.world.store().serves = [&](const sim::Machine& one) { return &one != &absent; };
+  first.restart();
+  cluster.world.run_for(30s);
+  for (size_t node = 0; node < 4; ++node) cluster.keeper(cluster.machine(node)).nodes = {{absent.address()}};
+  cluster.ask<RunStatus>([](Client& client, auto done) { client.resume(0, 20, done); });
+  cluster.expect_right_ending(cluster.watch());
+}
+
 TEST(BrokenLinks, ANodeThatAnswersProbesButNeverJoinsDoesNotMakeTheRoleGoRound) {
   SmallCluster cluster(4);
   RunDefinition definition = gossips(100);
