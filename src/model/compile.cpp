@@ -18,6 +18,7 @@
 #include "model/files.hpp"
 #include "model/inspect_build.hpp"
 #include "model/installation.hpp"
+#include "model/isolation.hpp"
 #include "model/library.hpp"
 #include "model/optimiser_settings.hpp"
 #include "model/plain_build.hpp"
@@ -103,6 +104,7 @@ Bytes preprocess(const Compiler& compiler, const std::string& flags, const fs::p
                fmt::format("{} -isystem {} -E -x c++ {} -o {}", flags, for_shell(installation().headers),
                            for_shell(fs::absolute(source)), for_shell(text)));
   Bytes whole = read_file(text);
+  whole.append(view_of(mark_for_waiting(text_of(whole))));
   write_file(text, view_of(without_optimiser_settings(text_of(whole))));
   return whole;
 }
@@ -141,8 +143,7 @@ std::string build_plugin(const Compiler& compiler, const fs::path& source, const
   const fs::path text = scratch / "model.ii", copy = scratch / "copy.ii", embedding = scratch / "embedding.s";
   const std::string compile = fmt::format("{} {}", compiler.command, compiler.flags());
   fs::copy_file(text, copy);
-  auto purity =
-      std::async(std::launch::async, check_purity, compile + " " + for_shell(text), scratch / "probe.o");
+  auto purity = std::async(std::launch::async, check_purity, compile, text, scratch / "probe.o");
   auto rewritten = std::async(std::launch::async,
                               [&] { return !compiler.is_clang() && keep_zero_subtractions(compile, copy); });
   const std::string warnings = build_both(compiler, source, scratch);

@@ -60,7 +60,7 @@ void recover(const RecoverOptions& options) {
       },
       file.known);
   std::string failure;
-  loop.after(std::chrono::seconds(options.cluster.timeout_s), [&] {
+  loop.after(options.cluster.patience(), [&] {
     recovery.withdraw([&, before = obstacle](bool has_taken_effect) {
       failure = has_taken_effect
                     ? "the keepers have gone on, but the cluster is still waiting: " + obstacle

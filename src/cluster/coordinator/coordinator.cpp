@@ -1,5 +1,7 @@
 #include "cluster/coordinator/coordinator.hpp"
 
+#include "cluster/coordinator/upkeep/unmarked_drains.hpp"
+
 namespace halo {
 
 Coordinator::Coordinator(const Services& services, const Office& office, size_t expected_nodes)
@@ -45,6 +47,7 @@ void Coordinator::broken(const Address& peer) {
   roster_.broken(peer);
   director_.broken(peer);
   reception_.broken(peer);
+  collector_.broken(peer);
 }
 
 bool Coordinator::should_resign(const std::vector<Address>& complainants) {
@@ -101,12 +104,16 @@ void Coordinator::note_entries(const Member& member) {
 }
 
 void Coordinator::advance() {
-  if (registry_.ready()) roster_.open(registry_.record().epoch());
+  if (registry_.ready()) {
+    roster_.open(registry_.record().epoch());
+    renew_drains(registry_.record(), roster_);
+  }
   replicator_.advance();
   if (registry_.ready()) record_repairer_.advance([this] { director_.start_afresh(); });
   reception_.advance();
   if (!record_repairer_.is_record_current()) return;
   run_search_.advance();
+  list_unmarked_drains(registry_, roster_);
   director_.advance();
   collector_.keep_house();
   repairer_.advance(director_.run_job().pace_of_repairs());

@@ -38,7 +38,6 @@ class TcpNetwork::Links final : Connection::Owner {
     address = options_.listen.empty() ? fmt::format("client-{:016x}", process_) : bind();
     if (!options_.advertise.empty()) address = options_.advertise;
     if (address.size() > max_address_bytes) throw BadInput("the address " + address + " is too long");
-    if (port_) port_->open();
   }
 
   ~Links() {
@@ -202,6 +201,11 @@ void TcpNetwork::send(const Address& to, Lane lane, Bytes message) {
 size_t TcpNetwork::queued_bytes(const Address& to, Lane lane) const {
   const Connection* connection = links_->find(to, lane);
   return connection != nullptr ? connection->queued_bytes() : 0;
+}
+
+size_t TcpNetwork::arriving_bytes(const Address& from, Lane lane) const {
+  const Connection* connection = links_->find(from, lane);
+  return connection != nullptr ? connection->arriving_bytes() : 0;
 }
 
 void TcpNetwork::disconnect(const Address& peer, Lane lane) { links_->disconnect(peer, lane); }

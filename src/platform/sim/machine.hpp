@@ -71,12 +71,14 @@ class Machine {
     size_t longest_in = SIZE_MAX, longest_out = SIZE_MAX;
     Duration delay{};                        ///< up to this much is added to each message that it sends
     std::array<Duration, lane_count> lag{};  ///< the same for one lane, so that the others overtake it
+    Duration per_byte_in{};                  ///< added for each byte that it receives
     size_t messages_to_garble = 0;  ///< a bit flips in its next ones on the lanes that may be in the clear
     double compute_slowdown = 1;
     double disk_slowdown = 1;
     bool disk_hangs = false;  ///< no operation ends until this is unset
     /// If set, is asked whether each write, sync and replacement fails.
     std::function<bool(const std::string& path)> disk_fails;
+    bool removals_fail = false;
     /// If set, gives the error of each read and listing, or an empty code.
     std::function<std::error_code(const std::string& path)> read_fails;
     /// What the medium has of some files. Reads give it only once the file is dropped from the cache.

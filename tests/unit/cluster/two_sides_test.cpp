@@ -201,6 +201,14 @@ TEST_P(TwoSides, TheMachinesThatWereNamedStopAnsweringOnceAClientHasBeenOnTheOth
   EXPECT_TRUE(runs_told(traveller, GetParam() == 0 ? all : most));
 }
 
+TEST_P(TwoSides, ANewWatchIsNotGivenAnEarlierRunForTheLatest) {
+  const Side &here = GetParam() == 0 ? most : few, &there = GetParam() == 0 ? few : most;
+  finish_a_run(traveller, there);
+  bool has_ended = false;
+  command(traveller, here).watch({.ended = [&](const auto&) { has_ended = true; }});
+  EXPECT_FALSE(cluster.world.run_until([&] { return has_ended; }, 1min));
+}
+
 TEST_P(TwoSides, ARunThatIsSoughtCanBeForgotten) {
   const uint64_t run = finish_a_run(traveller, most);
   std::optional<Answer<ClusterStatus>> answer;
