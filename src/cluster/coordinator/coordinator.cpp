@@ -6,6 +6,7 @@ namespace halo {
 
 Coordinator::Coordinator(const Services& services, const Office& office, size_t expected_nodes)
     : services_(services),
+      keeper_(office.keeper),
       registry_(
           services, office, [this] { wake(); },
           [this](const Record& record, auto done) { replicator_.replicate(record, std::move(done)); }),
@@ -16,15 +17,16 @@ Coordinator::Coordinator(const Services& services, const Office& office, size_t 
       custodian_(services, registry_, roster_),
       replicator_(services, roster_, custodian_, office.term.lineage(), [this] { wake(); }),
       record_repairer_(services, registry_, roster_, custodian_, replicator_),
+      run_search_(services, registry_, roster_, office.keeper, [this] { wake(); }),
       repairer_(services, registry_, roster_, custodian_),
       collector_(services, registry_, roster_, replicator_),
       director_(services, registry_, roster_, custodian_, replicator_, repairer_, collector_,
                 [this] { wake(); }),
-      reception_(services, registry_, roster_, custodian_, replicator_, record_repairer_, collector_,
-                 director_.historian(), director_.run_job(), [this] { wake(); }),
+      reception_(services, registry_, roster_, custodian_, replicator_, record_repairer_, run_search_,
+                 collector_, director_.historian(), director_.run_job(), [this] { wake(); }),
       ticker_(services.loop, tick_period, [this] {
         roster_.tick();
-        if (director_.run_job().launcher().lacks_nodes()) roster_.invite_absentees();
+        if (director_.run_job().launcher().lacks_nodes()) invite_absentees();
         wake();
       }) {}
 
@@ -72,6 +74,19 @@ bool Coordinator::hears_too_few(const std::vector<Address>& complainants) {
   return launcher.lacks_nodes() || (is_outnumbered && has_no_work);
 }
 
+/// A node that has been in no epoch since it started knows of no others, so the keepers are asked, once.
+void Coordinator::invite_absentees() {
+  roster_.invite_absentees();
+  if (std::exchange(has_asked_for_nodes_, true)) return;
+  keeper_.list_nodes(lifetime_.guard([this](const std::optional<NodeList>& list) {
+    has_asked_for_nodes_ = list.has_value();
+    if (!list) return;
+    for (const Address& node : list->nodes) {
+      if (std::ranges::count(list->departed, node) == 0) roster_.note_earlier_node(node);
+    }
+  }));
+}
+
 void Coordinator::wake() {
   if (std::exchange(woken_, true)) return;
   services_.loop.after({}, lifetime_.guard([this] {
@@ -82,6 +97,7 @@ void Coordinator::wake() {
 
 void Coordinator::note_entries(const Member& member) {
   replicator_.note(member);
+  run_search_.note(member);
   if (record_repairer_.note(member)) wake();
 }
 
@@ -94,6 +110,7 @@ void Coordinator::advance() {
   if (registry_.ready()) record_repairer_.advance([this] { director_.start_afresh(); });
   reception_.advance();
   if (!record_repairer_.is_record_current()) return;
+  run_search_.advance();
   list_unmarked_drains(registry_, roster_);
   director_.advance();
   collector_.keep_house();

@@ -1,0 +1,64 @@
+// Notices that the record lacks what another branch has done, and says why no client may be answered.
+//
+// That branch is the other side of a split, or was lost when the record went back. Its entries repair the
+// record, but may be on nodes that are away. There are three signs of it:
+//
+//   A client has met a later generation of the store, as `halo cluster recover` founds one.
+//   A node has files of a run whose id this record has never heard of.
+//   A client has been told of a run that the record lacks.
+//
+// The search ends when every node that the keepers list has joined, or is drained or declared gone. But the
+// last sign shows that a confirmed run is missing. A node that was declared gone may be at work, and a stale
+// record does not list every node, so that run is given up only after a further `halo cluster recover`.
+//
+// The record notes the end of each search, so that a node which is lost later does not start it again.
+#pragma once
+
+#include <set>
+
+#include "cluster/coordinator/facts/registry.hpp"
+#include "cluster/coordinator/facts/roster.hpp"
+
+namespace halo {
+
+class RunSearch {
+ public:
+  RunSearch(const Services& services, Registry& registry, const Roster& roster, Keeper& keeper,
+            std::function<void()> changed);
+
+  /// The member is new, or its list of entries is.
+  void note(const Member& member);
+  /// Takes in what the client knows. The coordinator must have proved its office since the request came.
+  void hear(const wire::Request& request);
+  /// Call it after every change and at every tick, while the record has all that the members know.
+  void advance();
+
+  bool seeks(uint64_t run) const { return sought().contains(run); }
+  /// In words for the operator. Empty if nothing is sought.
+  std::string obstacle() const;
+
+ private:
+  bool is_missing(uint64_t run) const;
+  bool is_stray(uint64_t run) const;
+  std::set<uint64_t> sought() const;
+  bool seeks_generation() const;
+  bool needs_operator(uint64_t run) const;
+  std::vector<Address> absent_nodes(bool departed_too) const;
+  void ask_keepers();
+
+  const Services& services_;
+  Registry& registry_;
+  const Roster& roster_;
+  Keeper& keeper_;
+  std::function<void()> changed_;
+
+  std::set<uint64_t> told_;        ///< by clients, and not yet noted in the record
+  std::set<uint64_t> stray_;       ///< known from files
+  uint64_t later_generation_ = 0;  ///< as in Record, where it may not be noted yet
+  uint64_t latest_enrolment_ = 0;
+  std::optional<NodeList> list_;                 ///< only during a search
+  std::optional<Duration> ask_at_ = Duration();  ///< none while the keepers are being asked
+  Lifetime lifetime_;
+};
+
+}  // namespace halo
