@@ -70,6 +70,18 @@ def test_a_node_whose_folder_is_taken_away_is_given_copies_again(make_cluster, t
     assert node.running()
 
 
+def test_a_drained_node_whose_folder_is_taken_away_ends(make_cluster, tmp_path):
+    """It is about to be switched off, so it must not be given copies again."""
+    cluster = make_cluster(4)
+    for node in cluster.nodes:
+        node.start()
+    cluster.ask("submit", *ENDLESS.arguments(), "--save-every=1", "--nodes=4")
+    cluster.ask("drain", node.name)
+    node.data.rename(tmp_path / "removed")
+    wait_until(lambda: not node.running() or node.data.exists(), "the node to notice")
+    assert not node.data.exists()
+
+
 @pytest.mark.parametrize("nodes", [1, 2])
 def test_a_run_whose_folder_is_taken_away_leaves_the_next_one_there_alone(run_dir, tmp_path, nodes):
     with start_run(ENDLESS, run_dir, "--save-every=1", "--nodes", nodes) as first:

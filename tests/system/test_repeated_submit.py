@@ -2,7 +2,8 @@
 
 import pytest
 
-from harness import Scenario, halo, plugin_for_tests, reference, run
+from harness import Scenario, halo, plugin_for_tests, reference, run, wait_until
+from viewers import Served
 
 
 @pytest.fixture
@@ -131,6 +132,33 @@ def test_whoever_submits_an_active_run_again_need_not_name_it(cluster):
     assert cluster.submit(endless, save_every=0)["run"] == active
     cluster.ask("stop", "--now")
     assert cluster.status()["runs"][-1]["phase"] == "RUN_STOPPED"
+
+
+def test_a_run_must_be_named_although_the_later_of_two_repeated_ones_is_forgotten(cluster):
+    runs = [finish(cluster, *small(seed).arguments()) for seed in (1, 2)]
+    cluster.submit(small(3, 10**9), save_every=0)
+    assert [finish(cluster, *small(seed).arguments()) for seed in (1, 2)] == runs
+    cluster.ask("forget", "--run", runs[1][0])
+    with cluster.command("stop", "--now") as client:
+        assert "either may be meant" in client.finish(code=2).errors
+
+
+def test_going_on_from_the_cluster_can_be_repeated_after_another_command_was(cluster):
+    finish(cluster, *small(1).arguments())
+    further = ["submit", "--from", cluster.file, "--steps", 10**9, "--json"]
+    made = cluster.ask(*further).events("submitted")[0]["run"]
+    finish(cluster, *small(1).arguments())
+    assert cluster.ask(*further).events("submitted")[0]["run"] == made
+
+
+def test_the_live_page_shows_an_active_run_beside_a_repeated_one(cluster):
+    finish(cluster, *small(1).arguments())
+    cluster.submit(small(2, 10**9), save_every=50)
+    wait_until(cluster.saved_step, "a save")
+    finish(cluster, *small(1).arguments())
+    with Served(cluster.file, prefix=cluster.network.client_prefix) as served:
+        wait_until(lambda: served._body("/cloud") or "either may be meant" in served.errors, "a cloud")
+        assert "either may be meant" not in served.errors
 
 
 def test_a_submit_that_watches_is_not_done_when_somebody_gives_its_run_another_end(cluster):
