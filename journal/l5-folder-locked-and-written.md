@@ -26,3 +26,4 @@
 
 **A bug that the fix brought.** At first such a node exited, and the check of the promises found that against P37: no fault makes a node end by itself.
 It now replaces its own process, as after a runaway rule. So disks that are mounted late need no operator. `test_nodes_go_on_with_disks_that_come_after_their_start` shows it.
+An attack then found that a drained node, wiped while it ran, went back into service just before it would be switched off. Such a node ends, as before.

@@ -24,3 +24,6 @@ The runs of a sweep no longer know their source file, so `halo resume` does not 
 `halo run`, and Python's `wait` on a run that it has submitted. The tests are in `test_repeated_submit.py` and `test_python.py`.
 
 That check needed one more change: while a step is hidden because its entry is on too few disks, clients were shown the last step from before a resume.
+
+**An attack on the rival** found that forgetting the later of two repeated runs ended the doubt, that the live page was refused its tissue, and that an active run's own
+`submit --from` could not be repeated. Each is mended, and has a test in `test_repeated_submit.py`. Four repeats at once, across a change of coordinator, held.

@@ -85,7 +85,12 @@ std::shared_ptr<SavedRun> open_on_cluster(const SourceOptions& options, bool wit
   const auto link = std::make_shared<Link>(options.place);
   Connection& connection = link->connection;
   std::set<std::string> sound;
-  for (uint64_t id = options.run;; std::this_thread::sleep_for(time_for_news_of_a_loss)) {
+  uint64_t id = options.run;
+  if (id == 0 && options.despite_rival) {
+    const auto cluster = connection.ask<ClusterStatus>(&Client::status);
+    if (!cluster.runs().empty()) id = cluster.runs().rbegin()->run();
+  }
+  for (;; std::this_thread::sleep_for(time_for_news_of_a_loss)) {
     const auto catalogue = connection.ask<RunCatalogue>(
         [&](Client& client, auto done) { client.catalogue(id, done, with_history); });
     id = catalogue.run.id();

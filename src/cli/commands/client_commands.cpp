@@ -23,12 +23,16 @@ struct SubmitOptions {
   bool forget_earlier = false, watch = false, json = false;
 };
 
+bool are_files_of_one_cluster(const std::string& one, const std::string& other) {
+  std::error_code unreadable;
+  return std::filesystem::is_regular_file(one, unreadable) &&
+         std::filesystem::is_regular_file(other, unreadable) &&
+         read_cluster_file(one).identity == read_cluster_file(other).identity;
+}
+
 /// Empty for the cluster that is given the run, by whichever file it is named.
-std::string place_of_origin(const SubmitOptions& options, const Submission& submission) {
-  if (submission.origin == 0) return std::filesystem::weakly_canonical(options.scenario.from).string();
-  const std::string identity = read_cluster_file(options.scenario.from).identity;
-  const std::string& own = options.cluster.cluster;
-  return std::filesystem::is_regular_file(own) && read_cluster_file(own).identity == identity ? "" : identity;
+std::string place_of_origin(const ScenarioOptions& scenario) {
+  return scenario.from_own_cluster ? "" : std::filesystem::weakly_canonical(scenario.from).string();
 }
 
 /// Of all that the command gives, and nothing that it takes from the run that --from names.
@@ -41,7 +45,7 @@ uint64_t fingerprint_of(const SubmitOptions& options, const Submission& submissi
       "{} {} {} {} {} {} {} {} {}", scenario.model.model.empty() ? "-" : sha256_hex(submission.plugin),
       scenario.model.settings(), text(scenario.seed), text(scenario.from_step), scenario.steps,
       text(scenario.save_every), options.wait_for_nodes, canonical_bytes(engine), options.name);
-  return checksum(view_of(given + '\0' + place_of_origin(options, submission))) | 1;
+  return checksum(view_of(given + '\0' + place_of_origin(scenario))) | 1;
 }
 
 /// The cluster answers a repeated submission with the run that it made, whatever has been done with that
@@ -66,7 +70,10 @@ void make_latest(Connection& connection, uint64_t id, Reporter& reporter) {
                   run.latest_run(), id));
 }
 
-void submit(const SubmitOptions& options) {
+void submit(const SubmitOptions& given) {
+  SubmitOptions options = given;
+  options.scenario.from_own_cluster =
+      are_files_of_one_cluster(options.scenario.from, options.cluster.cluster);
   Reporter reporter(options.json);
   Submission submission = options.scenario.prepare(reporter);
   options.engine.write_to(submission.definition);

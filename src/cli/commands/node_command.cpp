@@ -59,8 +59,9 @@ std::string host_to_bind(const Options& options, const Address& address) {
 
 /// Whatever the node stored from then on would be out of its successor's reach. This looks on a thread of its
 /// own, since a disk may hang.
-[[nodiscard]] std::jthread leave_when_displaced(const FolderLock& lock, RuleWatchdog& watchdog, bool ends) {
-  return std::jthread([&, ends](const std::stop_token& stop) {
+[[nodiscard]] std::jthread leave_when_displaced(const FolderLock& lock, RuleWatchdog& watchdog,
+                                                const std::atomic<bool>& ends) {
+  return std::jthread([&](const std::stop_token& stop) {
     try {
       for (; !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(250)))
         lock.expect_in_place();
@@ -99,6 +100,9 @@ void require_utf8(const std::string& name, const char* option) {
   RuleWatchdog watchdog(options.data_folder, node_options);
   node_options.last_death = watchdog.last_death();
   node_options.is_drained = is_there(std::filesystem::path(options.data_folder) / drain_mark_path);
+  // A drained node that is wiped is about to be switched off, and must not be given copies again.
+  std::atomic<bool> ends_with_folder = options.ends_with_folder;
+  node_options.on_leaving = [&] { ends_with_folder = true; };
   node_options.model_work = [&watchdog, latest_run = uint64_t{0}](const ModelWork& work) mutable {
     watchdog.note(work);
     if (work.run != 0 && std::exchange(latest_run, work.run) != work.run)
@@ -122,7 +126,7 @@ void require_utf8(const std::string& name, const char* option) {
                          {options.data_folder, options.etcd, host, node_options.machine, lock.pinned()});
   Node node(loop, network, disk, *keeper, std::move(node_options));
   watchdog.start([&](const Death& death) { loop.post([&node, death] { node.note_crash(death); }); });
-  const std::jthread lookout = leave_when_displaced(lock, watchdog, options.ends_with_folder);
+  const std::jthread lookout = leave_when_displaced(lock, watchdog, ends_with_folder);
   spdlog::info("listening on {}, with data in {}", network.address(), options.data_folder);
 
   // A node must survive being killed at any moment, so it needs no other way to end.

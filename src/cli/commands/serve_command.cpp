@@ -62,7 +62,8 @@ void serve(const Options& options) {
 
   web::Bulletin bulletin;
   web::CloudCache clouds(
-      bulletin, [&] { return OpenedRun({.place = options.source}).saved(); }, options.points);
+      bulletin, [&] { return OpenedRun({.place = options.source, .despite_rival = true}).saved(); },
+      options.points);
   web::Server server(bulletin, clouds, token);
   const int port = server.bind(options.host, options.port);
   fmt::print("The live page is at {}\n", page_address(options.host, port, token));

@@ -19,6 +19,8 @@ struct ScenarioOptions {
   std::string import_path;  ///< a file with the first state
   std::string from;         ///< or a run whose saved step is that
   std::optional<uint64_t> from_step;
+  /// `from` is the cluster that is given the run, which will itself refuse if another run may be meant.
+  bool from_own_cluster = false;
 
   void add_to(CLI::App& command);
 

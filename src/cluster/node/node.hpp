@@ -47,6 +47,7 @@ struct NodeOptions {
   LoadWatcher watch_load;                            ///< may be empty
   std::function<void(const ModelWork&)> model_work;  ///< is told before the model is called, if given
   std::optional<Death> last_death;                   ///< of the process before this one
+  std::function<void()> on_leaving;                  ///< may be empty
   bool is_drained = false;                           ///< the data folder has the file of drain_mark.hpp
 };
 
