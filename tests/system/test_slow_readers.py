@@ -126,3 +126,17 @@ def test_a_large_history_can_be_watched_over_a_slow_link(make_cluster, tmp_path)
             watcher.popen.wait(90)
         expect(watcher.popen.poll() is not None, f"it has not ended: {watcher.errors}")
         watcher.finish()
+
+
+@needs_root
+@pytest.mark.long
+def test_a_step_is_archived_over_a_slow_link(make_cluster, tmp_path):
+    cluster = make_cluster(3)
+    for node in cluster.nodes:
+        node.start()
+    cluster.submit(Scenario("spheres", 2, "side=36"), "--watch")
+    afar = cluster.add_node()
+    shaping = "qdisc add dev port4 root tbf rate 600kbit burst 32k latency 100ms"
+    halo(*shaping.split(), program="tc", prefix=cluster.network.client_prefix)
+    cluster.ask("archive", "--out", tmp_path / "archive", on=afar)
+    halo("verify", tmp_path / "archive")
