@@ -134,7 +134,7 @@ def test_a_step_is_archived_over_a_slow_link(make_cluster, tmp_path):
     cluster = make_cluster(3)
     for node in cluster.nodes:
         node.start()
-    cluster.submit(Scenario("spheres", 2, "side=36"), "--watch")
+    cluster.submit(Scenario("spheres", 2, "side=30"), "--watch")
     afar = cluster.add_node()
     shaping = "qdisc add dev port4 root tbf rate 600kbit burst 32k latency 100ms"
     halo(*shaping.split(), program="tc", prefix=cluster.network.client_prefix)
