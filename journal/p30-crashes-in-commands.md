@@ -12,3 +12,4 @@ So did any command in whose process `setup` crashed. A crash in a destructor or 
 **Cost.** A model's crash leaves no core file. A debugger still stops at it.
 
 **What is left.** A thread that the model itself starts has no second stack for the handler, so its overflow still ends the process by the signal.
+And what a rule prints from a thread of its own, or writes straight to descriptor 1, still lands among the events of `--json`. Tests expect both failures.

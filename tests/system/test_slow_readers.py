@@ -12,7 +12,7 @@ import pytest
 
 from cluster import ENDLESS
 from harness import HALO, ROOT, Process, Scenario, halo, run, wait_until
-from known_bugs import expect
+from known_bugs import expect, known_bug
 from networks import needs_root
 from small_model import write_model
 
@@ -95,6 +95,16 @@ def test_what_a_model_prints_elsewhere_goes_to_standard_error(where, tmp_path):
     outcome = halo("reference", *Scenario(source, 1).arguments(), "--json")
     assert "late" not in outcome.output
     assert "late" in outcome.errors
+
+
+@known_bug("P30")
+@pytest.mark.parametrize("rule", ['std::thread(std::puts, "stray").join();', '(void)!write(1, "stray", 5);'])
+def test_events_stay_json_if_a_rule_prints_from_a_thread_or_to_the_descriptor(rule, tmp_path):
+    source = write_model(
+        tmp_path, head="#include <cstdio>\n#include <thread>\n#include <unistd.h>", rule=rule
+    )
+    outcome = halo("reference", *Scenario(source, 1).arguments(), "--json")
+    expect("stray" not in outcome.output, "the model's text is among the events")
 
 
 def test_python_returns_whatever_a_model_writes_among_the_events(run_dir, tmp_path):

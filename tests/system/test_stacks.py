@@ -1,10 +1,12 @@
 """A rule has the same stack on every thread, and does not get past its end unnoticed."""
 
 import re
+import signal
 
 import pytest
 
 from harness import Scenario, halo, reference, run
+from known_bugs import expect, known_bug
 from small_model import write_model
 
 # It uses only the lowest bytes of its array, which are the farthest from the rest of the stack.
@@ -95,3 +97,16 @@ def test_no_command_that_runs_a_rule_dies_of_its_overflow(tmp_path, run_dir):
     ):
         errors = halo(*words, env={"DEEP": "1"}, prefix=NO_CORE, code=1).errors
         assert re.search(r"step 1: agent .* crashed \(Segmentation fault\) at .*cells.cpp", errors), errors
+
+
+@known_bug("P30")
+def test_no_command_dies_of_an_overflow_in_a_thread_that_the_model_starts(tmp_path):
+    source = write_model(
+        tmp_path,
+        head="""#include <thread>
+            void deep() { volatile char scratch[32 << 20]; scratch[0] = 1; (void)scratch[0]; }""",
+        setup="std::thread(deep).join();",
+    )
+    code = halo("describe", source, prefix=NO_CORE, code=None).code
+    expect(code != -signal.SIGSEGV, "it died of the signal")
+    assert code == 1
