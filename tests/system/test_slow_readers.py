@@ -12,7 +12,7 @@ import pytest
 
 from cluster import ENDLESS
 from harness import HALO, ROOT, Process, Scenario, halo, run, wait_until
-from known_bugs import expect
+from known_bugs import expect, known_bug
 from networks import needs_root
 from small_model import write_model
 
@@ -97,6 +97,16 @@ def test_what_a_model_prints_elsewhere_goes_to_standard_error(where, tmp_path):
     assert "late" in outcome.errors
 
 
+@known_bug("P30")
+@pytest.mark.parametrize("rule", ['std::thread(std::puts, "stray").join();', '(void)!write(1, "stray", 5);'])
+def test_events_stay_json_if_a_rule_prints_from_a_thread_or_to_the_descriptor(rule, tmp_path):
+    source = write_model(
+        tmp_path, head="#include <cstdio>\n#include <thread>\n#include <unistd.h>", rule=rule
+    )
+    outcome = halo("reference", *Scenario(source, 1).arguments(), "--json")
+    expect("stray" not in outcome.output, "the model's text is among the events")
+
+
 def test_python_returns_whatever_a_model_writes_among_the_events(run_dir, tmp_path):
     source = write_model(tmp_path, head="#include <unistd.h>", setup=r'(void)!write(1, "a\xff\n1\nb", 6);')
     code = f"import halosim; halosim.run('{source}', seed=1, steps=2, threads=1, dir='{run_dir}')"
@@ -126,3 +136,17 @@ def test_a_large_history_can_be_watched_over_a_slow_link(make_cluster, tmp_path)
             watcher.popen.wait(90)
         expect(watcher.popen.poll() is not None, f"it has not ended: {watcher.errors}")
         watcher.finish()
+
+
+@needs_root
+@pytest.mark.long
+def test_a_step_is_archived_over_a_slow_link(make_cluster, tmp_path):
+    cluster = make_cluster(3)
+    for node in cluster.nodes:
+        node.start()
+    cluster.submit(Scenario("spheres", 2, "side=30"), "--watch")
+    afar = cluster.add_node()
+    shaping = "qdisc add dev port4 root tbf rate 600kbit burst 32k latency 100ms"
+    halo(*shaping.split(), program="tc", prefix=cluster.network.client_prefix)
+    cluster.ask("archive", "--out", tmp_path / "archive", on=afar)
+    halo("verify", tmp_path / "archive")
