@@ -33,6 +33,8 @@ class Intake {
   /// The same for uploads whose senders have long been silent.
   void cancel_stale();
 
+  DiskRefusal disk_refusal() const;
+
  private:
   /// A piece that one sender is writing. It is forgotten at any failure, which fails the rest.
   struct Arrival {
@@ -50,6 +52,8 @@ class Intake {
   void sweep_later();
   void remove(const std::string& temporary);
   uint64_t room() const;
+  /// Remembers that the disk has refused a piece: with `error`, or else for lack of room.
+  vault_wire::Reply refuse(std::error_code error = {});
   void complete(const Key& key, uint64_t offset, Bytes tail, const Calls::Answer& answer);
   void publish(const std::string& temporary, const Piece& piece, const Calls::Answer& answer);
   Disk::Done unless_failed(const Key& key, Calls::Answer answer, std::function<void()> next);
@@ -64,6 +68,8 @@ class Intake {
   bool is_sweep_due_ = true;
   size_t removals_ = 0;               ///< that are under way
   std::set<std::string> publishing_;  ///< names that are being given to a temporary file
+  DiskRefusal refusal_ = DiskRefusal::none;
+  Duration refusal_term_{}, refusal_ends_{};
   Lifetime lifetime_;
 };
 

@@ -6,6 +6,7 @@ namespace halo {
 
 Coordinator::Coordinator(const Services& services, const Office& office, size_t expected_nodes)
     : services_(services),
+      keeper_(office.keeper),
       registry_(
           services, office, [this] { wake(); },
           [this](const Record& record, auto done) { replicator_.replicate(record, std::move(done)); }),
@@ -16,15 +17,16 @@ Coordinator::Coordinator(const Services& services, const Office& office, size_t 
       custodian_(services, registry_, roster_),
       replicator_(services, roster_, custodian_, office.term.lineage(), [this] { wake(); }),
       record_repairer_(services, registry_, roster_, custodian_, replicator_),
+      run_search_(services, registry_, roster_, office.keeper, [this] { wake(); }),
       repairer_(services, registry_, roster_, custodian_),
       collector_(services, registry_, roster_, replicator_),
       director_(services, registry_, roster_, custodian_, replicator_, repairer_, collector_,
                 [this] { wake(); }),
-      reception_(services, registry_, roster_, custodian_, replicator_, record_repairer_, collector_,
-                 director_.historian(), director_.run_job(), [this] { wake(); }),
+      reception_(services, registry_, roster_, custodian_, replicator_, record_repairer_, run_search_,
+                 collector_, director_.historian(), director_.run_job(), [this] { wake(); }),
       ticker_(services.loop, tick_period, [this] {
         roster_.tick();
-        if (director_.run_job().launcher().lacks_nodes()) roster_.invite_absentees();
+        if (director_.run_job().launcher().lacks_nodes()) invite_absentees();
         wake();
       }) {}
 
@@ -50,10 +52,8 @@ void Coordinator::broken(const Address& peer) {
 
 bool Coordinator::should_resign(const std::vector<Address>& complainants) {
   const Member* self = roster_.find(services_.name);
-  const bool others_can_lead =
-      std::ranges::any_of(roster_.members(), [](const auto& entry) { return !entry.second.leaving; });
-  return registry_.superseded() || director_.cannot_load_model() || hears_too_few(complainants) ||
-         (self && self->leaving && others_can_lead && director_.run_job().is_at_rest());
+  return registry_.superseded() || director_.needs_other_coordinator() || hears_too_few(complainants) ||
+         (self && self->leaving && roster_.others_can_lead() && director_.run_job().is_at_rest());
 }
 
 /// With no successor, the role is left to chance only if that costs a run nothing, since it cannot step
@@ -74,6 +74,19 @@ bool Coordinator::hears_too_few(const std::vector<Address>& complainants) {
   return launcher.lacks_nodes() || (is_outnumbered && has_no_work);
 }
 
+/// A node that has been in no epoch since it started knows of no others, so the keepers are asked, once.
+void Coordinator::invite_absentees() {
+  roster_.invite_absentees();
+  if (std::exchange(has_asked_for_nodes_, true)) return;
+  keeper_.list_nodes(lifetime_.guard([this](const std::optional<NodeList>& list) {
+    has_asked_for_nodes_ = list.has_value();
+    if (!list) return;
+    for (const Address& node : list->nodes) {
+      if (std::ranges::count(list->departed, node) == 0) roster_.note_earlier_node(node);
+    }
+  }));
+}
+
 void Coordinator::wake() {
   if (std::exchange(woken_, true)) return;
   services_.loop.after({}, lifetime_.guard([this] {
@@ -84,6 +97,7 @@ void Coordinator::wake() {
 
 void Coordinator::note_entries(const Member& member) {
   replicator_.note(member);
+  run_search_.note(member);
   if (record_repairer_.note(member)) wake();
 }
 
@@ -96,6 +110,7 @@ void Coordinator::advance() {
   if (registry_.ready()) record_repairer_.advance([this] { director_.start_afresh(); });
   reception_.advance();
   if (!record_repairer_.is_record_current()) return;
+  run_search_.advance();
   list_unmarked_drains(registry_, roster_);
   director_.advance();
   collector_.keep_house();
