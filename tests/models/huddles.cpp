@@ -9,7 +9,7 @@ struct Cell {
 
 struct Huddles {
   double huddle_side = 100, pull = 0;
-  int cells = 12000, pulled_steps = 0;
+  int cells = 12000, pulled_steps = 0, rest_steps = 0;
   bool is_confined = false;
 
   void parameters(halo::Parameters& parameters) {
@@ -17,6 +17,7 @@ struct Huddles {
     parameters.add("huddle_side", huddle_side, {1, 100}, "of the cube in a corner where they begin");
     parameters.add("pull", pull, {0, 1}, "the share of the way to that corner which they go in a step");
     parameters.add("pulled_steps", pulled_steps, {0, 1000}, "for how long");
+    parameters.add("rest_steps", rest_steps, {0, 1000}, "before that");
     parameters.add("is_confined", is_confined, "whether allocations fail from step 15 on");
   }
 
@@ -46,8 +47,8 @@ struct Huddles {
   void step(halo::Self<Cell> self) const {
     if (is_confined && self.step() >= 15) throw std::bad_alloc();
     self->genes[self.step() % 64] += 1;
-    if (!self->is_stray && self.step() < static_cast<uint64_t>(pulled_steps))
-      self.move_by(-pull * self.position());
+    const int64_t pulls = static_cast<int64_t>(self.step()) - rest_steps;
+    if (!self->is_stray && 0 <= pulls && pulls < pulled_steps) self.move_by(-pull * self.position());
   }
 };
 

@@ -134,6 +134,22 @@ TEST(UnevenMemory, AStateThatNeedsEveryMachineWaitsForOneThatRestartsBeforeTheFi
   }
 }
 
+TEST(UnevenMemory, ADrainedMachineIsNotWaitedFor) {
+  for (const bool coordinator : {false, true}) {
+    SmallCluster cluster(5, filled(4, 0.5));
+    const Transcript& told = cluster.run_until_saved(
+        huddles(400, {{"rest_steps", "150"}, {"pull", "1"}, {"pulled_steps", "1"}}), 10);
+    sim::Machine& leaver = coordinator ? cluster.coordinator() : *cluster.followers()[0];
+    ASSERT_FALSE(
+        cluster.ask<ClusterStatus>([&](Client& client, auto done) { client.drain(leaver.address(), done); })
+            .refusal);
+    ASSERT_LT(told.progress, 150);
+    leaver.crash();
+    cluster.await([&] { return told.ending.has_value(); });
+    EXPECT_THAT(told.ending->reason(), HasSubstr("add machines or memory"));
+  }
+}
+
 TEST(UnevenMemory, ANodeWhoseAllocationsFailIsSetAside) {
   for (const bool joins : {false, true}) {
     SmallCluster cluster(3);
