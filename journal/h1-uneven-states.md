@@ -24,6 +24,9 @@ huddles of any size that gather or rest, and a loss, a restart, a join or a tiny
 
 **Cost.** Nothing where the guess fits, but for a look at the memory after each parcel. Otherwise part of a restore, one reading of the state, and a restore in which little is on the nodes' own disks.
 A state that fits nowhere is mapped, up to the cluster's memory, before its run fails. A run that is laid out again may announce a saved step that nobody asked for.
-A run that outgrows a cluster from which machines were lost or drained now waits, where it failed. There are two new fields in `Begin`, a new kind of `Trouble`, and one new field in a run's record.
+A run that outgrows a cluster from which machines were lost now waits, where it failed. There are two new fields in `Begin`, a new kind of `Trouble`, and one new field in a run's record.
+
+**The attack.** Somebody else tried sheets, lines, points, a huddle that travels, grids and readings on real processes, and faults in the middle of a gathering in the simulator. Those held.
+Two things did not: what a gathering run had lost was never recomputed, and a run waited for a machine that had been drained. Both are mended, and have tests.
 
 **What remains.** One layout holds both ends of a step. So a single step that takes most agents to one place still ends a run, and so do more agents on one point than a node holds. `test_one_step_may_take_most_agents_to_one_corner` is expected to fail.

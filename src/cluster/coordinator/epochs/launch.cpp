@@ -194,10 +194,11 @@ Launch prepare_launch(const Model& model, const RunRecord& run, const Crew& crew
   return launch;
 }
 
-double room_bytes_of(const Roster& roster) {
+double room_bytes_of(const Roster& roster, bool with_leaving) {
   double bytes = 0;
-  for (const auto& [name, member] : roster.members())
-    bytes += static_cast<double>(capacity_of(member).memory_bytes);
+  for (const auto& [name, member] : roster.members()) {
+    if (with_leaving || !member.leaving) bytes += static_cast<double>(capacity_of(member).memory_bytes);
+  }
   return bytes;
 }
 

@@ -84,8 +84,8 @@ struct Launch {
 Launch prepare_launch(const Model& model, const RunRecord& run, const Crew& crew, Source source,
                       const StoredState* waypoint, const SpeedMemory& speeds, const Shortages& shortages);
 
-/// The sum of memory_budget() over all members.
-double room_bytes_of(const Roster& roster);
+/// The sum of memory_budget() over the members.
+double room_bytes_of(const Roster& roster, bool with_leaving = false);
 /// Whether the run's layouts may follow its memory, and are not fixed by its options.
 bool is_balanced(const RunDefinition& definition);
 

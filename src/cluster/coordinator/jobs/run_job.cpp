@@ -98,8 +98,10 @@ void RunJob::record_launch(Record& record, uint64_t step, const std::string& rol
   halo::note_fault(run);
 }
 
+/// With no machine absent the figure may fall, so that one which is being drained is not waited for.
 void RunJob::note_room(RunRecord& run) const {
-  run.set_most_room_bytes(std::max(run.most_room_bytes(), room_bytes_of(roster_)));
+  if (room_bytes_of(roster_, /*with_leaving=*/true) >= run.most_room_bytes())
+    run.set_most_room_bytes(room_bytes_of(roster_));
 }
 
 std::string RunJob::describe_launch(const Launch& launch) {
