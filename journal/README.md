@@ -119,6 +119,8 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [independent-check.md](independent-check.md) | What clients saw of 985 faults on real processes, checked from the documents alone |
 | [attack-on-entries.md](attack-on-entries.md) | The promises about confirmed data, and the defects that attacks with lost and stale records found |
 | [fault-test-review.md](fault-test-review.md) | Which fault tests had been made milder, and the three defects behind them |
+| [eased-tests.md](eased-tests.md) | A second review of the changed tests, and what was put back |
+| [calm-under-slow-nodes.md](calm-under-slow-nodes.md) | The balancer among slow nodes, and its strict tests |
 | [planted-bugs.md](planted-bugs.md) | Which check catches which bug, and which got away at first |
 | [bugs.md](bugs.md) | Every bug that a fault test or a simulation found: symptom, cause and fix |
 
@@ -150,16 +152,24 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [w11-checks-that-passed.md](w11-checks-that-passed.md) | Checks passed what was wrong, and exports misled |
 | [w12-libraries.md](w12-libraries.md) | `chance`, the eaten eater, and a neurite's diameter |
 | [s1-foreign-code.md](s1-foreign-code.md) | Other users' code |
-| [s2-floods.md](s2-floods.md) | Callers without the key took a node's descriptors and memory |
+| [s2-floods.md](s2-floods.md) | Callers without the key took the descriptors and memory of a node and its etcd, and kept peers out |
 | [s3-hdf5-is-only-data.md](s3-hdf5-is-only-data.md) | An HDF5 import was more than data |
+| [h1-uneven-states.md](h1-uneven-states.md) | An uneven state failed on nodes that had room for it |
+| [h2-lasting-troubles.md](h2-lasting-troubles.md) | The same trouble came back for ever |
 | [h3-wide-histories.md](h3-wide-histories.md) | A wide history was never saved |
 | [h4-failing-setup.md](h4-failing-setup.md) | A `setup` that failed only on the nodes took the cluster down |
 | [h5-nodes-that-cannot-rejoin.md](h5-nodes-that-cannot-rejoin.md) | Nodes that return, and cannot rejoin |
 | [h6-sound-models.md](h6-sound-models.md) | Sound models that failed |
+| [h7-slow-readers.md](h7-slow-readers.md) | Readers lost their step, or never ended |
 | [h8-unreadable-exports.md](h8-unreadable-exports.md) | Results could not be read |
 | [h9-local-mishaps.md](h9-local-mishaps.md) | Local commands crashed or refused after small mishaps |
+| [a1-two-of-three.md](a1-two-of-three.md) | Why two machines of three may need an operator |
+| [a2-first-start.md](a2-first-start.md) | Why a first start waits for all keepers |
+| [a3-rule-takes-every-node.md](a3-rule-takes-every-node.md) | A rule took one node after another |
+| [a4-new-names.md](a4-new-names.md) | A node escaped probation under new names |
+| [p30-crashes-in-commands.md](p30-crashes-in-commands.md) | A model's crash killed a command |
 | [n1-interrupted-uploads-stay.md](n1-interrupted-uploads-stay.md) | The files of an interrupted upload stay |
-| [n2-no-fallback-after-the-end.md](n2-no-fallback-after-the-end.md) | A finished run has no save to fall back on |
+| [n2-no-fallback-after-the-end.md](n2-no-fallback-after-the-end.md) | A finished run had no save to fall back on |
 | [f1-late-followers.md](f1-late-followers.md) | A new coordinator began without nodes that still trusted the old one |
 | [f2-false-advice.md](f2-false-advice.md) | Clients advised `recover` for sound machines |
 | [f3-padding.md](f3-padding.md) | Padding from a rule's stack |

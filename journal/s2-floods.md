@@ -58,9 +58,10 @@ Callers with no key or another were refused at both of etcd's ports. Floods at s
 - etcd could not start in a data folder that takes no sockets. That was shown, and is tested, by making `bind` fail, and not on such a file system.
 - A stranger could choose a costly exchange of keys. Only X25519 and P-256 are now offered. The 128 handshakes in a second had taken a third of the node's loop.
 
-## What cannot be mended here
+## What is not mended
 
 - **A flood that is faster than the machine** fills the kernel's queue or the link before any byte of a caller can be seen, and the kernel then drops calls at random. The last row above is near that. A TCP signature (`TCP_MD5SIG`) would move the check into
   the kernel, and was not tried: it fails behind NAT, hashes every byte of every save, and makes a wrong key look like a dead node. It would not help a full link either.
 - **Whoever can read the traffic, or listens at an address that nodes call, can copy the pass.** A flood with it takes no more memory or descriptors. It can keep new connections out while it lasts, if it comes from eight hosts or more, or from one that has proved the key.
   A pass that changed with time would make calls depend on clocks. One that answered a challenge would have the port hold every caller for a round trip, which is what a flood uses.
+  `test_a_flood_that_repeats_a_clients_first_bytes_keeps_no_client_out` shows it, and is expected to fail. A pass that is good for one call only has not been tried.

@@ -16,8 +16,8 @@ from pathlib import Path
 import pytest
 
 from cluster import Cluster, Node
-from harness import Process, halo, wait_until
-from known_bugs import expect
+from harness import PATIENCE_S, Process, halo, wait_until
+from known_bugs import expect, known_bug
 from networks import Loopback
 
 PORT, ETCD_PORT, ETCD_PEER_PORT = 7400, 7410, 7411
@@ -176,3 +176,19 @@ def test_a_node_and_its_etcd_rejoin_through_a_flood_from_many_hosts(run_dir, wor
                 lambda: len(cluster.logged(f"member on {late.address} is serving")) > before, "its member"
             )
             wait_until(lambda: len(cluster.status()["nodes"]) == 3, "its return")
+
+
+@pytest.mark.long
+@known_bug("S2", race=True)
+def test_a_flood_that_repeats_a_clients_first_bytes_keeps_no_client_out(run_dir):
+    with Cluster(run_dir, 1, Loopback()) as cluster, socket.create_server(("127.0.0.1", 0)) as eavesdropper:
+        (node,) = cluster.nodes
+        eavesdropper.settimeout(PATIENCE_S)
+        via = f"--via=127.0.0.1:{eavesdropper.getsockname()[1]}"
+        with Process("status", cluster.file, via), eavesdropper.accept()[0] as call:
+            words = call.recv(1 << 16)
+        node.start()
+        cluster.status()
+        with flood_from_many_hosts([(node.host, PORT)], words, held=3000):
+            answer = halo("status", cluster.file, "--timeout=20", code=None)
+    expect(answer.code == 0, answer.errors)
