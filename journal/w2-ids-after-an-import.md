@@ -22,8 +22,12 @@ A run that began with an import before this has no salt, and goes on with its ol
 so a branch with another seed is salted, and `verify` and `--from` look for ids that are there twice.
 
 Such a run could still be resumed, or continued, into repeated ids with no word and exit code 0. Whether it will cannot be told from its ids, since every 128 bits are the id of
-some parent's child. Refusing them all would end every sound run that began with `--from`, and salting them would change their bits. So `resume` refuses one whose saved step has an id twice, and
-warns of the others, unless their imported ids are plain numbers. Whatever reports such a run as done first looks through its last step, and fails if an id is there twice. An id that came twice
+some parent's child. So a run whose stored first state came from a file, and has ids that a run has made, is not resumed: `--from` salts it, and says so. That also ends the bits of sound
+runs, such as those that imported with another seed.
+
+A run that began with `--from`, an archive and an export do not tell whether such an import lies behind them. Nearly all are sound, as is each job of a Slurm chain, so they go on with a warning, unless their saved step has an id twice.
+A run that is active while its cluster is upgraded also goes on.
+Whatever reports such a run as done first looks through its last step, and fails if an id is there twice. An id that came twice
 in between, and of which one agent has died, is not found; a test that is expected to fail shows that. Finding it would take the imported ids on every node.
 
 **Tests.** `tests/system/test_old_mistakes.py`, `test_continuing.py`, `test_an_old_plugin_that_imports_its_own_agents_repeats_no_id`, and `UnsaltedRun` in `tests/unit/output`.

@@ -57,36 +57,51 @@ def test_a_branch_that_names_the_source_gets_the_present_solver_and_is_told_so(o
     assert float(exported(old / "new", ".grids")[0][0]["value"]) == 0
 
 
-def test_an_import_with_no_salt_warns_and_fails_once_an_id_comes_twice(old):
-    assert "ids can come twice" in warnings(resume(old / "imported", BIRTH_STEP - 1))
-    failed = resume(old / "imported", LATER_STEP, code=1)
-    assert "have the id" in failed.errors
-    assert failed.events("done") == []
-    assert "have the id" in halo("watch", old / "imported", code=1).errors
-    assert "have the id" in resume(old / "imported", LATER_STEP + 1, code=2).errors
+def ids_of(folder):
+    return [row["id"] for row in exported(folder)[0]]
+
+
+def archived(old, name):
+    """An archive does not hold the run's first state, and so cannot tell where that came from."""
+    halo("archive", old / name, "--out", old / "archive")
+    return old / "archive"
+
+
+def test_an_import_of_made_ids_with_no_salt_does_not_go_on(old):
+    assert "Go on with --from" in resume(old / "imported", BIRTH_STEP - 1, code=2).errors
+    assert resume(old / "imported", SAVED_STEP).done["step"] == SAVED_STEP
+
+
+def test_a_run_that_starts_from_it_is_salted_and_says_so(old):
+    words = ["--from", old / "imported", "--steps", LATER_STEP, "--json"]
+    outcome = halo("run", *words, "--threads=1", "--dir", old / "new")
+    assert "other random numbers" in warnings(outcome)
+    assert len(set(ids_of(old / "new"))) == 800
 
 
 @pytest.mark.parametrize("start", ["--from", "--import"])
-def test_so_does_a_run_that_continues_it(old, start):
-    words = ["--from", old / "imported"]
+def test_a_run_of_unknown_origin_warns_and_fails_once_an_id_comes_twice(old, start):
+    origin, new = ["--json", "--from", archived(old, "imported")], old / "new"
     if start == "--import":
         exported(old / "imported")
-        words = [old / "imported" / "model.so", "--seed=1", "--from-step", SAVED_STEP]
-        words += ["--import", old / "imported.csv"]
-    words += ["--steps", LATER_STEP, "--json"]
-    for command in (["run", "--threads=1", "--dir", old / "new"], ["reference"]):
-        outcome = halo(*command, *words, code=1)
-        assert "ids can come twice" in warnings(outcome)
-        assert "have the id" in outcome.errors
+        origin[1:] = [old / "imported" / "model.so", "--seed=1", "--from-step", SAVED_STEP]
+        origin += ["--import", old / "imported.csv"]
+    first = halo("run", *origin, "--steps", SAVED_STEP, "--threads=1", "--dir", new)
+    assert "ids can come twice" in warnings(first)
+    assert "ids can come twice" in warnings(resume(new, BIRTH_STEP - 1))
+    failed = resume(new, LATER_STEP, code=1)
+    assert "have the id" in failed.errors
+    assert failed.events("done") == []
+    assert "have the id" in halo("watch", new, code=1).errors
+    assert "have the id" in resume(new, LATER_STEP + 1, code=2).errors
+    assert "have the id" in halo("reference", *origin, "--steps", LATER_STEP, code=1).errors
 
 
 @known_bug("W2")
 def test_it_fails_too_if_one_of_the_two_has_died_by_the_last_step(old):
-    assert (
-        "have the id"
-        in halo("reference", "--from", old / "outlived", "--steps", BIRTH_STEP + 1, code=1).errors
-    )
-    outcome = resume(old / "outlived", LATER_STEP, code=None)
+    words = ["reference", "--from", archived(old, "outlived"), "--json", "--steps"]
+    assert "have the id" in halo(*words, BIRTH_STEP + 1, code=1).errors
+    outcome = halo(*words, LATER_STEP, code=None)
     assert "ids can come twice" in warnings(outcome)
     expect(outcome.code != 0, f"ids were there twice in step {BIRTH_STEP + 1}, and the run is done")
 
@@ -94,8 +109,7 @@ def test_it_fails_too_if_one_of_the_two_has_died_by_the_last_step(old):
 def test_a_branch_with_another_seed_repeats_no_id(old):
     words = ["--from", old / "imported", "--seed=2", "--steps", LATER_STEP, "--dir", old / "new", "--json"]
     assert warnings(halo("run", *words, "--threads=1")) == ""
-    ids = [row["id"] for row in exported(old / "new")[0]]
-    assert len(set(ids)) == len(ids) == 800
+    assert len(set(ids_of(old / "new"))) == 800
 
 
 def test_an_import_of_plain_numbers_needs_no_salt(old):

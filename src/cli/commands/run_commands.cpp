@@ -167,7 +167,8 @@ void resume_here(const ResumeOptions& options) {
   Reporter reporter(options.json);
   tell_what_resumes(folder.status_at_rest(), folder.edited_sources(), reporter);
   if (const std::optional<RunRecord> record = folder.record()) {
-    heed_earlier_version(record->definition(), {.place = {.cluster = options.folder}}, reporter);
+    heed_earlier_version(record->definition(), options.steps, {.place = {.cluster = options.folder}},
+                         reporter);
     const uint64_t ending = warn_of_passed_ending(record->definition(), options.steps, reporter);
     LocalRun local(folder, lock, resources, options.json);
     return local.follow(local.resume(options.steps, ending), status_of(*record).announcements());
@@ -262,7 +263,8 @@ void resume_on_cluster(const ResumeOptions& options) {
   Reporter reporter(options.json);
   Connection connection(options.cluster, reporter);
   const RunStatus before = connection.status_of_run(options.run);
-  heed_earlier_version(before.definition(), {.place = options.cluster, .run = before.run()}, reporter);
+  heed_earlier_version(before.definition(), options.steps, {.place = options.cluster, .run = before.run()},
+                       reporter);
   const uint64_t ending = warn_of_passed_ending(before.definition(), options.steps, reporter);
   const auto run = connection.ask<RunStatus>(
       [&](Client& client, auto done) { client.resume(before.run(), options.steps, done, ending); });

@@ -31,8 +31,9 @@ class FreshSalt {
   bool needed_ = false;
 };
 
-/// Whether a run with this seed that starts from that very state may keep its salt.
-bool keeps_salt(const Provenance& origin, uint64_t seed) { return origin.salt || origin.seed == seed; }
+constexpr std::string_view newly_salted_warning =
+    "the first state is from an earlier version, and no salt is known for it, so its ids could come twice. "
+    "This run takes a salt, and draws other random numbers than the run that made that state";
 
 std::shared_ptr<std::istream> open_input(const fs::path& path) {
   std::error_code error;
@@ -260,8 +261,11 @@ Import import_file(const ModelPtr& model, const fs::path& path, uint64_t seed, u
   const bool whole =
       of_this_step &&
       origin->digest == digest_of(world, with_globals(model, import.globals, parcels_of(model, files)));
-  import.salt = whole && keeps_salt(*origin, seed) ? origin->salt : fresh_salt_of(*files);
-  if (!import.salt) import.warning = repeated_ids_warning;
+  import.salt = whole && (origin->salt || origin->seed == seed) ? origin->salt : fresh_salt_of(*files);
+  if (!import.salt) {
+    import.hash = origin->digest;  // for id_risk_of, since it continues a saved step
+    import.warning = repeated_ids_warning;
+  }
   if (!whole && step != 0 && (origin || import.salt != 0 || !world.readings.empty())) {
     import.warning = fmt::format(
         "{} is not known to be a whole, unchanged export of step {}, so this run does not continue that one: "
@@ -291,12 +295,14 @@ Import import_state(const ModelPtr& model, std::shared_ptr<SavedRun> run, const 
     if (const std::string repeated = find_repeated_id(*run, state); !repeated.empty())
       throw BadInput(repeated);
   }
-  if (!keeps_salt(origin, seed)) {
+  const IdRisk risk = id_risk_of(*run);
+  if (risk == IdRisk::imported && origin.seed == seed) import.warning = newly_salted_warning;
+  if (risk == IdRisk::imported || (!origin.salt && origin.seed != seed)) {
     FreshSalt salt;
     for_each_id(*run, state, [&](Id id) { salt.add(id); });
     import.salt = salt.value();
   }
-  if (!import.salt && !may_repeat_ids(*run)) import.salt = 0;
+  if (!import.salt && risk == IdRisk::none) import.salt = 0;
   if (!import.salt) import.warning = repeated_ids_warning;
 
   const auto read = [model, seed, numbers, run = std::move(run), state, globals = import.globals] {
@@ -308,12 +314,15 @@ Import import_state(const ModelPtr& model, std::shared_ptr<SavedRun> run, const 
   return import;
 }
 
-bool may_repeat_ids(SavedRun& run) {
-  if (known_salt(run.definition())) return false;
-  if (!run.files().imported) return true;
+IdRisk id_risk_of(SavedRun& run) {
+  if (known_salt(run.definition())) return IdRisk::none;
+  const std::optional<Manifest>& first = run.files().imported;
+  if (!first) return IdRisk::unknown;
   FreshSalt salt;
-  for_each_id(run, *run.files().imported, [&](Id id) { salt.add(id); });
-  return salt.value() != 0;
+  for_each_id(run, *first, [&](Id id) { salt.add(id); });
+  if (salt.value() == 0) return IdRisk::none;
+  // The hash of a saved step is its digest.
+  return run.definition().import_hash() == first->digest.hex() ? IdRisk::unknown : IdRisk::imported;
 }
 
 void refuse_repeated_ids(SavedRun& run) {

@@ -36,15 +36,22 @@ Import import_file(const ModelPtr& model, const std::filesystem::path& path, uin
 Import import_state(const ModelPtr& model, std::shared_ptr<SavedRun> run, const Manifest& state,
                     uint64_t seed = 0);
 
-/// Whether an earlier version began the run with ids that a run has made, and gave it no salt.
-bool may_repeat_ids(SavedRun& run);
+/// Whether a run that an earlier version began, with no salt, can make an id that it has.
+enum class IdRisk : uint8_t {
+  none,      ///< it has a salt, or began with plain numbers
+  unknown,   ///< it continues a saved step, of a run that may have been at risk; or its first state is not
+             ///< held
+  imported,  ///< it began with a file of ids that a run has made, so it must not go on unsalted
+};
+IdRisk id_risk_of(SavedRun& run);
+/// For IdRisk::unknown.
 inline constexpr std::string_view repeated_ids_warning =
     "an earlier version began this run, or one that it continues, with another run's agents. If that run had "
     "the "
     "same seed and had got further, ids can come twice, and results are then wrong. The last step is checked "
     "for that. "
     "To be sure of all steps, import the agents again, or branch with --from and another --seed";
-/// Throws std::runtime_error if it is such a run, and its last saved step has an id twice.
+/// Throws std::runtime_error if the run has no salt, and its last saved step has an id twice.
 void refuse_repeated_ids(SavedRun& run);
 
 /// Words for the user if two agents of the state have one id, as can be in a run with no known salt.
