@@ -55,7 +55,8 @@ An independent attack got no wrong answer. It found forms of `0.0 - n` that were
 Now the whole statement is rewritten. `__builtin_cpu_supports` and `target_clones` were accepted, and are now refused.
 
 `__builtin_copysign`, `_signbit`, `_fmax` and `_fmin` passed, since compilers expand them even without optimisation, and leave no symbol. In the text that is
-compiled for the check, each now gives way to a function that has one (`test_their_builtins_are_refused_too`). That costs one more copy of the text.
+compiled for the check, each now gives way to a function that has one (`test_their_builtins_are_refused_too`). That costs one more copy of the text. An attack on this found `std::strong_order`, which gave
+other bits with each compiler, and suffixes such as `f64`. Those are refused too.
 
 ## What remains
 

@@ -72,6 +72,8 @@ takes 8 more bytes a voxel. Elimination takes 10 s on 40³ voxels and a minute o
 **What failed.** An iteration that cannot converge sometimes overflows, which at first failed 17 dishes in some thousands. It is now eliminated too, and its arrays are cleared. A bound from the resistance of the shortest way out needs no probe, but would refuse
 ordinary walls on large grids. Twice the precision would only move the limit.
 
+**A second attack** held: 390 random dishes of up to 160 voxels on real nodes, against an elimination with 400 digits.
+
 **Still open.** Equations that need elimination fail on a grid of over about 50³ voxels, with the reason, though they have an answer. That includes a few for which the second solver's answer happened to be right. `test_sound_models.py` has a test that is expected to fail.
 
 **Not changed.** A plain grid takes secretion once a step, as it does uptake. That is its definition, which semantics.md gives, and what substances are for.

@@ -95,7 +95,9 @@ std::vector<std::string_view> refused_maths() {
 
 /// Whether `name` is that of `function`, for any type.
 bool is_form_of(std::string_view function, std::string_view name) {
-  return name.starts_with(function) && listed(Names{"", "f", "l", "f128"}, name.substr(function.size()));
+  return name.starts_with(function) &&
+         listed(Names{"", "f", "l", "q", "f16", "f32", "f64", "f128", "f32x", "f64x"},
+                name.substr(function.size()));
 }
 
 bool is_in_libm(const std::string& name) {
@@ -137,6 +139,8 @@ std::optional<Offence> judge_cpp(const std::string& mangled) {
     if (name.starts_with(fmt::format("std::{}(", function)) || has(fmt::format("{}{}", stand_in, function)))
       return judge_maths(function);
   }
+  if (has("_Strong_order::_S_fp_cmp<") || has("::__fp_weak_ordering<"))  // they order NaNs by their signs
+    return {{"std::strong_order or std::weak_order of real numbers", "< or std::partial_order"}};
   if (has("std::random_device")) return {{"std::random_device", std::string(use_own_numbers)}};
   if (has("std::chrono::") && has("_clock::now(")) return {{"a std::chrono clock", std::string(use_step)}};
   const size_t end = std::min(name.find("_distribution<"), name.find("_distribution::"));

@@ -183,6 +183,21 @@ def test_their_builtins_are_refused_too(compiler, tmp_path):
         assert f"instead of {name}, use halo::{name}" in errors
 
 
+@pytest.mark.parametrize("compiler", COMPILERS)
+@pytest.mark.parametrize("order", ["strong_order", "weak_order"])
+def test_orders_that_see_the_sign_of_a_nan_are_refused(compiler, order, tmp_path):
+    source = write_expressions(tmp_path, [f"1.0 * (std::{order}(d, 0.0) < 0)"])
+    source.write_text("#include <compare>" + source.read_text())
+    assert (
+        "use < or std::partial_order" in halo("describe", source, env={"HALO_CXX": compiler}, code=2).errors
+    )
+
+
+def test_the_builtins_for_other_types_are_refused(tmp_path):
+    source = write_expressions(tmp_path, ["1.0 * __builtin_copysignf64(1, d)"])
+    assert "use halo::copysign" in halo("describe", source, env={"HALO_CXX": "g++"}, code=2).errors
+
+
 def test_the_processors_rounding_mode_and_flags_are_refused(tmp_path):
     source = write_expressions(tmp_path, ["1.0 * fesetround(FE_UPWARD)", "1.0 * fetestexcept(FE_INEXACT)"])
     source.write_text("#include <cfenv>" + source.read_text())
