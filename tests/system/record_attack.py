@@ -120,6 +120,16 @@ class RecordAttack:
         """Whether all these nodes become members of one cluster."""
         return eventually(lambda: self.members() >= {node.name for node in nodes}, patience_s)
 
+    def bring_in(self, nodes):
+        """Starts them, and waits until they have joined. A cluster that they show to be behind gives no status."""
+
+        def joins(node):
+            return len(self.cluster.logged(f"node {node.name} has joined"))
+
+        before = {node: joins(node) for node in nodes}
+        self.start(nodes)
+        assert eventually(lambda: all(joins(node) > before[node] for node in nodes), 90)
+
     def await_witnesses(self, nodes):
         def are_the_witnesses():
             latest = max(self.cluster.logged("is kept on"), default="")  # Lines begin with the time.

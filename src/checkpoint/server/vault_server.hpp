@@ -19,6 +19,7 @@ class VaultServer {
 
   void serve(const Address& from, vault_wire::Request request, Bytes payload, Calls::Answer answer);
   const Shelf& shelf() const { return shelf_; }
+  const Intake& intake() const { return intake_; }
   const HoldList& holds() const { return holds_; }
 
   /// For these, see Vault.

@@ -79,6 +79,7 @@ Launcher::Verdict RunJob::consider_launch() {
     idle_since_ = std::min(*idle_since_, roster_.last_step_time(run.id()).value_or(*idle_since_));
   }
   orderly_ = false;
+  suspicions_ = verdict.suspicions;
   return verdict;
 }
 
@@ -90,6 +91,8 @@ void RunJob::record_launch(Record& record, uint64_t step, const std::string& rol
   RunRecord& run = latest_run(record);
   open_epoch(record, run);
   run.set_stepping(true);
+  run.set_unexplained_faults(suspicions_.unexplained_faults);
+  *run.mutable_vanishings() = suspicions_.vanishings;
   note_room(run);
   if (rollback.empty()) return;
   // Clients know of no waypoint, so they are told the step that is safe.
@@ -187,6 +190,7 @@ void RunJob::replace_save(const StoredState& state) {
   registry_.change(
       [&](Record& record) {
         files.write_to(latest_run(record));
+        latest_run(record).clear_unexplained_faults();
         if (caught_up) *latest_run(record).mutable_ownership() = state.ownership;
       },
       [this, step, caught_up] {
@@ -243,16 +247,13 @@ void RunJob::commit_announcement(Epoch& epoch) {
 void RunJob::after_save(uint64_t step, bool is_cramped) {
   Epoch* const epoch = this->epoch();
   if (!epoch) return;
-  if (!epoch->shortage()) launcher_.note_fit();
-  if (!epoch->halts_at(step) && step < run().definition().steps()) {
-    if (historian_.has_work()) return control_.fault(mending_history);
-    if (!is_cramped) return epoch->release(roster_);
-    deletion_wait_ = {.until = services_.loop.now() + time_for_deletions};
+  if (end_if_halted(*epoch, step)) {
+    orderly_ = true;
     return;
   }
-  if (epoch->shortage()) launcher_.note_shortage(run(), *epoch->shortage(), epoch->has_resized());
-  orderly_ = true;
-  control_.end_epoch();
+  if (historian_.has_work()) return control_.fault(mending_history);
+  if (!is_cramped) return epoch->release(roster_);
+  deletion_wait_ = {.until = services_.loop.now() + time_for_deletions};
 }
 
 /// On disks that hold only two saves, the next must not begin until the one before the last is gone.
@@ -287,12 +288,6 @@ void RunJob::judge_deaths() {
   } else {
     registry_.change([&](Record& record) { latest_run(record) = judged; });
   }
-}
-
-Shortage RunJob::shortage_of(const Epoch& epoch, const wire::Trouble& trouble) const {
-  Shortage shortage{.text = trouble.text()};
-  if (trouble.step() > epoch.first_step() + 1) shortage.pause_step = trouble.step() - 1;
-  return shortage;
 }
 
 void RunJob::note_fault(const Epoch& epoch, const std::string& reporter, const wire::Trouble& trouble) {
@@ -333,6 +328,8 @@ void RunJob::end_latest_run(Record& record, RunPhase phase, const std::string& r
   run.set_phase(phase);
   run.set_reason(fit_for_record(reason));
   run.set_stepping(false);
+  run.clear_unexplained_faults();
+  run.clear_vanishings();
   run.clear_most_room_bytes();
   for (const uint64_t order : stop_orders_) note_order(run, order);
   if (phase == RUN_STOPPED) note_command(record, run);

@@ -38,7 +38,6 @@ class RunJob final : public Job {
   bool is_at_rest() const;
 
  private:
-  Shortage shortage_of(const Epoch& epoch, const wire::Trouble& trouble) const override;
   void note_room(RunRecord& run) const;
   struct DeletionWait {
     Duration until{}, next_look{};
@@ -85,7 +84,8 @@ class RunJob final : public Job {
   int failed_waypoint_restores_ = 0;
   std::set<uint64_t> stop_orders_;
   bool orderly_ = false;
-  bool save_failed_ = false;  ///< since the last launch
+  bool save_failed_ = false;         ///< since the last launch
+  Launcher::Suspicions suspicions_;  ///< of the launch that is beginning
   std::string waiting_;
   std::map<std::string, Death> deaths_;    ///< that the record lacks, by node
   std::optional<uint64_t> furthest_step_;  ///< that any of this coordinator's epochs has reached
