@@ -19,4 +19,6 @@ command computes and uploads whole grids, at 8 bytes a voxel before compression,
 **An attempt to break it** found three faults, which are mended and tested. Reordering two conditions while changing one threshold swapped them; that cannot be told from
 changing both thresholds, and is refused. Messages from one template, or from two namespaces, had one name. `cells.10` and `cells.20` shared one provenance.
 
-**Left.** Conditions that compare the same things are matched by their order if all their thresholds change. The messages of plug-ins that were compiled before this have no names, and are matched by their order.
+A second attempt failed. It imported an export of each of 15 steps, in both formats, of a model with four conditions and three lags, and also reordered them and changed their thresholds.
+
+**Left.** A branch that lengthens a lag reads `at_first` for the steps that its first state did not keep. Conditions that compare the same things are matched by their order if all their thresholds change. The messages of plug-ins that were compiled before this have no names, and are matched by their order.
