@@ -27,3 +27,6 @@ A hold on the connection that reads does not last, since that breaks after 15 s 
 that has just died. The request `Pin` is gone from the protocol, and `Hold` and a heartbeat's `held_saves` are new.
 
 **What no node can know.** A reader that is cut off from all nodes for 45 s, or is paused while all of them restart at once, is taken for dead.
+
+**The attack.** Nine readers that were paused for 65 s, soon after their start and across a coordinator's restart, all finished. `halosim.reference` still failed on a model that writes to
+descriptor 1, and now reads events as `halosim.run` does.

@@ -13,3 +13,6 @@ So did any command in whose process `setup` crashed. A crash in a destructor or 
 
 **What is left.** A thread that the model itself starts has no second stack for the handler, so its overflow still ends the process by the signal.
 And what a rule prints from a thread of its own, or writes straight to descriptor 1, still lands among the events of `--json`. Tests expect both failures.
+
+**The attack** found that a model's `exit(0)` ended a command with 0 and no word. That is now an error. `_exit` cannot be noticed, so a plug-in that uses it is refused unless it declares
+its outside calls, and an earlier run of such a plug-in goes on only by `--from`. On nodes, a rule's `exit` and a late crash of a detached thread failed the run, as they should.

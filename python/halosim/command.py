@@ -113,7 +113,7 @@ def call(*arguments: str) -> str:
 
 def event_in(line: str) -> Event | None:
     """A model that writes straight to the file descriptor can put its own text around the events."""
-    start = line.find('{"event":')
+    start = line.find('{"')
     with contextlib.suppress(ValueError):
         event: Event | None = json.loads(line[start:]) if start >= 0 else None
         return event
@@ -122,7 +122,7 @@ def event_in(line: str) -> Event | None:
 
 def events_of(*arguments: str) -> list[Event]:
     """Runs a command to its end, and returns its events."""
-    return [json.loads(line) for line in call(*arguments, "--json").split("\n") if line]
+    return [event for line in call(*arguments, "--json").split("\n") if (event := event_in(line))]
 
 
 class Background:
@@ -155,8 +155,8 @@ class Background:
     def _read(self) -> None:
         assert self._process.stdout
         with self._resources, self._process.stdout as lines:
-            for line in lines:
-                if line.endswith("\n") and (event := event_in(line)):  # or else it was killed as it wrote
+            for line in lines:  # the last has no end if the command was killed as it wrote
+                if line.endswith("\n") and (event := event_in(line)) and "event" in event:
                     self._add(event)
             code = self._process.wait()
             if code != 0 and not any(event["event"] == "stopped" for event in self._events):

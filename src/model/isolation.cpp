@@ -43,7 +43,7 @@ const Names harmless = {
     "printf", "fprintf", "sprintf", "snprintf", "asprintf", "dprintf", "vprintf", "vfprintf", "vsprintf",
     "vsnprintf", "vasprintf", "swprintf", "vswprintf", "sscanf", "vsscanf", "puts", "fputs", "putc", "fputc",
     "putchar", "fwrite", "fflush", "perror", "write", "overflow", "stdout", "stderr",
-    "sleep", "usleep", "nanosleep", "sched_yield", "abort", "raise", "exit", "_exit", "_Exit", "atexit",
+    "sleep", "usleep", "nanosleep", "sched_yield", "abort", "raise", "exit", "atexit",
     "setjmp", "_setjmp", "longjmp", "errno_location", "tls_get_addr", "libc_single_threaded", "pthread_once",
     "pthread_create", "pthread_join", "pthread_self", "pthread_equal", "pthread_getspecific", "pthread_setspecific"};
 // clang-format on
@@ -195,6 +195,12 @@ void refuse_outside_input(ByteView plugin) {
         "it needs {}. A shared library is not saved with the run, may differ between nodes, and keeps its "
         "globals from one run to the next: link it statically. {}",
         fmt::join(libraries, ", "), how_to_go_on));
+  }
+  for (const char* ending : {"_exit", "_Exit", "quick_exit"}) {
+    if (!calls.contains(ending)) continue;
+    throw BadInput(
+        fmt::format("it uses {}, which would end a command without a word: throw an exception instead. {}",
+                    ending, how_to_go_on));
   }
   if (calls.empty()) return;
   throw BadInput(fmt::format(

@@ -198,3 +198,16 @@ def test_line_tables_do_not_make_two_builds_of_a_source_differ(tmp_path):
         (tmp_path / name).mkdir()
         halo("compile", CHATTY, "--out", "model.so", cwd=tmp_path / name, env={"HALO_CACHE": "cache"})
     assert (tmp_path / "a/model.so").read_bytes() == (tmp_path / "b/model.so").read_bytes()
+
+
+@pytest.mark.parametrize("part", ["setup", "rule"])
+def test_a_model_that_ends_the_process_is_no_success(part, run_dir, tmp_path):
+    scenario = Scenario(write_model(tmp_path, head="#include <cstdlib>", **{part: "std::exit(0);"}), 1)
+    assert "the model called exit" in halo("reference", *scenario.arguments(), code=1).errors
+    run(scenario, run_dir, code=1)
+
+
+@pytest.mark.parametrize("call", ["_exit", "_Exit"])
+def test_a_model_that_could_end_the_process_unseen_is_refused(call, tmp_path):
+    source = write_model(tmp_path, head="#include <cstdlib>\n#include <unistd.h>", rule=f"{call}(0);")
+    assert f"it uses {call}, which" in halo("reference", *Scenario(source, 1).arguments(), code=2).errors

@@ -110,6 +110,7 @@ def test_events_stay_json_if_a_rule_prints_from_a_thread_or_to_the_descriptor(ru
 def test_python_returns_whatever_a_model_writes_among_the_events(run_dir, tmp_path):
     source = write_model(tmp_path, head="#include <unistd.h>", setup=r'(void)!write(1, "a\xff\n1\nb", 6);')
     code = f"import halosim; halosim.run('{source}', seed=1, steps=2, threads=1, dir='{run_dir}')"
+    code += f"; halosim.reference('{source}', seed=1, steps=2)"
     env = {"HALO": str(HALO), "PYTHONPATH": str(ROOT / "python")}
     halo("-B", "-c", code, program=sys.executable, env=env)
 

@@ -73,9 +73,18 @@ void on_crash(int signal, siginfo_t* cause, void*) {
   if (!comes_again) std::raise(signal);
 }
 
+/// The engine calls `exit` only at the end of main. A model's code of 0 would pass for success.
+void refuse_early_exit() {
+  if (ModelSetup::latest() == 0 || ModelTeardown::is_running()) return;
+  constexpr std::string_view text = "halo: the model called exit; to report a mistake, throw an exception\n";
+  std::ignore = write(STDERR_FILENO, text.data(), text.size());
+  _exit(EXIT_FAILURE);
+}
+
 }  // namespace
 
 void report_crashes_in_models() {
+  std::atexit(refuse_early_exit);
   ensure_signal_stack();
   struct sigaction action {};
   action.sa_sigaction = on_crash;

@@ -4,7 +4,8 @@
 
 namespace halo::cli {
 
-/// After the report the process exits with 1. A crash outside the model takes its usual course.
+/// After the report the process exits with 1, as it does if a model calls `exit`. A crash outside the model
+/// takes its usual course.
 void report_crashes_in_models();
 
 }  // namespace halo::cli
