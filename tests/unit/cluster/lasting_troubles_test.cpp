@@ -90,6 +90,19 @@ TEST(LastingTroubles, ANodeThatKeepsDamagingWhatItSendsIsLeftOut) {
   }
 }
 
+/// It can neither restore nor, if it coordinates, fetch the model.
+TEST(LastingTroubles, SoIsOneThatDamagesAllItsRequestsForPieces) {
+  for (const bool has_model : {true, false}) {
+    for (size_t node = 0; node < 4; ++node) {
+      SmallCluster cluster(4);
+      const Transcript& told = cluster.run_until_saved(gossips(60), 20);
+      for (size_t other = 0; other < 4 && !has_model; ++other) cluster.machine(other).restart();
+      cluster.machine(node).faults.messages_to_garble = SIZE_MAX;
+      cluster.expect_right_ending(told);
+    }
+  }
+}
+
 TEST(LastingTroubles, OneThatComesBackOnAllNodesFailsTheRunWhichCanBeResumed) {
   SmallCluster cluster(4);
   const Transcript& told = begin_slow_run(cluster, 80);
