@@ -68,12 +68,20 @@ Crew CrewChooser::choose(const RunRecord& run) {
   Crew linked = without(unlinked, definition);
   if (!linked.lack.empty()) return able;
   left_out_ = std::move(unlinked);
-  return kinds_taken_back_ > 0 ? linked : choose_among_linked(linked, std::move(unable), definition);
+  if (kinds_taken_back_ > 0) return linked;
+  // A trial must be made even if those on probation have to step for it, since they may have been misjudged.
+  Reasons suspected = unable;
+  for (const auto& [name, member] : roster_.members()) {
+    if (elimination_.suspects(name))
+      suspected.try_emplace(name, "a trouble keeps coming back, and the run is being tried without it");
+  }
+  Reasons unfit = with_probationers(suspected);
+  if (elimination_.has_suspects() && !without(unfit, definition).lack.empty()) unfit = std::move(suspected);
+  unfit = unfit.size() == unable.size() ? left_out_ : with_unlinked(std::move(unfit), definition);
+  return choose_among_linked(linked, std::move(unfit), definition);
 }
 
-/// `linked` is the crew to fall back on, for which `left_out_` is set.
-Crew CrewChooser::choose_among_linked(const Crew& linked, Reasons unfit, const RunDefinition& definition) {
-  const size_t unable = unfit.size();
+CrewChooser::Reasons CrewChooser::with_probationers(Reasons unfit) const {
   Duration failing_nodes_heard = Duration::max();
   for (const auto& [name, member] : roster_.members()) {
     if (probation_.remembers(name)) failing_nodes_heard = std::min(failing_nodes_heard, member.heard);
@@ -81,15 +89,17 @@ Crew CrewChooser::choose_among_linked(const Crew& linked, Reasons unfit, const R
   for (const auto& [name, member] : roster_.members()) {
     if (member.is_stranger && member.arrived > failing_nodes_heard)
       unfit.try_emplace(name, "it is new, and a node that has failed before has not been heard since");
-    if (elimination_.suspects(name))
-      unfit.try_emplace(name, "a trouble keeps coming back, and the run is being tried without it");
     const auto term = probation_.term_of(name, member.joined, services_.loop.now());
     if (!term || member.leaving) continue;
     unfit.try_emplace(
         name, fmt::format("it or its links keep failing; it gets work again once it has lasted {:.0f} s",
                           seconds_of(*term)));
   }
-  unfit = unfit.size() == unable ? left_out_ : with_unlinked(std::move(unfit), definition);
+  return unfit;
+}
+
+/// `linked` is the crew to fall back on, for which `left_out_` is set.
+Crew CrewChooser::choose_among_linked(const Crew& linked, Reasons unfit, const RunDefinition& definition) {
   const Crew sound = without(unfit, definition);
   Cut cut = cut_for(sound, room_needed_);
   const Cut of_linked = cut_for(linked, room_needed_);

@@ -45,6 +45,7 @@ class CrewChooser {
 
   Crew without(const Reasons& left_out, const RunDefinition& definition) const;
   Reasons with_unlinked(Reasons left_out, const RunDefinition& definition);
+  Reasons with_probationers(Reasons unfit) const;
   Crew choose_among_linked(const Crew& linked, Reasons unfit, const RunDefinition& definition);
 
   const Services& services_;

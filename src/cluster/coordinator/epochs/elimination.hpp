@@ -24,6 +24,7 @@ class Elimination {
   /// Ends the search, and puts the suspects on probation.
   void note_save(Probation& probation, Duration now);
 
+  bool has_suspects() const { return !suspects_.empty(); }
   bool suspects(const std::string& node) const { return suspects_.contains(node); }
   /// The trial's epoch has needed the node after all.
   void acquit(const std::string& node) { suspects_.erase(node); }

@@ -127,6 +127,7 @@ void Launcher::note_progress(const Enrolments& nodes) {
   disks_too_small_.clear();
   failed_saves_ = faults_without_loss_ = 0;
   doubtful_faults_.clear();
+  earlier_rollbacks_ = 0;
   is_last_fault_unexplained_ = passes_role_on_ = false;
   missing_since_.reset();
 }
@@ -174,7 +175,8 @@ Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* wa
   if (link_fault_ && links_.is_testing()) return verdict;
   if (link_fault_) blame_link(*std::exchange(link_fault_, std::nullopt));
   if (is_hopeless(run, verdict)) return verdict;
-  passes_role_on_ = should_pass_role_on(run);
+  if (!has_launched_) earlier_rollbacks_ = rollbacks_in_a_row(run.history());
+  passes_role_on_ = should_pass_role_on();
   if (passes_role_on_)
     verdict.waiting = "a trouble keeps coming back, so another node is to coordinate: " + cause_;
   if (passes_role_on_ || !gathered(run, verdict)) return verdict;
@@ -272,18 +274,25 @@ void Launcher::judge(const Fault& fault) {
   link_fault_ = fault;
   const Member* accused = roster_.at(trouble.peer());
   links_.begin_test({fault.reporter, accused ? accused->name() : fault.reporter});
-  const auto refuses = [](const auto& entry) { return entry.second.as_holder().last_resort; };
-  const bool is_unexplained = trouble.kind() == wire::Trouble::UNEXPLAINED;
-  if (is_unexplained ||
-      (trouble.kind() == wire::Trouble::NOT_SAVED && std::ranges::none_of(roster_.members(), refuses)))
-    chooser_.elimination().note_fault(roster_, probation, accused ? accused->name() : fault.reporter);
-  is_last_fault_unexplained_ = is_unexplained;
-  if (is_unexplained || (accused && (accused->name() == services_.name || fault.reporter == services_.name)))
-    doubtful_faults_.emplace_back();
+  search_for_cause(fault, accused ? accused->name() : fault.reporter);
   if (++faults_without_loss_ > 2) {
     not_before_ = now + std::min<Duration>(tick_period * (1 << std::min(faults_without_loss_ - 2, 8u)),
                                            longest_back_off);
   }
+}
+
+/// `peer` is the node that the trouble names, or else its reporter.
+void Launcher::search_for_cause(const Fault& fault, const std::string& peer) {
+  using wire::Trouble;
+  const Trouble::Kind kind = fault.trouble.kind();
+  const auto refuses = [](const auto& entry) { return entry.second.as_holder().last_resort; };
+  const bool is_of_link = kind == Trouble::BROKEN_LINK || kind == Trouble::UNREACHABLE;
+  const bool is_of_anyone = kind == Trouble::UNEXPLAINED || kind == Trouble::NOT_RESTORED;
+  is_last_fault_unexplained_ = kind == Trouble::UNEXPLAINED;
+  if (is_of_anyone || (kind == Trouble::NOT_SAVED && std::ranges::none_of(roster_.members(), refuses)))
+    chooser_.elimination().note_fault(roster_, chooser_.probation(), peer);
+  if (is_of_anyone || (is_of_link && (peer == services_.name || fault.reporter == services_.name)))
+    doubtful_faults_.emplace_back();
 }
 
 bool Launcher::is_hopeless(const RunRecord& run, Verdict& verdict) const {
@@ -299,13 +308,13 @@ bool Launcher::is_hopeless(const RunRecord& run, Verdict& verdict) const {
 
 /// A node that has restarted, or is gone, was not lost by the coordinator's fault. Each coordinator in turn
 /// gets as many tries as all before it had, since what it learns of the nodes and links is lost with it.
-bool Launcher::should_pass_role_on(const RunRecord& run) const {
+bool Launcher::should_pass_role_on() const {
   const auto has_returned = [this](const std::string& name) {
     return roster_.find(name) != nullptr && roster_.find(name)->has_returned;
   };
   const auto faults = std::ranges::count_if(
       doubtful_faults_, [&](const auto& lost) { return std::ranges::all_of(lost, has_returned); });
-  return faults >= Elimination::trials_in_a_round && 2 * faults >= rollbacks_in_a_row(run.history()) &&
+  return faults >= Elimination::trials_in_a_round && faults >= earlier_rollbacks_ &&
          roster_.others_can_lead();
 }
 

@@ -94,8 +94,9 @@ class Launcher {
   };
 
   void judge(const Fault& fault);
+  void search_for_cause(const Fault& fault, const std::string& peer);
   bool is_hopeless(const RunRecord& run, Verdict& verdict) const;
-  bool should_pass_role_on(const RunRecord& run) const;
+  bool should_pass_role_on() const;
   void blame_link(const Fault& fault);
   void tell_of_left_out(const Enrolments& nodes);
   void note_lack_of_nodes(bool lacks);
@@ -129,6 +130,7 @@ class Launcher {
   bool is_last_fault_unexplained_ = false;
   /// Those since the last save that this coordinator may have caused, each with the nodes that were lost.
   std::vector<std::vector<std::string>> doubtful_faults_;
+  int64_t earlier_rollbacks_ = 0;  ///< since the last save, under other coordinators
   bool passes_role_on_ = false;
   Duration not_before_{};
   std::optional<Duration> missing_since_;  ///< the last saved step

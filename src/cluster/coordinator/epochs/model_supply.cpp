@@ -6,6 +6,8 @@ namespace {
 constexpr Duration first_pause = 5s;
 /// For the nodes that hear no coordinator to find this one.
 constexpr Duration time_for_others_to_join = 15s;
+/// For which this node may fail to fetch the model, before another is to try.
+constexpr Duration time_to_fetch = 30s;
 /// Each carries the plug-in.
 constexpr ptrdiff_t most_trials_under_way = 32;
 
@@ -51,16 +53,25 @@ bool ModelSupply::load(const RunRecord& run, std::string& waiting, std::string& 
 }
 
 void ModelSupply::fetch(const RunRecord& run, std::string& waiting) {
+  if (failing_since_ && services_.loop.now() - *failing_since_ > time_to_fetch) {
+    waiting = fmt::format("node {} cannot fetch the model: {}", services_.name, fetch_failure_);
+    needs_other_coordinator_ = roster_.others_can_lead();
+  }
   if (fetching_) return;
   Piece blob = parse_piece(view_of(run.model()));
   if (!custodian_.locate(blob)) {
+    failing_since_.reset();
+    needs_other_coordinator_ = false;
     waiting = awaiting_model;
     return;
   }
   fetching_ =
       services_.vault.fetch_blob(std::move(blob), custodian_.holders(),
                                  [this, id = run.id()](const RestoreResult& result, const Bytes& plugin) {
+                                   fetch_failure_ = result.failure;
+                                   if (!failing_since_) failing_since_ = services_.loop.now();
                                    if (result.failure.empty()) {
+                                     failing_since_.reset();
                                      fetched_run_ = id;
                                      fetched_plugin_ = string_of(plugin);
                                      has_failed_ = false;
@@ -128,6 +139,7 @@ void ModelSupply::forget_run() {
   fetched_run_ = 0;
   fetched_plugin_ = {};
   needs_other_coordinator_ = false;
+  failing_since_.reset();
   trials_.clear();
 }
 

@@ -28,7 +28,7 @@ class ModelSupply {
   void retry_members(const RunRecord& run);
   /// Has members that are to join a running epoch load the model, unless they have been asked lately.
   void supply(const RunRecord& run, const std::vector<const Member*>& members);
-  /// Whether this node cannot load the model, and another member can.
+  /// Whether this node cannot load the model and another member can, or has long failed to fetch it.
   bool needs_other_coordinator() const { return needs_other_coordinator_; }
   void forget_run();
 
@@ -55,8 +55,10 @@ class ModelSupply {
 
   Vault::JobPtr fetching_;
   uint64_t fetched_run_ = 0;
-  std::string fetched_plugin_;  ///< until it is loaded
-  bool has_failed_ = false;     ///< to load that
+  std::string fetched_plugin_;             ///< until it is loaded
+  bool has_failed_ = false;                ///< to load that
+  std::optional<Duration> failing_since_;  ///< to fetch the model
+  std::string fetch_failure_;
   bool needs_other_coordinator_ = false;
   std::map<std::string, Trial> trials_;  ///< the latest of each member
 };
