@@ -26,6 +26,11 @@ Three cases had causes of their own.
   name back. It is as safe: the proof began after the request was first made.
 - **Absurd worlds.** A volume overflowed or vanished. Sides and the radius must be from 1e-50 to 1e50.
 
+**What the first version missed.** We gave 600 simulated clusters one fault each that lasts for good, of 22 kinds. Seven stood still, all with a node that damaged
+its requests for pieces. A failed restore blamed only the silent holders. The coordinator kept its role unless half of all faults pointed to it. And one that
+could not fetch the model began no epoch, so nothing was counted; it now passes its role on after 30 s. An eighth, whose coordinator had a disk 500 times
+slower than the others, saved a step every two minutes, and is only late.
+
 **Tests.** `tests/unit/cluster/lasting_troubles_test.cpp`, all of which failed before; `Validate.RefusesLengthsWhoseVolumesCannotBeComputed`; and with
 real processes `test_lasting_troubles.py`.
 
