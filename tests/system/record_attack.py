@@ -121,7 +121,7 @@ class RecordAttack:
         return eventually(lambda: self.members() >= {node.name for node in nodes}, patience_s)
 
     def bring_in(self, nodes):
-        """Starts them, and waits until they have joined. A cluster that they show to be behind gives no status."""
+        """Starts them, and waits until they have joined. The cluster may then give no status."""
 
         def joins(node):
             return len(self.cluster.logged(f"node {node.name} has joined"))
