@@ -65,3 +65,6 @@ The attacks on stale records need a stale side that takes commands, so their cli
 
 **Cost.** Availability: while a side knows that it is behind no command is answered, and a confirmed run that is lost for good takes an operator. A `recover` that fails takes 6 s longer.
 `known.toml` has two new keys, and is written once more for each run and generation. The record and six messages have new fields, and files of earlier versions stay readable.
+
+**An attack** by someone else tried six more splits and outages, and met no false alarm. But a further `recover` gave a missing run up even if it named nobody. It must now name some machine, if any has departed.
+It need not name them all, since a cluster may have drained thousands. A new `halo watch` had also gone past the wait, since its second request counted as a continuation: it now needs a cursor for that.

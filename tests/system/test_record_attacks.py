@@ -1,5 +1,6 @@
 """Attacks on confirmed data, each aimed at a weak place that a review of the entries had suggested."""
 
+import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -233,7 +234,8 @@ def test_one_entry_among_damaged_ones_brings_every_run_back(begin):
     attack, clients, nodes = begin(3)
     finish_a_run(clients, imported=True)
     clients.forget(finish_a_run(clients))
-    reach(clients, clients.submit(), 120)
+    watcher = reach(clients, clients.submit(), 120)
+    watcher.popen.send_signal(signal.SIGSTOP)  # It would tell the others that its run is missing.
     attack.kill(nodes)
     for node in nodes:
         attack.put_back_record(node)
@@ -245,6 +247,7 @@ def test_one_entry_among_damaged_ones_brings_every_run_back(begin):
     assert attack.recover(nodes[2:], timeout_s=120)
     finish_a_run(clients, 20, "--forget-earlier")
     attack.start(nodes[2:])
+    watcher.popen.send_signal(signal.SIGCONT)
     assert attack.gather(nodes)
     attack.finish()
 

@@ -79,13 +79,19 @@ bool Directory::note_release(Record& record, const Address& address) {
 
 void Directory::note_declaration(Record& record, const Declare& declare) {
   if (declare.id() == 0) return;
-  record.set_declaration(declare.id());
+  const std::set<Address> listed = nodes_of(record);
+  // A word that names nobody does not say that those who departed before it are still gone.
+  bool counts =
+      std::ranges::none_of(record.departed(), [&](const Address& one) { return listed.contains(one); });
   const std::set<std::string> gone(declare.gone().begin(), declare.gone().end());
   std::set<Address> known = nodes_of(record, context_.file);
   known.insert(unplanned_.begin(), unplanned_.end());
   for (const Address& address : known) {
-    if (is_among(address, gone)) note_release(record, address);
+    if (!is_among(address, gone)) continue;
+    note_release(record, address);
+    counts = true;
   }
+  if (counts) record.set_declaration(declare.id());
 }
 
 /// Witnesses go on naming a follower for a while after it last asked them.

@@ -186,6 +186,13 @@ TEST_P(TwoSides, ARunThatIsOnNoNodeIsGivenUpByAnOperatorIfAClientKnowsOfIt) {
   EXPECT_TRUE(runs_told(asker, all));
 }
 
+TEST_P(TwoSides, AWordThatNamesNobodyDoesNotEndIt) {
+  const uint64_t run = finish_a_run(traveller, most);
+  expect_to_wait_for(run, traveller, few);
+  recover(few, {});
+  expect_to_wait_for(run, traveller, few);
+}
+
 /// No run is missing there, but the one that they have has gone on.
 TEST_P(TwoSides, TheMachinesThatWereNamedStopAnsweringOnceAClientHasBeenOnTheOtherSide) {
   std::optional<Answer<RunStatus>> answer;
