@@ -65,6 +65,12 @@ struct Team {
 Team team_of(const std::vector<std::string>& names, const Roster& roster, const RunDefinition& definition,
              const SpeedMemory& speeds);
 
+/// Up to `last_step`, a step is allowed only when all nodes have reached the one before.
+struct SingleSteps {
+  uint64_t last_step = 0;
+  Duration hold{};  ///< before that step
+};
+
 struct Launch {
   HoldersPtr holders;
   Redundancy redundancy;
@@ -75,6 +81,7 @@ struct Launch {
   std::vector<Piece> last_saved;  ///< see Source
   Ledger::Opening opening;
   uint64_t may_end_after = UINT64_MAX;  ///< the run has gone on from any ending up to this step
+  std::optional<SingleSteps> single_steps;
   Layout layout;
   bool only_maps = false;  ///< this and the next: see shortages.hpp
   std::optional<uint64_t> pause_step;
@@ -84,8 +91,8 @@ struct Launch {
 Launch prepare_launch(const Model& model, const RunRecord& run, const Crew& crew, Source source,
                       const StoredState* waypoint, const SpeedMemory& speeds, const Shortages& shortages);
 
-/// The sum of memory_budget() over all members.
-double room_bytes_of(const Roster& roster);
+/// The sum of memory_budget() over the members.
+double room_bytes_of(const Roster& roster, bool with_leaving = false);
 /// Whether the run's layouts may follow its memory, and are not fixed by its options.
 bool is_balanced(const RunDefinition& definition);
 

@@ -79,6 +79,7 @@ Launcher::Verdict RunJob::consider_launch() {
     idle_since_ = std::min(*idle_since_, roster_.last_step_time(run.id()).value_or(*idle_since_));
   }
   orderly_ = false;
+  suspicions_ = verdict.suspicions;
   return verdict;
 }
 
@@ -90,6 +91,8 @@ void RunJob::record_launch(Record& record, uint64_t step, const std::string& rol
   RunRecord& run = latest_run(record);
   open_epoch(record, run);
   run.set_stepping(true);
+  run.set_unexplained_faults(suspicions_.unexplained_faults);
+  *run.mutable_vanishings() = suspicions_.vanishings;
   note_room(run);
   if (rollback.empty()) return;
   // Clients know of no waypoint, so they are told the step that is safe.
@@ -98,8 +101,10 @@ void RunJob::record_launch(Record& record, uint64_t step, const std::string& rol
   halo::note_fault(run);
 }
 
+/// With no machine absent the figure may fall, so that one which is being drained is not waited for.
 void RunJob::note_room(RunRecord& run) const {
-  run.set_most_room_bytes(std::max(run.most_room_bytes(), room_bytes_of(roster_)));
+  if (room_bytes_of(roster_, /*with_leaving=*/true) >= run.most_room_bytes())
+    run.set_most_room_bytes(room_bytes_of(roster_));
 }
 
 std::string RunJob::describe_launch(const Launch& launch) {
@@ -187,6 +192,7 @@ void RunJob::replace_save(const StoredState& state) {
   registry_.change(
       [&](Record& record) {
         files.write_to(latest_run(record));
+        latest_run(record).clear_unexplained_faults();
         if (caught_up) *latest_run(record).mutable_ownership() = state.ownership;
       },
       [this, step, caught_up] {
@@ -324,6 +330,8 @@ void RunJob::end_latest_run(Record& record, RunPhase phase, const std::string& r
   run.set_phase(phase);
   run.set_reason(fit_for_record(reason));
   run.set_stepping(false);
+  run.clear_unexplained_faults();
+  run.clear_vanishings();
   run.clear_most_room_bytes();
   for (const uint64_t order : stop_orders_) note_order(run, order);
   if (phase == RUN_STOPPED) note_command(record, run);
