@@ -73,8 +73,13 @@ Found while mending what had only been read: that a temporary file whose removal
 failed. If a longer leftover had the name of a new temporary file and could not be removed, the upload was written into it. That copy was counted, and had no sound
 trailer after a restart. Such an upload is now refused. The intake lists only the files in use, and sweeps the others away again after any failure. `VaultFault` shows both.
 
+## An import that was awaited once
+
+Under the timing of a draft, seed 10600000027 waited for ever for its import, since 4 of 38 nodes had found the coordinator. It has not come back in 3,200 schedules of that kind, and its cause is not known.
+
 ## What remains
 
 - A machine that is replaced faster than its silence is noticed, which takes 5 to 15 s, is counted until then, as any dead machine is.
+- A disk that goes back to a time when it was drained brings its file `drained` back, and the node leaves service again until that is removed. Its log and `status` say so, and nothing is lost. Only the record could overrule the file, and a stale one would then put a node into service that may be wiped at any time. The simulation's operator does not remove the file, so seed 953800348 once waited for ever.
 - A node that only the record knows to be drained learns that from the coordinator, seconds after its start. The keepers may seat it meanwhile, and `status` says DRAINING until they have relieved it.
 - Two copies are not put together if their damage changes sides more than 15 times within one kibibyte, which a test that is expected to fail shows. In an entry without window sums, and in an index, the bound is 5 to 15 times in all. The files stay, and the run waits as if their machines were away. An entry that gives `EIO` in every copy is lost.
