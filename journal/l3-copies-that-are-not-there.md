@@ -41,11 +41,14 @@ Of 23 variants, seven broke, in three ways. None gave a wrong answer or deleted 
 
 A node that was drained while its disk hung or took no writes was in service again after a restart, and might then be wiped with copies on it.
 The record now lists such a node, and only such a one, before the drain returns (`upkeep/unmarked_drains.hpp`). Whenever it joins it is asked to leave, and tries
-to write its file again. It is taken off the list when it has, or when a folder that had entries comes back with none. So the operator's two ways
+to write its file again. It is taken off the list when it has, or when a folder that had entries comes back with none, and with no copies. So the operator's two ways
 to end a drain still work, and no command is new. `UnmarkedDrain` and `test_counted_copies.py` show it.
 
 It costs two commits for such a drain, and two fields in a heartbeat. A disk that never took an entry cannot be told from a wiped one, so its node
 comes back drained, until its file is removed.
+
+An independent attack found three ways to bring such a node back into service. A disk that had lost only its entries was taken for wiped, which is mended.
+The other two remain: see below. It did not try the window sums.
 
 ## Damage that passes from copy to copy
 
@@ -81,5 +84,5 @@ Under the timing of a draft, seed 10600000027 waited for ever for its import, si
 
 - A machine that is replaced faster than its silence is noticed, which takes 5 to 15 s, is counted until then, as any dead machine is.
 - A disk that goes back to a time when it was drained brings its file `drained` back, and the node leaves service again until that is removed. Its log and `status` say so, and nothing is lost. Only the record could overrule the file, and a stale one would then put a node into service that may be wiped at any time. The simulation's operator does not remove the file, so seed 953800348 once waited for ever.
-- A node that only the record knows to be drained learns that from the coordinator, seconds after its start. The keepers may seat it meanwhile, and `status` says DRAINING until they have relieved it.
+- A node that only the record knows to be drained learns that from the coordinator. Until it reaches that, the keepers may make it a witness again. And no entry has that list, so the drain is forgotten if the record is lost or goes back, which a test that is expected to fail shows.
 - Two copies are not put together if their damage changes sides more than 15 times within one kibibyte, which a test that is expected to fail shows. In an entry without window sums, and in an index, the bound is 5 to 15 times in all. The files stay, and the run waits as if their machines were away. An entry that gives `EIO` in every copy is lost.

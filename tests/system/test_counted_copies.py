@@ -9,6 +9,7 @@ import pytest
 from cluster import ENDLESS
 from harness import Process, Scenario, halo, plugin_for_tests, run, wait_until
 from known_bugs import expect, known_bug
+from test_lost_record import copy_disks, put_back_records
 
 LEAVING = ("DRAINING", "DRAINED")
 
@@ -170,6 +171,21 @@ def test_a_drained_node_that_could_not_write_its_mark_stays_drained(cluster):
     leaver, _ = copies(cluster)
     (leaver.data / "drained.replacing").mkdir()
     cluster.ask("drain", leaver.name)
+    expect(state_after_restart(cluster, leaver) in LEAVING, "it is in service again")
+
+
+@pytest.mark.long
+@known_bug("L3")
+def test_a_drain_that_left_no_mark_outlives_a_record_that_goes_back(cluster):
+    leaver, _ = copies(cluster)
+    snapshots = copy_disks(cluster.nodes)
+    (leaver.data / "drained.replacing").mkdir()
+    cluster.ask("drain", leaver.name)
+    cluster.cut_all_power()
+    put_back_records(cluster.nodes, snapshots)
+    for node in cluster.nodes:
+        node.start()
+    wait_until(lambda: len(cluster.status()["nodes"]) == 4, "all nodes")
     expect(state_after_restart(cluster, leaver) in LEAVING, "it is in service again")
 
 

@@ -156,6 +156,12 @@ TEST_F(UnmarkedDrain, EndsWhenTheDiskIsWiped) {
   EXPECT_EQ(state_after_restart(), NodeStatus::IDLE);
 }
 
+TEST_F(UnmarkedDrain, ADiskThatHasLostOnlyItsEntriesIsNotTakenForWiped) {
+  drain_and_switch_off(holder(0));
+  for (const Disk::Entry& file : leaver->drive().list("entries")) leaver->drive().remove(file.path);
+  EXPECT_EQ(state_after_restart(), NodeStatus::DRAINED);
+}
+
 TEST_F(UnmarkedDrain, ADiskThatNeverTookAWriteIsNotTakenForWiped) {
   sim::Machine& machine = cluster.add_node();
   machine.faults.disk_fails = [](const std::string&) { return true; };

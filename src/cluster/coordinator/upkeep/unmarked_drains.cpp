@@ -5,7 +5,10 @@ namespace {
 
 /// A disk that never took an entry looks wiped without being so.
 bool is_wiped(const Member& member, const UnmarkedDrain& drain) {
-  return !member.leaving && member.latest.began_without_entries() && drain.had_entries();
+  const auto& inventory = member.inventory;
+  const bool has_no_copies =
+      inventory.copies().empty() && inventory.unreadable().empty() && inventory.doubt().empty();
+  return !member.leaving && member.latest.began_without_entries() && has_no_copies && drain.had_entries();
 }
 
 bool has_mark(const Member& member) { return member.latest.leaving() && !member.latest.lacks_drain_mark(); }
