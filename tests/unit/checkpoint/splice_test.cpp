@@ -43,6 +43,22 @@ TEST(Splice, SectorsOfNoiseMayAlternateWhereverTheEntryBegins) {
   }
 }
 
+TEST(Splice, EachSectorMayBeSoundInOnlyOneOfManyCopies) {
+  const StoredEntry stored = parcel_of(10'000);
+  for (const size_t copies : {3, 4}) {
+    for (const uint64_t offset : {0, 300}) {
+      std::vector<Bytes> versions;
+      for (size_t copy = 0; copy < copies; ++copy) {
+        Bytes& version = versions.emplace_back(noise(stored.bytes.size() + copy));
+        for (size_t at = 0; at < stored.bytes.size(); ++at) {
+          if ((offset + at) / 512 % copies == copy) version[at] = stored.bytes[at];
+        }
+      }
+      EXPECT_TRUE(splice_entry(stored.entry, offset, versions) == stored.bytes) << copies << " " << offset;
+    }
+  }
+}
+
 TEST(Splice, ThreeCopiesOutvoteAnyNumberOfFaults) {
   const StoredEntry model = to_stored_plain(noise(100'000), everywhere);
   EXPECT_EQ(splice_entry(model.entry, 0, damaged_in_turn(model.bytes, 3, 1)), model.bytes);
