@@ -60,7 +60,8 @@ std::optional<Bytes> try_choices(ByteView one, ByteView other, const std::vector
   for (size_t count = 1; count < size_t{1} << stretches; ++count) {
     const int stretch = std::countr_zero(count);
     const ByteView from = (count >> stretch & 2) == 0 ? other : one;
-    std::ranges::copy(from.first(bounds[stretch + 1]).subspan(bounds[stretch]), &spliced[bounds[stretch]]);
+    std::ranges::copy(from.first(bounds[stretch + 1]).subspan(bounds[stretch]),
+                      spliced.data() + bounds[stretch]);
     if (is_sound(spliced)) return spliced;
   }
   return std::nullopt;
@@ -91,11 +92,40 @@ Bytes by_vote(std::span<const Bytes> versions) {
   return voted;
 }
 
+/// Tries every choice of a version for each sector, which may take more than any two of them.
+std::optional<Bytes> by_sectors(std::span<const Bytes> versions, uint64_t offset, const IsSound& is_sound) {
+  Bytes spliced = versions.front();
+  std::vector<std::pair<size_t, std::vector<ByteView>>> disputed;  // where, and what the versions have there
+  size_t choices = 1;
+  for (size_t at = 0, size = 0; at < spliced.size(); at += size) {
+    size = std::min(sector_bytes - (offset + at) % sector_bytes, spliced.size() - at);
+    std::vector<ByteView> contents;
+    for (const ByteView version : versions) {
+      const ByteView sector = version.subspan(at, size);
+      if (std::ranges::none_of(contents, [&](ByteView known) { return std::ranges::equal(known, sector); }))
+        contents.push_back(sector);
+    }
+    choices *= contents.size();
+    if (choices > size_t{1} << most_stretches(spliced.size())) return std::nullopt;
+    if (contents.size() > 1) disputed.emplace_back(at, std::move(contents));
+  }
+  for (size_t choice = 1; choice < choices; ++choice) {
+    size_t digits = choice;
+    for (const auto& [at, contents] : disputed) {
+      std::ranges::copy(contents[digits % contents.size()], &spliced[at]);
+      digits /= contents.size();
+    }
+    if (is_sound(spliced)) return spliced;
+  }
+  return std::nullopt;
+}
+
 /// The versions are equally long, and begin at `offset` of their files.
 std::optional<Bytes> splice(std::span<const Bytes> versions, uint64_t offset, const IsSound& is_sound) {
   if (const auto sound = std::ranges::find_if(versions, is_sound); sound != versions.end()) return *sound;
   if (versions.size() > 2) {
     if (Bytes voted = by_vote(versions); is_sound(voted)) return voted;
+    if (auto sound = by_sectors(versions, offset, is_sound)) return sound;
   }
   for (size_t one = 0; one < versions.size(); ++one) {
     for (size_t other = 0; other < one; ++other) {
