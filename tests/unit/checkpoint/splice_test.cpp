@@ -59,6 +59,16 @@ TEST(Splice, EachSectorMayBeSoundInOnlyOneOfManyCopies) {
   }
 }
 
+TEST(Splice, AWrongWindowMayFitItsSumByChance) {
+  const StoredEntry stored = parcel_of(30'000);
+  std::vector<Bytes> versions = damaged_in_turn(stored.bytes, 2, 700);
+  for (const size_t window : {0, 5}) {
+    const ByteView wrong = ByteView(versions[0]).subspan(window * sum_window_bytes, sum_window_bytes);
+    store(&versions[0][30'000 + window * sizeof(WindowSum)], window_sum(wrong));
+  }
+  EXPECT_TRUE(splice_entry(stored.entry, 0, versions) == stored.bytes);
+}
+
 TEST(Splice, ThreeCopiesOutvoteAnyNumberOfFaults) {
   const StoredEntry model = to_stored_plain(noise(100'000), everywhere);
   EXPECT_EQ(splice_entry(model.entry, 0, damaged_in_turn(model.bytes, 3, 1)), model.bytes);
