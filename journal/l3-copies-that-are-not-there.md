@@ -48,7 +48,7 @@ It costs two commits for such a drain, and two fields in a heartbeat. A disk tha
 comes back drained, until its file is removed.
 
 An independent attack found three ways to bring such a node back into service. A disk that had lost only its entries was taken for wiped, which is mended.
-The other two remain: see below. It did not try the window sums.
+The other two remain: see below.
 
 ## Damage that passes from copy to copy
 
@@ -69,6 +69,11 @@ bits. For damage that may change sides at every byte, that is an eighth of every
 already written have 64 bits for each entry, and XXH3 can only be searched by trial. The sums are enough for every fault that spoils whole sectors, and for one wrong byte in 64.
 
 Sums in the index lost: every reader of a part of a piece fetches its whole index, and the model's file must keep its bytes, since nodes and users store it again.
+
+An independent attack on the sums got no wrong byte and no crash from any length up to 6,000, parcels that barely compress, forged lengths, or damaged saves of formats 1 and 2
+that were spliced, archived and resumed. It found two ways in which an entry was given up although the copies held all of it: a window whose three sectors were each sound in another
+copy, and a wrong window that fitted its sum by chance (2 of 12 parcels of 1 MiB, with one wrong byte in 64 and one copy's sums spoilt). Now a sector is taken from any copy, and if the entry's
+checksum fails, all windows that fit are tried, which takes a second, longer search (`Splice.EachSectorMayBeSoundInOnlyOneOfManyCopies`, `Splice.AWrongWindowMayFitItsSumByChance`).
 
 ## A leftover in a copy
 

@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <functional>
+#include <map>
 #include <set>
 
 #include "base/checksum.hpp"
@@ -92,32 +93,41 @@ Bytes by_vote(std::span<const Bytes> versions) {
   return voted;
 }
 
-/// Tries every choice of a version for each sector, which may take more than any two of them.
-std::optional<Bytes> by_sectors(std::span<const Bytes> versions, uint64_t offset, const IsSound& is_sound) {
-  Bytes spliced = versions.front();
-  std::vector<std::pair<size_t, std::vector<ByteView>>> disputed;  // where, and what the versions have there
+/// What may stand at each of some places.
+using Candidates = std::map<size_t, std::vector<Bytes>>;
+
+void add_if_new(std::vector<Bytes>& known, ByteView bytes) {
+  if (std::ranges::none_of(known, [&](ByteView one) { return std::ranges::equal(one, bytes); }))
+    known.emplace_back(bytes);
+}
+
+/// Tries every way to put a candidate in each place, unless there are too many.
+std::optional<Bytes> try_all(Bytes spliced, const Candidates& candidates, const IsSound& is_sound) {
   size_t choices = 1;
-  for (size_t at = 0, size = 0; at < spliced.size(); at += size) {
-    size = std::min(sector_bytes - (offset + at) % sector_bytes, spliced.size() - at);
-    std::vector<ByteView> contents;
-    for (const ByteView version : versions) {
-      const ByteView sector = version.subspan(at, size);
-      if (std::ranges::none_of(contents, [&](ByteView known) { return std::ranges::equal(known, sector); }))
-        contents.push_back(sector);
-    }
+  for (const auto& [at, contents] : candidates) {
     choices *= contents.size();
     if (choices > size_t{1} << most_stretches(spliced.size())) return std::nullopt;
-    if (contents.size() > 1) disputed.emplace_back(at, std::move(contents));
   }
-  for (size_t choice = 1; choice < choices; ++choice) {
+  for (size_t choice = 0; choice < choices; ++choice) {
     size_t digits = choice;
-    for (const auto& [at, contents] : disputed) {
+    for (const auto& [at, contents] : candidates) {
       std::ranges::copy(contents[digits % contents.size()], &spliced[at]);
       digits /= contents.size();
     }
     if (is_sound(spliced)) return spliced;
   }
   return std::nullopt;
+}
+
+/// Takes each sector from any version, since no two of them may have enough.
+std::optional<Bytes> by_sectors(std::span<const Bytes> versions, uint64_t offset, const IsSound& is_sound) {
+  Candidates sectors;
+  for (size_t at = 0, size = 0; at < versions.front().size(); at += size) {
+    size = std::min(sector_bytes - (offset + at) % sector_bytes, versions.front().size() - at);
+    for (const ByteView version : versions) add_if_new(sectors[at], version.subspan(at, size));
+    if (sectors[at].size() == 1) sectors.erase(at);
+  }
+  return try_all(versions.front(), sectors, is_sound);
 }
 
 /// The versions are equally long, and begin at `offset` of their files.
@@ -147,28 +157,50 @@ std::vector<Bytes> parts_of(std::span<const Bytes> files, uint64_t offset, uint6
   return parts;
 }
 
-/// Takes the entry to end in window sums, which may be damaged like all else. The result is yet to be
-/// checked.
-std::optional<Bytes> splice_windows(std::span<const Bytes> versions, size_t stored_bytes, uint64_t offset) {
+/// The first content of the window at `at` that fits its sum, which may be damaged like all else, and that
+/// `accept` takes. `size` is the entry's without its sums.
+std::optional<Bytes> splice_window(std::span<const Bytes> versions, size_t size, uint64_t offset, size_t at,
+                                   const IsSound& accept) {
+  const std::vector<Bytes> sums =
+      parts_of(versions, size + at / sum_window_bytes * sizeof(WindowSum), sizeof(WindowSum));
+  const auto fits_sums = [&](ByteView window) {
+    const auto sum = std::bit_cast<std::array<std::byte, sizeof(WindowSum)>>(window_sum(window));
+    for (size_t byte = 0; byte < sum.size(); ++byte) {
+      if (std::ranges::none_of(sums, [&](const Bytes& one) { return one[byte] == sum[byte]; })) return false;
+    }
+    return accept(window);
+  };
+  return splice(parts_of(versions, at, std::min(sum_window_bytes, size - at)), offset + at, fits_sums);
+}
+
+/// Takes the entry to end in window sums.
+std::optional<Bytes> splice_windows(std::span<const Bytes> versions, size_t stored_bytes, uint64_t offset,
+                                    const IsSound& is_sound) {
   const size_t size = without_window_sums(stored_bytes);
-  Bytes spliced;
-  for (size_t at = 0, sum_at = size; at < size; at += sum_window_bytes, sum_at += sizeof(WindowSum)) {
-    const std::vector<Bytes> windows = parts_of(versions, at, std::min(sum_window_bytes, size - at));
-    const std::vector<Bytes> sums = parts_of(versions, sum_at, sizeof(WindowSum));
-    const auto fits_sums = [&](ByteView window) {
-      const auto sum = std::bit_cast<std::array<std::byte, sizeof(WindowSum)>>(window_sum(window));
-      for (size_t byte = 0; byte < sum.size(); ++byte) {
-        if (std::ranges::none_of(sums, [&](const Bytes& one) { return one[byte] == sum[byte]; }))
-          return false;
-      }
-      return true;
-    };
-    const std::optional<Bytes> window = splice(windows, offset + at, fits_sums);
+  Bytes first;
+  for (size_t at = 0; at < size; at += sum_window_bytes) {
+    const auto window = splice_window(versions, size, offset, at, [](ByteView) { return true; });
     if (!window) return std::nullopt;
-    spliced.append(*window);
+    first.append(*window);
   }
-  append_window_sums(spliced);
-  return spliced;
+  Bytes entry;
+  const auto makes_entry = [&](ByteView windows) {
+    entry = Bytes(windows);
+    append_window_sums(entry);
+    return is_sound(entry);
+  };
+  if (makes_entry(first)) return entry;
+  // A sum is short, so a wrong window may have fitted by chance. Now all that fit are sought.
+  Candidates fitting;
+  for (size_t at = 0; at < size; at += sum_window_bytes) {
+    splice_window(versions, size, offset, at, [&](ByteView window) {
+      add_if_new(fitting[at], window);
+      return false;
+    });
+    if (fitting[at].size() == 1) fitting.erase(at);
+  }
+  if (!try_all(std::move(first), fitting, makes_entry)) return std::nullopt;
+  return entry;
 }
 
 /// How long the index and the trailer may be: as some version says, or else as long as all of `ends`.
@@ -188,8 +220,7 @@ std::optional<Bytes> splice_entry(const IndexEntry& entry, uint64_t offset, std:
   const auto is_sound = [&](ByteView bytes) { return checksum(bytes) == entry.checksum; };
   const std::vector<Bytes> padded = parts_of(versions, 0, entry.stored_bytes);
   if (const auto sound = std::ranges::find_if(padded, is_sound); sound != padded.end()) return *sound;
-  if (auto spliced = splice_windows(padded, entry.stored_bytes, offset); spliced && is_sound(*spliced))
-    return spliced;
+  if (auto spliced = splice_windows(padded, entry.stored_bytes, offset, is_sound)) return spliced;
   return splice(padded, offset, is_sound);
 }
 
