@@ -41,5 +41,13 @@ added in between. The tests of the balancer and of the stepper are left out here
 
 - **Seed 333: the auditor was wrong.** It held that a cluster's first record inherits no upload. But that record may have been committed to a store that was then lost,
   and may live on there. The auditor now allows that after a new founding, for just the uploads that the record calls inherited.
-- **Seed 900001429 is a small case of N1,** and still fails. The first commit is lost with a lease, and the coordinator takes the empty store for a new one. So it calls an upload inherited
+- **Seed 900001429 is a small case of N1,** and has since been mended. The first commit was lost with a lease, and the coordinator took the empty store for a new one. So it called an upload inherited
   that need not be. No file stayed.
+- **Seed 953800348 did not end** at cc04b9d. A machine that had been drained, wiped and used again got back a disk from the time of the drain, with the file `drained`. So it left
+  service unasked, and the operator's next drain was refused for lack of machines. Nothing was lost. 3,599 other new schedules passed.
+
+## The changes that came with the last fixes
+
+They were read in the same way, up to f0293d0, and none is milder. Where a fix changes what is right, the test asks for the new result as exactly as it did for the old.
+One thing is less covered: the clients of the attacks on the record now forget what they know before each command, so that a stale side still takes commands.
+Clients that remember are left to `TwoSides`, `test_two_sides.py` and the simulation's odd seeds.
