@@ -51,3 +51,6 @@ added in between. The tests of the balancer and of the stepper are left out here
 They were read in the same way, up to f0293d0, and none is milder. Where a fix changes what is right, the test asks for the new result as exactly as it did for the old.
 One thing is less covered: the clients of the attacks on the record now forget what they know before each command, so that a stale side still takes commands.
 Clients that remember are left to `TwoSides`, `test_two_sides.py` and the simulation's odd seeds.
+
+One later change is milder. `test_one_entry_among_damaged_ones…` pauses its watcher while its run is missing. A watcher that is awake now tells the cluster that it is behind, and
+the cluster then waits, although `recover` has named the machine that has the run. That is the cost of [L4's fix](l4-recover-beside-living-machines.md); this test no longer shows the old behaviour with a live watcher.
