@@ -68,3 +68,6 @@ The attacks on stale records need a stale side that takes commands, so their cli
 
 **An attack** by someone else tried six more splits and outages, and met no false alarm. But a further `recover` gave a missing run up even if it named nobody. It must now name some machine, if any has departed.
 It need not name them all, since a cluster may have drained thousands. A new `halo watch` had also gone past the wait, since its second request counted as a continuation: it now needs a cursor for that.
+
+**Still open.** Files alone make a side wait only for the nodes that it lists. If the one entry is on a node that joined the other side, or joined in the 10 s before the split, a client with no word of the run
+is still told that there is none. `test_two_sides.py` shows it, and is expected to fail. Not tried: to list a node before it is given any work, and to wait for the witnesses that the returning nodes' `known.toml` names.

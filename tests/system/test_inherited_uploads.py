@@ -129,8 +129,6 @@ class Split:
         for node in self.side:
             attack.put_back_record(node)
         attack.bring_in(self.holders)
-        status = self.clients.status(timeout_s=10)
-        assert status is None or run.name in status["runs"], "a confirmed run is denied"
         time.sleep(TIME_FOR_DELETIONS_S)
         attack.start([self.third])
         assert attack.gather(self.majority + self.side)

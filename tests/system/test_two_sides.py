@@ -2,6 +2,7 @@
 
 import dataclasses
 import json
+import shutil
 
 import pytest
 
@@ -74,3 +75,33 @@ def test_files_that_have_seen_only_the_named_side_are_not_told_less(make_cluster
     named, run = split_and_submit(make_cluster(5))
     with command_on(named, named.file, "status", "--json") as client:
         expect(not denies(client, run), "the side that was named as gone answers without the run")
+
+
+@known_bug("L4")
+def test_a_run_whose_files_have_returned_is_not_denied_while_a_newcomer_has_its_entry(make_cluster):
+    """The named side has never heard of the newcomer, so every node that it knows of is there."""
+    cluster = make_cluster(5)
+    most, few = split(cluster)
+    newcomer = cluster.add_node()
+    cluster.cut([newcomer], most)
+    cluster.cut(most, [newcomer])
+    newcomer.options = [f"--via={few[0].address}"]
+    newcomer.start()
+    words = ["submit", *SHORT.arguments(), "--nodes=3", "--watch", "--json"]
+    (submitted,) = cluster.ask(*words, via=few, on=few[0]).events("submitted")
+    for node in [*few, newcomer]:
+        node.kill()
+    cluster.network.heal()
+    for node in few:
+        for folder in ("keeper", "entries"):
+            shutil.rmtree(node.data / folder)
+        node.start()
+
+    def have_joined():
+        with command_on(most[0], most[0].file, "status", "--json") as client:
+            if not denies(client, str(submitted["run"])):
+                return True
+            expect(len(json.loads(client.output)["nodes"]) < 5, "the run is denied, with its files in sight")
+            return False
+
+    wait_until(have_joined, "the holders")
