@@ -7,7 +7,7 @@ import pytest
 
 from cluster import JUMPERS, RECOMPUTED
 from harness import wait_until
-from known_bugs import expect
+from known_bugs import expect, known_bug
 
 
 def test_losing_both_holders_of_a_piece_goes_back_one_save(make_cluster):
@@ -35,11 +35,19 @@ def test_losing_both_holders_of_a_piece_goes_back_one_save(make_cluster):
 
 
 @pytest.mark.long
-def test_losing_both_holders_of_a_piece_after_the_end_goes_back_one_save(make_cluster):
+@known_bug("N2")
+def test_losing_both_holders_of_an_earlier_runs_piece_goes_back_one_save(make_cluster):
+    test_losing_both_holders_of_a_piece_after_the_end_goes_back_one_save(make_cluster, later_runs=1)
+
+
+@pytest.mark.long
+def test_losing_both_holders_of_a_piece_after_the_end_goes_back_one_save(make_cluster, later_runs=0):
     cluster = make_cluster(5)
     for node in cluster.nodes:
         node.start()
-    cluster.submit(dataclasses.replace(JUMPERS, steps=100), "--watch", save_every=20)
+    first = cluster.submit(dataclasses.replace(JUMPERS, steps=100), "--watch", save_every=20)["run"]
+    for _ in range(later_runs):
+        cluster.ask("submit", *dataclasses.replace(JUMPERS, steps=2).arguments(), "--watch")
     cluster.cut_all_power()
     held = {node: {file.name for file in node.pieces(100)} for node in cluster.nodes}
     losers = next(pair for pair in itertools.combinations(cluster.nodes, 2) if held[pair[0]] & held[pair[1]])
@@ -48,7 +56,7 @@ def test_losing_both_holders_of_a_piece_after_the_end_goes_back_one_save(make_cl
             file.unlink()
     for node in cluster.nodes:
         node.start()
-    cluster.ask("resume", "--steps=120")
+    cluster.ask("resume", "--run", first, "--steps=120")
     recovery = cluster.watch().wait_for("recovery", lambda event: RECOMPUTED in event["reason"])
     expect(recovery["from_step"] == 80, f"the run went back to step {recovery['from_step']}")
 
