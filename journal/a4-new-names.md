@@ -10,6 +10,9 @@ unknown name, which comes after another was last heard, has that one as its *for
 The first attempt let a node at a new address in before the silence of its forerunner was noticed, and cost a rollback now and then. So a new node
 also waits until every node with failures has been heard since it came, which takes a second.
 
-**Tests.** `LastingTroubles.ANodeThatKeepsComingBackAsAnotherIsLeftOut`, at the same address and at new ones, and `test_lasting_troubles.py`.
+An attack with two such nodes, each replaced every 5 s, cost 29 rollbacks in five minutes: a node came and went before a crew was chosen, and so never took
+over the failures that it should have passed on. A node now knows its forerunner's forerunners too.
+
+**Tests.** `LastingTroubles.SoAreTwoThatDoItInTurn`, `LastingTroubles.ANodeThatKeepsComingBackAsAnotherIsLeftOut`, at the same address and at new ones, and `test_lasting_troubles.py`.
 
 **Cost.** A sound machine that replaces one which had failed twice serves that one's term, from 20 s, unless the run needs it.

@@ -31,6 +31,10 @@ its requests for pieces. A failed restore blamed only the silent holders. The co
 could not fetch the model began no epoch, so nothing was counted; it now passes its role on after 30 s. An eighth, whose coordinator had a disk 500 times
 slower than the others, saved a step every two minutes, and is only late.
 
+An independent attack met the failed restores too, and saw that a fault was counted again by a later launch, which is mended. The rest held: one or two nodes
+that damage frames, in clusters of 3 to 12; three whose connections are reset; all of them for 20 minutes; three refusing disks of six, with three copies. If saves are
+minutes apart, refusing disks cost a rollback at each of the first few. The recomputing of a lost history is never given up for such troubles.
+
 **Tests.** `tests/unit/cluster/lasting_troubles_test.cpp`, all of which failed before; `Validate.RefusesLengthsWhoseVolumesCannotBeComputed`; and with
 real processes `test_lasting_troubles.py`.
 

@@ -150,5 +150,19 @@ TEST(LastingTroubles, ANodeThatKeepsComingBackAsAnotherIsLeftOut) {
   }
 }
 
+/// Each lasts hardly longer than it takes to notice its silence.
+TEST(LastingTroubles, SoAreTwoThatDoItInTurn) {
+  SmallCluster cluster(6);
+  const Transcript& told = begin_slow_run(cluster, 120);
+  std::vector<sim::Machine*> victims = cluster.followers();
+  size_t turn = 0;
+  const Ticker restarts = every(cluster, 2500ms, [&] {
+    cluster.options.name += "x";
+    std::exchange(victims[turn++ % 2], &cluster.add_node())->cut_power();
+  });
+  cluster.expect_right_ending(told);
+  EXPECT_THAT(told.rollbacks, SizeIs(Le(7)));
+}
+
 }  // namespace
 }  // namespace halo

@@ -52,7 +52,7 @@ Crew CrewChooser::choose(const RunRecord& run) {
   if (std::exchange(roster_version_, roster_.version()) != roster_.version()) narrow();
   Reasons unable;
   for (const auto& [name, member] : roster_.members()) {
-    probation_.inherit(name, member.forerunner);
+    for (const std::string& forerunner : member.forerunners) probation_.inherit(name, forerunner);
     if (const std::string failure = load_failure(member, run.id()); !failure.empty())
       unable[name] = "it " + failure;
   }

@@ -84,7 +84,6 @@ Launcher::Launcher(const Services& services, const Registry& registry, Roster& r
 
 void Launcher::note_fault(Enrolments nodes, const std::string& reporter, const wire::Trouble& trouble) {
   fault_ = {std::move(nodes), reporter, trouble};
-  is_last_fault_unexplained_ = false;
   if (trouble.kind() != wire::Trouble::NO_MEMORY) return;
   shortage_ = trouble.text();
   shortages_.note({});
@@ -128,7 +127,8 @@ void Launcher::note_progress(const Enrolments& nodes) {
   failed_saves_ = faults_without_loss_ = 0;
   doubtful_faults_.clear();
   earlier_rollbacks_ = 0;
-  is_last_fault_unexplained_ = passes_role_on_ = false;
+  unexplained_epoch_.reset();
+  passes_role_on_ = false;
   missing_since_.reset();
 }
 
@@ -236,7 +236,7 @@ Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* wa
   if (!launch.only_maps) shortage_.clear();
   shortages_.note_launch(room_bytes_of(roster_));
   verdict.launch = std::move(launch);
-  verdict.suspicions = {run.unexplained_faults() + (is_last_fault_unexplained_ ? 1 : 0),
+  verdict.suspicions = {run.unexplained_faults() + (unexplained_epoch_ == registry_.record().epoch() ? 1 : 0),
                         std::move(finding.vanishings)};
   has_launched_ = true;
   relay_.reset();
@@ -288,7 +288,7 @@ void Launcher::search_for_cause(const Fault& fault, const std::string& peer) {
   const auto refuses = [](const auto& entry) { return entry.second.as_holder().last_resort; };
   const bool is_of_link = kind == Trouble::BROKEN_LINK || kind == Trouble::UNREACHABLE;
   const bool is_of_anyone = kind == Trouble::UNEXPLAINED || kind == Trouble::NOT_RESTORED;
-  is_last_fault_unexplained_ = kind == Trouble::UNEXPLAINED;
+  if (kind == Trouble::UNEXPLAINED) unexplained_epoch_ = registry_.record().epoch();
   if (is_of_anyone || (kind == Trouble::NOT_SAVED && std::ranges::none_of(roster_.members(), refuses)))
     chooser_.elimination().note_fault(roster_, chooser_.probation(), peer);
   if (is_of_anyone || (is_of_link && (peer == services_.name || fault.reporter == services_.name)))
@@ -297,7 +297,7 @@ void Launcher::search_for_cause(const Fault& fault, const std::string& peer) {
 
 bool Launcher::is_hopeless(const RunRecord& run, Verdict& verdict) const {
   const uint32_t faults = run.unexplained_faults() + 1;
-  if (!is_last_fault_unexplained_ || faults < unexplained_faults_to_fail) return false;
+  if (unexplained_epoch_ != registry_.record().epoch() || faults < unexplained_faults_to_fail) return false;
   verdict.fatal = fmt::format(
       "{}: such a trouble has come back {} times with no step saved, also on other nodes where there were "
       "any; "

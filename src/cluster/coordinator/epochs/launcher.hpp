@@ -126,8 +126,8 @@ class Launcher {
   Enrolments may_be_left_out_;       ///< for the last fault, which clients are yet to be told
   std::string cause_;
   bool has_launched_ = false;
-  uint32_t faults_without_loss_ = 0;  ///< since the last save
-  bool is_last_fault_unexplained_ = false;
+  uint32_t faults_without_loss_ = 0;           ///< since the last save
+  std::optional<uint64_t> unexplained_epoch_;  ///< the latest that has ended by such a fault
   /// Those since the last save that this coordinator may have caused, each with the nodes that were lost.
   std::vector<std::vector<std::string>> doubtful_faults_;
   int64_t earlier_rollbacks_ = 0;  ///< since the last save, under other coordinators
