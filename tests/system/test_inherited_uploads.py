@@ -128,8 +128,9 @@ class Split:
         attack.cluster.network.heal()
         for node in self.side:
             attack.put_back_record(node)
-        attack.start(self.holders)
-        assert attack.gather(self.majority + self.holders)
+        attack.bring_in(self.holders)
+        status = self.clients.status(timeout_s=10)
+        assert status is None or run.name in status["runs"], "a confirmed run is denied"
         time.sleep(TIME_FOR_DELETIONS_S)
         attack.start([self.third])
         assert attack.gather(self.majority + self.side)

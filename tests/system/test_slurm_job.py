@@ -183,3 +183,10 @@ def test_a_job_must_name_its_model_first_so_that_another_is_noticed(queue):
     words = (JOB, queue.results, "--seed=1", "--steps=1", "jumpers")
     env = {"PATH": f"{HALO.parent}:{os.environ['PATH']}", "SLURM_JOB_ID": "1"}
     assert "model first" in halo(*words, program="bash", env=env, code=2).errors
+
+
+@pytest.mark.long
+def test_a_job_goes_on_without_a_keeper_that_never_starts(queue):
+    queue.add_tool("srun", STAND_INS["srun"].replace("0 1 2", "0 2"))
+    queue.run(SHORT, "--timeout=20")
+    assert queue.held_by("latest") == result_of(SHORT)
