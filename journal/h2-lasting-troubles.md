@@ -23,7 +23,8 @@ Three cases had causes of their own.
 - **Slow disks.** A holder was passed over after 8 s of silence, even if all the others were as slow, and a rename syncs several folders. While no
   holder of a piece is ahead, each now gets 32 s, which is about when a disk counts as hanging.
 - **The proof of office.** Each repeat of a request began a new proof. The response now names the proof that is under way, and the repeat brings that
-  name back. It is as safe: the proof began after the request was first made.
+  name back. It is as safe: the proof began after the request was first made. At first the name was the coordinator's term and a count, but the two sides of a split can have equal
+  terms. In seed 850007006 one side then waited for ever for the other's count; had its own been higher, it would have answered with no proof. The name now has a random part.
 - **Absurd worlds.** A volume overflowed or vanished. Sides and the radius must be from 1e-50 to 1e50.
 
 **What the first version missed.** We gave 600 simulated clusters one fault each that lasts for good, of 22 kinds. Seven stood still, all with a node that damaged

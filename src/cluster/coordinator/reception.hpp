@@ -76,6 +76,7 @@ class Reception {
   Chronicle chronicle_;
   DrainCheck drain_check_{services_, registry_, roster_, custodian_};
   std::list<Held> held_;
+  const uint64_t issuer_ = services_.random() | 1;  ///< of tickets
 };
 
 }  // namespace halo

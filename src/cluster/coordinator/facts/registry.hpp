@@ -55,7 +55,6 @@ class Registry {
   void leave_store();
   void move_to(Office office);
 
-  const wire::Term& term() const { return office_->term; }
   uint64_t generation() const { return office_->term.generation(); }
   const Record& record() const { return record_; }
   /// The latest run, if it is active.
