@@ -23,13 +23,18 @@ Three cases had causes of their own.
 - **Slow disks.** A holder was passed over after 8 s of silence, even if all the others were as slow, and a rename syncs several folders. While no
   holder of a piece is ahead, each now gets 32 s, which is about when a disk counts as hanging.
 - **The proof of office.** Each repeat of a request began a new proof. The response now names the proof that is under way, and the repeat brings that
-  name back. It is as safe: the proof began after the request was first made.
+  name back. It is as safe: the proof began after the request was first made. At first the name was the coordinator's term and a count, but the two sides of a split can have equal
+  terms. In seed 850007006 one side then waited for ever for the other's count; had its own been higher, it would have answered with no proof. The name now has a random part.
 - **Absurd worlds.** A volume overflowed or vanished. Sides and the radius must be from 1e-50 to 1e50.
 
 **What the first version missed.** We gave 600 simulated clusters one fault each that lasts for good, of 22 kinds. Seven stood still, all with a node that damaged
 its requests for pieces. A failed restore blamed only the silent holders. The coordinator kept its role unless half of all faults pointed to it. And one that
 could not fetch the model began no epoch, so nothing was counted; it now passes its role on after 30 s. An eighth, whose coordinator had a disk 500 times
 slower than the others, saved a step every two minutes, and is only late.
+
+An independent attack met the failed restores too, and saw that a fault was counted again by a later launch, which is mended. The rest held: one or two nodes
+that damage frames, in clusters of 3 to 12; three whose connections are reset; all of them for 20 minutes; three refusing disks of six, with three copies. If saves are
+minutes apart, refusing disks cost a rollback at each of the first few. The recomputing of a lost history is never given up for such troubles.
 
 **Tests.** `tests/unit/cluster/lasting_troubles_test.cpp`, all of which failed before; `Validate.RefusesLengthsWhoseVolumesCannotBeComputed`; and with
 real processes `test_lasting_troubles.py`.
