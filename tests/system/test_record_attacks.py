@@ -230,12 +230,15 @@ def test_a_forgotten_run_stays_forgotten_when_every_machine_that_knew_is_replace
 
 
 @pytest.mark.long
-def test_one_entry_among_damaged_ones_brings_every_run_back(begin):
+@pytest.mark.parametrize("watcher_calls", [True, False])
+def test_one_entry_among_damaged_ones_brings_every_run_back(begin, watcher_calls):
+    """A watcher that calls tells the two that its run is missing. They must then wait for the third."""
     attack, clients, nodes = begin(3)
     finish_a_run(clients, imported=True)
     clients.forget(finish_a_run(clients))
     watcher = reach(clients, clients.submit(), 120)
-    watcher.popen.send_signal(signal.SIGSTOP)  # It would tell the others that its run is missing.
+    if not watcher_calls:
+        watcher.popen.send_signal(signal.SIGSTOP)
     attack.kill(nodes)
     for node in nodes:
         attack.put_back_record(node)
@@ -245,7 +248,10 @@ def test_one_entry_among_damaged_ones_brings_every_run_back(begin):
         file.unlink()
     attack.start(nodes[:2])
     assert attack.recover(nodes[2:], timeout_s=120)
-    finish_a_run(clients, 20, "--forget-earlier")
+    if watcher_calls:
+        assert eventually(lambda: not attack.members(), 60), "they deny a run that a client knows"
+    else:
+        finish_a_run(clients, 20, "--forget-earlier")
     attack.start(nodes[2:])
     watcher.popen.send_signal(signal.SIGCONT)
     assert attack.gather(nodes)
