@@ -123,7 +123,7 @@ def test_callers_that_stall_after_a_byte_take_few_descriptors_of_a_node_and_its_
 
 @contextlib.contextmanager
 def flood_from_many_hosts(doors, words, held):
-    """Keeps so many calls open, from 250 hosts, and replaces some 300 of them in each second."""
+    """Keeps so many calls open, from 250 hosts, and replaces a thousand of them in each second."""
     _, most_files = before = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     held = min(held, most_files - 200)
@@ -132,7 +132,7 @@ def flood_from_many_hosts(doors, words, held):
 
     def call_again_and_again():
         for number, door in zip(range(600_000), itertools.cycle(doors)):
-            if over.wait(0.003 if len(calls) == held else 0):
+            if over.wait(0.001 if len(calls) == held else 0):
                 return
             call = socket.socket()
             call.settimeout(0.01)
