@@ -45,3 +45,7 @@ Two guilty machines in different thirds fail the run, which must be resumed with
 
 **Not changed.** If no node can restore, because every link is broken, the run keeps trying and says why. Clients are told of 100 recoveries in a row at
 most, which bounds the record; `halo status` still gives the reason.
+
+**Still open.** The test of a trouble on all nodes first had each node damage a message every 2 s. The fix's commit changed it to strike only while the run steps, which is milder.
+In its first form the run fails after 59 simulated minutes and 79 rollbacks, where the test allows 10 minutes: failed restores do not count towards the eleven faults.
+That form is back as `SoDoesOneThatAlsoSpoilsTheRestores`, and is expected to fail. The other eight tests of that commit pass in their first forms.

@@ -124,6 +124,30 @@ TEST(LastingTroubles, OneThatComesBackOnAllNodesFailsTheRunWhichCanBeResumed) {
   cluster.expect_right_ending(cluster.watch());
 }
 
+/// Expected to fail: see H2 in the README's known issues. With the fix, await the ending and drop the skip.
+TEST(LastingTroubles, SoDoesOneThatAlsoSpoilsTheRestores) {
+  SmallCluster cluster(4);
+  RunDefinition definition = gossips(800);
+  definition.set_save_every(400);
+  const Transcript& told = cluster.run_until_saved(definition, 400);
+  const sim::Machine& first_coordinator = cluster.coordinator();
+  size_t garbled = 1;
+  const Ticker damage = every(cluster, 2s, [&] {
+    for (size_t node = 0; node < 4; ++node) cluster.machine(node).faults.messages_to_garble = garbled;
+  });
+  if (!cluster.world.run_until([&] { return told.ending.has_value(); }, 10min))
+    GTEST_SKIP() << "H2: the run has neither saved nor failed";
+  ADD_FAILURE() << "H2 no longer shows: take the skip off";
+  EXPECT_EQ(told.ending->phase(), RUN_FAILED);
+  EXPECT_THAT(told.ending->reason(), HasSubstr("checksum is wrong"));
+  EXPECT_NE(&cluster.coordinator(), &first_coordinator);
+
+  garbled = 0;
+  cluster.world.run_for(2s);
+  cluster.ask<RunStatus>([&](Client& client, auto done) { client.resume(told.ending->run(), 0, done); });
+  cluster.expect_right_ending(cluster.watch());
+}
+
 TEST(LastingTroubles, AClientIsAnsweredHoweverLongTheProofOfOfficeTakes) {
   SmallCluster cluster(3);
   cluster.run_until_saved(gossips(20), 20);
