@@ -1,0 +1,155 @@
+// What the real keepers and the coordinator make, together, of a node whose disk hangs or takes no writes.
+#include "cluster/entry.hpp"
+#include "cluster/node/drain_mark.hpp"
+#include "keeper/protocol/record.hpp"
+#include "small_cluster.hpp"
+
+namespace halo {
+namespace {
+
+using testing::Contains;
+using testing::Not;
+
+class FailingDisk : public testing::Test {
+ protected:
+  static constexpr size_t nodes = 4;
+
+  void SetUp() override {
+    cluster.expect_right_ending(cluster.run_until_saved(gossips(10), 10));
+    cluster.await([&] { return witnesses().size() == nodes; });
+  }
+
+  /// By the newest record on any disk.
+  std::set<Address> witnesses() {
+    keeping::Record newest;
+    for (size_t node = 0; node < nodes; ++node) {
+      const Bytes* bytes = cluster.machine(node).drive().find(keeping::saved_path);
+      const keeping::Record record = bytes ? keeping::decode_saved(*bytes).record() : keeping::Record();
+      if (record.version() > newest.version()) newest = record;
+    }
+    return keeping::witnesses_of(newest);
+  }
+
+  SmallCluster cluster{nodes, {}, SmallCluster::Keepers::agreed};
+};
+
+/// The parameter is when the disk begins to hang, within the period at which an idle witness tries it.
+class HungDisk : public FailingDisk, public testing::WithParamInterface<int> {};
+
+TEST_P(HungDisk, AnotherMachineCanGoOnceTheNodeHasNoticed) {
+  cluster.world.run_for(GetParam() * 1s);
+  const std::vector<sim::Machine*> followers = cluster.followers();
+  bool has_noticed = false;
+  cluster.world.on_send = [&](sim::Machine& from, const Address&, Lane lane, ByteView message) {
+    if (&from != followers[0] || lane != Lane::control) return;
+    const wire::Envelope envelope = wire::open(message);
+    has_noticed |= envelope.has_heartbeat() && envelope.heartbeat().status().free_disk_bytes() == 0;
+  };
+  followers[0]->faults.disk_hangs = true;
+  cluster.await([&] { return has_noticed; });
+  cluster.world.on_send = nullptr;
+  cluster.world.run_for(500ms);
+  EXPECT_THAT(witnesses(), Not(Contains(followers[0]->address())));
+  followers[1]->crash();
+  cluster.expect_right_ending(cluster.run_until_saved(gossips(20), 20));
+}
+
+INSTANTIATE_TEST_SUITE_P(AtAnyTime, HungDisk, testing::Range(0, 30, 3));
+
+/// The parameter is the node that is drained.
+class DrainWithoutMark : public FailingDisk, public testing::WithParamInterface<size_t> {
+ protected:
+  void drain_and_switch_off() {
+    leaver.faults.disk_fails = [](const std::string&) { return true; };
+    const auto drain = [&](Client& client, auto done) { client.drain(leaver.address(), done); };
+    ASSERT_FALSE(cluster.ask<ClusterStatus>(drain).refusal);
+    leaver.cut_power();
+    leaver.faults = {};
+    ASSERT_FALSE(leaver.drive().find(std::string(drain_mark_path)));
+  }
+
+  void note_records() {
+    for (size_t node = 0; node < nodes; ++node)
+      records[node] = *cluster.machine(node).drive().find(keeping::saved_path);
+  }
+
+  /// After a power cut, every node has the record that was noted.
+  void put_back_records() {
+    for (size_t node = 0; node < nodes; ++node) cluster.machine(node).cut_power();
+    for (size_t node = 0; node < nodes; ++node) {
+      ASSERT_FALSE(cluster.machine(node).drive().replace(keeping::saved_path, records[node]));
+      cluster.machine(node).start();
+    }
+  }
+
+  NodeStatus::State state_of_leaver() {
+    cluster.world.run_for(1min);
+    const ClusterStatus status = cluster.status();
+    const auto found = std::ranges::find(status.nodes(), leaver.address(), &NodeStatus::name);
+    if (found == status.nodes().end()) throw std::runtime_error("the node has not joined");
+    return found->state();
+  }
+
+  bool is_witness() { return witnesses().contains(leaver.address()); }
+
+  sim::Machine& leaver = cluster.machine(GetParam());
+  std::array<Bytes, nodes> records;
+};
+
+TEST_P(DrainWithoutMark, OutlivesARecordThatGoesBack) {
+  note_records();
+  drain_and_switch_off();
+  const size_t files = leaver.drive().list(std::string(vault_folder)).size();
+  put_back_records();
+  cluster.expect_right_ending(cluster.run_until_saved(gossips(20), 20));
+  EXPECT_LE(leaver.drive().list(std::string(vault_folder)).size(), files);
+  EXPECT_EQ(state_of_leaver(), NodeStatus::DRAINED);
+  EXPECT_FALSE(is_witness());
+}
+
+TEST_P(DrainWithoutMark, DoesNotReturnWithTheRecordOnceItHasEnded) {
+  drain_and_switch_off();
+  note_records();
+  leaver.drive().restore({});
+  leaver.start();
+  ASSERT_EQ(state_of_leaver(), NodeStatus::IDLE);
+  put_back_records();
+  EXPECT_EQ(state_of_leaver(), NodeStatus::IDLE);
+  EXPECT_TRUE(is_witness());
+}
+
+TEST_P(DrainWithoutMark, WaitsUntilTwoMachinesThatStayHaveItInTheirEntries) {
+  for (const size_t other : {1, 2}) {
+    cluster.machine((GetParam() + other) % nodes).faults.disk_fails = [](const std::string& path) {
+      return path == entry_path(forgotten_list);
+    };
+  }
+  leaver.faults.disk_fails = [](const std::string& path) { return path == drain_mark_path; };
+  bool has_returned = false;
+  cluster.client().drain(leaver.address(), [&](const auto& answer) { has_returned = !answer.refusal; });
+  cluster.world.run_for(1min);
+  EXPECT_FALSE(has_returned);
+  EXPECT_THAT(cluster.reasons_to_wait, Contains(testing::HasSubstr("disks of two other machines")));
+  cluster.machine((GetParam() + 1) % nodes).faults = {};
+  cluster.await([&] { return has_returned; });
+}
+
+TEST_P(DrainWithoutMark, GivesNoSeatToANodeThatHasNotReachedTheCoordinator) {
+  drain_and_switch_off();
+  leaver.faults.cut_from_store = true;
+  leaver.start();
+  EXPECT_FALSE(cluster.world.run_until([&] { return is_witness(); }, 1min));
+}
+
+TEST_P(DrainWithoutMark, KeepsNoOtherNodeAtItsAddressFromASeat) {
+  drain_and_switch_off();
+  leaver.drive().restore({});
+  cluster.options.name = "successor";
+  leaver.start();
+  cluster.await([&] { return is_witness(); });
+}
+
+INSTANTIATE_TEST_SUITE_P(OfEachNode, DrainWithoutMark, testing::Range<size_t>(0, 4));
+
+}  // namespace
+}  // namespace halo
