@@ -127,6 +127,8 @@ uint64_t Vault::unanswered_calls() const { return parts_->calls.unanswered(); }
 
 bool Vault::disk_hangs() const { return parts_->server.value().shelf().hangs(); }
 
+int Vault::disk_silent_seconds() const { return parts_->server.value().shelf().silent_seconds(); }
+
 DiskRefusal Vault::disk_refusal() const { return parts_->server.value().intake().disk_refusal(); }
 
 std::set<SaveId> Vault::saves_being_read() const { return parts_->server.value().holds().saves(); }

@@ -210,6 +210,8 @@ class Vault {
   /// Whether an inventory has long been waiting for a disk that ends no operation. Meanwhile this vault
   /// holds nothing and refuses every request at once, so that copies are made elsewhere.
   bool disk_hangs() const;
+  /// How long that wait has lasted: see HangWatch.
+  int disk_silent_seconds() const;
   DiskRefusal disk_refusal() const;
   /// How many of its requests to holders have been given up, for silence or a broken connection.
   uint64_t unanswered_calls() const;

@@ -67,6 +67,9 @@ class Keeper {
   virtual uint64_t lineage() const { return 0; }
   /// A client knows the cluster to have been founded in `lineage`.
   virtual void heard_of_founding(uint64_t /*lineage*/) {}
+  /// The rest of the node has been waiting so long for the disk, as a HangWatch counts. Call it at every
+  /// tick, so that the node is no witness any more when it finds that its disk hangs.
+  virtual void heard_of_silent_disk(int /*seconds*/) {}
 
   /// Hands this node's duties to others, until it restarts. Calls `released` once it is agreed that the
   /// node neither holds the anchor nor runs etcd, so that it and its disk may vanish. Call it once.

@@ -21,10 +21,12 @@ class HangWatch {
   void progressed() { silent_seconds_ = 0; }
 
   bool hangs() const { return silent_seconds_ >= most_silent_seconds; }
+  /// For which an operation has been awaited, and none has ended.
+  int silent_seconds() const { return silent_seconds_; }
 
- private:
   static constexpr int most_silent_seconds = 30;
 
+ private:
   /// One by one, so that a pause of this process is not held against the disk.
   void count_seconds() {
     loop_.after(std::chrono::seconds(1), counting_.guard([this] {

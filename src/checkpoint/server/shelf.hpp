@@ -37,6 +37,7 @@ class Shelf {
   /// Reads all of a copy. Afterwards it is held only if it is sound.
   void check(const std::string& name, Pace pace, std::function<void()> done);
   bool hangs() const { return hang_watch_.hangs(); }
+  int silent_seconds() const { return hang_watch_.silent_seconds(); }
 
   /// Removes the run's files whose names are `unwanted`.
   void remove_if(uint64_t run, const std::function<bool(const std::string& name)>& unwanted,

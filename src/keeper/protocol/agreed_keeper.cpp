@@ -66,6 +66,12 @@ class AgreedKeeper final : public Keeper {
     follower_->note_founding();
   }
 
+  void heard_of_silent_disk(int seconds) override {
+    const bool had_failed = witness_.disk_failed();
+    witness_.note_silence_elsewhere(seconds);
+    if (witness_.disk_failed() && !had_failed) report_to_steward();
+  }
+
   void leave(const std::function<void()>& released) override {
     context_.leaving = true;
     follower_->seek_release([this, released] {

@@ -5,6 +5,12 @@
 #include <utility>
 
 namespace halo::keeping {
+namespace {
+
+/// For which a disk that is only busy seldom ends no operation.
+constexpr int suspicious_seconds = 5;
+
+}  // namespace
 
 Witness::Witness(Context& context) : context_(context) {
   saved_.set_cluster(context.file.identity);
@@ -118,17 +124,33 @@ void Witness::write() {
   context_.disk.replace(saved_path, encoded(), lifetime_.guard(std::move(written)));
 }
 
-/// A disk that hangs while the record is at rest must be found out before another witness is lost.
+bool Witness::disk_failed() const {
+  const bool hangs_for_all = silent_seconds_elsewhere_ >= HangWatch::most_silent_seconds &&
+                             hang_watch_.silent_seconds() >= suspicious_seconds;
+  return disk_failed_ || hang_watch_.hangs() || hangs_for_all;
+}
+
+void Witness::note_silence_elsewhere(int seconds) {
+  const int before = std::exchange(silent_seconds_elsewhere_, seconds);
+  if (seconds / suspicious_seconds > before / suspicious_seconds) probe_disk();
+}
+
 /// An error is passed over: what was synced before still stands.
+void Witness::probe_disk() {
+  if (blank() || dirty_ || writing_ || std::exchange(probing_, true)) return;
+  hang_watch_.began();
+  context_.disk.replace(saved_path, encoded(), lifetime_.guard([this](std::error_code) {
+    probing_ = false;
+    hang_watch_.ended();
+  }));
+}
+
+/// A disk that hangs while the record is at rest must be found out before another witness is lost.
 void Witness::probe_disk_later() {
   constexpr Duration probe_period = 30s;
   context_.loop.after(probe_period, lifetime_.guard([this] {
-    if (blank() || dirty_ || writing_) return probe_disk_later();
-    hang_watch_.began();
-    context_.disk.replace(saved_path, encoded(), lifetime_.guard([this](std::error_code) {
-      hang_watch_.ended();
-      probe_disk_later();
-    }));
+    probe_disk();
+    probe_disk_later();
   }));
 }
 

@@ -22,7 +22,9 @@ class Witness {
   const Ballot& promised() const { return saved_.promised(); }
   const Version& synced() const { return synced_; }
   bool blank() const { return !record().has_version(); }
-  bool disk_failed() const { return disk_failed_ || hang_watch_.hangs(); }
+  bool disk_failed() const;
+  /// As Keeper::heard_of_silent_disk. The witness then tries the disk itself, and stays if that works.
+  void note_silence_elsewhere(int seconds);
 
   /// False if a higher ballot has been promised.
   bool promise(const Ballot& ballot);
@@ -41,6 +43,7 @@ class Witness {
   void note_address();
   Bytes encoded() const;
   void write();
+  void probe_disk();
   void probe_disk_later();
 
   Context& context_;
@@ -49,7 +52,9 @@ class Witness {
   Version synced_;
   bool dirty_ = false;
   bool writing_ = false;
+  bool probing_ = false;
   bool disk_failed_ = false;
+  int silent_seconds_elsewhere_ = 0;
   std::vector<Loop::Task> waiting_;
   Lifetime lifetime_;
 };
