@@ -6,6 +6,7 @@
 
 #include "base/checksum.hpp"
 #include "cluster/branch.hpp"
+#include "cluster/drain_list.hpp"
 #include "cluster/id_set.hpp"
 
 namespace halo {
@@ -36,6 +37,7 @@ Entry entry_of_run(const Record& record, const RunRecord& run, uint64_t lineage)
 Entry entry_of_forgotten(const Record& record, uint64_t lineage) {
   Entry entry;
   *entry.mutable_head()->mutable_forgotten() = record.forgotten();
+  if (record.has_drains()) *entry.mutable_head()->mutable_drains() = record.drains();
   entry.set_lineage(lineage);
   return entry;
 }
@@ -43,14 +45,16 @@ Entry entry_of_forgotten(const Record& record, uint64_t lineage) {
 RunRecord run_in(const Entry& entry) {
   RunRecord run;
   if (!run.ParseFromString(expand_record(entry.run())) || run.id() != entry.head().run() ||
-      entry.head().has_forgotten() || !covers(run.versions(), entry.head().versions()))
+      entry.head().has_forgotten() || entry.head().has_drains() ||
+      !covers(run.versions(), entry.head().versions()))
     throw Corrupt("a run's entry is damaged");
   RunFiles::of(run);
   return run;
 }
 
 bool covers(const EntryHead& head, const EntryHead& other) {
-  return covers(head.versions(), other.versions()) && contains(head.forgotten(), other.forgotten());
+  return covers(head.versions(), other.versions()) && contains(head.forgotten(), other.forgotten()) &&
+         covers(head.drains(), other.drains());
 }
 
 /// The folder of a local run has lineage 0 while it has one node, and 1 while it has more.

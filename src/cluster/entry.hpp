@@ -1,7 +1,8 @@
 // An *entry* is one run's part of a secured record: its definition, phase, manifests and history.
 //
-// Every node keeps the entries of all runs on its disk, and one more that lists the forgotten runs. They are
-// the second defence: a record that is lost or stale is repaired from them (record_merge.hpp).
+// Every node keeps the entries of all runs on its disk, and one more that lists the forgotten runs and the
+// unmarked drains (drain_list.hpp). They are the second defence: a record that is lost or stale is repaired
+// from them (record_merge.hpp).
 #pragma once
 
 #include <optional>
@@ -15,7 +16,7 @@ namespace halo {
 /// Inside a node's data folder.
 inline constexpr std::string_view entries_folder = "entries";
 
-/// Stands in for a run id in the entry that lists the forgotten runs.
+/// Stands in for a run id in the entry that lists the forgotten runs and the unmarked drains.
 constexpr uint64_t forgotten_list = 0;
 
 std::string entry_path(uint64_t run);

@@ -6,9 +6,12 @@
 #include <zstd.h>
 
 #include <algorithm>
+#include <map>
 
+#include "base/checksum.hpp"
 #include "base/utf8.hpp"
 #include "cluster/costs.hpp"
+#include "cluster/drain_list.hpp"
 
 namespace halo {
 namespace {
@@ -64,6 +67,14 @@ std::string expand_record(const std::string& value) {
 Record parse_record(const std::string& plain) {
   Record record;
   if (!record.ParseFromString(plain)) throw Corrupt("the cluster's record is damaged");
+  const auto& by_name = record.drains_by_name();
+  // In a fixed order and with fixed ids, so that all who read this record get the same.
+  for (auto [name, drain] : std::map<std::string, UnmarkedDrain>(by_name.begin(), by_name.end())) {
+    drain.set_name(name);
+    drain.set_address(name);
+    open_drain(*record.mutable_drains(), std::move(drain), checksum(view_of(name)));
+  }
+  record.clear_drains_by_name();
   return record;
 }
 

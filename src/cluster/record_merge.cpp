@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/branch.hpp"
+#include "cluster/drain_list.hpp"
 #include "cluster/id_set.hpp"
 #include "cluster/orders.hpp"
 
@@ -169,6 +170,7 @@ void merge_entries(Record& record, std::span<const Entry> entries, const IsReada
   for (const Entry& entry : entries) {
     record.set_epoch(std::max(record.epoch(), entry.epoch()));
     insert(*record.mutable_forgotten(), entry.head().forgotten());
+    if (entry.head().has_drains()) merge(*record.mutable_drains(), entry.head().drains());
   }
   // Even a run that has had no epoch may have had one on the branch that was lost.
   record.set_epoch(std::max<uint64_t>(record.epoch(), 1));

@@ -23,8 +23,9 @@ namespace halo {
 /// Anchors are ordered by generation, then by revision.
 struct Anchor {
   uint64_t generation = 0;
-  Store::Revision revision = 0;  ///< the store's revision at which `value` was agreed
-  std::string value;             ///< the cluster layer's own; at most 1 MiB
+  Store::Revision revision = 0;       ///< the store's revision at which `value` was agreed
+  std::string value;                  ///< the cluster layer's own; at most 1 MiB
+  std::vector<Address> drained = {};  ///< get no duty, although they may have forgotten that they are leaving
 };
 
 /// The nodes that have been in a cluster.

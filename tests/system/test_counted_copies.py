@@ -175,7 +175,6 @@ def test_a_drained_node_that_could_not_write_its_mark_stays_drained(cluster):
 
 
 @pytest.mark.long
-@known_bug("L3")
 def test_a_drain_that_left_no_mark_outlives_a_record_that_goes_back(cluster):
     leaver, _ = copies(cluster)
     snapshots = copy_disks(cluster.nodes)

@@ -102,16 +102,14 @@ void Coordinator::note_entries(const Member& member) {
 }
 
 void Coordinator::advance() {
-  if (registry_.ready()) {
-    roster_.open(registry_.record().epoch());
-    renew_drains(registry_.record(), roster_);
-  }
+  if (registry_.ready()) roster_.open(registry_.record().epoch());
   replicator_.advance();
   if (registry_.ready()) record_repairer_.advance([this] { director_.start_afresh(); });
+  if (record_repairer_.is_record_current()) renew_drains(registry_.record(), roster_);
   reception_.advance();
   if (!record_repairer_.is_record_current()) return;
   run_search_.advance();
-  list_unmarked_drains(registry_, roster_);
+  list_unmarked_drains(registry_, roster_, services_.random);
   director_.advance();
   collector_.keep_house();
   repairer_.advance(director_.run_job().pace_of_repairs());

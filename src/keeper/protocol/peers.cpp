@@ -77,8 +77,21 @@ bool Peers::prompt(const Address& address) const {
   return found != peers_.end() && context_.since(found->second.heard_at) <= 2 * tick_interval;
 }
 
+/// Only a coordinator can find that a drain has ended, so nothing may keep the node from reaching one. But
+/// while most witnesses are on one machine, a node on another can use the store only once it has a seat. And
+/// if `halo cluster recover` has left no other witnesses, there is a store only if the drained ones run it.
+void Peers::note_drained(const Record& record) {
+  const std::string majority = majority_machine(record);
+  drained_.clear();
+  for (const Address& address : record.anchor().drained()) {
+    if (majority.empty() || status(address).machine() == majority) drained_.insert(address);
+  }
+  if (std::ranges::includes(drained_, witnesses_of(record))) drained_.clear();
+}
+
 bool Peers::leaving(const Address& address) const {
-  return status(address).leaving() || leavers_.contains(status(address).incarnation());
+  return status(address).leaving() || leavers_.contains(status(address).incarnation()) ||
+         drained_.contains(address);
 }
 
 void Peers::broken(const Address& address) {

@@ -27,6 +27,8 @@ class Peers {
   void broken(const Address& address);
   /// This life of some node, which need not be a peer yet, is leaving.
   void note_leaver(uint64_t incarnation) { leavers_.insert(incarnation); }
+  /// The nodes that the anchor of `record` calls drained count as leaving, whatever they say.
+  void note_drained(const Record& record);
 
   std::vector<Address> addresses() const;
   /// The last thing it said; empty if it has not answered yet.
@@ -67,6 +69,7 @@ class Peers {
   const std::set<uint64_t> cleared_empty_disks_;
   std::map<Address, Peer> peers_;
   std::set<uint64_t> leavers_;
+  std::set<Address> drained_;
 };
 
 }  // namespace halo::keeping

@@ -37,11 +37,15 @@ StoredAnchor to_stored(Anchor anchor) {
   stored.set_generation(anchor.generation);
   stored.set_revision(anchor.revision);
   stored.set_value(std::move(anchor.value));
+  stored.mutable_drained()->Assign(anchor.drained.begin(), anchor.drained.end());
   return stored;
 }
 
 Anchor from_stored(const StoredAnchor& stored) {
-  return {stored.generation(), stored.revision(), stored.value()};
+  return {stored.generation(),
+          stored.revision(),
+          stored.value(),
+          {stored.drained().begin(), stored.drained().end()}};
 }
 
 std::set<Address> witnesses_of(const Record& record) {

@@ -75,6 +75,7 @@ void Steward::advance() {
 
   // Anchors go in first, so that a generation founded by the same write carries them.
   bool changed = take_requests();
+  peers_.note_drained(record_);
   changed |= plan_witnesses();
   changed |= membership_.plan(record_);
   changed |= record_.version().serial() == 1;  // Followers are told nothing of a first record.

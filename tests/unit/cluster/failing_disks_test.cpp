@@ -2,6 +2,7 @@
 #include "cluster/entry.hpp"
 #include "cluster/node/drain_mark.hpp"
 #include "keeper/protocol/record.hpp"
+#include "keeper/recovery.hpp"
 #include "small_cluster.hpp"
 
 namespace halo {
@@ -149,7 +150,39 @@ TEST_P(DrainWithoutMark, KeepsNoOtherNodeAtItsAddressFromASeat) {
   cluster.await([&] { return is_witness(); });
 }
 
+TEST_P(DrainWithoutMark, EndsForAWipedNodeThatIsTheSecondMachineAfterRecover) {
+  drain_and_switch_off();
+  const sim::Machine& survivor = cluster.machine((GetParam() + 1) % nodes);
+  std::vector<Address> gone{leaver.address()};
+  for (const size_t other : {2, 3}) {
+    sim::Machine& machine = cluster.machine((GetParam() + other) % nodes);
+    machine.crash();
+    gone.push_back(machine.address());
+  }
+  bool works = false;
+  sim::Machine& terminal = cluster.world.add_client("operator");
+  terminal.process().emplace<Recovery>(terminal.process().loop(), terminal.process().network(),
+                                       std::vector{survivor.address()}, gone,
+                                       [&](const std::string& obstacle) { works = obstacle.empty(); });
+  cluster.await([&] { return works; });
+  terminal.crash();
+  cluster.await([&] { return witnesses().size() == 1; });
+  leaver.drive().restore({});
+  leaver.start();
+  EXPECT_EQ(state_of_leaver(), NodeStatus::IDLE);
+}
+
 INSTANTIATE_TEST_SUITE_P(OfEachNode, DrainWithoutMark, testing::Range<size_t>(0, 4));
+
+TEST(DrainList, IsReadFromARecordThatHadItByName) {
+  Record earlier;
+  (*earlier.mutable_drains_by_name())["m1:1"].set_had_entries(true);
+  const Record record = parse_record(earlier.SerializeAsString());
+  ASSERT_EQ(record.drains().open_size(), 1);
+  EXPECT_EQ(record.drains().open(0).name(), "m1:1");
+  EXPECT_TRUE(record.drains().open(0).had_entries());
+  EXPECT_EQ(parse_record(record.SerializeAsString()).drains().open_size(), 1);
+}
 
 }  // namespace
 }  // namespace halo

@@ -1,6 +1,7 @@
 #include "cluster/coordinator/facts/registry.hpp"
 
 #include "cluster/branch.hpp"
+#include "cluster/drain_list.hpp"
 #include "cluster/timing.hpp"
 
 namespace halo {
@@ -168,12 +169,16 @@ void Registry::give_up(const Corrupt& error) {
   superseded_ = true;
 }
 
+Anchor Registry::anchor() const {
+  return {office_->term.generation(), log_.revision(), change_->value,
+          drained_addresses(change_->record.drains())};
+}
+
 void Registry::secure() {
-  office_->keeper.secure({office_->term.generation(), log_.revision(), change_->value},
-                         lifetime_.guard([this](bool secured) {
-                           if (!secured) return retry(&Registry::secure);
-                           replicate_(change_->record, lifetime_.guard([this] { show_change(); }));
-                         }));
+  office_->keeper.secure(anchor(), lifetime_.guard([this](bool secured) {
+    if (!secured) return retry(&Registry::secure);
+    replicate_(change_->record, lifetime_.guard([this] { show_change(); }));
+  }));
 }
 
 void Registry::show_change() {

@@ -90,6 +90,7 @@ class Registry {
   void commit();
   void find_out();
   void give_up(const Corrupt& error);
+  Anchor anchor() const;
   void secure();
   void show_change();
   void look_at_office();

@@ -9,12 +9,17 @@ namespace {
 constexpr Duration longest_gathering = 10s;
 constexpr Duration time_to_answer = 2s;
 
+uint64_t size_of(const IdSet& set) {
+  uint64_t size = 0;
+  for (const IdSet::Range& range : set.ranges()) size += range.last() - range.first() + 1;
+  return size;
+}
+
 /// An entry that descends from another has more.
 uint64_t changes_in(const EntryHead& head) {
   uint64_t sum = 0;
   for (const auto& [branch, changes] : head.versions().changes()) sum += changes;
-  for (const IdSet::Range& range : head.forgotten().ranges()) sum += range.last() - range.first() + 1;
-  return sum;
+  return sum + size_of(head.forgotten()) + head.drains().open_size() + 2 * size_of(head.drains().ended());
 }
 
 }  // namespace
@@ -122,7 +127,7 @@ void RecordRepairer::commit(std::vector<Entry> entries) {
   committing_ = !entries.empty();
   for (const Entry& entry : entries) {
     entry.head().run() == forgotten_list
-        ? services_.log("the record is repaired from a list of forgotten runs")
+        ? services_.log("the record is repaired from a list of forgotten runs and drained nodes")
         : services_.log("the record is repaired from an entry of run {}", entry.head().run());
   }
 }
