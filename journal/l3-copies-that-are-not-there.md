@@ -48,7 +48,38 @@ It costs two commits for such a drain, and two fields in a heartbeat. A disk tha
 comes back drained, until its file is removed.
 
 An independent attack found three ways to bring such a node back into service. A disk that had lost only its entries was taken for wiped, which is mended.
-The other two remain: see below.
+The other two are the next section's.
+
+## A drain that the record forgot
+
+That attack found that the list was lost with the record, and that the keepers, who never saw it, seated such a node again before it had reached the coordinator.
+A test of the fix found a third: a record that went back brought an ended drain back, and took a node out of service.
+
+| Cause | Fix |
+| --- | --- |
+| No entry had the list | It is in the entry of the forgotten runs, from which a record is repaired before anything is given to a node. `drain` returns only when two machines that stay have synced it, and says so while it waits |
+| A list of names cannot be merged: a missing name may be an ended drain or an unknown one | Each drain has a random id, and the ids of ended ones are kept (`cluster/drain_list.hpp`). A list by names is converted when it is read |
+| The steward knew a leaver only by its own word | Each anchor carries the listed addresses, and the steward takes them for leavers. So this is agreed in the same write as the list |
+
+`DrainWithoutMark` shows all three with the keepers' real protocol, and `test_counted_copies.py` the first on real processes.
+
+It costs some 25 bytes for ever for each such drain, in the record and in each node's list of entries. Such a drain waits if fewer than two of the other machines' disks take writes.
+A wiped node at a listed address gets a seat only after it has reached the coordinator. The record, the entry and the keepers' state each have a new field.
+
+| Option that lost | |
+| --- | --- |
+| No restarted node gets a seat before it has reached the coordinator | Seats are needed to have a coordinator at all |
+| Bar the listed addresses always | After `recover` has left one machine, a second needs a seat before it may use the store, and a wiped node would wait for ever. So the bar is lifted there. The coordinator still gives the node no copies |
+
+## An old disk with the file `drained`
+
+Seed 953800348 of the simulation once waited for ever. A machine was drained, wiped and used again, and then got back a disk from the time of the drain. So it left service,
+and the operator's next drain was rightly refused for lack of machines. That seed now takes another course.
+
+The node is right to leave. It has seen a disk with the file, then an empty one, then the first again. A drained machine that was once started before its disk was mounted sees
+just the same, and its operator still means to wipe it. If the cluster overruled the file, that would lose copies, where obeying it costs a machine until the operator acts, as a
+machine that breaks does. `DrainedCopies.ADrainedDiskThatWasAwayIsStillDrained` holds this. The cause of the wait was that the simulation's operator never did what the node's log asks.
+It now removes the file and restarts the node, a minute after an old disk has brought it to a machine that it has in service.
 
 ## Damage that passes from copy to copy
 
@@ -88,6 +119,6 @@ Under the timing of a draft, seed 10600000027 waited for ever for its import, si
 ## What remains
 
 - A machine that is replaced faster than its silence is noticed, which takes 5 to 15 s, is counted until then, as any dead machine is.
-- A disk that goes back to a time when it was drained brings its file `drained` back, and the node leaves service again until that is removed. Its log and `status` say so, and nothing is lost. Only the record could overrule the file, and a stale one would then put a node into service that may be wiped at any time. The simulation's operator does not remove the file, so seed 953800348 once waited for ever.
-- A node that only the record knows to be drained learns that from the coordinator. Until it reaches that, the keepers may make it a witness again. And no entry has that list, so the drain is forgotten if the record is lost or goes back, which a test that is expected to fail shows.
+- The operator ends a drain by removing the file. A disk that goes back to a time before the file looks the same, and so ends the drain too.
+- An unmarked drain is known as a run is: not while the record is stale and every node with a newer entry is away. The keepers know it by address, so a node that restarts at another can have a seat until it reaches the coordinator.
 - Two copies are not put together if their damage changes sides more than 15 times within one kibibyte, which a test that is expected to fail shows. In an entry without window sums, and in an index, the bound is 5 to 15 times in all. The files stay, and the run waits as if their machines were away. An entry that gives `EIO` in every copy is lost.

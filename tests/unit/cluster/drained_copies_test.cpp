@@ -103,6 +103,21 @@ TEST_F(DrainedCopies, ADrainedNodeThatRestartsIsGivenNothing) {
   EXPECT_EQ(std::ranges::count(status.nodes(), NodeStatus::DRAINED, &NodeStatus::state), 1);
 }
 
+/// The node cannot tell this from a disk that was wiped, used, and then went back.
+TEST_F(DrainedCopies, ADrainedDiskThatWasAwayIsStillDrained) {
+  sim::Machine& leaver = holder(0);
+  ASSERT_FALSE(drain(leaver).refusal);
+  const sim::Drive::Image drained = leaver.drive().durable();
+  for (const auto& [disk, count] : {std::pair(sim::Drive::Image(), 0), std::pair(drained, 1)}) {
+    leaver.cut_power();
+    leaver.drive().restore(disk);
+    leaver.start();
+    cluster.world.run_for(1min);
+    const ClusterStatus status = cluster.status();
+    EXPECT_EQ(std::ranges::count(status.nodes(), NodeStatus::DRAINED, &NodeStatus::state), count);
+  }
+}
+
 TEST_F(DrainedCopies, ANodeWhoseDiskTakesNoWritesIsDrained) {
   holder(0).faults.disk_fails = [](const std::string& path) { return !id_in_name(path); };
   expect_two_sound_copies_after_the_drain();
