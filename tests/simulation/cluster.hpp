@@ -45,6 +45,7 @@ class Cluster {
   std::function<void(Moment, sim::Machine& actor)> on_moment;
   std::function<void(const sim::Machine& from, ByteView message)> on_keepers_message;
   std::function<void(sim::Machine& client)> on_clients_copy;  ///< it sends a message to a vault
+  std::function<void(sim::Machine&)> on_old_drain_mark;       ///< an old disk has brought the file back
   sim::World world;
   keeping::SimulatedEtcd etcd{world};
   DiskAuditor auditor;

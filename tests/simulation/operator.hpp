@@ -28,6 +28,7 @@ class Operator {
   void drain(Machine& machine, Loop::Task then);
   void take_out_of_service(Machine& machine);
   void put_into_service(Machine& machine);
+  void remove_old_drain_mark(Machine& machine);
 
   void wipe_keepers();
   bool others_hold_the_newest_record(const std::vector<Machine*>& keepers) const;
@@ -48,6 +49,7 @@ class Operator {
   size_t changing_ = 0;  ///< machines, in this round of `resize`
   std::vector<Machine*> out_of_service_ = cluster_.spare_machines;
   std::set<Machine*> unheard_of_;  ///< newcomers of `replace_next` that have not joined yet
+  std::set<Machine*> drained_;     ///< or asked to be, and not put into service since
   Client* client_ = nullptr;
 };
 
