@@ -8,6 +8,8 @@ struct Cell {
 
 struct ColonyAndStrays {
   double side = 10000, colony = 10000, strays = 100;
+  // Off, since the benchmark is of pair sums. It gains nothing that was measured: turn it on to time the
+  // search for neighbours instead. See journal/awkward-models.md.
   bool loop = false;
   halo::PairSum crowding;
 

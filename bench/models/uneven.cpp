@@ -12,6 +12,8 @@ struct Cell {
 
 struct Uneven {
   double side = 120;
+  // Each is off so that the even load is the yardstick. They gain nothing: turn one on to try the balancer.
+  // On 8 nodes they took 1.6, 2.5 and 1.6 times as long as on 8 threads. See journal/awkward-models.md.
   bool clone = false, hot_spot = false, collapse = false;
   halo::PairSum push;
 

@@ -31,6 +31,8 @@ struct Pair {
 struct PairSumSettings {
   /// No component of a term may be larger. The quantum is 2^-30 of this, rounded up to a power of two.
   double largest_term = 1;
+  // Off, since it is wrong for any term whose reaction is not its negative. Turn it on for forces: it halves
+  // the calls of the term, but the time saved was not measured. See journal/neighbour-order.md.
   /// If set, a term is computed for one agent of each pair, and the other gets its negative.
   bool antisymmetric = false;
 };

@@ -29,8 +29,11 @@ struct SubstanceSettings {
   double decay = 0;      ///< over time
   double time_step = 1;  ///< the time that passes in one step of the model
   int every = 1;         ///< it advances once in so many steps, by the time of them all
-  bool steady = false;   ///< each advance goes all the way to the steady state for the present rates
-  int sub_steps = 0;     ///< of an advance; 0 to have them chosen
+  // Off, since it leaves out how the substance changes in time. Turn it on if that settles much faster than
+  // cells change: the spheroid then solves once in sixty steps, where PhysiCell solves ten times in each.
+  // What the switch alone gains was not measured. See journal/spheroid.md and journal/substances.md.
+  bool steady = false;  ///< each advance goes all the way to the steady state for the present rates
+  int sub_steps = 0;    ///< of an advance; 0 to have them chosen
   /// No voxel is farther from the exact answer of a sub-step than this share of the largest value.
   double tolerance = 0.01;
   PerAxis<GridWall> walls = GridWall::no_flux;
@@ -41,7 +44,9 @@ struct SubstanceSettings {
   /// The concentration at which a voxel is held, as in a vessel, or nothing for an ordinary voxel.
   std::function<std::optional<double>(Vec3)> fixed;
   std::function<double(Vec3)> relative_diffusion;  ///< multiplies `diffusion`
-  bool metered = false;                            ///< agents may use a Meter
+  // Off, since it adds a grid to the state, and needs `longest_move`. Turn it on if agents must know how much
+  // they took: mass then balances to 4.4e-16. Its cost in time was not measured. See journal/substances.md.
+  bool metered = false;  ///< agents may use a Meter
 };
 
 /// Names a substance. World::substance makes one.

@@ -135,6 +135,9 @@ struct World {
   double radius = 1;
   /// No agent moves, or is born, farther away in one step. Saying so spares a cluster a barrier.
   double longest_move = std::numeric_limits<double>::infinity();
+  // Off, since it rounds every move, and the world must fit 32 bits. It halves a position in the halo; with
+  // float terms too, `spheres` took 58.6 ns an update against 60.6. Turn it on if the network limits a run.
+  // See journal/positions.md.
   /// If not 0, positions are 32-bit fixed point: multiples of 2^-fixed_point_bits.
   int fixed_point_bits = 0;
 

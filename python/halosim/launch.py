@@ -51,6 +51,8 @@ def start(
     seed: int,
     steps: int,
     dir: PathLike | None = None,
+    # Off, since it deletes runs. It only spares clearing a folder by hand; nothing was measured. Turn it on
+    # when the run there is not wanted. See journal/notebooks.md.
     overwrite: bool = False,
     parameters: Parameters | None = None,
     first_state: FirstState | PathLike | None = None,

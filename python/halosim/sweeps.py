@@ -86,6 +86,8 @@ def sweep(
     dir: PathLike | None = None,
     cluster: PathLike | None = None,
     at_once: int | None = None,
+    # Off, since it deletes runs. It only spares clearing a folder by hand; nothing was measured. Turn it on
+    # when the run there is not wanted. See journal/notebooks.md.
     overwrite: bool = False,
     progress: bool | None = None,
     **options: Unpack[Options],

@@ -21,6 +21,9 @@ namespace {
 
 using Names = std::initializer_list<std::string_view>;
 
+// Off unless a model defines this symbol, since what it reads may differ between nodes: one such run had
+// 2,686 agents of 3,000. It gains only that the model is accepted; nothing was measured. Turn it on if the
+// outside calls change no result, as in writing a log. See journal/w6-impure-setup.md.
 constexpr std::string_view exemption = "halo_outside_calls_change_no_result";
 constexpr std::string_view waiting_mark = "halo_syscalls_only_wait";
 constexpr std::string_view waiting_definition =

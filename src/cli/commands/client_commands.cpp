@@ -172,7 +172,13 @@ void add_submit(CLI::App& app) {
   command.add_option("--name", options.name, "Tells apart runs that are otherwise the same");
   add_number(command, "--nodes", options.wait_for_nodes, "Wait for this many nodes before the first step", 1,
              1000000);
+  // Off, since it deletes results. It frees their room on the disks and in the record; how much was not
+  // measured. Turn it on once the earlier runs are archived, or not wanted. See
+  // journal/l6-repeated-submit.md.
   command.add_flag("--forget-earlier", options.forget_earlier, "Delete earlier runs and their saved steps");
+  // Off, since a run needs no client, and a batch script must get on. It spares a second command, and the
+  // exit code becomes the run's; nothing was measured. Turn it on to wait for the result. See
+  // journal/l7-job-discards-results.md.
   command.add_flag("--watch", options.watch, "Then follow the run, as `halo watch` does");
   options.engine.add_to(command);
   add_json_flag(command, options.json);
@@ -201,6 +207,8 @@ void add_client_commands(CLI::App& app) {
   auto [stopper, stopped] = add_command(app, "stop", "Save the step that a run has reached, and stop it",
                                         "halo stop --cluster cluster.toml", stop);
   add_run_choice(stopper, stopped);
+  // Off, since it gives up steps. It spares the wait for a step and a save, which was not measured. Turn it
+  // on if a rule never returns, or those steps are not wanted. See journal/runaway-rules.md.
   stopper.add_flag("--now", stopped.at_once, "Do not save first: give up the steps since the last saved one");
 
   auto [drainer, drained] =

@@ -48,6 +48,8 @@ CLI::Option* add_bytes(CLI::App& command, const std::string& name, uint64_t& byt
 }
 
 void add_json_flag(CLI::App& command, bool& json) {
+  // Off, since people read text more easily. It gives output of a documented form; no gain was measured. Turn
+  // it on when a program reads the output, as the Python package does. See journal/python-package.md.
   command.add_flag("--json", json, "Print one JSON object a line, for programs to read");
 }
 

@@ -126,6 +126,9 @@ void add_export_command(CLI::App& app) {
       ->required();
   CLI::Option* step =
       add_number(command, "--step", options.steps, "A saved step that is kept (default: the last)");
+  // Off, since each step costs its own time and room: 0.81 to 1.05 s and 249 MB for 491,866 agents in VTKHDF.
+  // It gives one series in place of many exports; no gain in time was measured. Turn it on to play a run in
+  // ParaView. See journal/export-formats.md.
   command.add_flag("--all-steps", options.all_steps, "Every step that is kept, as one time series")
       ->excludes(as_list(step, "N,..."));
   add_number(command, "--threads", options.threads, "To convert with (default: all cores)", 1, most_threads);

@@ -99,6 +99,9 @@ void add_model_commands(CLI::App& app) {
       add_command(app, "describe", "List a model's parameters, kinds and observables",
                   "halo describe spheres --set side=60", describe);
   described.model.add_to(description);
+  // Off, since it replaces the description. It lets a script see that a model or one of its headers was
+  // edited; nothing was measured. Turn it on for that, as the Slurm job does. See
+  // journal/l7-job-discards-results.md.
   description.add_flag("--sources", described.sources,
                        "List only the files that it is built from, each after its checksum");
 

@@ -170,9 +170,15 @@ void add_node_command(CLI::App& app) {
             "Such as 3GiB (default: 90% of the machine's)");
   add_number(command, "--expect-nodes", node.expected_nodes,
              "How many nodes the cluster starts with, if known");
+  // Off, since such a node keeps the only copy of everything. It spares etcd: a short run took 0.35 s
+  // on one such node, and 1.07 s on four with etcd; etcd's own share was not measured. `halo run` turns it on
+  // for one node, and nobody else need. See journal/local-runs.md.
   command.add_flag("--solo", options.solo,
                    "Be a whole cluster, with no etcd, as `halo run` does with one node");
   // What comes to have the name of a local run's folder is another run's.
+  // So `halo run` turns this on, and its nodes end when their folder goes. It is off for a cluster's node,
+  // which must start again in a disk that was mounted late. The gain is safety; no time was measured. See
+  // journal/l5-folder-locked-and-written.md.
   command.add_flag("--end-with-folder", options.ends_with_folder)->group("");
 }
 

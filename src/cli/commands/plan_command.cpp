@@ -162,6 +162,8 @@ void add_plan_command(CLI::App& app) {
   add_number(command, "--machines", options.machines, "Plan for this many", 1, 1'000'000);
   add_number(command, "--copies", options.copies, "Of each saved step (default 2)", 2, 16);
   add_number(command, "--kept", options.kept, "How many saved steps are kept besides the last", 0, 1'000'000);
+  // Off, since people read text more easily. Turn it on when a program reads the plan; no gain was measured.
+  // No journal entry is about this flag; journal/python-package.md has the reason for JSON.
   command.add_flag("--json", options.json, "Print one JSON object");
 }
 

@@ -307,8 +307,13 @@ void add_run_commands(CLI::App& app) {
                   "In place of --dir: one in here that is named after the run; implies --reuse")
       ->type_name("DIR")
       ->excludes(folder);
+  // Off, so that a folder that is named twice by mistake is an error. A finished run of `cortex` is reported
+  // in 0.03 to 0.06 s, where running it took 4.0 s. Turn it on in scripts that are run again. See
+  // journal/notebooks.md.
   runner.add_flag("--reuse", started.reuse,
                   "If the folder holds the same run, finish that one, or only report it");
+  // Off, since it deletes a run. It only spares clearing the folder by hand; nothing was measured. Turn it on
+  // when that run is not wanted. See journal/l8-users-files.md.
   runner.add_flag("--overwrite", started.overwrite, "Delete the run that the folder holds, and start anew");
   add_resources(runner, started.resources, "1");
   started.engine.add_to(runner);
@@ -324,6 +329,9 @@ void add_run_commands(CLI::App& app) {
   resumed.cluster.add_to(resumer);
   resumer.get_option("--cluster")->required(false);
   add_number(resumer, "--run", resumed.run, "Which of a cluster's runs (default: the latest)", 1);
+  // Off, since a run needs no client. It spares a second command, and the exit code becomes the run's;
+  // nothing was measured. Turn it on to wait for the result. See journal/w7-another-runs-result.md, on the
+  // same flag of `submit`.
   resumer.add_flag("--watch", resumed.watch, "On a cluster: then follow the run from where it had stopped");
   add_json_flag(resumer, resumed.json);
 }

@@ -47,6 +47,9 @@ std::string sentence_of(const SampledWindow& sampled) {
 
 void SampleOptions::add_to(CLI::App& command) {
   const std::string group = "Checking a run that is too large for the reference";
+  // Off, since it checks only some windows, in place of the copies. It checks a run that the reference could
+  // not hold: a window of 2,000 agents over 20 steps took 5.7 s and 270 MB, where two billion agents would
+  // need 700 GB. Turn it on for such a run. See journal/sampled-verification.md.
   CLI::Option* sample =
       command.add_flag("--sample", wanted, "Instead, recompute windows of --step from an earlier state")
           ->group(group);
@@ -62,6 +65,9 @@ void SampleOptions::add_to(CLI::App& command) {
                ->allow_extra_args(false),
            command.add_option("--side", order.side, "Of a window (default: 12 radii)")
                ->check(CLI::PositiveNumber),
+           // Off, since a narrow window can miss an agent that was lost on its way in. A third of the margin
+           // took a fifth of the updates over 20 steps of `spheres`. Turn it on only if the full margin does
+           // not fit. See journal/sampled-verification.md.
            command
                .add_option("--margin", order.margin, "Quicker, but weaker, than all that influence can cross")
                ->check(CLI::NonNegativeNumber),
