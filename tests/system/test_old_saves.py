@@ -9,7 +9,7 @@ import subprocess
 
 import pytest
 
-from harness import halo, plugin_for_tests
+from harness import halo, plugin_for_tests, wait_until
 from networks import needs_root
 from old_saves import BUNDLE, KEPT_STEP, LATER_STEP, NODES, SAVED_STEP
 
@@ -91,3 +91,20 @@ def test_a_cluster_goes_on_from_its_data_folders_and_then_outlives_its_record(ol
     cluster.ask("cluster", "recover")
     assert cluster.ask("watch", "--json").events("saved") == history.events("saved")
     assert verified(cluster.ask("verify", "--json")) == cortex_at(KEPT_STEP, LATER_STEP)
+
+
+@needs_root
+def test_the_runs_of_old_data_folders_outlive_a_record_that_is_replaced_before_any_commit(old, make_cluster):
+    """As when `recover` has been given to other machines, whose record then overwrites that of these."""
+    cluster = make_cluster(NODES)
+    shutil.copy(old / "cluster" / "cluster.toml", cluster.file)
+    for node in cluster.nodes:
+        shutil.copytree(old / "cluster" / node.name, node.data)
+        node.start()
+        wait_until(lambda log=node.log: "listening on" in log.read_text(), "the node to start")
+        node.kill()
+        shutil.rmtree(node.data / "keeper")
+    for node in cluster.nodes:
+        node.start()
+    cluster.ask("cluster", "recover")
+    assert verified(cluster.ask("verify", "--json")) == cortex_at(KEPT_STEP, SAVED_STEP)

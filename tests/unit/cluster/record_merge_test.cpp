@@ -360,6 +360,31 @@ TEST(RecordMerge, ARecordFromBeforeEntriesGoesOnAndIsRepairedLikeAnyOther) {
   EXPECT_THAT(stale.status(finished).kept_steps(), ElementsAre(30));
 }
 
+/// As 1c83617 commits: it counts nothing, and keeps what it does not know.
+TEST(RecordMerge, WhatAnEarlierVersionDidAfterAnUpgradeWasUndoneIsNewerThanTheEntries) {
+  Line line;
+  const uint64_t forgotten = line.submit();
+  line.save(10);
+  const uint64_t extended = line.submit();
+  line.save(10);
+  Line later = line;
+  later.save(20);
+  const std::vector<Entry> entries{entry_of_run(line.record, *find_run(line.record, forgotten), 1),
+                                   entry_of_run(line.record, *find_run(line.record, extended), 1)};
+  Record record = later.record;
+  *latest_run(record).mutable_versions() = latest_run(line.record).versions();
+  record.mutable_runs()->erase(record.mutable_runs()->begin());
+  record.add_lately_forgotten(forgotten);
+  record.set_version(record.version() + 1);
+
+  std::mt19937_64 random(1);
+  merge_entries(
+      record, entries, [](const Manifest&) { return true; }, random);
+  ASSERT_EQ(record.runs_size(), 1);
+  EXPECT_EQ(latest_run(record).last_saved().step(), 20);
+  EXPECT_FALSE(covers(entries.back().head(), entry_of_run(record, latest_run(record), 1).head()));
+}
+
 TEST(Entry, AnyDamageIsNoticed) {
   Line line;
   line.submit();
