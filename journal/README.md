@@ -139,6 +139,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [l7-job-discards-results.md](l7-job-discards-results.md) | The Slurm job discarded results |
 | [l8-users-files.md](l8-users-files.md) | A user's own files were deleted |
 | [l9-written-and-synced.md](l9-written-and-synced.md) | Success was reported for what was not written |
+| [u1-u2-upgrades.md](u1-u2-upgrades.md) | Upgrades lost a run, or gave stale answers |
 | [w1-no-vectoriser.md](w1-no-vectoriser.md) | No compiler vectorises anything |
 | [w2-ids-after-an-import.md](w2-ids-after-an-import.md) | An import made ids twice |
 | [w3-whole-exports.md](w3-whole-exports.md) | A continued run lost or swapped state |

@@ -14,22 +14,27 @@ constexpr uint64_t longest_leap = uint64_t{1} << 40;
 /// longer: until a later step is saved.
 constexpr int most_listed_epochs = 64;
 
-/// Records from before there were branches form one line, on which their version tells the newer.
-void upgrade(Record& record) {
+}  // namespace
+
+/// Those programs' records form one line, on which their version tells the newer.
+void count_earlier_changes(Record& record) {
+  if (record.branch() != 0 && record.counted_version() >= record.version()) return;
+  record.set_counted_version(record.version());
   for (const uint64_t id : record.lately_forgotten()) insert(*record.mutable_forgotten(), id);
   record.clear_lately_forgotten();
   uint64_t activation = 0;
   for (RunRecord& run : *record.mutable_runs()) {
-    (*run.mutable_versions()->mutable_changes())[0] = record.version();
-    run.set_activation(++activation);
-    if (run.stepping()) run.add_open_epochs(record.epoch());
+    uint64_t& changes = (*run.mutable_versions()->mutable_changes())[0];
+    changes = std::max(changes + 1, record.version());
+    activation = std::max(activation + 1, run.activation());
+    run.set_activation(activation);
+    if (run.stepping() && std::ranges::count(run.open_epochs(), record.epoch()) == 0)
+      run.add_open_epochs(record.epoch());
   }
 }
 
-}  // namespace
-
 void begin_branch(Record& record, std::mt19937_64& random) {
-  if (record.branch() == 0) upgrade(record);
+  count_earlier_changes(record);
   record.set_branch(random() | 1);
   record.clear_next_run_id();
   for (const uint64_t id : record.uploads()) insert(*record.mutable_inherited_uploads(), id);

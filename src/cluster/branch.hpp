@@ -13,7 +13,12 @@
 
 namespace halo {
 
-/// Also gives a record from before there were branches what it lacks.
+/// Programs from before there were branches count no change, and keep the fields that they do not know. So
+/// one may also have written a record that has a branch, if an upgrade was undone. This counts all runs of
+/// such a record as changed, on branch 0, and gives it what else it lacks.
+void count_earlier_changes(Record& record);
+
+/// Counts any earlier changes first.
 void begin_branch(Record& record, std::mt19937_64& random);
 /// Makes the next epoch higher than the record's by a random amount.
 void leap_epochs(Record& record, std::mt19937_64& random);

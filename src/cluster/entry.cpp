@@ -42,6 +42,17 @@ Entry entry_of_forgotten(const Record& record, uint64_t lineage) {
   return entry;
 }
 
+std::vector<Entry> entries_never_written(Record record, uint64_t lineage) {
+  // The first programs with branches did not set `counted_version`, but wrote entries.
+  const bool was_taken_back = record.counted_version() != 0 && record.counted_version() < record.version();
+  if (record.branch() != 0 && !was_taken_back) return {};
+  count_earlier_changes(record);
+  std::vector<Entry> entries;
+  if (!record.forgotten().ranges().empty()) entries.push_back(entry_of_forgotten(record, lineage));
+  for (const RunRecord& run : record.runs()) entries.push_back(entry_of_run(record, run, lineage));
+  return entries;
+}
+
 RunRecord run_in(const Entry& entry) {
   RunRecord run;
   if (!run.ParseFromString(expand_record(entry.run())) || run.id() != entry.head().run() ||

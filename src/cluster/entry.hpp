@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "cluster/record.hpp"
 
@@ -30,6 +31,8 @@ uint64_t progress_of(const RunRecord& run);
 
 Entry entry_of_run(const Record& record, const RunRecord& run, uint64_t lineage);
 Entry entry_of_forgotten(const Record& record, uint64_t lineage);
+/// The entries that the record would have had, if it was written by a program that kept none. Otherwise none.
+std::vector<Entry> entries_never_written(Record record, uint64_t lineage);
 /// Throws Corrupt.
 RunRecord run_in(const Entry& entry);
 

@@ -13,6 +13,7 @@
 #include "cli/commands/commands.hpp"
 #include "cli/local/folder_lock.hpp"
 #include "cli/local/machine.hpp"
+#include "cli/local/missing_entries.hpp"
 #include "cli/local/private_files.hpp"
 #include "cli/local/rule_watchdog.hpp"
 #include "cluster/node/drain_mark.hpp"
@@ -95,6 +96,7 @@ void require_utf8(const std::string& name, const char* option) {
   const FolderLock lock(options.data_folder);
   for (const char* part : {"vault", "keeper", "entries"}) close_to_others(lock.pinned() / part);
   std::signal(SIGPIPE, SIG_IGN);
+  write_missing_entries(lock.pinned());
 
   NodeOptions node_options = with_defaults(options.node);
   RuleWatchdog watchdog(options.data_folder, node_options);
