@@ -5,7 +5,17 @@ from pathlib import Path
 
 import pytest
 
-from harness import Scenario, halo, plugin_for_tests, reference, run, start_run
+from harness import (
+    Process,
+    Scenario,
+    halo,
+    plugin_for_tests,
+    processes_using,
+    reference,
+    run,
+    start_run,
+    wait_until,
+)
 
 SMALL = Scenario("epidemic", 30)
 ENDLESS = Scenario("epidemic", 10**9)
@@ -128,3 +138,41 @@ def test_a_folder_is_an_archive_or_a_runs_and_is_not_read_as_another_run(run_dir
         assert "not run 7" in halo(command, folder, "--run", 7, code=2).errors
     shutil.copytree(archive, folder, dirs_exist_ok=True)
     assert "both an archive and a run" in halo("verify", folder, code=2).errors
+
+
+@pytest.mark.parametrize(
+    ("rows", "options"),
+    [
+        ("x,y,z\n1,1,1\n1e6,1,1\n", ["--steps=20"]),
+        ("id,x,y,z\n7,1,1,1\n7,2,1,1\n", ["--steps=20", "--nodes=2"]),
+        ("x,y,z\n1,1,1\n", ["--steps=100000", "--keep-every=1"]),
+    ],
+    ids=["outside", "id_twice", "too_many_kept"],
+)
+def test_an_overwrite_that_the_nodes_refuse_leaves_the_run(run_dir, tmp_path, rows, options):
+    digest = run(SMALL, run_dir, "--nodes=2").done["digest"]
+    (file := tmp_path / "agents.csv").write_text(rows)
+    halo("run", "epidemic", "--seed=2", "--import", file, "--dir", run_dir, "--overwrite", *options, code=2)
+    halo("verify", run_dir)
+    assert run(SMALL, run_dir, "--reuse").done["digest"] == digest
+    assert not list(run_dir.rglob("*set-aside*"))
+
+
+def test_an_overwrite_that_is_killed_before_it_is_accepted_leaves_the_run(run_dir, tmp_path):
+    digest = run(SMALL, run_dir).done["digest"]
+    (etcd := tmp_path / "etcd").write_text(f"#!/bin/sh\ntouch {tmp_path}/waiting\nexec sleep 600\n")
+    etcd.chmod(0o755)
+    words = ("run", "epidemic", "--seed=2", "--steps=5", "--nodes=2", "--dir", run_dir, "--overwrite")
+    with Process(*words, env={"HALO_ETCD": str(etcd)}):
+        wait_until((tmp_path / "waiting").exists, "the new run's nodes to start")
+    wait_until(lambda: not processes_using(run_dir), "the nodes to end")
+    assert "put back" in halo("resume", run_dir, code=2).errors
+    halo("verify", run_dir)
+    assert run(SMALL, run_dir, "--reuse").done["digest"] == digest
+
+
+def test_an_overwrite_that_is_accepted_leaves_nothing_of_the_run(run_dir):
+    run(SMALL, run_dir, "--nodes=2")
+    run(Scenario("epidemic", 5, "scale=0.1", seed=2), run_dir, "--overwrite")
+    assert [folder.name for folder in (run_dir / "nodes").iterdir()] == ["0"]
+    assert not list(run_dir.rglob("*set-aside*"))

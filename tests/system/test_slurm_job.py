@@ -179,6 +179,21 @@ def test_a_job_with_another_import_does_not_go_on_from_the_latest_of_the_first(q
     assert queue.archives() == ["step-10", "step-20"]
 
 
+@pytest.mark.parametrize("change", ["agents.grids.csv", "agents.provenance.json", "name"])
+def test_an_import_is_known_by_all_its_files(queue, change):
+    first, file = Scenario("clustering", 0), queue.folder / "agents.csv"
+    halo("run", *first.arguments(), "--threads=1", "--dir", queue.folder / "origin")
+    halo("export", queue.folder / "origin", "--format=csv", "--out", file)
+    queue.run(dataclasses.replace(first, steps=2), "--import", file)
+    if change == "name":
+        file = queue.folder / "mistyped.csv"
+    else:
+        (queue.folder / change).write_text((queue.folder / change).read_text().replace("0", "5"))
+    errors = queue.run(dataclasses.replace(first, steps=4), "--import", file, code=2).errors
+    assert "another first state" in errors
+    assert queue.archives() == ["step-2"]
+
+
 def test_a_job_must_name_its_model_first_so_that_another_is_noticed(queue):
     words = (JOB, queue.results, "--seed=1", "--steps=1", "jumpers")
     env = {"PATH": f"{HALO.parent}:{os.environ['PATH']}", "SLURM_JOB_ID": "1"}
