@@ -20,9 +20,21 @@ export HALO_CLUSTER=$folder/cluster.toml
 
 latest() { [[ ! -L $results/latest ]] || readlink "$results/latest"; }
 contents_of() { if [[ -f $1 ]]; then sha256sum <"$1" | cut -c-16; else echo "$1"; fi; }
-contents_if_there() { if [[ -e $1 ]]; then contents_of "$1"; else echo gone; fi; }
 sources_of() { halo describe --sources "$1" | sed -E 's, .*/, ,' | LC_ALL=C sort; }
 step_in() { sed -En 's/^step-([0-9]+).*/\1/p' <<<"$1"; }
+
+# An import is its file and those that halo reads beside it. Once that file is gone, its name stands for them.
+import_of() {
+  local name=${1##*/} stem=$1 file
+  if [[ ! -e $1 && $(head -n 1 "$results/import" 2>/dev/null) == "$1" ]]; then
+    tail -n 1 "$results/import"
+    return
+  fi
+  [[ $name != ?*.* ]] || stem=${1%.*}
+  for file in "$1" "$stem".{grids,messages}"${1#"$stem"}" "$stem.provenance.json" "$1.provenance"; do
+    if [[ -f $file ]]; then contents_of "$file"; else echo none; fi
+  done | paste -sd ,
+}
 
 # The job does its own watching. Where the first state came from matters only until there is a `latest`.
 origin=$(latest)
@@ -34,14 +46,15 @@ shift
 run=$(contents_of "$1")
 sources=
 start=
+import=
 while (($#)); do
   case $1 in
   --seed | --set) run+=" $1=${2:-}" ;;
   --seed=* | --set=*) run+=" $1" ;;
   --config) run+=" --config=$(contents_of "${2:-}")" ;;
   --config=*) run+=" --config=$(contents_of "${1#*=}")" ;;
-  --import) start+=" --import=$(contents_if_there "${2:-}")" ;;
-  --import=*) start+=" --import=$(contents_if_there "${1#*=}")" ;;
+  --import) import=${2:-} ;;
+  --import=*) import=${1#*=} ;;
   --from | --from-step) start+=" $1=${2:-}" ;;
   --from=* | --from-step=*) start+=" $1" ;;
   *.cpp | *.cc | *.cxx | *.so) [[ ! -f $1 ]] || sources+=$(sources_of "$1") ;;
@@ -55,6 +68,7 @@ while (($#)); do
   esac
   shift
 done
+[[ ! $import ]] || { imported=$(import_of "$import") && start+=" --import=$imported"; }
 
 # Going on from `latest` with another model, seed or parameters would mix two runs.
 ((!goes_on)) || [[ ! -e $results/run || $(<"$results/run") == "$run" ]] ||
@@ -65,7 +79,7 @@ if ((goes_on)) && [[ -e $results/sources ]]; then
 elif ((goes_on)) && [[ $sources ]]; then
   echo "$results does not say which files its model was built from. They are taken to be unchanged." >&2
 fi
-if ((goes_on)) && [[ $start && $start != *--import=gone* && -e $results/start && $(<"$results/start") != "$start" ]]; then
+if ((goes_on)) && [[ $start && -e $results/start && $(<"$results/start") != "$start" ]]; then
   echo "$results holds a run from another first state, which its file 'start' describes. Name another folder." >&2 && exit 2
 fi
 
@@ -83,6 +97,7 @@ archive_step() {
     [[ $(cat "$results/run" 2>/dev/null) == "$run" ]] || echo "$run" >"$results/run" || return
     [[ -e $results/sources && $(<"$results/sources") == "$sources" ]] || echo "$sources" >"$results/sources" || return
     ((goes_on)) || echo "$start" >"$results/start" || return
+    ((goes_on)) || [[ ! $import ]] || printf '%s\n' "$import" "$imported" >"$results/import" || return
     ln -sfT "$name" "$results/latest" || return
   fi
   sync "$results" && archived+="$1 "

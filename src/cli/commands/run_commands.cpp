@@ -157,6 +157,12 @@ uint64_t warn_of_passed_ending(const RunDefinition& run, uint64_t steps, Reporte
 
 void resume_here(const ResumeOptions& options) {
   create_only_private_files();
+  if (RunFolder::settle(options.folder)) {
+    throw BadInput(fmt::format(
+        "`halo run --overwrite` ended before its run was accepted, so the earlier run has been put back in "
+        "{}. Give that command again, or `halo resume` again for the earlier run.",
+        options.folder));
+  }
   const RunFolder folder = RunFolder::existing(options.folder);
   const FolderLock lock(options.folder);
   folder.expect_local_run();
@@ -219,6 +225,7 @@ void run(const RunOptions& options) {
   Reporter reporter(options.json);
   const ReportedPrinting printing(reporter);
   const bool is_named = options.parent.empty(), reuses = options.reuse || !is_named;
+  if (is_named) RunFolder::settle(options.folder);
   if (is_named && !RunFolder::holds_run(options.folder))
     RunFolder::unused(options.folder);  // before the model is built, which takes seconds
   if (options.resources.nodes > 1) keeping::find_etcd();
@@ -228,8 +235,8 @@ void run(const RunOptions& options) {
 
   const std::filesystem::path path =
       is_named ? options.folder : RunFolder::named_after(submission, options.parent).string();
-  const bool replaces = RunFolder::holds_run(path);
-  if (replaces && options.overwrite) {
+  const bool replaces = RunFolder::holds_run(path), overwrites = replaces && options.overwrite;
+  if (overwrites) {
     RunFolder::existing(path).read_definition();  // a run.json of the user's own is not deleted
     refuse_to_overwrite_origin(options, path);
   } else if (replaces) {
@@ -240,21 +247,29 @@ void run(const RunOptions& options) {
 
   const FolderLock lock(path);
   const RunFolder folder = replaces ? RunFolder::existing(path) : RunFolder::unused(path);
-  if (replaces) {
-    if (!options.overwrite) {
-      if (folder.record()) folder.refuse(submission);  // another command has got further meanwhile
-      folder.refuse_if_saved_without_record();
-    }
+  if (replaces && !overwrites) {
+    if (folder.record()) folder.refuse(submission);  // another command has got further meanwhile
+    folder.refuse_if_saved_without_record();
     folder.change(lock, &RunFolder::remove_files);
   }
-  if (reuses) reporter.folder(folder.path(), "nothing");
-  folder.change(lock, [&](const RunFolder& locked) { locked.write_definition(submission); });
   try {
+    if (overwrites) {
+      folder.settle(lock);  // another command may have been killed meanwhile
+      folder.change(lock, &RunFolder::set_aside);
+    }
+    if (reuses) reporter.folder(folder.path(), "nothing");
+    folder.change(lock, [&](const RunFolder& locked) { locked.write_definition(submission); });
     LocalRun local(folder, lock, options.resources, options.json);
-    local.follow(local.submit(std::move(submission)), 0);
-  } catch (const BadInput&) {
-    if (!lock.is_displaced() && !folder.record())
+    const RunStatus accepted = local.submit(std::move(submission));
+    folder.change(lock, &RunFolder::remove_what_is_aside);
+    local.follow(accepted, 0);
+  } catch (const std::exception& error) {
+    if (lock.is_displaced()) throw;
+    if (overwrites) {
+      folder.settle(lock);
+    } else if (dynamic_cast<const BadInput*>(&error) != nullptr && !folder.record()) {
       folder.clear(lock);  // so that the corrected command can use it
+    }
     throw;
   }
 }

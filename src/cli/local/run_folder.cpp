@@ -32,11 +32,19 @@ constexpr std::array own_names = {"run.json",     "nodes", "model.so", "sources.
 /// The definition has this name while the model is written. It tells that those files are not a user's.
 constexpr const char* unfinished_definition = "run.json.unfinished";
 
+/// Ends the names of a run's files while another run waits to be accepted in its place.
+const std::string aside = ".set-aside-by-halo";
+
 /// The number with which the text begins, or 0.
 size_t number_at(const std::string& text) {
   uint16_t number = 0;
   std::from_chars(text.data(), text.data() + text.size(), number);
   return number;
+}
+
+void rename_durably(const fs::path& from, const fs::path& to) {
+  fs::rename(from, to);
+  sync_path(to.parent_path());
 }
 
 /// The last step that was asked for, and those that are kept.
@@ -326,6 +334,7 @@ fs::path RunFolder::named_after(const Submission& wanted, const fs::path& parent
   const std::string name = fmt::format("{}-{:08x}", run.model_name(), checksum(view_of(identity)) >> 32);
   for (size_t number = 1;; ++number) {
     fs::path path = parent / (number == 1 ? name : fmt::format("{}-{}", name, number));
+    settle(path);
     if (!holds_run(path) || RunFolder(path).holds_same(wanted)) return path;
   }
 }
@@ -380,16 +389,28 @@ void RunFolder::expect_local_run() const {
   expect_local_cluster(cluster_file());
 }
 
+std::vector<fs::path> RunFolder::own_files(const std::string& suffix) const {
+  std::vector<fs::path> files;
+  const auto add_if = [&](const fs::path& found, const fs::path& own) {
+    if (found == own.string() + suffix) files.push_back(own);
+  };
+  for (const fs::path& own : {definition_file(), plugin(), sources_file()}) {
+    if (is_there(own.string() + suffix)) files.push_back(own);
+  }
+  for (const fs::path& found : paths_in(path_ / "nodes"))
+    add_if(found, data_folder(number_at(found.filename())));
+  for (const fs::path& found : paths_in(path_ / "logs")) {
+    const std::string name = found.filename();
+    if (name.starts_with("node")) add_if(found, log_file(number_at(name.substr(4))));
+  }
+  return files;
+}
+
 // run.json goes before the nodes' files, so that what an interruption leaves is not taken for a run.
 void RunFolder::remove_files() const {
-  const std::vector<fs::path> folders = data_folders();
+  const std::vector<fs::path> files = own_files();
   remove_local_cluster(cluster_file());
-  for (const fs::path& file : {definition_file(), plugin(), sources_file()}) fs::remove(file);
-  for (const fs::path& folder : folders) fs::remove_all(folder);
-  for (const fs::path& file : paths_in(path_ / "logs")) {
-    const std::string name = file.filename();
-    if (name.starts_with("node") && file == log_file(number_at(name.substr(4)))) fs::remove(file);
-  }
+  for (const fs::path& file : files) fs::remove_all(file);
   // These stay if the user has put files in them, or made them links.
   for (const char* name : {"nodes", "logs"}) rmdir((path_ / name).c_str());
 }
@@ -397,6 +418,43 @@ void RunFolder::remove_files() const {
 void RunFolder::clear(const FolderLock& lock) const {
   change(lock, &RunFolder::remove_files);
   if (!lock.is_displaced()) rmdir(path_.c_str());
+}
+
+// run.json is set aside last, put back first, and deleted last. So while it is aside, all files that have
+// their plain names are the new run's.
+void RunFolder::set_aside() const {
+  std::vector<fs::path> files = own_files();
+  remove_local_cluster(cluster_file());
+  std::ranges::reverse(files);
+  for (const fs::path& file : files) rename_durably(file, file.string() + aside);
+}
+
+void RunFolder::remove_what_is_aside() const {
+  std::vector<fs::path> files = own_files(aside);
+  std::ranges::reverse(files);
+  for (const fs::path& file : files) {
+    fs::remove_all(file.string() + aside);
+    sync_path(file.parent_path());
+  }
+}
+
+bool RunFolder::settle(const fs::path& path) {
+  if (path.empty() || RunFolder(path).own_files(aside).empty()) return false;
+  return RunFolder(path).settle(FolderLock(path));
+}
+
+bool RunFolder::settle(const FolderLock& lock) const {
+  bool puts_back = false;
+  change(lock, [&](const RunFolder& locked) {
+    const std::vector<fs::path> files = locked.own_files(aside);
+    if (files.empty()) return;
+    const bool all_are_aside = files.front() == locked.definition_file();
+    puts_back = !all_are_aside || !locked.record();
+    if (!puts_back) return locked.remove_what_is_aside();
+    if (all_are_aside) locked.remove_files();
+    for (const fs::path& file : files) rename_durably(file.string() + aside, file);
+  });
+  return puts_back;
 }
 
 }  // namespace halo::cli

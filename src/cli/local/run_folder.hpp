@@ -82,11 +82,21 @@ class RunFolder {
   /// Does so, and removes the folder if that leaves it empty.
   void clear(const FolderLock& lock) const;
 
+  /// Renames the run's files, so that they outlive a run that is to replace it and is then refused.
+  void set_aside() const;
+  void remove_what_is_aside() const;
+  /// Ends what set_aside began, however far that had got: deletes those files if the new run has been
+  /// accepted, and otherwise puts them back and returns true. Takes the lock only if there are any.
+  static bool settle(const std::filesystem::path& path);
+  bool settle(const FolderLock& lock) const;
+
  private:
   explicit RunFolder(const std::filesystem::path& path) : path_(std::filesystem::absolute(path)) {}
   void require_one_run(const Record& record) const;
   /// What makes the results of `wanted` differ from those of the run that is here, in words.
   std::vector<std::string> differences_from(const Submission& wanted) const;
+  /// The run's files and its nodes' folders, with run.json first: those that exist with this suffix.
+  std::vector<std::filesystem::path> own_files(const std::string& suffix = "") const;
   std::filesystem::path definition_file() const { return path_ / "run.json"; }
   std::filesystem::path sources_file() const { return path_ / "sources.json"; }
 
