@@ -300,6 +300,17 @@ def test_a_first_state_is_what_the_arrays_say(cluster, run_dir):
         np.testing.assert_array_equal(run.grid("substance_0"), expected)
 
 
+def test_a_labelled_grid_is_taken_by_its_labels(tmp_path):
+    job = {"seed": 1, "parameters": {"scale": 0.05}, "threads": 1}
+    old = halosim.run("clustering", steps=20, dir=tmp_path / "old", **job)
+    grid = old.grid("substance_0")
+    assert ((grid.z < grid.z.mean()) * grid).dims == ("z", "x", "y")
+    for name, given in ("turned", grid.transpose("z", "x", "y")), ("mirrored", grid[:, ::-1]):
+        first_state = halosim.FirstState({"Cell": old.agents()}, {"substance_0": given})
+        new = halosim.run("clustering", steps=0, first_state=first_state, dir=tmp_path / name, **job)
+        np.testing.assert_array_equal(new.grid("substance_0"), grid)
+
+
 @pytest.mark.parametrize("read", [halosim.Run.agents, halosim.Run.arrays], ids=["frames", "arrays"])
 def test_what_was_read_can_be_given_back(read, cortex, tmp_path):
     agents = {kind: read(cortex, kind) for kind in ("Soma", "Segment", "Signal")}

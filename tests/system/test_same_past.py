@@ -1,0 +1,94 @@
+"""What a command says of a run does not depend on when it is given, or on how the run's files are cut."""
+
+import csv
+import os
+import signal
+
+import pytest
+
+import halosim
+from harness import HALO, Scenario, halo, reference, run, start_run, wait_until
+
+JUMPERS = Scenario("jumpers", 10, "side=12")
+ENDLESS = Scenario("epidemic", 10**9, "scale=0.1")
+
+
+def exported_rows(folder, out, *options):
+    """Of each file that a CSV export writes."""
+    out.mkdir()
+    halo("export", folder, "--format=csv", "--out", out / "state.csv", *options)
+    return [
+        (path.name, *row) for path in out.glob("*.csv") for row in list(csv.reader(path.open(newline="")))[1:]
+    ]
+
+
+@pytest.mark.parametrize("scenario", [JUMPERS, Scenario("cortex", 300, "scale=0.02")], ids=["agents", "all"])
+@pytest.mark.parametrize("box", [[], ["--box=1,2,0,11,1e9,1e9"]], ids=["whole", "box"])
+def test_parts_add_up_although_the_step_was_computed_again_in_other_pieces(tmp_path, scenario, box):
+    parts = []
+    for part, nodes in enumerate([5, 1, 3], start=1):
+        run(scenario, folder := tmp_path / f"run{part}", "--nodes", nodes)
+        parts += exported_rows(folder, tmp_path / f"part{part}", f"--part={part}/3", *box)
+    assert sorted(parts) == sorted(exported_rows(folder, tmp_path / "whole", *box))
+
+
+def test_a_run_at_rest_tells_its_recoveries(run_dir):
+    with start_run(ENDLESS, run_dir, "--save-every=100") as owner:
+        owner.wait_for("saved")
+        os.kill(owner.wait_for("node")["pid"], signal.SIGKILL)
+        owner.wait_for("recovery")
+        halo("stop", "--cluster", run_dir)
+        owner.finish(code=1)
+    later = halo("watch", run_dir, "--json", code=1)
+    assert later.events("recovery") == owner.events("recovery")
+
+
+def test_reusing_a_run_that_is_given_another_end_meanwhile_fails(run_dir, monkeypatch):
+    monkeypatch.setenv("HALO", str(HALO))
+    with start_run(ENDLESS, run_dir, "--save-every=100") as owner:
+        owner.wait_for("saved")
+        with start_run(ENDLESS, run_dir, "--reuse") as follower:
+            follower.wait_for("saved")
+            job = {"seed": ENDLESS.seed, "steps": ENDLESS.steps, "parameters": {"scale": 0.1}}
+            in_python = halosim.start("epidemic", dir=run_dir, **job)
+
+            def shorten():  # which is refused if the run has got there already
+                steps = owner.events("saved")[-1]["step"] + 10_000
+                return halo("resume", "--cluster", run_dir, "--steps", steps, code=None).code == 0
+
+            wait_until(shorten, "the run to take another last step")
+            assert "another last step" in follower.finish(code=1).errors
+    with pytest.raises(halosim.RunFailed, match="another last step"):
+        in_python.wait()
+
+
+def test_an_import_is_verified_although_a_save_has_its_step(run_dir, tmp_path):
+    run(JUMPERS, tmp_path / "origin")
+    halo("run", "--from", tmp_path / "origin", "--steps=10", "--nodes=2", "--threads=1", "--dir", run_dir)
+    assert len(halo("verify", run_dir, "--json").events("verified")) == 1
+    for copy in run_dir.glob("nodes/*/vault/*/10-0-*.piece"):
+        copy.unlink()
+    for options in [], ["--step=10"]:
+        assert "no copy" in halo("verify", run_dir, *options, code=1).errors
+
+
+def test_the_only_record_of_a_local_run_is_rebuilt_if_it_is_damaged(run_dir):
+    run(JUMPERS, run_dir)
+    state = bytearray((file := run_dir / "nodes/0/keeper/state").read_bytes())
+    state[len(state) // 2] ^= 1
+    file.write_bytes(state)
+    halo("verify", run_dir)
+    resumed = halo("resume", run_dir, "--steps=12", "--threads=1", "--json")
+    assert [saved["step"] for saved in resumed.events("saved")] == [12]
+    assert resumed.done["digest"] == reference(Scenario("jumpers", 12, "side=12")).done["digest"]
+
+
+def test_a_damaged_record_with_no_entry_beside_it_deletes_nothing(run_dir):
+    run(JUMPERS, run_dir)
+    (run_dir / "nodes/0/keeper/state").write_bytes(b"damaged")
+    for entry in run_dir.glob("nodes/0/entries/*"):
+        entry.unlink()
+    pieces = sorted(run_dir.rglob("*.piece"))
+    halo("resume", run_dir, code=2)
+    run(JUMPERS, run_dir, "--reuse", code=2)
+    assert pieces and sorted(run_dir.rglob("*.piece")) == pieces
