@@ -10,10 +10,11 @@ from typing import Any
 import h5py
 import numpy as np
 import pandas as pd
+import xarray as xr
 from numpy.typing import ArrayLike, NDArray
 
 from halosim.errors import BadInput
-from halosim.tables import arrays_of, is_text, numbers_of_ids
+from halosim.tables import AXES, arrays_of, is_text, numbers_of_ids
 
 #: Agents of one kind: "id", "position" and the model's fields, each with a row for every agent.
 #: A vector is a row of three, and an id is a row of two 64-bit numbers, the higher first.
@@ -26,7 +27,8 @@ class FirstState:
 
     `agents` has a DataFrame or arrays for each kind, as a Run gives them. Only positions are needed. Fields
     that are left out get the model's defaults, and agents without ids are numbered from 1. An id may be one
-    number. `grids` has arrays indexed [x, y, z]; those left out start as the model says.
+    number, and an axis for which a DataFrame has no column is 0. `grids` has arrays indexed [x, y, z], or
+    DataArrays with those dimensions in any order; grids that are left out start as the model says.
     """
 
     agents: Mapping[str, pd.DataFrame | Mapping[str, ArrayLike]]
@@ -41,6 +43,13 @@ def numbers_of(values: ArrayLike, name: str) -> NDArray[Any]:
     if array.dtype.kind not in "biuf":
         raise BadInput(f"{name} must hold numbers, not {array.dtype}; give an enum as its number")
     return array.astype(np.uint8) if array.dtype.kind == "b" else array
+
+
+def by_labels(grid: ArrayLike) -> Any:
+    """Arithmetic with xarray changes the order of dimensions, and only the labels tell."""
+    if not isinstance(grid, xr.DataArray) or set(grid.dims) != set(AXES):
+        return grid
+    return grid.transpose(*AXES).sortby([axis for axis in AXES if axis in grid.coords])
 
 
 def escaped(name: str) -> str:
@@ -62,7 +71,9 @@ def write_first_state(state: FirstState, path: Path) -> None:
                 group.create_dataset(name, data=numbers_of(values, f"{kind}'s {name!r}"), track_times=False)
         for name, values in state.grids.items():
             file.create_dataset(
-                f"grids/{escaped(name)}", data=numbers_of(values, f"grid {name!r}").T, track_times=False
+                f"grids/{escaped(name)}",
+                data=numbers_of(by_labels(values), f"grid {name!r}").T,
+                track_times=False,
             )
 
 

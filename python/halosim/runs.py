@@ -160,7 +160,8 @@ class Run:
         if self._submitted_steps is not None:
             now = self._record()["definition"]
             if int(now.get("asked_steps", now["steps"])) != self._submitted_steps or "passed_ending" in now:
-                raise RunFailed(f"run {self.number} was given another last step meanwhile: {now['steps']}")
+                name = self.path if self.number is None else self.number
+                raise RunFailed(f"run {name} was given another last step meanwhile: {now['steps']}")
         return self
 
     def stop(self) -> None:

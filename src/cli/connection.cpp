@@ -111,6 +111,14 @@ RunStatus Connection::status_of_run(uint64_t number) {
   return unknown;
 }
 
+void require_asked_end(const RunStatus& run, const RunDefinition& asked) {
+  const RunDefinition& now = run.definition();
+  if (run.phase() != RUN_DONE) return;
+  if (asked_steps_of(now) == asked_steps_of(asked) && now.passed_ending() == asked.passed_ending()) return;
+  throw std::runtime_error(fmt::format("run {} was given another last step meanwhile, and is done at step {}",
+                                       run.run(), run.saved_step()));
+}
+
 void Connection::follow(WatchOrder order, const RunDefinition* asked) {
   order.saved = [this, also = order.saved](const SavedStep& saved) {
     reporter_.saved(saved);
@@ -120,18 +128,16 @@ void Connection::follow(WatchOrder order, const RunDefinition* asked) {
     reporter_.progress(step);
     if (also) also(step);
   };
-  order.recovery = [this](const Rollback& recovery) { reporter_.recovery(recovery); };
+  order.recovery = [this, also = order.recovery](const Rollback& recovery) {
+    reporter_.recovery(recovery);
+    if (also) also(recovery);
+  };
   const auto run = ask<RunStatus>([&](Client& client, auto done) {
     order.ended = done;
     client.watch(order);
   });
-  const RunDefinition& now = run.definition();
-  if (asked != nullptr && run.phase() == RUN_DONE &&
-      (asked_steps_of(now) != asked_steps_of(*asked) || now.passed_ending() != asked->passed_ending())) {
-    throw std::runtime_error(fmt::format(
-        "run {} was given another last step meanwhile, and is done at step {}", run.run(), run.saved_step()));
-  }
-  if (run.phase() == RUN_DONE && !known_salt(now)) {
+  if (asked != nullptr) require_asked_end(run, *asked);
+  if (run.phase() == RUN_DONE && !known_salt(run.definition())) {
     const auto catalogue =
         ask<RunCatalogue>([&](Client& client, auto done) { client.catalogue(run.run(), done, false); });
     SavedRun saved({nullptr, &loop_, &client_.vault(), catalogue.holders}, catalogue.run);

@@ -31,6 +31,9 @@ struct ClusterOptions {
   void add_to(CLI::App& command, bool positional = false);
 };
 
+/// Throws if the run is done, but with another end than that in `asked`.
+void require_asked_end(const RunStatus& run, const RunDefinition& asked);
+
 /// A local run was named by its folder, and its nodes are gone. The folder can tell what they would have.
 struct RunAtRest : BadInput {
   using BadInput::BadInput;
@@ -64,7 +67,7 @@ class Connection {
   RunStatus status_of_run(uint64_t number);
 
   /// Reports the run's announcements and its end, and returns once it is done. Throws if it ends otherwise.
-  /// Any `saved` and `progress` in the order are called as well. A run that somebody has meanwhile given
+  /// What the order has for each kind of news is called as well. A run that somebody has meanwhile given
   /// another end than that in `asked` does not count as done.
   void follow(WatchOrder order, const RunDefinition* asked = nullptr);
 

@@ -18,7 +18,6 @@ using namespace keeping;
 /// The newest record in any of the folders, and the highest promise.
 Saved newest_saved(std::span<const fs::path> data_folders) {
   Saved newest;
-  std::optional<fs::path> damaged;
   for (const fs::path& folder : data_folders) {
     const std::optional<Bytes> bytes = read_if_there(folder / saved_path);
     if (!bytes) continue;
@@ -27,11 +26,8 @@ Saved newest_saved(std::span<const fs::path> data_folders) {
       if (saved.promised() > newest.promised()) *newest.mutable_promised() = saved.promised();
       if (saved.record().version() > newest.record().version()) *newest.mutable_record() = saved.record();
     } catch (const Corrupt&) {
-      damaged = folder / saved_path;
+      continue;  // Like a record that is missing, it is made anew from the nodes' entries.
     }
-  }
-  if (damaged && !newest.has_record()) {
-    throw Corrupt(fmt::format("{} is damaged, and there is no other copy", damaged->string()));
   }
   return newest;
 }

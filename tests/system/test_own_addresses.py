@@ -1,6 +1,7 @@
 """A node that is given no --address finds itself in the cluster file, as docs/cluster.md relies on."""
 
 import contextlib
+from pathlib import Path
 
 import pytest
 
@@ -31,12 +32,13 @@ def test_a_node_takes_the_address_under_which_it_is_listed(tmp_path, number, own
 
 
 def test_a_submission_looks_for_its_origin_where_it_looks_for_the_cluster(make_cluster):
-    cluster = make_cluster(1)
-    cluster.nodes[0].start()
+    cluster = make_cluster(3)
+    for node in cluster.nodes:
+        node.start()
     cluster.submit(Scenario("jumpers", 10, "side=12"), "--watch")
-    (node,) = cluster.nodes
-    stale = cluster.copy_files("stale")
-    stale.write_text(stale.read_text().replace(node.address, node.address.split(":")[0] + ":9"))
+    stale = Path(cluster.copy_files("stale"))
+    for node in cluster.nodes:
+        stale.write_text(stale.read_text().replace(node.address, node.address.split(":")[0] + ":9"))
     (stale.parent / "keys" / "known.toml").unlink(missing_ok=True)
-    options = ("--cluster", stale, "--via", node.address, "--steps=20", "--watch")
+    options = ("--cluster", stale, "--via", cluster.nodes[0].address, "--steps=20", "--watch")
     halo("submit", "--from", stale, *options, prefix=cluster.network.client_prefix)

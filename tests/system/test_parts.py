@@ -3,6 +3,7 @@
 import csv
 import shutil
 
+import h5py
 import numpy as np
 import pytest
 from vtkmodules.util.numpy_support import vtk_to_numpy
@@ -13,6 +14,17 @@ from checks import check_equals_reference, joined
 from harness import HALO, Scenario, halo, plugin_for_tests, reference, run
 
 NESTED = Scenario(plugin_for_tests("nested"), steps=12)
+DOTS = """#include <halo/halo.hpp>
+struct Inner { int cycle_phase = 1; HALO_PRIVATE(cycle_phase) };
+struct Cycle { int phase = 2; HALO_PRIVATE(phase) };
+struct Cell { Inner cell; Cycle cell_cycle; HALO_PRIVATE(cell, cell_cycle) };
+struct Dots {
+  void setup(halo::World& world) { world.size = {9, 9, 9}; }
+  void populate(halo::Plot& plot) const { plot.add(Cell{}, plot.random_position()); }
+  void step(halo::Self<Cell>) const {}
+};
+HALO_MODEL(Dots, Cell)
+"""
 
 
 @pytest.fixture(scope="module")
@@ -54,6 +66,15 @@ def test_vtk_keeps_a_nested_field_apart_from_its_namesake(walkers, tmp_path):
     arrays = reader.GetOutput().GetPointData()
     assert set(vtk_to_numpy(arrays.GetArray("diary_together"))) == {-7}
     assert set(vtk_to_numpy(arrays.GetArray("diary_together_"))) == {3}
+
+
+def test_vtk_keeps_apart_two_nested_fields_that_differ_only_in_their_dots(run_dir, tmp_path):
+    (model := tmp_path / "dots.cpp").write_text(DOTS)
+    run(Scenario(str(model), 1), run_dir)
+    halo("export", run_dir, "--format", "vtkhdf", "--out", tmp_path / "dots.vtkhdf")
+    with h5py.File(tmp_path / "dots.vtkhdf") as file:
+        arrays = file["VTKHDF/PointData"]
+        assert [set(arrays[name]) for name in sorted(arrays) if "cell" in name] == [{1}, {2}]
 
 
 def test_python_reads_parts_and_starts_from_them(walkers, run_dir, monkeypatch):

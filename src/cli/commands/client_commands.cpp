@@ -74,6 +74,8 @@ void submit(const SubmitOptions& given) {
   SubmitOptions options = given;
   options.scenario.from_own_cluster =
       are_files_of_one_cluster(options.scenario.from, options.cluster.cluster);
+  options.scenario.from_timeout_s = options.cluster.timeout_s;
+  if (options.scenario.from_own_cluster) options.scenario.from_via = options.cluster.via;
   Reporter reporter(options.json);
   Submission submission = options.scenario.prepare(reporter);
   options.engine.write_to(submission.definition);
@@ -100,32 +102,55 @@ struct RunOptions {
   bool json = false;
 };
 
-/// Notes in `rest` what is left to watch: which run, and from which step.
-void watch_cluster(Connection& connection, Reporter& reporter, RunOptions& rest) {
-  const RunStatus run = connection.status_of_run(rest.run);
-  rest.run = run.run();
-  reporter.expect(run.definition());
-  connection.follow({.run = rest.run, .from_step = rest.from_step, .saved = [&](const SavedStep& saved) {
-                       rest.from_step = saved.step() + 1;
-                     }});
+/// How far a watch has got, so that it can go on from another source.
+struct Told {
+  std::optional<uint64_t> step;  ///< the last that was saved
+  size_t recoveries = 0;         ///< since then
+};
+
+void watch_at_rest(const RunOptions& options, Told told, const RunDefinition* asked, Reporter& reporter) {
+  const std::shared_ptr<SavedRun> run = OpenedRun({.place = options.cluster, .run = options.run}).saved();
+  reporter.expect(run->definition());
+  run->for_each_announcement([&](const Announcement& news) {
+    const uint64_t step = news.has_saved() ? news.saved().step() : news.recovery().from_step();
+    if (step < options.from_step) return;
+    if (told.step && (!news.has_saved() || step < *told.step)) return;
+    if (std::exchange(told.step, std::nullopt) == step) return;
+    if (news.has_saved()) {
+      told.recoveries = 0;
+      reporter.saved(news.saved());
+    } else if (told.recoveries > 0) {
+      --told.recoveries;
+    } else {
+      reporter.recovery(news.recovery());
+    }
+  });
+  const RunStatus status = status_of(run->record());
+  if (asked != nullptr) require_asked_end(status, *asked);
+  if (status.phase() == RUN_DONE) refuse_repeated_ids(*run);
+  reporter.ended(status);
 }
 
-void watch(const RunOptions& options) {
+void watch_until(RunOptions options, const RunDefinition* asked) {
   Reporter reporter(options.json, /*timed=*/false);
-  RunOptions rest = options;
+  Told told;
   try {
-    ask_whichever_cluster(options.cluster, reporter,
-                          [&](Connection& connection) { watch_cluster(connection, reporter, rest); });
-  } catch (const RunAtRest&) {
-    const std::shared_ptr<SavedRun> run = OpenedRun({.place = options.cluster, .run = rest.run}).saved();
-    reporter.expect(run->definition());
-    run->for_each_saved_step([&](const SavedStep& saved) {
-      if (saved.step() >= rest.from_step) reporter.saved(saved);
+    ask_whichever_cluster(options.cluster, reporter, [&](Connection& connection) {
+      const RunStatus run = connection.status_of_run(options.run);
+      options.run = run.run();
+      reporter.expect(run.definition());
+      connection.follow({.run = run.run(),
+                         .from_step = told.step ? *told.step + 1 : options.from_step,
+                         .saved = [&](const SavedStep& saved) { told = {saved.step()}; },
+                         .recovery = [&](const Rollback&) { ++told.recoveries; }},
+                        asked);
     });
-    if (run->record().phase() == RUN_DONE) refuse_repeated_ids(*run);
-    reporter.ended(status_of(run->record()));
+  } catch (const RunAtRest&) {
+    watch_at_rest(options, told, asked, reporter);
   }
 }
+
+void watch(const RunOptions& options) { watch_until(options, nullptr); }
 
 void stop(const RunOptions& options) {
   Reporter reporter(options.json);
@@ -192,8 +217,8 @@ void add_run_choice(CLI::App& command, RunOptions& options) {
 
 }  // namespace
 
-void watch_folder(const std::filesystem::path& folder, bool json) {
-  watch({.cluster = {.cluster = folder}, .json = json});
+void watch_folder(const std::filesystem::path& folder, const RunDefinition& asked, bool json) {
+  watch_until({.cluster = {.cluster = folder}, .json = json}, &asked);
 }
 
 void add_client_commands(CLI::App& app) {

@@ -198,16 +198,17 @@ struct RunOptions {
 };
 
 /// Does for the run in `folder` whatever is left to do, and tells all of it again, as if it were new.
-void reuse(const RunFolder& folder, const RunOptions& options, Reporter& reporter) {
+void reuse(const RunFolder& folder, const Submission& wanted, const RunOptions& options, Reporter& reporter) {
   const bool finished = folder.status_at_rest().phase() == RUN_DONE, going = folder.in_use();
   reporter.folder(folder.path(), finished ? "finished" : going ? "going" : "unfinished");
   if (finished || going) {
     PrintedLines(folder, /*from_start=*/true).collect([&](const PrintedLine& line) {
       reporter.printed(line);
     });
-    return watch_folder(folder.path(), options.json);
+    return watch_folder(folder.path(), wanted.definition, options.json);
   }
   const FolderLock lock(folder.path());
+  if (!folder.holds_same(wanted)) folder.refuse(wanted);  // another command has changed it meanwhile
   LocalRun local(folder, lock, options.resources, options.json, /*with_earlier_lines=*/true);
   local.follow(local.resume(0), 0);
 }
@@ -242,7 +243,7 @@ void run(const RunOptions& options) {
   } else if (replaces) {
     const RunFolder held = RunFolder::existing(path);
     if (!reuses || !held.holds_same(submission)) held.refuse(submission);
-    if (held.record()) return reuse(held, options, reporter);
+    if (held.record()) return reuse(held, submission, options, reporter);
   }
 
   const FolderLock lock(path);

@@ -55,6 +55,15 @@ void verify(const VerifyOptions& options) {
   };
   take(verify_blobs(run, opened.copies()));
   for (const Manifest* state : states) take(verify_state(run, *state, opened.copies()));
+  // A save of the import's step stands for it only until the run goes on.
+  const std::optional<Manifest>& imported = run.files().imported;
+  const auto hides_import = [&](const Manifest* state) {
+    return imported && state != &*imported && state->id.step == imported->id.step;
+  };
+  if (std::ranges::any_of(states, hides_import)) {
+    if (const Verdict verdict = verify_state(run, *imported, opened.copies()); !verdict.problems.empty())
+      take(verdict);
+  }
   if (states.empty()) fmt::print(stderr, "No step has been saved yet.\n");
 
   if (!intact) throw std::runtime_error("some of what was saved cannot be read from any copy");

@@ -55,6 +55,15 @@ std::optional<Route> route_to(const std::string& host) {
   return Route{own.sin_addr, reinterpret_cast<sockaddr_in*>(target->ai_addr)->sin_addr};
 }
 
+/// Debian's /etc/hosts gives a machine's own name the address 127.0.1.1, to which the route is from
+/// 127.0.0.1.
+bool is_this_machine(const std::string& host, const std::optional<Route>& route) {
+  if (host == machine_name()) return true;
+  if (!route) return false;
+  const bool is_loopback = ntohl(route->to.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+  return route->from.s_addr == route->to.s_addr || (is_loopback && !is_ip_address(host));
+}
+
 }  // namespace
 
 std::string machine_name() {
@@ -99,14 +108,20 @@ Address own_address(const ClusterFile& cluster) {
   Address routed;
   const std::string port = cluster.keepers[0].address.substr(cluster.keepers[0].address.rfind(':'));
   for (const Address& contact : cluster.contacts()) {
-    const bool is_keeper = std::ranges::count(cluster.keepers, contact, &ClusterFile::Keeper::address) > 0;
     const std::string host = host_of(contact);
     const std::optional<Route> route = route_to(host);
-    if (host == machine_name() || (route && route->from.s_addr == route->to.s_addr)) {
-      if (is_keeper) listed.push_back(contact);
+    if (is_this_machine(host, route)) {
+      if (std::ranges::count(cluster.keepers, contact, &ClusterFile::Keeper::address) > 0)
+        listed.push_back(contact);
     } else if (route && routed.empty()) {
       routed = inet_ntoa(route->from) + port;
     }
+  }
+  if (listed.empty()) {
+    std::ranges::copy_if(cluster.other_nodes, std::back_inserter(listed), [](const Address& node) {
+      const std::string host = host_of(node);
+      return is_this_machine(host, route_to(host));
+    });
   }
   if (listed.size() > 1) {
     throw BadInput(

@@ -19,8 +19,8 @@ uint64_t usable_memory_bytes();
 /// Such as "3.6 GiB".
 std::string bytes_text(double bytes);
 
-/// This machine's entry among the keepers. If it has none, the IP address from which it reaches the first
-/// of them, with the same port. Throws BadInput if that is ambiguous or unknown.
+/// This machine's entry among the keepers, or else the other nodes. If it has none, the IP address from which
+/// it reaches the first keeper, with the same port. Throws BadInput if that is ambiguous or unknown.
 Address own_address(const ClusterFile& cluster);
 
 bool is_ip_address(const std::string& host);

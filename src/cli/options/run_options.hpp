@@ -21,6 +21,8 @@ struct ScenarioOptions {
   std::optional<uint64_t> from_step;
   /// `from` is the cluster that is given the run, which will itself refuse if another run may be meant.
   bool from_own_cluster = false;
+  std::vector<Address> from_via;  ///< this and the next: as in ClusterOptions, if `from` is a cluster
+  std::optional<uint64_t> from_timeout_s;
 
   void add_to(CLI::App& command);
 

@@ -46,14 +46,20 @@ class AgentArrays {
 
  private:
   size_t place_of(const Table& table, Field field) {
+    const auto is_taken = [&](const std::string& name) {  // by another field of this kind
+      return std::ranges::any_of(sources_.back(),
+                                 [&](const auto& one) { return fields_[one.first].name == name; });
+    };
     if (field.name.find('.') != std::string::npos) {
       std::ranges::replace(field.name, '.', '_');  // VTKHDF allows no dots in names
-      while (table.find(field.name) != nullptr) field.name += '_';
+      while (table.find(field.name) != nullptr || is_taken(field.name)) field.name += '_';
     }
     const auto found = std::ranges::find(fields_, field.name, &Field::name);
     if (found != fields_.end()) {
-      if (found->scalar == field.scalar && found->count == field.count) return found - fields_.begin();
+      if (found->scalar == field.scalar && found->count == field.count && !is_taken(field.name))
+        return found - fields_.begin();
       field.name = fmt::format("{}_of_{}", field.name, table.name);
+      while (std::ranges::count(fields_, field.name, &Field::name) > 0) field.name += '_';
     }
     fields_.push_back(field);
     return fields_.size() - 1;

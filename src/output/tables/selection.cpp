@@ -32,17 +32,32 @@ void check_names(const std::vector<std::string>& names, const std::set<std::stri
   }
 }
 
-/// Clips `bytes` to the selection's box, and leaves `rows` pointing into them.
-bool read_rows(const World& world, const std::vector<Table>& tables, const Selection& selection, Bytes& bytes,
-               Rows& rows) {
+/// A slab of the selection's box, across its longest side within the world. It must not depend on the pieces:
+/// a step that is computed again has other ones.
+Box box_of_part(const World& world, const Selection& selection) {
+  const Box within = intersection(selection.box, {{}, world.size});
+  const Vec3 sides = within.size();
+  const int axis = sides.x >= std::max(sides.y, sides.z) ? 0 : sides.y >= sides.z ? 1 : 2;
+  const auto cut = [&](uint32_t part) {
+    return within.low[axis] + std::max(sides[axis], 0.0) * part / selection.parts;
+  };
+  Box slab = everywhere;
+  if (selection.part != 0) slab.low[axis] = cut(selection.part);
+  if (selection.part + 1 != selection.parts) slab.high[axis] = cut(selection.part + 1);
+  return intersection(selection.box, slab);
+}
+
+/// Clips `bytes` to the `wanted` box, and leaves `rows` pointing into them.
+bool read_rows(const World& world, const std::vector<Table>& tables, const Box& wanted, double sample,
+               Bytes& bytes, Rows& rows) {
   const Box box = box_of(bytes);
-  if (intersection(box, selection.box) != box) bytes = clip(world, unpack(world, bytes), selection.box);
+  if (intersection(box, wanted) != box) bytes = clip(world, unpack(world, bytes), wanted);
   if (bytes.empty()) return false;
   rows.parcel = unpack(world, bytes);
   for (const Table& table : tables) {
     Bytes& chosen = rows.of_table.emplace_back();
     for_each_row(world, rows.parcel, table, [&](const std::byte* row) {
-      if (table.group != Table::Group::agents || in_sample(row, selection.sample))
+      if (table.group != Table::Group::agents || in_sample(row, sample))
         chosen.append({row, table.row_bytes});
     });
   }
@@ -83,10 +98,8 @@ void scan(SavedRun& run, const Manifest& state, const Selection& selection, Work
           const std::function<std::function<void()>(const Rows&)>& convert) {
   const World& world = run.model()->world;
   const std::vector<Table> tables = chosen_tables(world, selection);
-  const auto share_start = [&](uint32_t part) {
-    return state.pieces.begin() + static_cast<ptrdiff_t>(state.pieces.size() * part / selection.parts);
-  };
-  ParcelStream stream(run, {share_start(selection.part), share_start(selection.part + 1)}, {selection.box});
+  const Box box = box_of_part(world, selection);
+  ParcelStream stream(run, state.pieces, {box});
 
   struct Work {
     Bytes parcel;
@@ -101,7 +114,8 @@ void scan(SavedRun& run, const Manifest& state, const Selection& selection, Work
     }
     workers.for_each(batch.size(), [&](size_t index, size_t) {
       Work& work = batch[index];
-      if (read_rows(world, tables, selection, work.parcel, work.rows)) work.then = convert(work.rows);
+      if (read_rows(world, tables, box, selection.sample, work.parcel, work.rows))
+        work.then = convert(work.rows);
     });
     for (const Work& work : batch) {
       if (work.then) work.then();

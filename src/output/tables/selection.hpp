@@ -12,7 +12,7 @@ struct Selection {
   std::vector<std::string> kinds;   ///< all if none is named
   std::vector<std::string> fields;  ///< of agents, beside id and position; all if none is named
   double sample = 1;                ///< the share of agents to take: the same ones in every step
-  /// Several processes can each take one of `parts` shares of the pieces.
+  /// Several processes can each take one of `parts` slabs of the box.
   uint32_t part = 0, parts = 1;
 };
 
