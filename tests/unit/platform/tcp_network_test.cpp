@@ -142,6 +142,76 @@ TEST_F(TcpNetworkTest, ACallerWithThePassOutlastsAFloodFromItsOwnHost) {
   });
 }
 
+TEST_F(TcpNetworkTest, APeerDoesNotWaitBehindManyHostsThatRepeatACall) {
+  asio::io_context never_run;
+  Tcp::acceptor eavesdropper(never_run, {asio::ip::address_v4::loopback(), 0});
+  const Address address = fmt::format("127.0.0.1:{}", eavesdropper.local_endpoint().port());
+  TcpNetwork overheard(loop(), {keys});
+  overheard.send(address, Lane::control, {});
+  Tcp::socket call = eavesdropper.accept();
+  ASSERT_TRUE(run_until([&] { return call.available() > 0; }));
+  std::string words(call.available(), ' ');
+  asio::read(call, asio::buffer(words));
+  expect_service_behind_flood(250, words);
+}
+
+/// More true callers than a port has places. They have a loop of their own, so either side can be late.
+struct CrowdTest : testing::Test, RealRig {
+  static constexpr size_t count = 300;
+
+  /// The kernel makes the connections at once. Nothing is said on them until the crowd's loop runs.
+  void dial() {
+    while (callers.size() < count) {
+      callers.emplace_back(crowd.loop(), TcpNetwork::Options{.keys = keys, .connect_timeout = 1h});
+      at_callers.emplace_back(callers.back(), Lane::halo);
+      callers.back().send(node.address(), Lane::halo, bytes_of("hi"));
+    }
+  }
+
+  void expect_all_served() {
+    const auto broken = [&] {
+      return std::ranges::count_if(at_callers, [](const Recorder& at) { return !at.broken.empty(); });
+    };
+    run_until([&] {
+      crowd.run_for(1ms);
+      return at_node.texts.size() + broken() >= count;
+    });
+    EXPECT_EQ(broken(), 0);
+    EXPECT_EQ(at_node.texts.size(), count);
+    EXPECT_TRUE(at_node.broken.empty());
+  }
+
+  TcpNetwork node{loop(), {.keys = keys, .listen = "127.0.0.1:0", .connect_timeout = 1h}};
+  Recorder at_node{node, Lane::halo};
+  RealRig crowd;
+  std::deque<TcpNetwork> callers;
+  std::deque<Recorder> at_callers;
+};
+
+TEST_F(CrowdTest, AllAreServedThoughTheirHostIsNew) {
+  dial();
+  crowd.run_for(500ms);
+  run_for(1s);
+  expect_all_served();
+}
+
+TEST_F(CrowdTest, AllAreServedThoughTheirHandshakesAreSlow) {
+  TcpNetwork first(loop(), {keys});
+  const Recorder at_control(node, Lane::control);
+  first.send(node.address(), Lane::control, {});
+  ASSERT_TRUE(run_until([&] { return !at_control.texts.empty(); }));
+  dial();
+  crowd.run_for(500ms);
+  run_for(4s);
+  expect_all_served();
+}
+
+TEST_F(CrowdTest, AllAreServedThoughTheirFirstBytesAreLate) {
+  dial();
+  run_for(9s);
+  expect_all_served();
+}
+
 TEST_F(TcpNetworkTest, DoesNoCostlyExchangeOfKeysForAStranger) {
   call(keys, [](RawCaller& caller) {
     std::string groups = "P-384:P-521:ffdhe8192";
