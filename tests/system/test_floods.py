@@ -178,8 +178,6 @@ def test_a_node_and_its_etcd_rejoin_through_a_flood_from_many_hosts(run_dir, wor
             wait_until(lambda: len(cluster.status()["nodes"]) == 3, "its return")
 
 
-@pytest.mark.long
-@known_bug("S2", race=True)
 def test_a_flood_that_repeats_a_clients_first_bytes_keeps_no_client_out(run_dir):
     with Cluster(run_dir, 1, Loopback()) as cluster, socket.create_server(("127.0.0.1", 0)) as eavesdropper:
         (node,) = cluster.nodes

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "platform/real/guarded_port.hpp"
+#include "platform/real/pass.hpp"
 
 namespace halo {
 namespace {
@@ -41,7 +41,10 @@ template <class Next>
 auto Connection::then(Next next) {
   return [this, self = shared_from_this(), next = std::move(next)](SocketError error, size_t count = 0) {
     if (closed_) return;
-    if (error) return fail(misdeed_of(error));
+    if (error) {
+      const std::string misdeed = misdeed_of(error);
+      return is_calling_ && misdeed.empty() ? dial_again() : fail(misdeed);
+    }
     if constexpr (std::is_invocable_v<Next, size_t>) {
       next(count);
     } else {
@@ -105,7 +108,16 @@ void Connection::set_deadline() {
 }
 
 void Connection::dial() {
-  connect_socket(socket_, peer_, then([this] { shake_hands(TlsStream::client, &Connection::greet); }));
+  connect_socket(socket_, peer_, then([this] {
+                   is_calling_ = true;
+                   shake_hands(TlsStream::client, &Connection::greet);
+                 }));
+}
+
+void Connection::dial_again() {
+  is_calling_ = awaits_answer_ = false;
+  redial_.expires_after(redial_delay);
+  redial_.async_wait(then([this] { dial(); }));
 }
 
 void Connection::shake_hands(TlsStream::handshake_type role, void (Connection::*next)()) {
@@ -159,12 +171,9 @@ void Connection::on_greeting(const Greeting& greeting) {
 }
 
 void Connection::on_answer(const Greeting& answer) {
-  awaits_answer_ = false;
+  is_calling_ = awaits_answer_ = false;
   if (answer.version != wire_version) return fail(version_mismatch(answer.version));
-  if (answer.declined) {
-    redial_.expires_after(redial_delay);
-    return redial_.async_wait(then([this] { dial(); }));
-  }
+  if (answer.declined) return dial_again();
   agreed_ = answer;
   asio::async_write(socket_, asio::buffer(greeting_.data(), 1), then([this] { open(agreed_->in_clear); }));
 }

@@ -1,7 +1,8 @@
 // One TCP connection between two processes, for one lane. Its stages:
 //
 //   1. TLS, in which each end proves that it holds the cluster's key.
-//   2. The caller's greeting and the answer, inside TLS. A declined caller starts again a little later.
+//   2. The caller's greeting and the answer, inside TLS. A caller starts again a little later if it is
+//      declined, or if the other end hangs up before the answer, as a crowded port may.
 //   3. One bare byte from the caller. Until it comes the other end is silent, so that neither end's TLS
 //      stream can have read ahead into the messages.
 //   4. Messages, both ways: in the clear if both agreed to that, and otherwise encrypted. They may be handled
@@ -67,6 +68,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void fail(const std::string& misdeed);
   void set_deadline();
   void dial();
+  void dial_again();
   void shake_hands(TlsStream::handshake_type role, void (Connection::*next)());
   void write_greeting(const Greeting& greeting, std::function<void()> next);
   void read_greeting(void (Connection::*next)(const Greeting&));
@@ -89,8 +91,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Lane lane_ = Lane::control;
   Bytes greeting_;
   std::optional<Greeting> agreed_;
-  SendQueue outbox_;  ///< until stage 4
-  bool awaits_answer_ = false;
+  SendQueue outbox_;            ///< until stage 4
+  bool is_calling_ = false;     ///< from the connection until the answer
+  bool awaits_answer_ = false;  ///< from the greeting until the answer
   bool closed_ = false;
 };
 

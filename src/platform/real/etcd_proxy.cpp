@@ -125,12 +125,12 @@ class Entrance {
 class Exit {
  public:
   /// Throws boost::system::system_error.
-  Exit(asio::io_context& context, std::string path, Address peer, const std::string& pass, Duration silence)
+  Exit(asio::io_context& context, std::string path, Address peer, asio::ssl::context& tls, Duration silence)
       : path_(std::move(path)),
         acceptor_(context, path_),
         pause_(context),
         peer_(std::move(peer)),
-        pass_(pass),
+        tls_(tls),
         longest_silence_(silence) {
     close_on_exec(acceptor_.native_handle());
     accept();
@@ -150,12 +150,15 @@ class Exit {
     close_on_exec(member.native_handle());
     const auto relay = std::make_shared<Relay>(Tcp::socket(acceptor_.get_executor()), std::move(member));
     relay->close_if_silent(longest_silence_);
-    connect_socket(relay->outside, peer_, [relay, &pass = pass_](SocketError refusal) {
+    connect_socket(relay->outside, peer_, [relay, &tls = tls_](SocketError refusal) {
       if (refusal) return relay->close();
       tune_socket(relay->outside, client_timeout);
-      asio::async_write(relay->outside, asio::buffer(pass), [relay](SocketError error, size_t) {
-        error ? relay->close() : relay->join(relay->outside);
-      });
+      SocketError ignored;  // the write will meet it
+      const std::string pass = pass_for(tls, relay->outside.remote_endpoint(ignored));
+      std::ranges::copy(pass, relay->outward.begin());
+      asio::async_write(
+          relay->outside, asio::buffer(relay->outward, pass.size()),
+          [relay](SocketError error, size_t) { error ? relay->close() : relay->join(relay->outside); });
     });
   }
 
@@ -163,7 +166,7 @@ class Exit {
   Local::acceptor acceptor_;
   asio::steady_timer pause_;
   const Address peer_;
-  const std::string& pass_;
+  asio::ssl::context& tls_;
   const Duration longest_silence_;
   Lifetime lifetime_;
 };
@@ -186,7 +189,6 @@ class EtcdProxy::State {
  public:
   explicit State(const Options& options)
       : tls_(tls_for_members(options.keys)),
-        pass_(pass_of(tls_)),
         folder_(pin(options.folder)),
         longest_silence_(options.longest_silence),
         clients_(listen_at(context_, options.listen_host, options.client_port), tls_,
@@ -211,7 +213,7 @@ class EtcdProxy::State {
     std::erase_if(exits_, [&](const auto& exit) { return !peers.contains(exit.first); });
     for (const Address& peer : peers) {
       try {
-        exits_.try_emplace(peer, context_, path_of(folder_) + '/' + peer, peer, pass_, longest_silence_);
+        exits_.try_emplace(peer, context_, path_of(folder_) + '/' + peer, peer, tls_, longest_silence_);
       } catch (const boost::system::system_error& error) {
         spdlog::debug("cannot make a socket for etcd's calls to {}: {}", peer, error.what());
       }
@@ -219,7 +221,6 @@ class EtcdProxy::State {
   }
 
   asio::ssl::context tls_;
-  const std::string pass_;
   const Descriptor folder_;
   const Duration longest_silence_;
   asio::io_context context_{1};

@@ -4,7 +4,7 @@
 // the TLS, and passes on the bytes of those who have proved the key. It has a thread of its own, so members
 // go on talking while the loop is busy.
 //
-// The member cannot show the pass (guarded_port.hpp). So it calls each of its peers at a socket in the same
+// The member cannot show the pass (pass.hpp). So it calls each of its peers at a socket in the same
 // folder, whose name is the peer's address, and the proxy puts the pass before its bytes.
 #pragma once
 

@@ -1,10 +1,6 @@
 #include "platform/real/guarded_port.hpp"
 
-#include <fmt/format.h>
-#include <fmt/ranges.h>
 #include <netinet/tcp.h>
-#include <openssl/core_names.h>
-#include <openssl/hmac.h>
 
 #include <array>
 
@@ -14,8 +10,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t most_strangers = 128;  ///< each may hold 200 KB of a handshake
-/// After this long any stranger must give way. It is also how long the kernel keeps a silent caller to
-/// itself.
+/// After this long any stranger without a pass must give way. It is also how long the kernel keeps a silent
+/// caller to itself.
 constexpr std::chrono::seconds time_for_stranger = 3s;
 constexpr size_t strangers_of_a_calm_host = 16;
 constexpr size_t handshakes_without_pass_per_s = 128;
@@ -23,33 +19,12 @@ constexpr size_t accepts_in_a_row = 32;  ///< fewer than are held, so that each 
 constexpr Duration wait_for_room = 5ms;
 constexpr Duration wait_after_error = 100ms;
 
-std::string derive_pass(const SSL_CTX* tls) {
-  std::array<unsigned char, 128> secret{};
-  BIGNUM* number = nullptr;
-  if (EVP_PKEY_get_bn_param(SSL_CTX_get0_privatekey(tls), OSSL_PKEY_PARAM_PRIV_KEY, &number) == 1)
-    BN_bn2binpad(number, secret.data(), secret.size());
-  BN_clear_free(number);
-  constexpr std::array<unsigned char, 4> purpose{'p', 'a', 's', 's'};
-  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
-  HMAC(EVP_sha256(), secret.data(), secret.size(), purpose.data(), purpose.size(), digest.data(), nullptr);
-  OPENSSL_cleanse(secret.data(), secret.size());
-  return fmt::format("{:02x}", fmt::join(digest.begin(), digest.begin() + 16, ""));
-}
-
 }  // namespace
-
-std::string pass_of(asio::ssl::context& tls) { return derive_pass(tls.native_handle()); }
-
-/// It goes as the server's name, which TLS sends first and in the clear.
-void show_pass(TlsStream& tls) {
-  std::string pass = derive_pass(SSL_get_SSL_CTX(tls.native_handle()));
-  SSL_ctrl(tls.native_handle(), SSL_CTRL_SET_TLSEXT_HOSTNAME, TLSEXT_NAMETYPE_host_name, pass.data());
-}
 
 GuardedPort::GuardedPort(Tcp::acceptor acceptor, asio::ssl::context& tls, Duration patience, Answer answer)
     : acceptor_(std::move(acceptor)),
       pause_(acceptor_.get_executor()),
-      pass_(pass_of(tls)),
+      passes_(tls),
       patience_(patience),
       answer_(std::move(answer)),
       room_(std::min(most_strangers, allow_many_sockets() / 8)) {
@@ -60,7 +35,10 @@ GuardedPort::GuardedPort(Tcp::acceptor acceptor, asio::ssl::context& tls, Durati
 }
 
 void GuardedPort::admit(Place place) {
-  if (const auto stranger = strangers_.extract(place)) known_hosts_.insert(stranger.mapped().host);
+  const auto stranger = strangers_.extract(place);
+  if (!stranger) return;
+  known_hosts_.insert(stranger.mapped().host);
+  passes_.confirm(stranger.mapped().pass);
 }
 
 void GuardedPort::pause(Duration duration) {
@@ -110,10 +88,12 @@ void GuardedPort::listen_to(Place place) {
                                       lifetime_.guard([this, place](SocketError) { listen_to(place); }));
   }
   if (count <= 0) return release(place);
-  const size_t pass_at = std::string_view(first.data(), static_cast<size_t>(count)).find(pass_);
-  stranger.has_pass = pass_at != std::string_view::npos;
-  if (!stranger.has_pass && !take_ration()) return release(place);
-  if (pass_at == 0) ::recv(stranger.socket.native_handle(), first.data(), pass_.size(), MSG_DONTWAIT);
+  SocketError ignored;
+  stranger.pass =
+      passes_.check({first.data(), static_cast<size_t>(count)}, stranger.socket.local_endpoint(ignored));
+  if (!stranger.pass.counts && !take_ration()) return release(place);
+  if (stranger.pass.bytes_before_tls > 0)
+    ::recv(stranger.socket.native_handle(), first.data(), stranger.pass.bytes_before_tls, MSG_DONTWAIT);
   stranger.break_off = answer_(std::move(stranger.socket), place);
 }
 
@@ -128,23 +108,25 @@ bool GuardedPort::take_ration() {
 }
 
 std::optional<GuardedPort::Place> GuardedPort::least_welcome() const {
-  const auto& [oldest_place, oldest] = *strangers_.begin();
-  if (Clock::now() - oldest.since >= time_for_stranger) return oldest_place;
-  std::map<std::pair<asio::ip::address, bool>, size_t> counts;
-  for (const auto& [place, stranger] : strangers_) ++counts[{stranger.host, stranger.has_pass}];
-  std::optional<std::tuple<bool, bool, bool, Place>> least;
+  const Clock::time_point now = Clock::now();
+  std::map<asio::ip::address, size_t> counts;
   size_t unwelcome = 0;
   for (const auto& [place, stranger] : strangers_) {
-    const bool is_calm = counts[{stranger.host, stranger.has_pass}] <= strangers_of_a_calm_host;
-    const bool is_known = known_hosts_.contains(stranger.host);
-    if (stranger.has_pass && (is_calm || is_known)) continue;  // Otherwise the pass may be a copy.
+    if (stranger.pass.counts) continue;
+    if (now - stranger.since >= time_for_stranger) return place;
+    ++counts[stranger.host];
     ++unwelcome;
-    const std::tuple claim{stranger.has_pass, is_calm, is_known, place};
-    if (!least || claim < *least) least = claim;
   }
   // So few may be true callers whose first bytes are late, and the others will soon have made room.
   if (2 * unwelcome <= room_) return std::nullopt;
-  return least ? std::optional(std::get<3>(*least)) : std::nullopt;
+  std::optional<std::tuple<bool, bool, Place>> least;
+  for (const auto& [place, stranger] : strangers_) {
+    if (stranger.pass.counts) continue;
+    const bool is_calm = counts[stranger.host] <= strangers_of_a_calm_host;
+    const std::tuple claim{is_calm, known_hosts_.contains(stranger.host), place};
+    if (!least || claim < *least) least = claim;
+  }
+  return least ? std::optional(std::get<Place>(*least)) : std::nullopt;
 }
 
 void GuardedPort::evict(Place place) {

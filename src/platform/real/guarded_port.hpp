@@ -1,23 +1,17 @@
 // A listening port on which callers without the key can neither take much nor keep the others out.
 //
 // A *stranger* is a caller that has not yet proved that it has the key. Only a few are held at a time.
-// Holders of the key show the *pass* in their first bytes: a word that is derived from the key. It opens
-// nothing, but whoever shows it keeps its place, unless it is slow or one of many from an unknown host. All
-// others are closed to make room, so the kernel's queue keeps moving, and only a few of them in each second
-// get the work of a handshake.
+// One whose pass counts (pass.hpp) is never closed to make room: if there are many such, the rest wait in the
+// kernel's queue. All others are, so that queue keeps moving, and only a few of them in each second get the
+// work of a handshake.
 #pragma once
 
 #include <map>
 #include <set>
 
-#include "platform/real/asio.hpp"
+#include "platform/real/pass.hpp"
 
 namespace halo {
-
-/// A caller may write it before the first byte of TLS.
-std::string pass_of(asio::ssl::context& tls);
-/// Or call this before its handshake, which any server of TLS then accepts.
-void show_pass(TlsStream& tls);
 
 /// All of it runs on the acceptor's thread.
 class GuardedPort {
@@ -41,7 +35,7 @@ class GuardedPort {
     asio::steady_timer deadline;
     asio::ip::address host;
     Clock::time_point since;
-    bool has_pass = false;
+    PassChecker::Verdict pass;
     Loop::Task break_off;
   };
 
@@ -56,7 +50,7 @@ class GuardedPort {
 
   Tcp::acceptor acceptor_;
   asio::steady_timer pause_;
-  const std::string pass_;
+  PassChecker passes_;
   const Duration patience_;
   const Answer answer_;
   const size_t room_;

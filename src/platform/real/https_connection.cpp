@@ -5,7 +5,7 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 
-#include "platform/real/guarded_port.hpp"
+#include "platform/real/pass.hpp"
 
 namespace halo {
 namespace {

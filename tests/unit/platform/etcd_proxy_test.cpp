@@ -5,7 +5,7 @@
 
 #include <thread>
 
-#include "platform/real/guarded_port.hpp"
+#include "platform/real/pass.hpp"
 #include "rigs.hpp"
 
 namespace halo {

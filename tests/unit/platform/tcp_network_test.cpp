@@ -5,7 +5,7 @@
 
 #include <future>
 
-#include "platform/real/guarded_port.hpp"
+#include "platform/real/pass.hpp"
 #include "platform/real/wire.hpp"
 #include "rigs.hpp"
 
@@ -13,6 +13,10 @@ namespace halo {
 namespace {
 
 using testing::HasSubstr;
+
+Tcp::endpoint endpoint_of(const Network& node) {
+  return {asio::ip::address_v4::loopback(), split_address(node.address()).value().port};
+}
 
 /// A caller that writes whatever it likes. It blocks, so it runs beside the loop.
 struct RawCaller {
@@ -120,13 +124,18 @@ TEST_F(TcpNetworkTest, APeerDoesNotWaitBehindAFloodFromManyHosts) {
 
 TEST_F(TcpNetworkTest, APeerDoesNotWaitBehindOneHostThatHasCopiedThePass) {
   asio::ssl::context tls = make_tls_context(keys);
-  expect_service_behind_flood(1, pass_of(tls));
+  expect_service_behind_flood(1, pass_for(tls, endpoint_of(node)));
+}
+
+TEST_F(TcpNetworkTest, APeerDoesNotWaitBehindManyHostsThatHaveCopiedThePass) {
+  asio::ssl::context tls = make_tls_context(keys);
+  expect_service_behind_flood(250, pass_for(tls, endpoint_of(node)));
 }
 
 TEST_F(TcpNetworkTest, ACallerWithThePassOutlastsAFloodFromItsOwnHost) {
   call(keys, [](RawCaller& caller) {
     const auto began = std::chrono::steady_clock::now();
-    asio::write(caller.socket, asio::buffer(pass_of(caller.tls_context)));
+    asio::write(caller.socket, asio::buffer(pass_for(caller.tls_context, caller.socket.remote_endpoint())));
     std::deque<Tcp::socket> flood;
     while (flood.size() < 200) {
       flood.emplace_back(caller.context).connect(caller.socket.remote_endpoint());
@@ -210,6 +219,21 @@ TEST_F(CrowdTest, AllAreServedThoughTheirFirstBytesAreLate) {
   dial();
   run_for(9s);
   expect_all_served();
+}
+
+// These do not call again, as a TcpNetwork would and etcd may not in time.
+TEST_F(CrowdTest, NoneWithThePassIsClosedToMakeRoom) {
+  std::deque<RawCaller> raw;
+  while (raw.size() < count) {
+    RawCaller& caller = raw.emplace_back(keys, node.address());
+    asio::write(caller.socket, asio::buffer(pass_for(caller.tls_context, endpoint_of(node))));
+  }
+  run_for(4s);
+  auto greeted = std::async(std::launch::async, [&] {
+    for (RawCaller& caller : raw) caller.greet({.address = "x:1"});
+  });
+  run_until([&] { return greeted.wait_for(0s) == std::future_status::ready; });
+  EXPECT_NO_THROW(greeted.get());
 }
 
 TEST_F(TcpNetworkTest, DoesNoCostlyExchangeOfKeysForAStranger) {
