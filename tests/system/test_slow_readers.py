@@ -12,7 +12,7 @@ import pytest
 
 from cluster import ENDLESS
 from harness import HALO, ROOT, Process, Scenario, halo, run, wait_until
-from known_bugs import expect, known_bug
+from known_bugs import expect
 from networks import needs_root
 from small_model import write_model
 
@@ -97,7 +97,6 @@ def test_what_a_model_prints_elsewhere_goes_to_standard_error(where, tmp_path):
     assert "late" in outcome.errors
 
 
-@known_bug("P30")
 @pytest.mark.parametrize("rule", ['std::thread(std::puts, "stray").join();', '(void)!write(1, "stray", 5);'])
 def test_events_stay_json_if_a_rule_prints_from_a_thread_or_to_the_descriptor(rule, tmp_path):
     source = write_model(
@@ -105,6 +104,16 @@ def test_events_stay_json_if_a_rule_prints_from_a_thread_or_to_the_descriptor(ru
     )
     outcome = halo("reference", *Scenario(source, 1).arguments(), "--json")
     expect("stray" not in outcome.output, "the model's text is among the events")
+    assert "stray" in outcome.errors
+
+
+@pytest.mark.parametrize("command", ["run", "plan"])
+def test_output_stays_json_if_a_setup_writes_to_the_descriptor(command, run_dir, tmp_path):
+    source = write_model(tmp_path, head="#include <unistd.h>", setup='(void)!write(1, "stray", 5);')
+    options = ["--seed=1", "--steps=1", "--threads=1", "--dir", run_dir] if command == "run" else []
+    outcome = halo(command, source, *options, "--json")
+    assert [json.loads(line) for line in outcome.lines]
+    assert "stray" in outcome.errors
 
 
 def test_python_returns_whatever_a_model_writes_among_the_events(run_dir, tmp_path):

@@ -6,7 +6,7 @@ import signal
 import pytest
 
 from harness import Scenario, halo, reference, run
-from known_bugs import expect, known_bug
+from known_bugs import expect
 from small_model import write_model
 
 # It uses only the lowest bytes of its array, which are the farthest from the rest of the stack.
@@ -99,7 +99,6 @@ def test_no_command_that_runs_a_rule_dies_of_its_overflow(tmp_path, run_dir):
         assert re.search(r"step 1: agent .* crashed \(Segmentation fault\) at .*cells.cpp", errors), errors
 
 
-@known_bug("P30")
 def test_no_command_dies_of_an_overflow_in_a_thread_that_the_model_starts(tmp_path):
     source = write_model(
         tmp_path,
@@ -110,3 +109,29 @@ def test_no_command_dies_of_an_overflow_in_a_thread_that_the_model_starts(tmp_pa
     code = halo("describe", source, prefix=NO_CORE, code=None).code
     expect(code != -signal.SIGSEGV, "it died of the signal")
     assert code == 1
+
+
+DEEP = """#include <thread>
+    void deep() { volatile char scratch[32 << 20]; scratch[0] = 1; (void)scratch[0]; }"""
+OVERFLOWS_IN_THREADS = {
+    "rule": {"rule": "std::thread(deep).join();"},
+    "thread": {"rule": "std::thread([] { std::thread(deep).join(); }).join();"},
+    "pthread": {
+        "rule": """pthread_t thread;
+            pthread_create(&thread, nullptr, [](void*) -> void* { deep(); return nullptr; }, nullptr);
+            pthread_join(thread, nullptr);"""
+    },
+    "destructor": {"members": "~Cells() { std::thread(deep).join(); }"},
+}
+
+
+@pytest.mark.parametrize("starter", OVERFLOWS_IN_THREADS)
+def test_an_overflow_in_a_thread_is_named_whatever_part_of_the_model_starts_it(starter, tmp_path):
+    scenario = Scenario(write_model(tmp_path, head=DEEP, **OVERFLOWS_IN_THREADS[starter]), 1)
+    errors = halo("reference", *scenario.arguments(), prefix=NO_CORE, code=1).errors
+    assert re.search(r"a thread of the model crashed \(Segmentation fault\) at .*cells.cpp", errors), errors
+
+
+def test_a_global_may_wait_for_a_thread_while_the_model_is_loaded(tmp_path):
+    head = "#include <thread>\nstruct Table { Table() { std::thread([] {}).join(); } } table;"
+    halo("describe", write_model(tmp_path, head=head))
