@@ -17,7 +17,7 @@ constexpr LoadNumber most_loads = 9999;  // a thread's name has 15 letters
 
 std::atomic<uint64_t> loads = 0, teardowns_begun = 0, teardowns_ended = 0;
 std::atomic<LoadNumber> torn_down = 0;
-thread_local bool in_setup = false;
+thread_local bool in_setup = false, started_by_model = false;
 thread_local int teardown_depth = 0;
 
 LoadNumber number_of(uint64_t count) { return count == 0 ? 0 : (count - 1) % most_loads + 1; }
@@ -63,5 +63,9 @@ ModelTeardown::~ModelTeardown() {
 bool ModelTeardown::is_running() { return teardown_depth > 0; }
 
 ModelTeardown::Progress ModelTeardown::progress() { return {teardowns_begun, teardowns_ended, torn_down}; }
+
+bool is_thread_of_model() { return started_by_model || (!in_setup && ModelSetup::of_this_thread() != 0); }
+
+void mark_thread_of_model() { started_by_model = true; }
 
 }  // namespace halo

@@ -1,5 +1,5 @@
 // Which of a model's code each thread is running besides its rules: its setup, its destructors, or a thread
-// that its setup has started. The static functions are safe in a signal handler.
+// that it has started. The static functions are safe in a signal handler.
 #pragma once
 
 #include <array>
@@ -50,5 +50,10 @@ class ModelTeardown {
   };
   static Progress progress();
 };
+
+/// Whether any of a model's code has started this thread. Safe in a signal handler.
+bool is_thread_of_model();
+/// Such a thread calls this first.
+void mark_thread_of_model();
 
 }  // namespace halo

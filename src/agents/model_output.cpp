@@ -1,5 +1,6 @@
 #include "agents/model_output.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -16,6 +17,8 @@ namespace halo {
 namespace {
 
 constexpr std::string_view notice_source = "halo";
+
+int output_descriptor = STDOUT_FILENO;
 
 struct Outlet {
   std::mutex mutex;
@@ -70,7 +73,8 @@ void add_text(uint64_t step, std::string source, std::string_view text) {
 }
 
 int outlet_for(int descriptor) {
-  return ModelTeardown::is_running() || ModelSetup::of_this_thread() != 0 ? STDERR_FILENO : descriptor;
+  const bool is_models = ModelTeardown::is_running() || is_thread_of_model();
+  return descriptor == STDOUT_FILENO && !is_models ? output_descriptor : STDERR_FILENO;
 }
 
 template <int descriptor>
@@ -159,6 +163,16 @@ void capture_model_output() {
   replace_stream<STDOUT_FILENO>(stdout, {&std::cout});
   replace_stream<STDERR_FILENO>(stderr, {&std::cerr, &std::clog});
 }
+
+void reserve_standard_output() {
+  if (output_descriptor != STDOUT_FILENO) return;
+  const int copy = fcntl(STDOUT_FILENO, F_DUPFD_CLOEXEC, STDERR_FILENO + 1);
+  if (copy < 0) return;
+  output_descriptor = copy;
+  dup2(STDERR_FILENO, STDOUT_FILENO);
+}
+
+int standard_output() { return output_descriptor; }
 
 void show_model_output(ShowLine show) {
   Outlet& out = outlet();

@@ -2,8 +2,8 @@
 //
 // A model writes to stdout, stderr, std::cout or std::cerr like any program. Those are replaced by streams
 // that look at the calling thread: text from inside the model is cut into lines and bounded, and the
-// engine's own text goes through as before. The text of a model's destructors, and of the threads that its
-// setup starts, goes to standard error.
+// engine's own text goes through as before. The text of a model's destructors, and of the threads that it
+// starts, goes to standard error.
 #pragma once
 
 #include <cstdint>
@@ -47,6 +47,12 @@ class PrintLimit {
 
 /// Replaces the process's streams. Call it once, before there are other threads.
 void capture_model_output();
+
+/// From now on whatever is written straight to descriptor 1 goes to standard error, and only the engine's own
+/// text to standard output. Call it before there are other threads.
+void reserve_standard_output();
+/// The descriptor that leads to standard output.
+int standard_output();
 
 /// From now on lines go to `show`, one at a time and on the model's threads, under a fresh limit.
 /// If it is empty, as it is at first, they go to standard error in the form for logs.

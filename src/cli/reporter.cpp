@@ -238,7 +238,7 @@ void Reporter::emit(const Json& event, const std::string& sentence) {
   const std::string line = json_ ? event.dump(-1, ' ', false, Json::error_handler_t::replace) : sentence;
   if (line.empty()) return;
   bar_.erase();
-  write_all(STDOUT_FILENO, line + '\n');
+  write_all(standard_output(), line + '\n');
 }
 
 void Reporter::count_result(const SavedStep& result) {

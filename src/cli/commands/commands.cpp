@@ -9,6 +9,8 @@
 
 #include <charconv>
 
+#include "agents/model_output.hpp"
+
 namespace halo::cli {
 
 CLI::Validator whole_number(uint64_t least, uint64_t most) {
@@ -47,8 +49,8 @@ CLI::Option* add_bytes(CLI::App& command, const std::string& name, uint64_t& byt
   return command.add_option(name, bytes, help)->transform(CLI::Validator(expand_size, ""))->type_name("SIZE");
 }
 
-void add_json_flag(CLI::App& command, bool& json) {
-  command.add_flag("--json", json, "Print one JSON object a line, for programs to read");
+void add_json_flag(CLI::App& command, bool& json, const std::string& help) {
+  command.add_flag("--json", json, help)->each([](const std::string&) { reserve_standard_output(); });
 }
 
 }  // namespace halo::cli

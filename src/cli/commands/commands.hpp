@@ -54,6 +54,7 @@ CLI::Option* add_number(CLI::App& command, const std::string& name, Number& valu
 /// Takes a size such as 512MiB or 4GB.
 CLI::Option* add_bytes(CLI::App& command, const std::string& name, uint64_t& bytes, const std::string& help);
 
-void add_json_flag(CLI::App& command, bool& json);
+void add_json_flag(CLI::App& command, bool& json,
+                   const std::string& help = "Print one JSON object a line, for programs to read");
 
 }  // namespace halo::cli

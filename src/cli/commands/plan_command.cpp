@@ -162,7 +162,7 @@ void add_plan_command(CLI::App& app) {
   add_number(command, "--machines", options.machines, "Plan for this many", 1, 1'000'000);
   add_number(command, "--copies", options.copies, "Of each saved step (default 2)", 2, 16);
   add_number(command, "--kept", options.kept, "How many saved steps are kept besides the last", 0, 1'000'000);
-  command.add_flag("--json", options.json, "Print one JSON object");
+  add_json_flag(command, options.json, "Print one JSON object");
 }
 
 }  // namespace halo::cli

@@ -24,11 +24,7 @@ std::atomic<bool> reporting = false;
 const char* other_code_of_model() {
   if (ModelTeardown::is_running()) return "a destructor of the model";
   if (ModelSetup::is_running()) return "the model's setup";
-  bool is_any_in_call = false;
-  ThreadCalls::for_each(
-      [&](const ThreadCalls& thread) { is_any_in_call |= thread.progress().subject != nullptr; });
-  const bool may_be_a_rules = is_any_in_call && ThreadCalls::own() == nullptr && gettid() != getpid();
-  return ModelSetup::of_this_thread() != 0 || may_be_a_rules ? "a thread of the model" : nullptr;
+  return is_thread_of_model() ? "a thread of the model" : nullptr;
 }
 
 void give_up_report(int) {
