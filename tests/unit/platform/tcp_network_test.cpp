@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <future>
+#include <thread>
 
 #include "platform/real/pass.hpp"
 #include "platform/real/wire.hpp"
@@ -234,6 +235,47 @@ TEST_F(CrowdTest, NoneWithThePassIsClosedToMakeRoom) {
   });
   run_until([&] { return greeted.wait_for(0s) == std::future_status::ready; });
   EXPECT_NO_THROW(greeted.get());
+}
+
+/// With the usual time limits. When every node calls all others at once, any stage of a call can be slow.
+struct SlowCallTest : TcpNetworkTest {
+  void expect_served() {
+    run_until([&] {
+      other.run_for(1ms);
+      return !at_halo.texts.empty() || !at_caller.broken.empty();
+    });
+    EXPECT_EQ(at_halo.texts, std::vector<std::string>{"hi"});
+    EXPECT_TRUE(at_caller.broken.empty());
+    EXPECT_TRUE(at_halo.broken.empty());
+  }
+
+  RealRig other;
+  TcpNetwork caller{other.loop(), {keys}};
+  Recorder at_caller{caller, Lane::halo};
+  Recorder at_halo{node, Lane::halo};
+};
+
+TEST_F(SlowCallTest, ACallerWaitsForItsTurnAtABusyNode) {
+  caller.send(node.address(), Lane::halo, bytes_of("hi"));
+  other.run_for(11s);
+  expect_served();
+}
+
+TEST_F(SlowCallTest, ANodeWaitsForTheLastByteOfABusyCaller) {
+  call(keys, [](RawCaller& slow) {
+    slow.greet({.lane = Lane::halo, .in_clear = true, .address = "x:1"});
+    std::this_thread::sleep_for(11s);
+    asio::write(slow.socket, asio::buffer("\0\2\0\0\0hi", 7));
+  });
+  run_until([&] { return !at_halo.broken.empty(); });
+  EXPECT_EQ(at_halo.texts, std::vector<std::string>{"hi"});
+}
+
+TEST_F(SlowCallTest, ACallerThatHasLostItsPlaceCallsAgain) {
+  caller.send(node.address(), Lane::halo, bytes_of("hi"));
+  other.run_for(200ms);
+  run_for(11s);
+  expect_served();
 }
 
 TEST_F(TcpNetworkTest, DoesNoCostlyExchangeOfKeysForAStranger) {
