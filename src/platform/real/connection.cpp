@@ -73,7 +73,6 @@ std::function<void(Arguments...)> Connection::on_loop(Task task) {
 void Connection::call(const Address& peer, Lane lane) {
   peer_ = peer;
   lane_ = lane;
-  set_deadline();
   dial();
 }
 
@@ -81,7 +80,6 @@ void Connection::answer() {
   SocketError ignored;
   const Tcp::endpoint from = socket_.remote_endpoint(ignored);
   peer_ = fmt::format("{}:{}", from.address().to_string(), from.port());
-  set_deadline();
   shake_hands(TlsStream::server, &Connection::await_greeting);
 }
 
@@ -100,14 +98,15 @@ void Connection::fail(const std::string& misdeed) {
   owner_.failed(*this, misdeed);
 }
 
-void Connection::set_deadline() {
-  deadline_.expires_after(timeouts_.connect);
+void Connection::set_deadline(Clock::time_point time) {
+  deadline_.expires_at(time);
   deadline_.async_wait([this, self = shared_from_this()](SocketError) {
-    if (!closed_ && !stream_) fail("");
+    if (!closed_ && !stream_ && Clock::now() >= deadline_.expiry()) fail("");
   });
 }
 
 void Connection::dial() {
+  set_deadline(std::min(open_by_, Clock::now() + timeouts_.connect));
   connect_socket(socket_, peer_, then([this] {
                    is_calling_ = true;
                    shake_hands(TlsStream::client, &Connection::greet);
@@ -121,6 +120,7 @@ void Connection::dial_again() {
 }
 
 void Connection::shake_hands(TlsStream::handshake_type role, void (Connection::*next)()) {
+  set_deadline(open_by_);
   tune_socket(socket_, timeouts_.link);
   TlsStream& tls = tls_.emplace(socket_, tls_context_);
   if (role == TlsStream::client) show_pass(tls);

@@ -31,7 +31,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     ~Owner() = default;
   };
   struct Timeouts {
-    Duration connect;
+    Duration connect;  ///< for each TCP connection to be made
+    Duration opening;  ///< for all that comes before stage 4
     Duration link;
   };
 
@@ -56,6 +57,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool awaits_answer() const { return awaits_answer_; }
 
  private:
+  using Clock = std::chrono::steady_clock;
+
   /// A handler that goes on to `next` unless the operation failed or the connection has been closed.
   template <class Next>
   auto then(Next next);
@@ -66,7 +69,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   template <class... Arguments, class Task>
   std::function<void(Arguments...)> on_loop(Task task);
   void fail(const std::string& misdeed);
-  void set_deadline();
+  /// Replaces the last one.
+  void set_deadline(Clock::time_point time);
   void dial();
   void dial_again();
   void shake_hands(TlsStream::handshake_type role, void (Connection::*next)());
@@ -81,6 +85,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Owner& owner_;
   asio::ssl::context& tls_context_;
   Timeouts timeouts_;
+  const Clock::time_point open_by_ = Clock::now() + timeouts_.opening;
   Tcp::socket socket_;
   std::optional<TlsStream> tls_;           ///< until stage 4
   std::shared_ptr<MessageStream> stream_;  ///< from then on

@@ -108,7 +108,7 @@ class TcpNetwork::Links final : Connection::Owner {
   ConnectionPtr make_connection(Tcp::socket socket) {
     return std::make_shared<Connection>(
         static_cast<Owner&>(*this), std::move(socket), tls_,
-        Connection::Timeouts{options_.connect_timeout, options_.link_timeout});
+        Connection::Timeouts{options_.connect_timeout, 6 * options_.connect_timeout, options_.link_timeout});
   }
 
   Greeting greet(Lane lane) override {

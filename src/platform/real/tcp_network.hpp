@@ -17,7 +17,9 @@ class TcpNetwork final : public Network {
     Address advertise;  ///< how peers reach this process; by default, what was bound
     /// If false at both ends, the halo and bulk lanes go on in the clear once TLS has authenticated them.
     bool encrypt_bulk = true;
-    Duration connect_timeout = std::chrono::seconds(10);  ///< includes the handshake
+    /// For the peer's kernel to take a call, and for a caller to prove the key once it has a place. The whole
+    /// call may take six times as long, since either end may be busy with hundreds of others.
+    Duration connect_timeout = std::chrono::seconds(10);
     /// A connection breaks when the peer's kernel has acknowledged nothing for this long.
     Duration link_timeout = std::chrono::seconds(15);
     /// So many threads share the connections of the bulk lane. With none, the loop serves them.
