@@ -163,6 +163,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [h7-slow-readers.md](h7-slow-readers.md) | Readers lost their step, or never ended |
 | [h8-unreadable-exports.md](h8-unreadable-exports.md) | Results could not be read |
 | [h9-local-mishaps.md](h9-local-mishaps.md) | Local commands crashed or refused after small mishaps |
+| [h11-crowds-of-true-callers.md](h11-crowds-of-true-callers.md) | Nodes that all called each other at once broke their own links |
 | [a1-two-of-three.md](a1-two-of-three.md) | Why two machines of three may need an operator |
 | [a2-first-start.md](a2-first-start.md) | Why a first start waits for all keepers |
 | [a3-rule-takes-every-node.md](a3-rule-takes-every-node.md) | A rule took one node after another |

@@ -11,8 +11,11 @@ So did any command in whose process `setup` crashed. A crash in a destructor or 
 
 **Cost.** A model's crash leaves no core file. A debugger still stops at it.
 
-**What is left.** A thread that the model itself starts has no second stack for the handler, so its overflow still ends the process by the signal.
-And what a rule prints from a thread of its own, or writes straight to descriptor 1, still lands among the events of `--json`. Tests expect both failures.
+**A model's own threads** had no second stack for the handler, so their overflow still ended the process by the signal. What a rule printed from such a thread, or a model wrote straight to
+descriptor 1, still landed among the events of `--json`. The attack on the first fix found both.
+The program now has its own `pthread_create` (`cli/local/thread_start.cpp`), which marks each thread that a model's code starts and gives it that stack. The mark replaces a guess, and
+sends the thread's text to standard error. With `--json`, the engine keeps a copy of descriptor 1 for itself, and descriptor 1 leads to standard error. `test_stacks.py` and `test_slow_readers.py` show both.
+Each such thread costs 128 KiB of addresses. Builds with sanitizers, which replace `pthread_create` themselves, know only the threads that a `setup` starts.
 
 **The attack** found that a model's `exit(0)` ended a command with 0 and no word. That is now an error. `_exit` cannot be noticed, so a plug-in that uses it is refused unless it declares
 its outside calls, and an earlier run of such a plug-in goes on only by `--from`. On nodes, a rule's `exit` and a late crash of a detached thread failed the run, as they should.

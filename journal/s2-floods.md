@@ -8,8 +8,8 @@ handshakes that never ended took it, or its etcd, past its memory limit.
 ## The fix
 
 **Every port is a `GuardedPort`.** It holds at most 128 callers that have not proved the key, or an eighth of the process's descriptors.
-A holder of the key shows a *pass* in its first bytes: a keyed hash of a fixed word, which opens nothing. Such callers wait their turn, so a thousand
-true peers may call at once, and each has 3 s at least. The others are closed to make room, so the kernel's queue keeps moving: first those of a host that has
+A holder of the key shows a *pass* in its first bytes: a keyed hash, which opens nothing and [counts once](#a-pass-for-one-call). Such callers wait their turn, so a thousand
+true peers may call at once. The others are closed to make room, so the kernel's queue keeps moving: first those of a host that has
 many there, then those of a host that has never proved the key. Only 128 of them in a second get a handshake. The kernel keeps a silent caller to itself for 3 s.
 
 **etcd listens only on two sockets in its private folder.** `EtcdProxy`, on a thread of the node, has its TCP ports. It does the TLS, and passes on the bytes of
@@ -58,10 +58,23 @@ Callers with no key or another were refused at both of etcd's ports. Floods at s
 - etcd could not start in a data folder that takes no sockets. That was shown, and is tested, by making `bind` fail, and not on such a file system.
 - A stranger could choose a costly exchange of keys. Only X25519 and P-256 are now offered. The 128 handshakes in a second had taken a third of the node's loop.
 
+## A pass for one call
+
+The first pass was a fixed word. Whoever could read the traffic, or listened at an address that nodes call, could repeat it from eight hosts and keep new connections out for as long as it liked.
+
+Now each call has its own (`platform/real/pass.hpp`): a random number, a hash of the address called, and a keyed hash of both. A port remembers the last 32,768 to 65,536 numbers, in under 3 MB.
+A pass that it has seen, or that is for another address, is as good as none. Without the address, every call in the cluster would be good once at every port, and would push others out of that memory.
+A pass that changed with time would make calls depend on clocks. One that answered a challenge would have the port hold every caller for a round trip, which is what a flood uses.
+
+**Tests.** `PassTest`, `TcpNetworkTest.APeerDoesNotWaitBehindManyHosts*`, and the two floods in `test_floods.py` that repeat a call.
+
+**Cost.** The protocol's version is 6. A caller through NAT or a tunnel names an address that the port does not know as its own. It has no protection from a flood until one call by that address has proved the key.
+
 ## What is not mended
 
 - **A flood that is faster than the machine** fills the kernel's queue or the link before any byte of a caller can be seen, and the kernel then drops calls at random. The last row above is near that. A TCP signature (`TCP_MD5SIG`) would move the check into
   the kernel, and was not tried: it fails behind NAT, hashes every byte of every save, and makes a wrong key look like a dead node. It would not help a full link either.
-- **Whoever can read the traffic, or listens at an address that nodes call, can copy the pass.** A flood with it takes no more memory or descriptors. It can keep new connections out while it lasts, if it comes from eight hosts or more, or from one that has proved the key.
-  A pass that changed with time would make calls depend on clocks. One that answered a challenge would have the port hold every caller for a round trip, which is what a flood uses.
-  `test_a_flood_that_repeats_a_clients_first_bytes_keeps_no_client_out` shows it, and is expected to fail. A pass that is good for one call only has not been tried.
+- **A port forgets** its passes when the node restarts, and the oldest as new ones come. Calls that were made to its address while it was away it has never seen. Each of those is good for one place for 10 s,
+  so whoever has recorded hundreds keeps new connections out for 10 s with every 128, and with over 32,768 can begin again. To close such callers sooner would [close true ones too](h11-crowds-of-true-callers.md).
+  `test_calls_that_were_overheard_before_a_node_started_keep_no_client_out` shows it, and is expected to fail.
+- **A copy that arrives before the call itself** uses up its pass. That takes a faster way to the node than the caller has, for every call. It has no test.

@@ -190,3 +190,37 @@ def test_a_flood_that_repeats_a_clients_first_bytes_keeps_no_client_out(run_dir)
         with flood_from_many_hosts([(node.host, PORT)], words, held=3000):
             answer = halo("status", cluster.file, "--timeout=20", code=None)
     expect(answer.code == 0, answer.errors)
+
+
+@pytest.mark.long
+@known_bug("S2")
+def test_calls_that_were_overheard_before_a_node_started_keep_no_client_out(run_dir):
+    with Cluster(run_dir, 1, Loopback()) as cluster, contextlib.ExitStack() as held:
+        (node,) = cluster.nodes
+        with socket.create_server((node.host, PORT)) as eavesdropper, contextlib.ExitStack() as clients:
+            eavesdropper.settimeout(PATIENCE_S)
+            for _ in range(12):
+                clients.enter_context(Process("status", cluster.file, f"--timeout={PATIENCE_S}"))
+            overheard = []
+            while len(overheard) < 800:
+                with eavesdropper.accept()[0] as call:
+                    overheard.append(call.recv(1 << 16))
+        node.start()
+        cluster.status()
+        for words in overheard:
+            held.enter_context(socket.create_connection((node.host, PORT))).sendall(words)
+        answer = halo("status", cluster.file, "--timeout=10", code=None)
+    expect(answer.code == 0, answer.errors)
+
+
+def test_a_flood_that_repeats_a_call_to_the_nodes_own_address_keeps_no_client_out(run_dir):
+    with Cluster(run_dir, 1, Loopback()) as cluster:
+        (node,) = cluster.nodes
+        with socket.create_server((node.host, PORT)) as eavesdropper:
+            eavesdropper.settimeout(PATIENCE_S)
+            with Process("status", cluster.file), eavesdropper.accept()[0] as call:
+                words = call.recv(1 << 16)
+        node.start()
+        cluster.status()
+        with flood_from_many_hosts([(node.host, PORT)], words, held=3000):
+            halo("status", cluster.file, "--timeout=20")
