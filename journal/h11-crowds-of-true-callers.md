@@ -23,5 +23,6 @@ and the simulated network has never reported such a call.
 **An attempt that was not enough.** With only the first three mended, a run of 250 nodes beside four times as much other work as cores closed nobody for room, and still broke a link.
 Calls took anything up to the limit, and some 2,300 ends of connections reached it.
 
-**What is left.** That run also took three nodes for dead, since their loops were busy with handshakes for over 4.5 s. That is the
-[overloaded machine](failure-detection.md#wrong-guesses) again, and is not mended here.
+**What is left.** That run also took three nodes for dead, which were silent for 4.5 s while the connections were made. With all four mended, `test_250_nodes` still failed beside as much other work:
+the bits were right, but it rolled back four times, for silent nodes, for peers that "cannot be reached", and once for a broken link whose cause is not known. It has not been repeated on a quiet machine.
+80 nodes on one core lose nodes in the same way: `test_crowded_cores.py` is expected to fail. The likely cause is that heartbeats wait behind handshakes on the loop. Moving those to another thread has not been tried.
