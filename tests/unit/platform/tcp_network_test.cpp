@@ -4,8 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include <future>
+#include <thread>
 
-#include "platform/real/guarded_port.hpp"
+#include "platform/real/pass.hpp"
 #include "platform/real/wire.hpp"
 #include "rigs.hpp"
 
@@ -13,6 +14,10 @@ namespace halo {
 namespace {
 
 using testing::HasSubstr;
+
+Tcp::endpoint endpoint_of(const Network& node) {
+  return {asio::ip::address_v4::loopback(), split_address(node.address()).value().port};
+}
 
 /// A caller that writes whatever it likes. It blocks, so it runs beside the loop.
 struct RawCaller {
@@ -120,13 +125,18 @@ TEST_F(TcpNetworkTest, APeerDoesNotWaitBehindAFloodFromManyHosts) {
 
 TEST_F(TcpNetworkTest, APeerDoesNotWaitBehindOneHostThatHasCopiedThePass) {
   asio::ssl::context tls = make_tls_context(keys);
-  expect_service_behind_flood(1, pass_of(tls));
+  expect_service_behind_flood(1, pass_for(tls, endpoint_of(node)));
+}
+
+TEST_F(TcpNetworkTest, APeerDoesNotWaitBehindManyHostsThatHaveCopiedThePass) {
+  asio::ssl::context tls = make_tls_context(keys);
+  expect_service_behind_flood(250, pass_for(tls, endpoint_of(node)));
 }
 
 TEST_F(TcpNetworkTest, ACallerWithThePassOutlastsAFloodFromItsOwnHost) {
   call(keys, [](RawCaller& caller) {
     const auto began = std::chrono::steady_clock::now();
-    asio::write(caller.socket, asio::buffer(pass_of(caller.tls_context)));
+    asio::write(caller.socket, asio::buffer(pass_for(caller.tls_context, caller.socket.remote_endpoint())));
     std::deque<Tcp::socket> flood;
     while (flood.size() < 200) {
       flood.emplace_back(caller.context).connect(caller.socket.remote_endpoint());
@@ -140,6 +150,132 @@ TEST_F(TcpNetworkTest, ACallerWithThePassOutlastsAFloodFromItsOwnHost) {
       EXPECT_GE(std::chrono::steady_clock::now() - began, 3s) << "it was closed before it had had its time";
     }
   });
+}
+
+TEST_F(TcpNetworkTest, APeerDoesNotWaitBehindManyHostsThatRepeatACall) {
+  asio::io_context never_run;
+  Tcp::acceptor eavesdropper(never_run, {asio::ip::address_v4::loopback(), 0});
+  const Address address = fmt::format("127.0.0.1:{}", eavesdropper.local_endpoint().port());
+  TcpNetwork overheard(loop(), {keys});
+  overheard.send(address, Lane::control, {});
+  Tcp::socket call = eavesdropper.accept();
+  ASSERT_TRUE(run_until([&] { return call.available() > 0; }));
+  std::string words(call.available(), ' ');
+  asio::read(call, asio::buffer(words));
+  expect_service_behind_flood(250, words);
+}
+
+/// More true callers than a port has places. They have a loop of their own, so either side can be late.
+struct CrowdTest : testing::Test, RealRig {
+  static constexpr size_t count = 300;
+
+  /// The kernel makes the connections at once. Nothing is said on them until the crowd's loop runs.
+  void dial() {
+    while (callers.size() < count) {
+      callers.emplace_back(crowd.loop(), TcpNetwork::Options{.keys = keys, .connect_timeout = 1h});
+      at_callers.emplace_back(callers.back(), Lane::halo);
+      callers.back().send(node.address(), Lane::halo, bytes_of("hi"));
+    }
+  }
+
+  void expect_all_served() {
+    const auto broken = [&] {
+      return std::ranges::count_if(at_callers, [](const Recorder& at) { return !at.broken.empty(); });
+    };
+    run_until([&] {
+      crowd.run_for(1ms);
+      return at_node.texts.size() + broken() >= count;
+    });
+    EXPECT_EQ(broken(), 0);
+    EXPECT_EQ(at_node.texts.size(), count);
+    EXPECT_TRUE(at_node.broken.empty());
+  }
+
+  TcpNetwork node{loop(), {.keys = keys, .listen = "127.0.0.1:0", .connect_timeout = 1h}};
+  Recorder at_node{node, Lane::halo};
+  RealRig crowd;
+  std::deque<TcpNetwork> callers;
+  std::deque<Recorder> at_callers;
+};
+
+TEST_F(CrowdTest, AllAreServedThoughTheirHostIsNew) {
+  dial();
+  crowd.run_for(500ms);
+  run_for(1s);
+  expect_all_served();
+}
+
+TEST_F(CrowdTest, AllAreServedThoughTheirHandshakesAreSlow) {
+  TcpNetwork first(loop(), {keys});
+  const Recorder at_control(node, Lane::control);
+  first.send(node.address(), Lane::control, {});
+  ASSERT_TRUE(run_until([&] { return !at_control.texts.empty(); }));
+  dial();
+  crowd.run_for(500ms);
+  run_for(4s);
+  expect_all_served();
+}
+
+TEST_F(CrowdTest, AllAreServedThoughTheirFirstBytesAreLate) {
+  dial();
+  run_for(9s);
+  expect_all_served();
+}
+
+// These do not call again, as a TcpNetwork would and etcd may not in time.
+TEST_F(CrowdTest, NoneWithThePassIsClosedToMakeRoom) {
+  std::deque<RawCaller> raw;
+  while (raw.size() < count) {
+    RawCaller& caller = raw.emplace_back(keys, node.address());
+    asio::write(caller.socket, asio::buffer(pass_for(caller.tls_context, endpoint_of(node))));
+  }
+  run_for(4s);
+  auto greeted = std::async(std::launch::async, [&] {
+    for (RawCaller& caller : raw) caller.greet({.address = "x:1"});
+  });
+  run_until([&] { return greeted.wait_for(0s) == std::future_status::ready; });
+  EXPECT_NO_THROW(greeted.get());
+}
+
+/// With the usual time limits. When every node calls all others at once, any stage of a call can be slow.
+struct SlowCallTest : TcpNetworkTest {
+  void expect_served() {
+    run_until([&] {
+      other.run_for(1ms);
+      return !at_halo.texts.empty() || !at_caller.broken.empty();
+    });
+    EXPECT_EQ(at_halo.texts, std::vector<std::string>{"hi"});
+    EXPECT_TRUE(at_caller.broken.empty());
+    EXPECT_TRUE(at_halo.broken.empty());
+  }
+
+  RealRig other;
+  TcpNetwork caller{other.loop(), {keys}};
+  Recorder at_caller{caller, Lane::halo};
+  Recorder at_halo{node, Lane::halo};
+};
+
+TEST_F(SlowCallTest, ACallerWaitsForItsTurnAtABusyNode) {
+  caller.send(node.address(), Lane::halo, bytes_of("hi"));
+  other.run_for(11s);
+  expect_served();
+}
+
+TEST_F(SlowCallTest, ANodeWaitsForTheLastByteOfABusyCaller) {
+  call(keys, [](RawCaller& slow) {
+    slow.greet({.lane = Lane::halo, .in_clear = true, .address = "x:1"});
+    std::this_thread::sleep_for(11s);
+    asio::write(slow.socket, asio::buffer("\0\2\0\0\0hi", 7));
+  });
+  run_until([&] { return !at_halo.broken.empty(); });
+  EXPECT_EQ(at_halo.texts, std::vector<std::string>{"hi"});
+}
+
+TEST_F(SlowCallTest, ACallerThatHasLostItsPlaceCallsAgain) {
+  caller.send(node.address(), Lane::halo, bytes_of("hi"));
+  other.run_for(200ms);
+  run_for(11s);
+  expect_served();
 }
 
 TEST_F(TcpNetworkTest, DoesNoCostlyExchangeOfKeysForAStranger) {
