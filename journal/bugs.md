@@ -49,6 +49,7 @@
 | On two nodes, a submission failed for ever after a disk had briefly failed (simulation, seed 16364) | A repeated upload wrote over a whole copy and failed. The file could then never be synced again, and being whole it was never removed | Such a piece is not written again: the sender's index is compared with it |
 | Built with clang++, every run crashed in its first step (the `clang` and `asan` stages) | clang++ ignores `aligned` where it stood in a vector type's alias, and used aligned loads | The vectors are moved with `memcpy`. Moving the attribute was tried first, and made the g++ build crash instead |
 | `frame_fuzz` read outside the cell index | A forged ghost more than a period away counted as inside a block's window | The distance round the wall is taken as an absolute value ([more](fuzzing.md)) |
+| `test_broken_link_between_two_nodes...[keeper]` failed once | The test. If the fourth node coordinates, it cuts the first from the fifth, whose regions need not touch. One of them then leaves with no rollback, and the test waited for one. With that pair forced, two of three tries failed | It waits until one of the two is set aside |
 | `halo verify` failed once after a finished run on a loaded machine; the message was not kept | Probably this, found by reading and then shown by a test: a run can end while the history's spare third copy is half written, and a reader of folders took that file for a damaged copy | A file that is too short is not a copy, as on a running node |
 | `OneCallGetsPastAFrozenMember…` failed about once in a hundred runs on a busy machine | Probably the test: SIGSTOP takes effect late, so the "frozen" member could answer the first call and then be sent the write | The test waits until the member has stopped; its assertions are the same. 144 runs passed, beside 143 of 144 before |
 | A watch waited for ever, and `halo archive` failed, once a chapter of history had lost every copy (simulation, seed 13513) | Nothing recomputed it | [It is recomputed](lost-history.md) |
