@@ -91,6 +91,28 @@ TEST(History, RecomputingOutlivesTheLossOfAFollowerAndThenOfTheCoordinator) {
   expect_same(told, again);
 }
 
+TEST(History, ATroubleThatKeepsSpoilingTheRecomputingIsToldAndNotGivenUpOnForGood) {
+  SmallCluster cluster(nodes);
+  const Transcript& told = cluster.run_until_saved(long_run(2000), 2000);
+  lose_chapters(cluster, {0});
+  const Transcript& again = cluster.watch();
+  bool strikes = true;
+  cluster.world.on_send = [&](sim::Machine& from, const Address&, Lane lane, ByteView) {
+    if (strikes && lane == Lane::halo) from.faults.messages_to_garble = 1;
+  };
+  const auto is_told = [&] {
+    return std::ranges::any_of(cluster.reasons_to_wait, [](const std::string& text) {
+      return text.find("has come back") != text.npos;
+    });
+  };
+  ASSERT_TRUE(cluster.world.run_until(is_told, 10min));
+  EXPECT_FALSE(again.ending.has_value());
+
+  strikes = false;
+  cluster.expect_right_ending(again);
+  expect_same(told, again);
+}
+
 TEST(History, AnIdleClusterRecomputesWhatItKnowsToBeLostUnasked) {
   SmallCluster cluster(nodes);
   cluster.expect_right_ending(cluster.run_until_saved(long_run(2000, 1), 2000));

@@ -124,7 +124,6 @@ TEST(LastingTroubles, OneThatComesBackOnAllNodesFailsTheRunWhichCanBeResumed) {
   cluster.expect_right_ending(cluster.watch());
 }
 
-/// Expected to fail: see H2 in the README's known issues. With the fix, await the ending and drop the skip.
 TEST(LastingTroubles, SoDoesOneThatAlsoSpoilsTheRestores) {
   SmallCluster cluster(4);
   RunDefinition definition = gossips(800);
@@ -135,9 +134,7 @@ TEST(LastingTroubles, SoDoesOneThatAlsoSpoilsTheRestores) {
   const Ticker damage = every(cluster, 2s, [&] {
     for (size_t node = 0; node < 4; ++node) cluster.machine(node).faults.messages_to_garble = garbled;
   });
-  if (!cluster.world.run_until([&] { return told.ending.has_value(); }, 10min))
-    GTEST_SKIP() << "H2: the run has neither saved nor failed";
-  ADD_FAILURE() << "H2 no longer shows: take the skip off";
+  cluster.await([&] { return told.ending.has_value(); });
   EXPECT_EQ(told.ending->phase(), RUN_FAILED);
   EXPECT_THAT(told.ending->reason(), HasSubstr("checksum is wrong"));
   EXPECT_NE(&cluster.coordinator(), &first_coordinator);
@@ -146,6 +143,33 @@ TEST(LastingTroubles, SoDoesOneThatAlsoSpoilsTheRestores) {
   cluster.world.run_for(2s);
   cluster.ask<RunStatus>([&](Client& client, auto done) { client.resume(told.ending->run(), 0, done); });
   cluster.expect_right_ending(cluster.watch());
+}
+
+TEST(LastingTroubles, AndOneThatSpoilsEveryMessageAboutPieces) {
+  SmallCluster cluster(4);
+  const Transcript& told = begin_slow_run(cluster, 80);
+  for (size_t node = 0; node < 4; ++node) cluster.machine(node).faults.messages_to_garble = SIZE_MAX;
+  cluster.await([&] { return told.ending.has_value(); });
+  EXPECT_EQ(told.ending->phase(), RUN_FAILED);
+  EXPECT_THAT(told.rollbacks, SizeIs(Le(11)));
+
+  for (size_t node = 0; node < 4; ++node) cluster.machine(node).faults = {};
+  cluster.ask<RunStatus>([&](Client& client, auto done) { client.resume(told.ending->run(), 0, done); });
+  cluster.expect_right_ending(cluster.watch());
+}
+
+TEST(LastingTroubles, RestoresThatOnlyBrokenConnectionsSpoilFailNoRun) {
+  SmallCluster cluster(4);
+  const Transcript& told = begin_slow_run(cluster, 80);
+  cluster.world.on_send = [&](sim::Machine& from, const Address&, Lane lane, ByteView) {
+    if (lane == Lane::bulk)
+      cluster.world.after({}, [&from] { from.process().network().reset_connections(); });
+  };
+  cluster.machine(0).faults.messages_to_garble = 3;
+  cluster.world.run_for(20min);
+  EXPECT_THAT(told.rollbacks, SizeIs(testing::Gt(22)));
+  cluster.world.on_send = nullptr;
+  cluster.expect_right_ending(told);
 }
 
 TEST(LastingTroubles, AClientIsAnsweredHoweverLongTheProofOfOfficeTakes) {
