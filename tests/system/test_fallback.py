@@ -7,7 +7,6 @@ import pytest
 
 from cluster import JUMPERS, RECOMPUTED
 from harness import wait_until
-from known_bugs import expect, known_bug
 
 
 def test_losing_both_holders_of_a_piece_goes_back_one_save(make_cluster):
@@ -35,7 +34,6 @@ def test_losing_both_holders_of_a_piece_goes_back_one_save(make_cluster):
 
 
 @pytest.mark.long
-@known_bug("N2")
 def test_losing_both_holders_of_an_earlier_runs_piece_goes_back_one_save(make_cluster):
     test_losing_both_holders_of_a_piece_after_the_end_goes_back_one_save(make_cluster, later_runs=1)
 
@@ -58,7 +56,7 @@ def test_losing_both_holders_of_a_piece_after_the_end_goes_back_one_save(make_cl
         node.start()
     cluster.ask("resume", "--run", first, "--steps=120")
     recovery = cluster.watch().wait_for("recovery", lambda event: RECOMPUTED in event["reason"])
-    expect(recovery["from_step"] == 80, f"the run went back to step {recovery['from_step']}")
+    assert recovery["from_step"] == 80
 
 
 def test_damage_to_a_copy_that_nobody_reads_is_mended(make_cluster):

@@ -43,7 +43,7 @@ TEST(PreviousSave, AnyTwoMachinesCanBeLostAtTheCostOfOneSave) {
   EXPECT_EQ(went_back_to.count(150), 5);
 }
 
-TEST(PreviousSave, OutlivesTheEndOfARunOnFourMachinesUntilTheNextBegins) {
+TEST(PreviousSave, OutlivesTheEndOfARunOnFourMachinesAndLaterRunsToo) {
   SmallCluster cluster(4);
   const std::vector all{&cluster.machine(0), &cluster.machine(1), &cluster.machine(2), &cluster.machine(3)};
   cluster.expect_right_ending(cluster.run_until_saved(gossips(30), 30));
@@ -51,7 +51,71 @@ TEST(PreviousSave, OutlivesTheEndOfARunOnFourMachinesUntilTheNextBegins) {
   EXPECT_THAT(steps_on(all), ElementsAre(20, 30));
   cluster.expect_right_ending(cluster.run_until_saved(gossips(5), 5));
   cluster.world.run_for(5s);
-  EXPECT_THAT(steps_on(all), ElementsAre(5, 30));
+  EXPECT_THAT(steps_on(all), ElementsAre(5, 20, 30));
+}
+
+TEST(PreviousSave, OfAnEarlierRunMakesWayForAFirstSaveThatWouldNotFit) {
+  SmallCluster cluster(4);
+  const std::vector all{&cluster.machine(0), &cluster.machine(1), &cluster.machine(2), &cluster.machine(3)};
+  RunDefinition definition = gossips(30);
+  (*definition.mutable_settings())["agents"] = "3000";
+  cluster.expect_right_ending(cluster.run_until_saved(definition, 30));
+  cluster.world.run_for(5s);
+  for (sim::Machine* machine : all) {
+    sim::Drive& drive = machine->drive();
+    drive.capacity_bytes = VaultSettings().reserve_bytes + drive.used_bytes() * 7 / 4;
+  }
+  cluster.world.run_for(5s);
+  (*definition.mutable_settings())["agents"] = "4000";
+  definition.set_steps(7);
+  const Transcript& told = cluster.run_until_saved(definition, 7);
+  cluster.expect_right_ending(told);
+  EXPECT_THAT(told.rollbacks, IsEmpty());
+  EXPECT_THAT(steps_on(all), ElementsAre(7, 30));
+}
+
+TEST(PreviousSave, ThoseOfEarlierRunsTakeNoMoreRoomThanIsLeft) {
+  SmallCluster cluster(4);
+  const std::vector all{&cluster.machine(0), &cluster.machine(1), &cluster.machine(2), &cluster.machine(3)};
+  RunDefinition definition = gossips(30);
+  (*definition.mutable_settings())["agents"] = "3000";
+  cluster.expect_right_ending(cluster.run_until_saved(definition, 30));
+  definition.set_steps(0);
+  (*definition.mutable_settings())["agents"] = "20";
+  const Transcript& small = cluster.run_until_saved(definition, 0);
+  cluster.expect_right_ending(small);
+  cluster.world.run_for(5s);
+  EXPECT_THAT(steps_on(all), ElementsAre(0, 20, 30));
+  for (sim::Machine* machine : all) {
+    sim::Drive& drive = machine->drive();
+    drive.capacity_bytes = VaultSettings().reserve_bytes + drive.used_bytes() * 5 / 4;
+  }
+  cluster.world.run_for(5s);
+  cluster.ask<RunStatus>([&](Client& client, auto done) { client.resume(small.ending->run(), 5, done); });
+  cluster.expect_right_ending(cluster.watch());
+  cluster.world.run_for(5s);
+  EXPECT_THAT(steps_on(all), ElementsAre(0, 5, 30));
+}
+
+TEST(PreviousSave, NoOlderStatesPileUpWhileALostSaveIsRecomputed) {
+  SmallCluster cluster(3);
+  const std::vector all{&cluster.machine(0), &cluster.machine(1), &cluster.machine(2)};
+  const Transcript& told = cluster.run_until_saved(gossips(420), 400);
+  for (sim::Machine* machine : all) machine->cut_power();
+  for (sim::Machine* machine : all) {
+    for (const Disk::Entry& file : machine->drive().list(std::string(vault_folder))) {
+      if (!is_blob(file.path)) machine->drive().remove(file.path);
+    }
+    machine->start();
+  }
+  size_t most_steps = 0;
+  while (!told.ending) {
+    cluster.world.run_for(100ms);
+    most_steps = std::max(most_steps, steps_on(all).size());
+    ASSERT_LT(cluster.world.now(), 10min);
+  }
+  cluster.expect_right_ending(told);
+  EXPECT_LE(most_steps, 5);
 }
 
 TEST(PreviousSave, IsKeptUntilTheRunIsDoneIfThereIsRoom) {
