@@ -34,7 +34,7 @@ slower than the others, saved a step every two minutes, and is only late.
 
 An independent attack met the failed restores too, and saw that a fault was counted again by a later launch, which is mended. The rest held: one or two nodes
 that damage frames, in clusters of 3 to 12; three whose connections are reset; all of them for 20 minutes; three refusing disks of six, with three copies. If saves are
-minutes apart, refusing disks cost a rollback at each of the first few. The recomputing of a lost history is never given up for such troubles.
+minutes apart, refusing disks cost a rollback at each of the first few.
 
 **Tests.** `tests/unit/cluster/lasting_troubles_test.cpp`, all of which failed before; `Validate.RefusesLengthsWhoseVolumesCannotBeComputed`; and with
 real processes `test_lasting_troubles.py`.
@@ -46,6 +46,24 @@ Two guilty machines in different thirds fail the run, which must be resumed with
 **Not changed.** If no node can restore, because every link is broken, the run keeps trying and says why. Clients are told of 100 recoveries in a row at
 most, which bounds the record; `halo status` still gives the reason.
 
-**Still open.** The test of a trouble on all nodes first had each node damage a message every 2 s. The fix's commit changed it to strike only while the run steps, which is milder.
-In its first form the run fails after 59 simulated minutes and 79 rollbacks, where the test allows 10 minutes: failed restores do not count towards the eleven faults.
-That form is back as `SoDoesOneThatAlsoSpoilsTheRestores`, and is expected to fail. The other eight tests of that commit pass in their first forms.
+## When the restores are spoilt too
+
+**How it showed.** The test of a trouble on all nodes first had each node damage a message every 2 s. The fix's commit changed it to strike only while the run steps, which is milder.
+The first form was put back as `SoDoesOneThatAlsoSpoilsTheRestores`: the run failed after 59 simulated minutes and 79 rollbacks, where the test allows 10 minutes.
+The independent attack had also seen that the recomputing of a lost history was never given up.
+
+**The cause.** A vault ignores a damaged message, since it cannot tell which call that was. The caller notices only a silence, so the failed restore counted as a broken link,
+and those never fail a run. The historian counted nothing: the count was the active run's.
+
+**The fix.** Heartbeats tell who has sent damaged messages to a vault. A failed restore or save counts as unexplained if one came during its epoch, and more than half of the
+members have sent one since the last saved step. Silence alone still never counts. The record has a second count for recomputing, which starts anew when that gets further than
+before. At the eleventh fault the historian puts the gap off, as for any other obstacle: the active run has the nodes again, a client that waits is told why, and a later attempt can succeed.
+
+**An attempt that failed.** At first any damaged message made a failed restore count. We gave 126 simulated clusters of 3 to 8 nodes one or two that damage messages for good. Sixteen fewer runs were
+then done than before, since probation needs more than eleven tries to find two such nodes. Hence the majority.
+
+**Tests.** `SoDoesOneThatAlsoSpoilsTheRestores`, `AndOneThatSpoilsEveryMessageAboutPieces` and `History.ATroubleThatKeepsSpoilingTheRecomputing...` failed before.
+`RestoresThatOnlyBrokenConnectionsSpoilFailNoRun` guards the other side.
+
+**Cost.** New fields in the heartbeat, the trouble and the record. If most nodes damage their messages for some minutes, the run now fails and must be resumed, where it could have outlasted them.
+If only the two holders of a piece damage all that they send, no node can restore. The run then keeps trying, and names one of them.

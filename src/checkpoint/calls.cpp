@@ -10,6 +10,7 @@ using vault_wire::Reply;
 constexpr int ticks_of_patience = 8;
 constexpr int ticks_with_no_other_hope = 4 * ticks_of_patience;
 constexpr int longest_call_ticks = 8 * ticks_of_patience;
+constexpr size_t most_senders_of_damage = 8;
 
 }  // namespace
 
@@ -45,6 +46,9 @@ void Calls::receive(const Address& from, Bytes bytes) {
     message = vault_wire::decode(std::move(bytes));
   } catch (const Corrupt& error) {
     spdlog::warn("ignoring a message from {}: {}", from, error.what());
+    ++damage_.count;
+    damage_.latest_senders.insert(damage_.latest_senders.begin(), from);
+    if (damage_.latest_senders.size() > most_senders_of_damage) damage_.latest_senders.pop_back();
     return;
   }
   if (message.envelope.has_request()) return serve(from, std::move(message));

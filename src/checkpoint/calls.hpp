@@ -36,6 +36,7 @@ class Calls {
 
   /// How many calls have been given up.
   uint64_t unanswered() const { return unanswered_; }
+  const DamagedMessages& damaged() const { return damage_; }
 
   Loop& loop() const { return loop_; }
   TaskJoiner& background() { return background_; }
@@ -77,6 +78,7 @@ class Calls {
   std::map<uint64_t, Serving> serving_;
   uint64_t serials_ = 0;
   uint64_t unanswered_ = 0;
+  DamagedMessages damage_;
   bool ticking_ = false;
   Lifetime lifetime_;
 };

@@ -123,6 +123,8 @@ std::vector<std::string> Vault::unreadable() const { return parts_->server.value
 
 std::string Vault::doubt() const { return parts_->server.value().shelf().doubt(); }
 
+const DamagedMessages& Vault::damaged_messages() const { return parts_->calls.damaged(); }
+
 uint64_t Vault::unanswered_calls() const { return parts_->calls.unanswered(); }
 
 bool Vault::disk_hangs() const { return parts_->server.value().shelf().hangs(); }

@@ -142,6 +142,12 @@ struct KeepOrder {
   std::function<bool(const SaveId&)> is_obsolete = [](const SaveId&) { return true; };
 };
 
+/// The requests and replies that a vault has received and could not read. Callers notice only a silence.
+struct DamagedMessages {
+  uint64_t count = 0;
+  std::vector<Address> latest_senders;  ///< of the last few, the latest first
+};
+
 class Vault {
  public:
   /// An order under way. Dropping it cancels the order, and nothing of it is called afterwards.
@@ -213,6 +219,7 @@ class Vault {
   DiskRefusal disk_refusal() const;
   /// How many of its requests to holders have been given up, for silence or a broken connection.
   uint64_t unanswered_calls() const;
+  const DamagedMessages& damaged_messages() const;
 
   /// Those on which readers have placed a Hold here.
   std::set<SaveId> saves_being_read() const;

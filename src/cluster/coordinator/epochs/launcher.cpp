@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <ranges>
+
 #include "cluster/memory.hpp"
 
 namespace halo {
@@ -126,6 +128,7 @@ void Launcher::note_progress(const Enrolments& nodes) {
   disks_too_small_.clear();
   failed_saves_ = faults_without_loss_ = 0;
   doubtful_faults_.clear();
+  damaging_nodes_.clear();
   earlier_rollbacks_ = 0;
   unexplained_epoch_.reset();
   passes_role_on_ = false;
@@ -239,6 +242,9 @@ Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* wa
   verdict.suspicions = {run.unexplained_faults() + (unexplained_epoch_ == registry_.record().epoch() ? 1 : 0),
                         std::move(finding.vanishings)};
   has_launched_ = true;
+  damaged_messages_.clear();
+  for (const auto& [name, member] : roster_.members())
+    damaged_messages_[name] = member.latest.damaged_messages();
   relay_.reset();
   chooser_.note_launch(chosen);
   return verdict;
@@ -287,12 +293,34 @@ void Launcher::search_for_cause(const Fault& fault, const std::string& peer) {
   const Trouble::Kind kind = fault.trouble.kind();
   const auto refuses = [](const auto& entry) { return entry.second.as_holder().last_resort; };
   const bool is_of_link = kind == Trouble::BROKEN_LINK || kind == Trouble::UNREACHABLE;
-  const bool is_of_anyone = kind == Trouble::UNEXPLAINED || kind == Trouble::NOT_RESTORED;
-  if (kind == Trouble::UNEXPLAINED) unexplained_epoch_ = registry_.record().epoch();
-  if (is_of_anyone || (kind == Trouble::NOT_SAVED && std::ranges::none_of(roster_.members(), refuses)))
-    chooser_.elimination().note_fault(roster_, chooser_.probation(), peer);
+  const bool is_unsaved = kind == Trouble::NOT_SAVED && std::ranges::none_of(roster_.members(), refuses);
+  // Otherwise a restore or a save has failed for a link, a disk or a few nodes, which are avoided or mended.
+  const bool is_spoilt = (fault.trouble.in_restore() || is_unsaved) && note_damaged_messages() &&
+                         2 * damaging_nodes_.size() > roster_.members().size();
+  const bool is_unexplained = kind == Trouble::UNEXPLAINED || is_spoilt;
+  const bool is_of_anyone = is_unexplained || kind == Trouble::NOT_RESTORED;
+  if (is_unexplained) unexplained_epoch_ = registry_.record().epoch();
+  if (is_of_anyone || is_unsaved) chooser_.elimination().note_fault(roster_, chooser_.probation(), peer);
   if (is_of_anyone || (is_of_link && (peer == services_.name || fault.reporter == services_.name)))
     doubtful_faults_.emplace_back();
+}
+
+/// Returns whether a member has sent any to a vault since the last launch.
+bool Launcher::note_damaged_messages() {
+  const Member* culprit = nullptr;
+  for (const auto& [name, earlier] : damaged_messages_) {
+    const Member* receiver = roster_.find(name);
+    if (!receiver || receiver->latest.damaged_messages() <= earlier) continue;
+    const auto news = static_cast<ptrdiff_t>(receiver->latest.damaged_messages() - earlier);
+    for (const Address& address : receiver->latest.damage_from() | std::views::take(news)) {
+      if (const Member* sender = roster_.at(address)) {
+        damaging_nodes_.insert(sender->name());
+        culprit = sender;
+      }
+    }
+  }
+  if (culprit) cause_ += fmt::format("; node {} has sent a message whose checksum is wrong", culprit->name());
+  return culprit != nullptr;
 }
 
 bool Launcher::is_hopeless(const RunRecord& run, Verdict& verdict) const {

@@ -12,6 +12,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "cluster/coordinator/epochs/crew_chooser.hpp"
 #include "cluster/coordinator/epochs/model_supply.hpp"
@@ -95,6 +96,7 @@ class Launcher {
 
   void judge(const Fault& fault);
   void search_for_cause(const Fault& fault, const std::string& peer);
+  bool note_damaged_messages();
   bool is_hopeless(const RunRecord& run, Verdict& verdict) const;
   bool should_pass_role_on() const;
   void blame_link(const Fault& fault);
@@ -126,8 +128,10 @@ class Launcher {
   Enrolments may_be_left_out_;       ///< for the last fault, which clients are yet to be told
   std::string cause_;
   bool has_launched_ = false;
-  uint32_t faults_without_loss_ = 0;           ///< since the last save
-  std::optional<uint64_t> unexplained_epoch_;  ///< the latest that has ended by such a fault
+  uint32_t faults_without_loss_ = 0;                  ///< since the last save
+  std::optional<uint64_t> unexplained_epoch_;         ///< the latest that has ended by such a fault
+  std::map<std::string, uint64_t> damaged_messages_;  ///< each member's count at the last launch
+  std::set<std::string> damaging_nodes_;              ///< that have sent any of those since the last save
   /// Those since the last save that this coordinator may have caused, each with the nodes that were lost.
   std::vector<std::vector<std::string>> doubtful_faults_;
   int64_t earlier_rollbacks_ = 0;  ///< since the last save, under other coordinators

@@ -26,6 +26,15 @@ bool has_moved(const Gap& gap, const RunRecord& run) {
                          history.chapters(*gap.chapter).latest_step() != gap.step);
 }
 
+RunRecord& run_in(Record& record, uint64_t id) {
+  return *std::ranges::find(*record.mutable_runs(), id, &RunRecord::id);
+}
+
+void forget_faults(RunRecord& run) {
+  run.clear_replay_faults();
+  run.clear_replay_step();
+}
+
 }  // namespace
 
 Historian::Historian(const JobContext& context) : Job(context), gap_finder_(registry_, custodian_) {}
@@ -147,7 +156,10 @@ bool Historian::prepare() {
 }
 
 Launcher::Verdict Historian::consider_launch() {
-  replay_ = draft_->as_run(*find_run(registry_.record(), draft_->run()));
+  const RunRecord& run = *find_run(registry_.record(), draft_->run());
+  replay_ = draft_->as_run(run);
+  if (!waypoint_ || waypoint_->manifest.id.step <= run.replay_step())
+    replay_.set_unexplained_faults(run.replay_faults());
   Launcher::Verdict verdict = launcher_.consider(replay_, waypoint(), true);
   const Duration now = services_.loop.now();
   if (verdict.waiting.empty()) unhindered_ = now;
@@ -155,10 +167,18 @@ Launcher::Verdict Historian::consider_launch() {
     put_off(verdict.fatal.empty() ? verdict.waiting : verdict.fatal, false);
     return {};
   }
+  unexplained_faults_ = verdict.suspicions.unexplained_faults;
   if (verdict.launch)
     collector_.hold_for_replay(replay_.id(),
                                waypoint_ ? std::optional(waypoint_->manifest.id) : std::nullopt);
   return verdict;
+}
+
+/// A coordinator that keeps meeting faults passes its role on, so only the record can count them all.
+void Historian::record_launch(Record& record, uint64_t step, const std::string& /*rollback*/) {
+  RunRecord& run = run_in(record, replay_.id());
+  run.set_replay_faults(unexplained_faults_);
+  run.set_replay_step(unexplained_faults_ == 0 ? 0 : std::max(step, run.replay_step()));
 }
 
 std::string Historian::describe_launch(const Launch& launch) {
@@ -213,7 +233,9 @@ void Historian::replace_save(const RunRecord& run) {
 void Historian::commit(const std::function<void(RunRecord&)>& mend) {
   registry_.change(
       [&](Record& record) {
-        mend(*std::ranges::find(*record.mutable_runs(), draft_->run(), &RunRecord::id));
+        RunRecord& run = run_in(record, draft_->run());
+        mend(run);
+        forget_faults(run);
       },
       [this] {
         services_.log("{} is recomputed", words_for(draft_->gap()));
@@ -258,7 +280,8 @@ void Historian::put_off(const std::string& obstacle, bool hopeless) {
   }
   // The run's other gaps are likely to meet the same obstacle, so those of other runs go first. They keep
   // their order, or the run's first few would take every turn.
-  if (const RunRecord* run = find_run(registry_.record(), draft_->run())) {
+  const RunRecord* run = find_run(registry_.record(), draft_->run());
+  if (run) {
     std::vector<Duration*> dues;
     for (const Gap& gap : gap_finder_.gaps_in(*run)) {
       const auto loss = losses_.find(gap.listing);
@@ -269,6 +292,8 @@ void Historian::put_off(const std::string& obstacle, bool hopeless) {
       earliest = (*due = std::max(*due, earliest)) + Duration(1);
   }
   losses_[draft_->gap().listing] = {now + pause_after_obstacle, obstacle, hopeless};
+  if (run && run->replay_faults() != 0)
+    registry_.change([&](Record& record) { forget_faults(run_in(record, draft_->run())); });
   drop_draft();
 }
 

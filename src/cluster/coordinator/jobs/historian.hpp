@@ -51,6 +51,7 @@ class Historian final : public Job {
 
   bool prepare() override;
   Launcher::Verdict consider_launch() override;
+  void record_launch(Record& record, uint64_t step, const std::string& rollback) override;
   std::string describe_launch(const Launch& launch) override;
   const RunRecord& run() override { return replay_; }
   void take(Epoch& epoch, StoredState state) override;
@@ -82,6 +83,7 @@ class Historian final : public Job {
 
   std::optional<Draft> draft_;
   RunRecord replay_;                   ///< the rest of the draft, as of the last launch
+  uint32_t unexplained_faults_ = 0;    ///< of the launch that is beginning
   std::optional<StoredState> ending_;  ///< the state that completed it
   Duration unhindered_{};              ///< when the draft last had nothing to wait for
   Vault::JobPtr storing_;
