@@ -170,6 +170,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [p30-crashes-in-commands.md](p30-crashes-in-commands.md) | A model's crash killed a command |
 | [n1-interrupted-uploads-stay.md](n1-interrupted-uploads-stay.md) | The files of an interrupted upload stay |
 | [n2-no-fallback-after-the-end.md](n2-no-fallback-after-the-end.md) | A finished run had no save to fall back on |
+| [p41-states-that-piled-up.md](p41-states-that-piled-up.md) | States piled up while a lost saved step was recomputed |
 | [f1-late-followers.md](f1-late-followers.md) | A new coordinator began without nodes that still trusted the old one |
 | [f2-false-advice.md](f2-false-advice.md) | Clients advised `recover` for sound machines |
 | [f3-padding.md](f3-padding.md) | Padding from a rule's stack |

@@ -15,6 +15,10 @@ GarbageCollector::GarbageCollector(const Services& services, const Registry& reg
                                    const EntryReplicator& replicator)
     : services_(services), registry_(registry), roster_(roster), replicator_(replicator) {}
 
+void GarbageCollector::hold(std::optional<SaveId> save) {
+  if (std::exchange(held_, save) != save) tidied_version_.reset();
+}
+
 void GarbageCollector::hold_for_replay(uint64_t run, std::optional<SaveId> save) {
   if (run != replayed_run_ || save != replayed_) tidied_version_.reset();
   replayed_run_ = run;
@@ -81,7 +85,9 @@ void GarbageCollector::keep_house() {
       moment.epoch = record.epoch() - 1;
       if (!files.saves.empty() && files.saves.back().id.epoch == record.epoch())
         moment = files.saves.back().id;
-      if (run.id() == replayed_run_ && replayed_ && replayed_->epoch == record.epoch()) moment = *replayed_;
+      for (const std::optional<SaveId>& held : {held_, replayed_}) {
+        if (held && held->run == run.id() && held->epoch == record.epoch()) moment = *held;
+      }
     }
     wire::Housekeeping::Keep& keep = *housekeeping.add_keep();
     *keep.mutable_versions() = run.versions();

@@ -28,7 +28,7 @@ class GarbageCollector {
   void pin(const Address& client, const SaveId& save) { pins_.add(client, save); }
   void broken(const Address& peer) { pins_.broken(peer); }
   /// Keeps a save that is not in the record, in place of the last such.
-  void hold(std::optional<SaveId> save) { held_ = save; }
+  void hold(std::optional<SaveId> save);
   /// The run's history is being recomputed, if `run` is not 0. Keeps that state of it, and all later ones.
   void hold_for_replay(uint64_t run, std::optional<SaveId> save);
 
