@@ -5,14 +5,26 @@ with the right bits. P18 promises that the loss of any two machines costs one mo
 
 **Cause.** `end_latest_run` let go of the save before the last, so that a finished run took the room of one save.
 
-**Fix.** With four machines or more, a run that is done keeps that save, as one that is stopped does. It goes when another run is submitted, or its room is needed, so it is not
-every finished run that takes twice the room, which had been the fear. With fewer machines it would not outlive the loss of two, and local runs stay as small as they were.
+**Fix.** With four machines or more, a run that is done keeps that save, as one that is stopped does. It goes when its room is needed.
+With fewer machines it would not outlive the loss of two, and local runs stay as small as they were.
 
 **Tests.** `PreviousSave.OutlivesTheEnd*`, and `test_losing_both_holders_of_a_piece_after_the_end_goes_back_one_save`, which is `long`.
 The simulation's check for files that are left over now allows the save that the record lists in this way.
 
-**Cost.** The room of one more save, if the disks have it, until the next submission. A resume of another run leaves it, which the check of the promises reported as files that were left over. So does a submission
-with `--nodes` in a cluster's first seconds.
+## Earlier runs
 
-**Still open.** Earlier runs have no such save, and are recomputed from a kept step or from their start. `test_losing_both_holders_of_an_earlier_runs_piece_goes_back_one_save` is expected to fail.
-Keeping them all has not been tried: nothing tells the size of a new run's first save, for which they would have to make way.
+**How it showed.** The check of the promises found both halves. A finished run that was not the latest was recomputed from its start (P18). And the save before a finished run's
+last was still on the disks after another run had ended (P41).
+
+**Cause.** Earlier runs gave that save up when a run with no save began an epoch, if the roster had settled by then. So a submission took it as a rule, but a resume did not, nor did a submission with `--nodes`
+in a cluster's first seconds. The reason for the rule was that nothing tells the size of a first save. But an epoch forecasts it, from its first state on.
+
+**Fix.** One rule, however a run became active. Earlier runs keep their saves while the disks could take two saves of the forecast size, and as much again as those saves take. That is looked at with an epoch's
+first state, and then every second. The margin is for what has no forecast: an import that does not fit would have had less than twice the room without them, too little for it and one save.
+They also go if the record would otherwise refuse a submission or a save. So a run takes the room of two saves at most, beside its kept steps, and `halo forget` frees both.
+
+**Tests.** `PreviousSave.OutlivesTheEnd*`, `OfAnEarlierRunMakesWay*`, `ThoseOfEarlierRuns*`, and `test_losing_both_holders_of_an_earlier_runs_piece_goes_back_one_save`, which is `long`.
+The first of them had required the save to go with the next submission, which was the bug.
+
+**Cost.** On roomy disks every finished run takes the room of two saves. A first save that comes within a moment of the first state may begin before the room is made, which costs a rollback of those few steps.
+Where the disks are short, all earlier runs give way at once, and P18 does not hold for them.

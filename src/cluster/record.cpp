@@ -120,6 +120,12 @@ std::vector<Piece*> RunFiles::pieces() {
   return all;
 }
 
+void drop_previous_saves(Record& record, uint64_t except_run) {
+  for (RunRecord& run : *record.mutable_runs()) {
+    if (run.id() != except_run) run.clear_previous_save();
+  }
+}
+
 Seed seed_of(const RunDefinition& definition) { return {definition.seed(), definition.salt()}; }
 
 Settings settings_of(const RunDefinition& definition) {

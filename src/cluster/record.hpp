@@ -60,6 +60,9 @@ struct RunFiles {
   std::vector<Piece*> pieces();
 };
 
+/// An edit of the record: the runs give up the save before their last.
+void drop_previous_saves(Record& record, uint64_t except_run = 0);
+
 Seed seed_of(const RunDefinition& definition);
 Settings settings_of(const RunDefinition& definition);
 /// What the run asks for when `nodes` nodes can hold copies.

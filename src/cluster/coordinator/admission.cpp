@@ -200,8 +200,13 @@ Response::Outcome Admission::submit(const Address& client, const Request::Submit
     activate_run(record, run);
     while (!record.uploads().empty()) abandon_upload(record, record.uploads(0));
   };
+  const auto make_room_and_admit = [&](Record& record) {
+    drop_previous_saves(record);
+    admit(record);
+  };
   const size_t nodes = crew.nodes.size();
-  if (registry_.grow(admit, {}, working_bytes(nodes) + kept_saves(run.definition()) * manifest_bytes(nodes)))
+  const uint64_t spare_bytes = working_bytes(nodes) + kept_saves(run.definition()) * manifest_bytes(nodes);
+  if (registry_.grow(admit, {}, spare_bytes) || registry_.grow(make_room_and_admit, {}, spare_bytes))
     return Response::NOT_YET;
   return say(response, Response::REFUSED,
              "the cluster's record has no room for the run: forget earlier runs, or keep fewer steps");

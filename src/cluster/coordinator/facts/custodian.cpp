@@ -189,10 +189,22 @@ bool Custodian::previous_saves_are_in_the_way(const RunRecord& active) {
     return false;
   const Redundancy redundancy = redundancy_of(active.definition(), room().copies);
   if (!room().meets(redundancy)) return false;
-  // Nothing tells the size of a first save, so other runs make way for it in any case.
-  if (active.saves().empty()) return true;
+  if (active.saves().empty()) return earlier_runs_are_in_the_way(0, redundancy);
   Manifest last = Manifest::parse(view_of(*active.saves().rbegin()));
   return locate(last) && !has_room_for(last.bytes() * 3 / 2, redundancy);
+}
+
+/// The margin is for what comes with no forecast, such as an import: those saves take at most half of the
+/// room that it would have without them.
+bool Custodian::earlier_runs_are_in_the_way(uint64_t save_bytes, const Redundancy& redundancy) {
+  uint64_t margin_bytes = 0;
+  bool has_any = false;
+  for (const RunRecord& run : registry_.record().runs()) {
+    if (run.previous_save().empty() || &run == registry_.active_run()) continue;
+    has_any = true;
+    margin_bytes += Manifest::parse(view_of(run.previous_save())).bytes();
+  }
+  return has_any && !has_room_for(2 * save_bytes + margin_bytes, redundancy);
 }
 
 bool Custodian::awaits_deletions(const RunRecord& run) const {

@@ -48,6 +48,9 @@ class Custodian {
   /// Whether the active run's next save may not fit, and some run's previous save could make way for it.
   /// Not while the run might have to fall back.
   bool previous_saves_are_in_the_way(const RunRecord& active);
+  /// Whether runs that are not active have previous saves, and the disks could not take as much again beside
+  /// two saves of which one copy is so large.
+  bool earlier_runs_are_in_the_way(uint64_t save_bytes, const Redundancy& redundancy);
   /// Whether some member still lists a piece of an older save that the run no longer keeps.
   bool awaits_deletions(const RunRecord& run) const;
 

@@ -9,14 +9,11 @@ namespace halo {
 namespace {
 
 constexpr Duration role_period = 1s;
+constexpr Duration room_period = 1s;
 constexpr Duration time_for_deletions = 10s;
 /// With fewer, two machines that take the last save with them take the one before it too.
 constexpr uint32_t machines_for_other_pairs = 4;
 constexpr const char* mending_history = "a client is waiting for lost history, which is being recomputed";
-
-void drop_previous_saves(Record& record) {
-  for (RunRecord& run : *record.mutable_runs()) run.clear_previous_save();
-}
 
 }  // namespace
 
@@ -49,7 +46,20 @@ bool RunJob::prepare() {
 bool RunJob::makes_room() {
   if (!custodian_.previous_saves_are_in_the_way(run())) return false;
   services_.log("the save before the last is deleted, to make room for the next");
-  registry_.change(drop_previous_saves);
+  registry_.change([](Record& record) { drop_previous_saves(record); });
+  return true;
+}
+
+/// The same while the epoch runs, which forecasts the size of its next save, even of a run's first.
+bool RunJob::makes_room(const Epoch& epoch) {
+  const Duration now = services_.loop.now();
+  if (now < next_look_at_room_ || !epoch.reached_step()) return false;
+  next_look_at_room_ = now + room_period;
+  const Redundancy redundancy = epoch.redundancy();
+  if (!custodian_.earlier_runs_are_in_the_way(epoch.save_bytes() / redundancy.copies, redundancy))
+    return false;
+  services_.log("earlier runs give up the save before their last, to make room");
+  registry_.change([this](Record& record) { drop_previous_saves(record, /*except_run=*/run().id()); });
   return true;
 }
 
@@ -151,7 +161,7 @@ void RunJob::steer(Epoch& epoch) {
     if (!epoch.reached_step() && !waypoint_) return finish(RUN_STOPPED, "");
     epoch.halt();
   }
-  if (!std::exchange(members_changed_, false)) return;
+  if (makes_room(epoch) || !std::exchange(members_changed_, false)) return;
   registry_.change([this](Record& record) {
     list_members(record, control_.nodes());
     note_room(latest_run(record));
@@ -316,6 +326,7 @@ void RunJob::epoch_ends(const Epoch& epoch) {
   announcer_.reset();
   resizer_.reset();
   members_changed_ = false;
+  next_look_at_room_ = {};
   deletion_wait_.reset();
 }
 

@@ -58,6 +58,7 @@ class RunJob final : public Job {
 
   void judge_deaths();
   bool makes_room();
+  bool makes_room(const Epoch& epoch);
   bool gives_way_to_history();
   void replace_save(const StoredState& state);
   void commit_announcement(Epoch& epoch);
@@ -79,6 +80,7 @@ class RunJob final : public Job {
   std::optional<Resizer> resizer_;  ///< of the running epoch
   bool members_changed_ = false;    ///< since the record listed them
   Duration next_look_at_role_{};
+  Duration next_look_at_room_{};
   std::optional<Announcer> announcer_;
   std::optional<DeletionWait> deletion_wait_;
   int failed_waypoint_restores_ = 0;
