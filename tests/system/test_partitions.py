@@ -38,7 +38,7 @@ def test_broken_link_between_two_nodes_that_both_reach_etcd(make_cluster, role):
     if role == "coordinator":
         cluster.watchers[0].wait_for("recovery")
     else:
-        # If their regions do not touch, only the saves need the link, and one of them leaves with no rollback.
+        # If their regions do not touch, only saves need the link, and one of them leaves with no rollback.
         wait_until(lambda: set_aside() & {one.name, other.name}, "one of the two to be set aside")
     cluster.goes_on()
     cluster.network.heal()
