@@ -1,0 +1,50 @@
+"""What `--timeout` does while the cluster waits."""
+
+import dataclasses
+import re
+
+import pytest
+
+from cluster import JUMPERS
+from harness import wait_until
+
+SHORT = dataclasses.replace(JUMPERS, steps=5)
+
+
+def start_and_finish_a_run(cluster):
+    for node in cluster.nodes:
+        node.start()
+    cluster.ask("submit", *SHORT.arguments(), "--nodes", len(cluster.nodes), "--watch")
+
+
+def test_commands_end_while_the_cluster_says_that_it_is_behind(make_cluster, run_dir):
+    cluster = make_cluster(3)
+    start_and_finish_a_run(cluster)
+    known = cluster.folder / "keys" / "known.toml"
+    known.write_text(re.sub(r"runs = \[", "runs = [123456789012, ", known.read_text()))
+    for words in (
+        ["status"],
+        ["watch"],
+        ["stop"],
+        ["resume"],
+        ["forget"],
+        ["verify"],
+        ["drain", cluster.nodes[0].name],
+        ["submit", *JUMPERS.arguments()],
+    ):
+        with cluster.command(*words, timeout_s=4) as client:
+            client.popen.wait(60)
+            assert "lacks run 123456789012" in client.finish(code=1).errors.splitlines()[-1]
+
+
+@pytest.mark.long
+def test_recover_takes_effect_although_the_keepers_listen_for_longer_than_its_timeout(make_cluster):
+    cluster = make_cluster(3)
+    start_and_finish_a_run(cluster)
+    cluster.cut_all_power()
+    survivor, *gone = cluster.nodes
+    survivor.start()
+    with cluster.command("status") as waiting:
+        wait_until(lambda: "too few keepers" in waiting.errors, "the survivor to wait")
+        cluster.ask("cluster", "recover", "--gone", *(node.address for node in gone), timeout_s=10)
+        waiting.finish()
