@@ -167,6 +167,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [a2-first-start.md](a2-first-start.md) | Why a first start waits for all keepers |
 | [a3-rule-takes-every-node.md](a3-rule-takes-every-node.md) | A rule took one node after another |
 | [a4-new-names.md](a4-new-names.md) | A node escaped probation under new names |
+| [p30-p39-timeouts.md](p30-p39-timeouts.md) | `--timeout` did too little, and too much |
 | [p30-crashes-in-commands.md](p30-crashes-in-commands.md) | A model's crash killed a command |
 | [n1-interrupted-uploads-stay.md](n1-interrupted-uploads-stay.md) | The files of an interrupted upload stay |
 | [n2-no-fallback-after-the-end.md](n2-no-fallback-after-the-end.md) | A finished run had no save to fall back on |

@@ -70,7 +70,8 @@ void ClusterOptions::add_to(CLI::App& command, bool positional) {
       ->type_name("HOST:PORT")
       ->allow_extra_args(false);
   add_number(command, "--timeout", timeout_s,
-             "Give up when nobody has answered for this many seconds (default: 60, or never while watching)",
+             "Give up when nobody has answered, or the cluster has only waited, for this many seconds "
+             "(default: 60 without an answer, or never while watching)",
              1, 1000000);
 }
 

@@ -14,6 +14,9 @@ namespace {
 constexpr Duration time_to_notice = 2 * keeping::steward_silence + std::chrono::seconds(1);
 /// From a new steward to a store that works.
 constexpr Duration time_to_found = std::chrono::seconds(30);
+/// The keepers listen anew whenever they find a newer record, or the nodes that answer change.
+constexpr Duration longest_listening = std::chrono::seconds(90);
+constexpr Duration asking_period = std::chrono::milliseconds(500);
 
 }  // namespace
 
@@ -32,6 +35,20 @@ Recovery::Recovery(Loop& loop, Network& network, const std::vector<Address>& con
                   {lifetime_.guard([this](const Address& from, const Bytes& bytes) { heard(from, bytes); }),
                    [](const Address&) {}});
   declare();
+}
+
+void Recovery::give_up_after(Duration patience, std::function<void(bool)> failed) {
+  loop_.after(patience, lifetime_.guard([this, failed = std::move(failed)] {
+    lacks_only_time() ? give_up_after(asking_period, failed) : withdraw(failed);
+  }));
+}
+
+/// The nodes that answer must first notice a loss, and then listen for a newer record.
+bool Recovery::lacks_only_time() const {
+  const Duration now = loop_.now();
+  if (now - began_at_ < time_to_notice + keeping::node_silence) return !answers_.empty();
+  return listening_at_ && now - *listening_at_ <= keeping::node_silence &&
+         now - began_at_ < longest_listening;
 }
 
 void Recovery::withdraw(std::function<void(bool)> failed) {
@@ -55,7 +72,7 @@ void Recovery::declare() {
   for (const Address& contact : contacts_) {
     network_.send(contact, Lane::keeper, bytes_of(envelope.SerializeAsString()));
   }
-  loop_.after(std::chrono::milliseconds(500), lifetime_.guard([this] { declare(); }));
+  loop_.after(asking_period, lifetime_.guard([this] { declare(); }));
 }
 
 Recovery::State Recovery::state_in(const keeping::View& view) const {
@@ -104,6 +121,7 @@ void Recovery::heard(const Address& from, ByteView message) {
   contacts_.insert(view.witnesses().begin(), view.witnesses().end());
   Answer& answer = answers_[from];
   answer.at = loop_.now();
+  if (view.waiting() == keeping::still_listening()) listening_at_ = loop_.now();
   answer.was_without_steward |= envelope.has_view() && view.steward().empty();
   has_new_steward_ |= answer.was_without_steward && !view.steward().empty();
   const State state = state_in(view);

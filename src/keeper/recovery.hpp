@@ -10,6 +10,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -33,9 +34,12 @@ class Recovery {
   /// With the generation in which it has succeeded.
   const KnownCluster& known() const { return known_; }
 
+  /// Withdraws after `patience`, unless the command then lacks only the time that the keepers take at best.
+  void give_up_after(Duration patience, std::function<void(bool has_taken_effect)> failed);
   /// Takes the word back. The keepers may have acted on it just before, so this goes on listening, and
   /// `progress` may yet hear of success. Otherwise `failed` is told whether they have a new steward.
   void withdraw(std::function<void(bool has_taken_effect)> failed);
+  bool is_withdrawn() const { return id_ == 0; }
 
  private:
   enum class State : uint8_t {
@@ -56,6 +60,7 @@ class Recovery {
   bool is_fresh(const Answer& answer) const;
   bool is_held_back() const;
   bool is_awaited() const;
+  bool lacks_only_time() const;
   std::vector<Address> stand_ins() const;
   void report(const std::string& obstacle);
   void heard(const Address& from, ByteView message);
@@ -67,8 +72,9 @@ class Recovery {
   std::function<void(const std::string&)> progress_;
   KnownCluster known_;
   Duration began_at_;
-  uint64_t id_;                   ///< as in Declare
-  bool has_new_steward_ = false;  ///< some node that had none
+  uint64_t id_;                           ///< as in Declare
+  bool has_new_steward_ = false;          ///< some node that had none
+  std::optional<Duration> listening_at_;  ///< when a node last said that it was only listening
   std::map<Address, Answer> answers_;
   std::set<std::string> reported_;
   Lifetime lifetime_;

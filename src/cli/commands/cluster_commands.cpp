@@ -51,23 +51,23 @@ void recover(const RecoverOptions& options) {
   RealLoop loop;
   TcpNetwork network(loop, {.keys = keys_in(file.keys)});
   std::string obstacle = "no node answers; name one that is running with --via";
+  std::string obstacle_to_word = obstacle;
   Recovery recovery(
       loop, network, contacts, options.gone,
       [&](const std::string& latest) {
         if (latest.empty()) return loop.stop();
         obstacle = latest;
+        if (!recovery.is_withdrawn()) obstacle_to_word = latest;
         fmt::print(stderr, "Waiting: {}\n", obstacle);
       },
       file.known);
   std::string failure;
-  loop.after(options.cluster.patience(), [&] {
-    recovery.withdraw([&, before = obstacle](bool has_taken_effect) {
-      failure = has_taken_effect
-                    ? "the keepers have gone on, but the cluster is still waiting: " + obstacle
-                    : "the command has run out of time and is withdrawn, and the cluster is still waiting: " +
-                          before;
-      loop.stop();
-    });
+  recovery.give_up_after(options.cluster.patience(), [&](bool has_taken_effect) {
+    failure = has_taken_effect
+                  ? "the keepers have gone on, but the cluster is still waiting: " + obstacle
+                  : "the command has run out of time and is withdrawn, and the cluster is still waiting: " +
+                        obstacle_to_word;
+    loop.stop();
   });
   loop.run();
   if (!failure.empty()) throw std::runtime_error(failure);

@@ -25,6 +25,12 @@ std::string still_at_work(const Address& address) {
       address);
 }
 
+std::string still_listening() {
+  return fmt::format(
+      "the keepers listen for {:.0f} s, since a node that they do not know may hold a newer record",
+      seconds_of(listening_time));
+}
+
 void RecordSearch::heard_at_work(const Address& from) {
   if (!is_among(from, gone_)) return;
   at_work_ = from;
@@ -109,10 +115,7 @@ std::string RecordSearch::find_obstacle(Doubt doubt) const {
         "a keeper's disk is empty, so up to a minute is given to {}, which may hold a newer record",
         fmt::join(stragglers, ", "));
   }
-  if (listened_ >= listening_time) return "";
-  return fmt::format(
-      "the keepers listen for {:.0f} s, since a node that they do not know may hold a newer record",
-      seconds_of(listening_time));
+  return listened_ >= listening_time ? "" : still_listening();
 }
 
 void RecordSearch::list_departed(Record& won) const {

@@ -17,6 +17,8 @@ namespace halo::keeping {
 
 /// The obstacle that such a node is to `halo cluster recover`.
 std::string still_at_work(const Address& address);
+/// The obstacle of a search that lacks nothing but time.
+std::string still_listening();
 
 /// Why a quorum may not lead to the newest record.
 enum class Doubt : uint8_t { none, empty_disk, witnesses_declared_gone };

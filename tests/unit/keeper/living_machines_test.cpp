@@ -193,5 +193,22 @@ TEST_P(LivingMachines, RecoverThatRunsOutOfTimeEitherSucceedsOrHasNoEffect) {
   EXPECT_TRUE(GetParam() != 11 || told.back().empty());
 }
 
+TEST_P(LivingMachines, RecoverWithLittlePatienceOutlastsTheListening) {
+  for (const size_t node : named) cluster[node].cut_power();
+  cluster.world.run_for(GetParam() % 3 * 4s);
+  bool has_failed = false;
+  recover().give_up_after(1s + GetParam() * 2s, [&](bool) { has_failed = true; });
+  EXPECT_TRUE(succeeds());
+  EXPECT_FALSE(has_failed);
+}
+
+TEST_P(LivingMachines, RecoverThatLacksMoreThanTimeEndsSoon) {
+  for (const size_t node : named) cluster[node].cut_power();
+  std::optional<bool> has_taken_effect;
+  recover(3, {"n0"}).give_up_after(15s, [&](bool effect) { has_taken_effect = effect; });
+  cluster.world.run_for(22s);
+  EXPECT_EQ(has_taken_effect, false);
+}
+
 }  // namespace
 }  // namespace halo::keeping

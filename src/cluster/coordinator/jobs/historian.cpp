@@ -40,6 +40,7 @@ Historian::Prospect Historian::ask_for(const RunRecord& run, const Gap& gap) {
   const auto loss = losses_.find(gap.listing);
   if (loss == losses_.end() || (loss->second.obstacle.empty() && loss->second.lack.empty())) {
     prospect.text += ", and is being recomputed";
+    prospect.is_under_way = true;
   } else {
     const Loss& known = loss->second;
     prospect.text += ", and cannot be recomputed: " + (known.lack.empty() ? known.obstacle : known.lack);

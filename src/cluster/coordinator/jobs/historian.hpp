@@ -26,6 +26,7 @@ class Historian final : public Job {
   /// What to tell someone who waits for a chapter that no member has.
   struct Prospect {
     std::string text;
+    bool is_under_way = false;
     bool hopeless = false;
   };
   /// Makes the run's gaps urgent, for as long as this is called now and then.
