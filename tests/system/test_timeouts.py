@@ -27,7 +27,7 @@ def test_commands_end_while_the_cluster_says_that_it_is_behind(make_cluster, run
         ["watch"],
         ["stop"],
         ["resume"],
-        ["forget"],
+        ["forget", "--run", 5],
         ["verify"],
         ["drain", cluster.nodes[0].name],
         ["submit", *JUMPERS.arguments()],
