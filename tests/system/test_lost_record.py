@@ -164,6 +164,11 @@ def test_files_without_an_entry_repair_nothing_and_stay_until_they_are_forgotten
         shutil.rmtree(node.data / "entries", ignore_errors=True)
     erase_known_history(cluster.file)
     start(cluster.nodes)
+    with cluster.command("status", "--json") as client:
+        wait_until(lambda: f"lacks run {bare}" in client.errors or client.popen.poll() is not None, "the run")
+        assert not client.output
+        cluster.ask("cluster", "recover")
+        client.finish()
     run_to_end(cluster, "next", "--forget-earlier")
     wait_until(lambda: not files_of(cluster.nodes, first), "the forgotten run to be deleted")
     assert bare not in runs(cluster)
