@@ -69,6 +69,19 @@ def test_the_named_machines_take_no_run_from_the_operators_files(make_cluster):
         client.finish()
 
 
+def test_the_recovered_side_does_not_deny_a_resume_that_the_files_have_seen(make_cluster):
+    cluster = make_cluster(5)
+    most, few = split(cluster)
+    file = most[0].file
+    with command_on(most[0], file, "resume", "--steps", JUMPERS.steps + 5) as client:
+        client.finish()
+    with command_on(few[0], file, "status", "--json") as client:
+        wait_until(lambda: WAITS in client.errors or client.popen.poll() is not None, "an answer")
+        assert WAITS in client.errors
+        cluster.network.heal()
+        client.finish()
+
+
 @known_bug("L4")
 def test_files_that_have_seen_only_the_named_side_are_not_told_less(make_cluster):
     """No system can pass this and survive the loss of two machines of five unattended."""
@@ -77,7 +90,6 @@ def test_files_that_have_seen_only_the_named_side_are_not_told_less(make_cluster
         expect(not denies(client, run), "the side that was named as gone answers without the run")
 
 
-@known_bug("L4")
 def test_a_run_whose_files_have_returned_is_not_denied_while_a_newcomer_has_its_entry(make_cluster):
     """The named side has never heard of the newcomer, so every node that it knows of is there."""
     cluster = make_cluster(5)
@@ -101,7 +113,7 @@ def test_a_run_whose_files_have_returned_is_not_denied_while_a_newcomer_has_its_
         with command_on(most[0], most[0].file, "status", "--json") as client:
             if not denies(client, str(submitted["run"])):
                 return True
-            expect(len(json.loads(client.output)["nodes"]) < 5, "the run is denied, with its files in sight")
+            assert len(json.loads(client.output)["nodes"]) < 5, "the run is denied, with its files in sight"
             return False
 
     wait_until(have_joined, "the holders")

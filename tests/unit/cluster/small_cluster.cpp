@@ -62,8 +62,10 @@ sim::Machine& SmallCluster::add_node() {
 }
 
 Keeper& SmallCluster::make_keeper(sim::Process& process) {
-  if (etcd_)
-    return etcd_->make_keeper(process, {.identity = "test", .keepers = {{"m0:1"}, {"m1:1"}, {"m2:1"}}});
+  if (etcd_) {
+    return etcd_->make_keeper(
+        process, {.identity = "test", .keepers = {{"m0:1"}, {"m1:1"}, {"m2:1"}}, .known = known});
+  }
   auto& keeper = process.emplace<FixedKeeper>(process.loop(), process.store());
   keepers_[process.machine().address()] = &keeper;
   return keeper;

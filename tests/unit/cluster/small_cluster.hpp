@@ -67,6 +67,7 @@ class SmallCluster {
 
   sim::World world{1};
   NodeOptions options;                       ///< of the nodes that start from now on
+  KnownCluster known;                        ///< the same, as in their known.toml
   std::vector<std::string> reasons_to_wait;  ///< that the client has been given
 
  private:

@@ -82,6 +82,13 @@ class TwoSides : public testing::TestWithParam<int> {
     return run;
   }
 
+  void resume(Terminal& terminal, const Side& side, uint64_t steps) {
+    std::optional<Answer<RunStatus>> answer;
+    command(terminal, side).resume(0, steps, [&](auto given) { answer = given; });
+    cluster.await([&] { return answer.has_value(); });
+    EXPECT_FALSE(answer.value().refusal);
+  }
+
   /// The runs that `halo status` lists, if it answers in a minute.
   std::optional<std::vector<uint64_t>> runs_told(Terminal& terminal, const Side& side) {
     std::optional<std::vector<uint64_t>> runs;
@@ -102,6 +109,16 @@ class TwoSides : public testing::TestWithParam<int> {
 
   void expect_to_hear_of(uint64_t run, Terminal& terminal, const Side& side) {
     EXPECT_THAT(runs_told(terminal, side), testing::Optional(Contains(run)));
+  }
+
+  /// The machines that were named never hear of it.
+  sim::Machine& add_node_to_the_few() {
+    cluster.known.witnesses = addresses(few);
+    sim::Machine& newcomer = cluster.add_node();
+    for (const size_t node : most) cut(newcomer, cluster.machine(node));
+    cluster.world.run_for(30s);
+    cluster.known = {};
+    return newcomer;
   }
 
   /// The partition ends. Only one of the few returns, with the run's files and no record or entry.
@@ -166,17 +183,15 @@ TEST_P(TwoSides, ARunWhoseFilesHaveReturnedIsNotDeniedWhileItsEntryIsAway) {
   expect_to_hear_of(run, stranger, all);
 }
 
-TEST_P(TwoSides, ARunThatIsOnNoNodeIsGivenUpByAnOperatorIfAClientKnowsOfIt) {
+TEST_P(TwoSides, ARunThatIsOnNoNodeIsGivenUpOnlyByAnOperator) {
   const uint64_t run = finish_a_run(traveller, few);
   return_with_only_files();
   Terminal& asker = GetParam() == 0 ? stranger : traveller;
   expect_to_wait_for(run, asker, all);
   remove_folder(few[1], entries_folder);
   cluster.machine(few[1]).start();
-  if (&asker == &traveller) {
-    expect_to_wait_for(run, asker, all);
-    recover(all, {});
-  }
+  expect_to_wait_for(run, asker, all);
+  recover(all, {});
   EXPECT_TRUE(runs_told(asker, all));
 
   cluster.machine(few[1]).cut_power();
@@ -184,6 +199,76 @@ TEST_P(TwoSides, ARunThatIsOnNoNodeIsGivenUpByAnOperatorIfAClientKnowsOfIt) {
   cluster.machine(few[0]).restart();
   cluster.world.run_for(20s);
   EXPECT_TRUE(runs_told(asker, all));
+}
+
+TEST_P(TwoSides, ARunWhoseStepsHaveReturnedIsNotDeniedWhileOnlyANewcomerHasItsEntry) {
+  sim::Machine& newcomer = add_node_to_the_few();
+  const uint64_t run = finish_a_run(traveller, few);
+  newcomer.cut_power();
+  return_with_only_files();
+  remove_folder(few[1], entries_folder);
+  cluster.machine(few[1]).start();
+  expect_to_wait_for(run, stranger, all);
+  for (const size_t node : all) cluster.machine(node).restart();
+  expect_to_wait_for(run, stranger, all);
+  newcomer.start();
+  expect_to_hear_of(run, stranger, all);
+}
+
+/// Expected to fail: see L4 in the README's known issues.
+TEST_P(TwoSides, NorOneOfWhichOnlyTheUploadHasReturned) {
+  sim::Machine& newcomer = add_node_to_the_few();
+  const uint64_t run = finish_a_run(traveller, few);
+  newcomer.cut_power();
+  for (const size_t node : few) {
+    cluster.machine(node).cut_power();
+    sim::Drive::Image image = cluster.machine(node).drive().durable();
+    std::erase_if(image, [&](const auto& file) {
+      const SaveId id = id_in_name(file.first).value_or(SaveId{});
+      return id.run == run && id.epoch != 0;
+    });
+    cluster.machine(node).drive().restore(image);
+  }
+  return_with_only_files();
+  remove_folder(few[1], entries_folder);
+  cluster.machine(few[1]).start();
+  if (runs_told(stranger, all)) GTEST_SKIP() << "L4: the run is denied";
+  ADD_FAILURE() << "this part of L4 no longer shows: take the skip off";
+}
+
+/// What a node had when the search began, it has shown by joining.
+TEST_P(TwoSides, ANodeThatHasJoinedTheSearchIsNotWaitedForAgain) {
+  EXPECT_TRUE(runs_told(traveller, few));
+  for (const size_t node : few) {
+    cluster.machine(node).cut_power();
+    remove_folder(node, "keeper/");
+  }
+  cluster.world.run_for(1min);
+  cluster.world.heal();
+  EXPECT_EQ(runs_told(traveller, most), std::nullopt);
+
+  cluster.machine(few[0]).start();
+  cluster.world.run_for(30s);
+  cluster.machine(few[0]).cut_power();
+  EXPECT_EQ(runs_told(traveller, most), std::nullopt);
+  EXPECT_THAT(traveller.reasons_to_wait.back(), HasSubstr("no word from m4:1."));
+  cluster.machine(few[1]).start();
+  EXPECT_TRUE(runs_told(traveller, most));
+}
+
+/// One node of the other side may have been cut off from the rest of it, which has gone on.
+TEST_P(TwoSides, EveryNodeThatHasNotJoinedItIs) {
+  sim::Machine& newcomer = add_node_to_the_few();
+  cluster.world.run_for(20s);
+  cluster.machine(few[0]).cut_power();
+  const uint64_t run = finish_a_run(stranger, few);
+  EXPECT_TRUE(runs_told(traveller, few));
+  traveller.known.runs.clear();
+  newcomer.cut_power();
+  return_with_only_files();
+  EXPECT_EQ(runs_told(traveller, most), std::nullopt);
+  cluster.machine(few[1]).start();
+  expect_to_hear_of(run, traveller, most);
 }
 
 TEST_P(TwoSides, AWordThatNamesNobodyDoesNotEndIt) {
@@ -206,6 +291,44 @@ TEST_P(TwoSides, TheMachinesThatWereNamedStopAnsweringOnceAClientHasBeenOnTheOth
   EXPECT_TRUE(runs_told(traveller, few));
   GetParam() == 0 ? cluster.world.heal() : recover(most, few);
   EXPECT_TRUE(runs_told(traveller, GetParam() == 0 ? all : most));
+}
+
+TEST_P(TwoSides, TheRecoveredSideDoesNotDenyAResumeThatAClientBringsWordOf) {
+  resume(traveller, most, 30);
+  for (Terminal* terminal : {&traveller, &stranger}) {
+    EXPECT_EQ(runs_told(*terminal, few), std::nullopt);
+    EXPECT_THAT(terminal->reasons_to_wait, Contains(HasSubstr("lacks a stop or resume of run")));
+    for (const size_t node : few) cluster.machine(node).restart();
+  }
+  GetParam() == 0 ? cluster.world.heal() : recover(few, most);
+  const Side& reached = GetParam() == 0 ? all : few;
+  EXPECT_TRUE(runs_told(traveller, reached));
+  resume(traveller, reached, 40);
+  for (const size_t node : few) cluster.machine(node).restart();
+  EXPECT_TRUE(runs_told(traveller, reached));
+}
+
+TEST_P(TwoSides, NorAStepThatAClientWasToldOf) {
+  resume(stranger, most, 30);
+  bool has_ended = false;
+  command(traveller, most).watch({.ended = [&](const auto&) { has_ended = true; }});
+  cluster.await([&] { return has_ended; });
+  for (auto& [run, state] : traveller.known.states) state.order = 0;
+  EXPECT_EQ(runs_told(traveller, few), std::nullopt);
+  EXPECT_THAT(traveller.reasons_to_wait, Contains(HasSubstr("lacks saved step 30 of run")));
+  GetParam() == 0 ? cluster.world.heal() : recover(few, most);
+  const Side& reached = GetParam() == 0 ? all : few;
+  EXPECT_TRUE(runs_told(traveller, reached));
+}
+
+/// Expected to fail: see L4 in the README's known issues.
+TEST_P(TwoSides, NorAStepOfAWatchThatWasCutShort) {
+  resume(stranger, most, 1000);
+  bool has_seen = false;
+  command(traveller, most).watch({.saved = [&](const SavedStep& saved) { has_seen |= saved.step() > 10; }});
+  cluster.await([&] { return has_seen; });
+  if (runs_told(traveller, few)) GTEST_SKIP() << "L4: the recovered side answers without that step";
+  ADD_FAILURE() << "this part of L4 no longer shows: take the skip off";
 }
 
 TEST_P(TwoSides, ANewWatchIsNotGivenAnEarlierRunForTheLatest) {

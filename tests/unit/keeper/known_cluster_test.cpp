@@ -39,6 +39,21 @@ TEST(KnownCluster, KeepsTheLatestRunsWhoeverWritesNext) {
   EXPECT_EQ(known.runs.back(), 21U);
 }
 
+TEST(KnownCluster, KeepsTheLatestStateOfEachRunThatItLists) {
+  const ScratchFolder scratch;
+  generate_keys(scratch / "keys");
+  const auto after = [&](uint64_t run, KnownState told) {
+    update_known_cluster(scratch / "keys", "x", {.founded = 7, .runs = {5}, .states = {{run, told}}});
+    return read_known_cluster(scratch / "keys", "x").states;
+  };
+  using States = std::map<uint64_t, KnownState>;
+  EXPECT_EQ(after(5, {11, UINT64_MAX, 0}), (States{{5, {11, UINT64_MAX, 0}}}));
+  EXPECT_EQ(after(5, {21, 0, 0}), (States{{5, {21, UINT64_MAX, 0}}}));
+  EXPECT_EQ(after(5, {31, 9, 1}), (States{{5, {31, 9, 1}}}));
+  EXPECT_EQ(after(5, {11, UINT64_MAX, 0}), (States{{5, {31, 9, 1}}}));
+  EXPECT_EQ(after(6, {11, 3, 0}), (States{{5, {31, 9, 1}}}));
+}
+
 TEST(KnownCluster, GetsTheOwnerAndModeOfTheKey) {
   const ScratchFolder scratch;
   const fs::path key = shared_keys(scratch / "keys");
