@@ -55,7 +55,7 @@ decide it, such as a switch for the others' power, and the operator is that. `te
 | Answer, with a warning | A script would still take the list for the truth |
 | Give a run up once all listed nodes have joined, even if a client knows of it | Built first. A stale record does not list the nodes that came later, so it denied the run at once |
 | Have `recover` erase the runs from its own `known.toml` | The operator would not hear that a confirmed run is about to be missing |
-| Carry each run's version vector, and not only its id | The side that was recovered would also learn of the other's later steps, stops and resumes. But that is what the operator has agreed to go on without. And every client would sync its file at every saved step, and a record that is one step behind would need an operator, where the run now computes that step again. Not built |
+| Carry each run's version vector, and not only its id | The side that was recovered would also learn of the other's later steps, stops and resumes. But that is what the operator has agreed to go on without. And every client would sync its file at every saved step, and a record that is one step behind would need an operator, where the run now computes that step again. [Less than that](#steps-stops-and-resumes) was built later |
 
 **Two smaller faults.** A working cluster did not remember `recover --gone X`, so the next `recover` waited for X again. The write that the command asks for now lists X as departed, and the command
 succeeds only with a write of its own word. And the word outlived the command by up to 5 s, so `--timeout 20` could fail just before it took effect. The command now withdraws it, and waits to see which came first.
@@ -69,5 +69,45 @@ The attacks on stale records need a stale side that takes commands, so their cli
 **An attack** by someone else tried six more splits and outages, and met no false alarm. But a further `recover` gave a missing run up even if it named nobody. It must now name some machine, if any has departed.
 It need not name them all, since a cluster may have drained thousands. A new `halo watch` had also gone past the wait, since its second request counted as a continuation: it now needs a cursor for that.
 
-**Still open.** Files alone make a side wait only for the nodes that it lists. If the one entry is on a node that joined the other side, or joined in the 10 s before the split, a client with no word of the run
-is still told that there is none. `test_two_sides.py` shows it, and is expected to fail. Not tried: to list a node before it is given any work, and to wait for the witnesses that the returning nodes' `known.toml` names.
+## A run whose entry is on a newcomer
+
+The attack on that fix had left this open. Files alone made a side wait only for the nodes that it listed. If the one entry was on a node that had joined the other side,
+a client with no word of the run was told that there was none, with the run's saved steps in sight.
+
+**Fix.** A run has no epoch before it is confirmed, so a file of a saved step proves as much as a client's word, and now counts as one. The run is given up only after a further `recover`.
+That also covers a stale record that still lists the run as an upload.
+
+**Cost.** If a run's entry is lost on every node while its saved steps are not, the cluster answers nobody until an operator gives `recover` or forgets the run. Two tests had demanded
+an answer there, which is the very denial: the nodes that run cannot tell that from the newcomer's case. They now demand the wait, and the answer after `recover`.
+
+| Option that lost | Why |
+| --- | --- |
+| Wait for the witnesses that the returning nodes' `known.toml` names | A newcomer need not be a witness, and a node overwrites that list as soon as it follows this side |
+| List a node before it is given work | It is listed, but in the other side's record |
+| Take an upload's files for proof too | Tried. Every upload that a lost branch had begun then needs an operator, though nothing was confirmed: in 4 of 100 schedules the cluster never came together again |
+
+## Steps, stops and resumes
+
+The recovered side answered with a run's earlier state to a client that had just stopped or resumed it on the other side.
+
+**Fix.** A command's result now names the last saved step and the latest order of each of the four latest runs. Clients keep that in `known.toml`. A cluster whose run lacks either
+waits as it does for a missing run, and an active run ends the wait by saving the step again. Steps that followed a missing order are given up with it, so one `recover` covers both.
+Unlike a version vector, these two say only what a user was told, and a record that has computed the same step again has them.
+
+**Cost.** `known.toml` has a new key, and a command syncs it if its run has gone on. Requests, responses and the record have one more field each. If the last survivors have missed
+a stop, a resume or a step that they cannot compute, the operator must give `recover` a second time, and hears why.
+
+## Which nodes are waited for
+
+The check of the promises (P33, seed 3812) saw a cluster wait for one absent node. The search had demanded that all listed nodes be members at one moment, so nodes that
+returned in turn never ended it. A node that has been a member since the latest sign has shown all that it had of that work, and is no longer waited for. A new coordinator starts that list again.
+
+Any other absent node must be waited for, which P38 allows. It may have been down on this side and at work on the other, and those that have returned may have been cut off before the other side's last
+commit. `TwoSides.EveryNodeThatHasNotJoinedItIs` plays that. We have not replayed seed 3812, so we do not know which of the two it met.
+
+## Still open
+
+Each has a test in `TwoSides` that is expected to fail.
+
+- A run is denied while its entry and all its saved steps are on absent nodes that this side never listed, even if its upload's files are here.
+- A watch notes its steps only when the run ends. Noting each would sync a file at every saved step, in the loop that prints them. That has not been tried.

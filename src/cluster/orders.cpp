@@ -16,6 +16,13 @@ Order new_order(const RunRecord& run, uint64_t random) {
   return order;
 }
 
+Order latest_order(const RunRecord& run) {
+  if (run.orders().empty()) return {};
+  Order order = new_order(run, *run.orders().rbegin());
+  order.set_earlier_orders(order.earlier_orders() - 1);
+  return order;
+}
+
 bool has_obeyed(const RunRecord& run, const Order& order) {
   return std::ranges::count(run.orders(), order.id()) > 0;
 }

@@ -14,6 +14,8 @@
 namespace halo {
 
 Order new_order(const RunRecord& run, uint64_t random);
+/// Its id is 0 if the run lists none.
+Order latest_order(const RunRecord& run);
 
 bool has_obeyed(const RunRecord& run, const Order& order);
 /// Whether the run may have obeyed it, and no longer lists it.

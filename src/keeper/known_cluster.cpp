@@ -22,11 +22,29 @@ namespace fs = std::filesystem;
 constexpr size_t most_runs = 16;
 
 std::string to_toml(const std::string& identity, const KnownCluster& known) {
+  std::vector<std::string> states;
+  states.reserve(known.states.size());
+  for (const auto& [run, state] : known.states) {
+    states.push_back(fmt::format(R"({{run = {}, progress = {}, order = "{:016x}", earlier_orders = {}}})",
+                                 run, state.progress, state.order, state.earlier_orders));
+  }
   return fmt::format(
       "# Nodes and clients keep this up to date. Copy it along with the keys.\n"
-      "identity = {:?}\nfounded = \"{:016x}\"\nwitnesses = [{:?}]\nruns = [{}]\ngeneration = {}\n",
+      "identity = {:?}\nfounded = \"{:016x}\"\nwitnesses = [{:?}]\nruns = [{}]\ngeneration = {}\nstates = "
+      "[{}]\n",
       identity, known.founded, fmt::join(known.witnesses, ", "), fmt::join(known.runs, ", "),
-      known.generation);
+      known.generation, fmt::join(states, ", "));
+}
+
+using Value = toml::node_view<const toml::node>;
+
+uint64_t count_in(Value value) { return std::max<int64_t>(value.value_or<int64_t>(0), 0); }
+
+uint64_t id_in(Value value) {
+  const std::string digits = value.value_or("");
+  uint64_t id = 0;
+  std::from_chars(digits.data(), digits.data() + digits.size(), id, 16);
+  return id;
 }
 
 }  // namespace
@@ -41,6 +59,12 @@ void KnownCluster::update(const KnownCluster& news) {
     if (runs.size() >= most_runs) runs.erase(runs.begin());
     runs.push_back(run);
   }
+  for (const auto& [run, told] : news.states) {
+    KnownState& own = states[run];
+    if (told.order != 0 && (own.order == 0 || told.earlier_orders > own.earlier_orders)) own = told;
+    own.progress = std::max(own.progress, told.progress);
+  }
+  std::erase_if(states, [this](const auto& state) { return std::ranges::count(runs, state.first) == 0; });
 }
 
 KnownCluster read_known_cluster(const fs::path& keys, const std::string& identity) {
@@ -50,8 +74,7 @@ KnownCluster read_known_cluster(const fs::path& keys, const std::string& identit
     const toml::table table = parse_toml(text_of(text));
     if (table["identity"].value<std::string>() != identity) return {};
     KnownCluster known;
-    const std::string founded = table["founded"].value_or("");
-    std::from_chars(founded.data(), founded.data() + founded.size(), known.founded, 16);
+    known.founded = id_in(table["founded"]);
     if (const toml::array* witnesses = table["witnesses"].as_array()) {
       for (const toml::node& witness : *witnesses)
         host_of(known.witnesses.emplace_back(witness.value_or("")));
@@ -61,7 +84,14 @@ KnownCluster read_known_cluster(const fs::path& keys, const std::string& identit
         if (const auto id = run.value<int64_t>(); id > 0) known.runs.push_back(*id);
       }
     }
-    known.generation = std::max<int64_t>(table["generation"].value_or<int64_t>(0), 0);
+    known.generation = count_in(table["generation"]);
+    if (const toml::array* states = table["states"].as_array()) {
+      for (const toml::node& node : *states) {
+        const Value state(node);
+        known.states[count_in(state["run"])] = {count_in(state["progress"]), id_in(state["order"]),
+                                                count_in(state["earlier_orders"])};
+      }
+    }
     return known;
   } catch (const toml::parse_error&) {
     return {};

@@ -7,12 +7,22 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
 #include "platform/network.hpp"
 
 namespace halo {
+
+/// How far a run had come when a client was last told of it.
+struct KnownState {
+  uint64_t progress = 0;  ///< its last saved step plus one, or 0
+  uint64_t order = 0;     ///< the id of its latest stop or resume, or 0
+  uint64_t earlier_orders = 0;
+
+  bool operator==(const KnownState&) const = default;
+};
 
 struct KnownCluster {
   /// The lineage in which the cluster was founded, by its first submission. Zero if none is known.
@@ -23,6 +33,8 @@ struct KnownCluster {
   std::vector<uint64_t> runs;
   /// The highest generation of the store that clients have met since the founding. It serves the same end.
   uint64_t generation = 0;
+  /// Of some of `runs`, and to the same end.
+  std::map<uint64_t, KnownState> states = {};
 
   /// Takes in `news`, unless that is of another cluster or from before the founding.
   void update(const KnownCluster& news);

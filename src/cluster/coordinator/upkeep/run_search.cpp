@@ -2,7 +2,9 @@
 
 #include <fmt/ranges.h>
 
+#include "cluster/entry.hpp"
 #include "cluster/id_set.hpp"
+#include "cluster/orders.hpp"
 #include "cluster/record.hpp"
 #include "cluster/run_ids.hpp"
 
@@ -11,6 +13,16 @@ namespace {
 
 constexpr Duration asking_period = 1s;
 constexpr size_t most_named_nodes = 20;
+
+bool implies(const ToldState& one, const ToldState& other) {
+  return one.run() == other.run() && one.order().id() == other.order().id() &&
+         one.progress() >= other.progress();
+}
+
+std::string words_for(const ToldState& told) {
+  return told.has_order() ? fmt::format("a stop or resume of run {}", told.run())
+                          : fmt::format("saved step {} of run {}", told.progress() - 1, told.run());
+}
 
 }  // namespace
 
@@ -35,23 +47,53 @@ bool RunSearch::is_stray(uint64_t run) const {
   return is_missing(run) && !is_known(record, run) && !contains(record.inherited_uploads(), run);
 }
 
-/// Files of another branch come only with a node that joins.
+/// A run that is missing altogether is sought as such.
+bool RunSearch::lacks(const ToldState& told) const {
+  const RunRecord* run = told.run() == 0 ? nullptr : find_run(registry_.record(), told.run());
+  if (run == nullptr) return false;
+  if (!told.has_order()) return progress_of(*run) < told.progress();
+  return !has_obeyed(*run, told.order()) && !is_too_old(*run, told.order());
+}
+
+void RunSearch::note_confirmed(uint64_t run) {
+  if (is_missing(run) && !registry_.record().missing_runs().contains(run) && told_.insert(run).second)
+    heard_.clear();
+}
+
+void RunSearch::note_confirmed(const ToldState& told) {
+  const auto implies_it = [&](const ToldState& other) { return implies(other, told); };
+  if (!lacks(told) || std::ranges::any_of(told_states_, implies_it) ||
+      std::ranges::any_of(registry_.record().missing_states(), implies_it, &MissingState::told))
+    return;
+  told_states_.push_back(told);
+  heard_.clear();
+}
+
+/// Files of another branch come only with a node that joins. A run has no epoch before it is confirmed.
 void RunSearch::note(const Member& member) {
   if (member.enrolment <= latest_enrolment_) return;
   latest_enrolment_ = member.enrolment;
   const auto note_file = [this](const std::string& name) {
-    if (const std::optional<SaveId> id = id_in_name(name); id && is_stray(id->run)) stray_.insert(id->run);
+    const SaveId id = id_in_name(name).value_or(SaveId{});
+    if (id.epoch != 0) return note_confirmed(id.run);
+    if (is_stray(id.run) && stray_.insert(id.run).second) heard_.clear();
   };
   std::ranges::for_each(member.inventory.copies(), note_file, &wire::Heartbeat::Copy::name);
   std::ranges::for_each(member.inventory.unreadable(), note_file);
 }
 
 void RunSearch::hear(const wire::Request& request) {
-  for (const uint64_t run : request.known_runs()) {
-    if (is_missing(run) && !registry_.record().missing_runs().contains(run)) told_.insert(run);
+  for (const uint64_t run : request.known_runs()) note_confirmed(run);
+  for (const ToldState& told : request.states()) {
+    ToldState step = told, order = told;
+    step.clear_order();
+    order.clear_progress();
+    // The steps that followed a missing order return with it, or are given up with it.
+    note_confirmed(told.order().id() != 0 && lacks(order) ? order : step);
   }
-  if (request.generation() > registry_.generation())
-    later_generation_ = std::max(later_generation_, request.generation());
+  if (request.generation() <= std::max(registry_.generation(), later_generation_)) return;
+  later_generation_ = request.generation();
+  if (later_generation_ > registry_.record().later_generation()) heard_.clear();
 }
 
 bool RunSearch::seeks_generation() const {
@@ -69,11 +111,37 @@ std::set<uint64_t> RunSearch::sought() const {
   return runs;
 }
 
+/// What the record is to list. A state that is new to it is missed under the keepers' present declaration.
+std::vector<MissingState> RunSearch::states_to_note(bool all_are_heard) const {
+  const auto& noted = registry_.record().missing_states();
+  std::vector<MissingState> states(noted.begin(), noted.end());
+  for (const ToldState& told : told_states_) {
+    std::erase_if(states, [&](const MissingState& state) { return implies(told, state.told()); });
+    *states.emplace_back().mutable_told() = told;
+    states.back().set_declaration(list_ ? list_->declaration : 0);
+  }
+  std::erase_if(states, [this](const MissingState& state) { return !lacks(state.told()); });
+  for (MissingState& state : states) {
+    if (all_are_heard && !awaits_word_after(state.declaration())) state.set_is_lost(true);
+  }
+  return states;
+}
+
+std::vector<MissingState> RunSearch::sought_states() const {
+  std::vector<MissingState> states = states_to_note(/*all_are_heard=*/false);
+  std::erase_if(states, [](const MissingState& state) { return state.is_lost(); });
+  return states;
+}
+
 /// A keeper that lists no nodes has no other side, and takes no operator's word.
+bool RunSearch::awaits_word_after(uint64_t declaration) const {
+  return list_ && !list_->nodes.empty() && declaration == list_->declaration;
+}
+
 bool RunSearch::needs_operator(uint64_t run) const {
-  if (!list_ || list_->nodes.empty()) return false;
   const auto& missing = registry_.record().missing_runs();
-  return missing.contains(run) ? missing.at(run) == list_->declaration : told_.contains(run);
+  if (missing.contains(run)) return awaits_word_after(missing.at(run));
+  return list_ && told_.contains(run) && awaits_word_after(list_->declaration);
 }
 
 std::vector<Address> RunSearch::absent_nodes(bool departed_too) const {
@@ -81,18 +149,25 @@ std::vector<Address> RunSearch::absent_nodes(bool departed_too) const {
   const std::set<Address> departed(list_->departed.begin(), list_->departed.end());
   std::vector<Address> absent = list_->nodes;
   std::erase_if(absent, [&](const Address& node) {
-    return roster_.at(node) != nullptr || (!departed_too && departed.contains(node));
+    return roster_.at(node) != nullptr || heard_.contains(node) || (!departed_too && departed.contains(node));
   });
   return absent;
 }
 
 std::string RunSearch::obstacle() const {
   const std::set<uint64_t> runs = sought();
-  if (runs.empty() && !seeks_generation()) return "";
-  const std::string lack = (runs.empty() ? "the cluster has gone on elsewhere"
-                                         : fmt::format("the record lacks run {}", *runs.begin())) +
-                           ", so any answer might be stale";
-  const bool is_told = !runs.empty() && needs_operator(*runs.begin());
+  const std::vector<MissingState> states = sought_states();
+  if (runs.empty() && states.empty() && !seeks_generation()) return "";
+  std::string lack = "the cluster has gone on elsewhere";
+  bool is_told = false;
+  if (!runs.empty()) {
+    lack = fmt::format("the record lacks run {}", *runs.begin());
+    is_told = needs_operator(*runs.begin());
+  } else if (!states.empty()) {
+    lack = "the record lacks " + words_for(states.back().told());
+    is_told = awaits_word_after(states.back().declaration());
+  }
+  lack += ", so any answer might be stale";
   std::vector<Address> absent = absent_nodes(/*departed_too=*/is_told);
   if (absent.empty() && (!is_told || !roster_.settled())) return lack;
   if (absent.empty())
@@ -123,7 +198,17 @@ void RunSearch::advance() {
   const auto& missing = registry_.record().missing_runs();
   std::erase_if(told_, [&](uint64_t run) { return !is_missing(run) || missing.contains(run); });
   std::erase_if(stray_, [&](uint64_t run) { return !is_stray(run); });
-  if (told_.empty() && stray_.empty() && missing.empty() && !seeks_generation()) return list_.reset();
+  const auto& missing_states = registry_.record().missing_states();
+  std::erase_if(told_states_, [&](const ToldState& told) {
+    const auto implies_it = [&](const MissingState& noted) { return implies(noted.told(), told); };
+    return !lacks(told) || std::ranges::any_of(missing_states, implies_it);
+  });
+  if (told_.empty() && stray_.empty() && missing.empty() && !seeks_generation() && told_states_.empty() &&
+      std::ranges::all_of(missing_states, &MissingState::is_lost))
+    return list_.reset();
+  if (roster_.settled()) {
+    for (const auto& [name, member] : roster_.members()) heard_.insert(member.address());
+  }
   ask_keepers();
   if (!list_ || !registry_.idle()) return;
 
@@ -131,14 +216,18 @@ void RunSearch::advance() {
   std::set<uint64_t> ended = sought();
   std::erase_if(ended, [&](uint64_t run) { return !all_are_heard || needs_operator(run); });
   const auto is_settled = [this](const auto& entry) { return !is_missing(entry.first); };
-  const bool has_news = !told_.empty() || later_generation_ > registry_.record().later_generation();
+  const std::vector<MissingState> states = states_to_note(all_are_heard);
+  const bool has_news =
+      !told_.empty() || !told_states_.empty() || later_generation_ > registry_.record().later_generation();
   const bool has_result =
+      !std::ranges::equal(states, missing_states, {}, &MissingState::is_lost, &MissingState::is_lost) ||
       !ended.empty() || std::ranges::any_of(missing, is_settled) || (all_are_heard && seeks_generation());
   if (!has_news && !has_result) return;
-  if (has_news) services_.log("a client knows of more than the record has");
+  if (has_news) services_.log("a client or a node knows of more than the record has");
   registry_.change([&, declaration = list_->declaration](Record& record) {
     record.set_later_generation(std::max(later_generation_, record.later_generation()));
     if (all_are_heard) record.set_sought_generation(record.later_generation());
+    record.mutable_missing_states()->Assign(states.begin(), states.end());
     auto& noted = *record.mutable_missing_runs();
     for (const auto& entry : missing) {
       if (is_settled(entry)) noted.erase(entry.first);

@@ -1,15 +1,17 @@
 // Notices that the record lacks what another branch has done, and says why no client may be answered.
 //
 // That branch is the other side of a split, or was lost when the record went back. Its entries repair the
-// record, but may be on nodes that are away. There are three signs of it:
+// record, but may be on nodes that are away. These are the signs of it:
 //
 //   A client has met a later generation of the store, as `halo cluster recover` founds one.
-//   A node has files of a run whose id this record has never heard of.
-//   A client has been told of a run that the record lacks.
+//   A node has files of an upload whose id this record has never heard of.
+//   A node has files of a saved step of a run that the record lacks.
+//   A client has been told of a run, or of a run's saved step, stop or resume, that the record lacks.
 //
-// The search ends when every node that the keepers list has joined, or is drained or declared gone. But the
-// last sign shows that a confirmed run is missing. A node that was declared gone may be at work, and a stale
-// record does not list every node, so that run is given up only after a further `halo cluster recover`.
+// The search ends when every node that the keepers list has joined since the latest sign, or is drained or
+// declared gone. But the last two signs show that confirmed work is missing. A node that was declared gone
+// may be at work, and a stale record does not list every node, so that work is given up only after a further
+// `halo cluster recover`.
 //
 // The record notes the end of each search, so that a node which is lost later does not start it again.
 #pragma once
@@ -42,7 +44,13 @@ class RunSearch {
   bool is_stray(uint64_t run) const;
   std::set<uint64_t> sought() const;
   bool seeks_generation() const;
+  bool lacks(const ToldState& told) const;
+  std::vector<MissingState> sought_states() const;
+  bool awaits_word_after(uint64_t declaration) const;
   bool needs_operator(uint64_t run) const;
+  void note_confirmed(uint64_t run);
+  void note_confirmed(const ToldState& told);
+  std::vector<MissingState> states_to_note(bool all_are_heard) const;
   std::vector<Address> absent_nodes(bool departed_too) const;
   void ask_keepers();
 
@@ -52,8 +60,10 @@ class RunSearch {
   Keeper& keeper_;
   std::function<void()> changed_;
 
-  std::set<uint64_t> told_;        ///< by clients, and not yet noted in the record
-  std::set<uint64_t> stray_;       ///< known from files
+  std::set<uint64_t> told_;             ///< by clients or saved steps, and not yet noted in the record
+  std::vector<ToldState> told_states_;  ///< the same
+  std::set<uint64_t> stray_;            ///< known from the files of their uploads
+  std::set<Address> heard_;  ///< have been members since the latest sign, and the record has their entries
   uint64_t later_generation_ = 0;  ///< as in Record, where it may not be noted yet
   uint64_t latest_enrolment_ = 0;
   std::optional<NodeList> list_;                 ///< only during a search
