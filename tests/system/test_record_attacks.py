@@ -251,6 +251,8 @@ def test_one_entry_among_damaged_ones_brings_every_run_back(begin, watcher_calls
     if watcher_calls:
         assert eventually(lambda: not attack.members(), 60), "they deny a run that a client knows"
     else:
+        assert eventually(lambda: "lacks run" in clients.call("status", timeout_s=5).errors), "they deny it"
+        assert attack.recover(nodes[2:], timeout_s=120)
         finish_a_run(clients, 20, "--forget-earlier")
     attack.start(nodes[2:])
     watcher.popen.send_signal(signal.SIGCONT)
