@@ -139,6 +139,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [l7-job-discards-results.md](l7-job-discards-results.md) | The Slurm job discarded results |
 | [l8-users-files.md](l8-users-files.md) | A user's own files were deleted |
 | [l9-written-and-synced.md](l9-written-and-synced.md) | Success was reported for what was not written |
+| [l11-refused-overwrite.md](l11-refused-overwrite.md) | A refused `--overwrite` had deleted the run |
 | [w1-no-vectoriser.md](w1-no-vectoriser.md) | No compiler vectorises anything |
 | [w2-ids-after-an-import.md](w2-ids-after-an-import.md) | An import made ids twice |
 | [w3-whole-exports.md](w3-whole-exports.md) | A continued run lost or swapped state |
@@ -151,6 +152,13 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [w10-stacks.md](w10-stacks.md) | One size of stack |
 | [w11-checks-that-passed.md](w11-checks-that-passed.md) | Checks passed what was wrong, and exports misled |
 | [w12-libraries.md](w12-libraries.md) | `chance`, the eaten eater, and a neurite's diameter |
+| [w13-import-of-several-files.md](w13-import-of-several-files.md) | The Slurm job knew an import by one of its files |
+| [w14-parts-that-overlap.md](w14-parts-that-overlap.md) | The parts of an export overlapped, and missed agents |
+| [w15-labelled-grids.md](w15-labelled-grids.md) | Python ignored the labels of a grid |
+| [w16-recoveries-at-rest.md](w16-recoveries-at-rest.md) | A run at rest told no recoveries |
+| [w17-reuse-and-another-end.md](w17-reuse-and-another-end.md) | `--reuse` reported a run that was given another end meanwhile |
+| [w18-hidden-import.md](w18-hidden-import.md) | `verify` did not read an import that a save hid |
+| [w19-fields-of-one-name.md](w19-fields-of-one-name.md) | Two fields got one name in VTKHDF |
 | [s1-foreign-code.md](s1-foreign-code.md) | Other users' code |
 | [s2-floods.md](s2-floods.md) | Callers without the key took the descriptors and memory of a node and its etcd, and kept peers out |
 | [s3-hdf5-is-only-data.md](s3-hdf5-is-only-data.md) | An HDF5 import was more than data |
@@ -165,6 +173,9 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [h9-local-mishaps.md](h9-local-mishaps.md) | Local commands crashed or refused after small mishaps |
 | [h10-hung-witness.md](h10-hung-witness.md) | A witness noticed a hung disk later than its vault |
 | [h11-crowds-of-true-callers.md](h11-crowds-of-true-callers.md) | Nodes that all called each other at once broke their own links |
+| [h14-own-address.md](h14-own-address.md) | A node did not find itself in the cluster file |
+| [h15-damaged-local-record.md](h15-damaged-local-record.md) | One wrong bit in a local run's record made it unreadable |
+| [h16-origin-and-via.md](h16-origin-and-via.md) | `submit --from CLUSTER` ignored `--via` and `--timeout` |
 | [a1-two-of-three.md](a1-two-of-three.md) | Why two machines of three may need an operator |
 | [a2-first-start.md](a2-first-start.md) | Why a first start waits for all keepers |
 | [a3-rule-takes-every-node.md](a3-rule-takes-every-node.md) | A rule took one node after another |
