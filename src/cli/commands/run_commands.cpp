@@ -157,6 +157,12 @@ uint64_t warn_of_passed_ending(const RunDefinition& run, uint64_t steps, Reporte
 
 void resume_here(const ResumeOptions& options) {
   create_only_private_files();
+  if (RunFolder::settle(options.folder)) {
+    throw BadInput(fmt::format(
+        "`halo run --overwrite` ended before its run was accepted, so the earlier run has been put back in "
+        "{}. Give that command again, or `halo resume` again for the earlier run.",
+        options.folder));
+  }
   const RunFolder folder = RunFolder::existing(options.folder);
   const FolderLock lock(options.folder);
   folder.expect_local_run();
@@ -192,16 +198,17 @@ struct RunOptions {
 };
 
 /// Does for the run in `folder` whatever is left to do, and tells all of it again, as if it were new.
-void reuse(const RunFolder& folder, const RunOptions& options, Reporter& reporter) {
+void reuse(const RunFolder& folder, const Submission& wanted, const RunOptions& options, Reporter& reporter) {
   const bool finished = folder.status_at_rest().phase() == RUN_DONE, going = folder.in_use();
   reporter.folder(folder.path(), finished ? "finished" : going ? "going" : "unfinished");
   if (finished || going) {
     PrintedLines(folder, /*from_start=*/true).collect([&](const PrintedLine& line) {
       reporter.printed(line);
     });
-    return watch_folder(folder.path(), options.json);
+    return watch_folder(folder.path(), wanted.definition, options.json);
   }
   const FolderLock lock(folder.path());
+  if (!folder.holds_same(wanted)) folder.refuse(wanted);  // another command has changed it meanwhile
   LocalRun local(folder, lock, options.resources, options.json, /*with_earlier_lines=*/true);
   local.follow(local.resume(0), 0);
 }
@@ -219,6 +226,7 @@ void run(const RunOptions& options) {
   Reporter reporter(options.json);
   const ReportedPrinting printing(reporter);
   const bool is_named = options.parent.empty(), reuses = options.reuse || !is_named;
+  if (is_named) RunFolder::settle(options.folder);
   if (is_named && !RunFolder::holds_run(options.folder))
     RunFolder::unused(options.folder);  // before the model is built, which takes seconds
   if (options.resources.nodes > 1) keeping::find_etcd();
@@ -228,33 +236,41 @@ void run(const RunOptions& options) {
 
   const std::filesystem::path path =
       is_named ? options.folder : RunFolder::named_after(submission, options.parent).string();
-  const bool replaces = RunFolder::holds_run(path);
-  if (replaces && options.overwrite) {
+  const bool replaces = RunFolder::holds_run(path), overwrites = replaces && options.overwrite;
+  if (overwrites) {
     RunFolder::existing(path).read_definition();  // a run.json of the user's own is not deleted
     refuse_to_overwrite_origin(options, path);
   } else if (replaces) {
     const RunFolder held = RunFolder::existing(path);
     if (!reuses || !held.holds_same(submission)) held.refuse(submission);
-    if (held.record()) return reuse(held, options, reporter);
+    if (held.record()) return reuse(held, submission, options, reporter);
   }
 
   const FolderLock lock(path);
   const RunFolder folder = replaces ? RunFolder::existing(path) : RunFolder::unused(path);
-  if (replaces) {
-    if (!options.overwrite) {
-      if (folder.record()) folder.refuse(submission);  // another command has got further meanwhile
-      folder.refuse_if_saved_without_record();
-    }
+  if (replaces && !overwrites) {
+    if (folder.record()) folder.refuse(submission);  // another command has got further meanwhile
+    folder.refuse_if_saved_without_record();
     folder.change(lock, &RunFolder::remove_files);
   }
-  if (reuses) reporter.folder(folder.path(), "nothing");
-  folder.change(lock, [&](const RunFolder& locked) { locked.write_definition(submission); });
   try {
+    if (overwrites) {
+      folder.settle(lock);  // another command may have been killed meanwhile
+      folder.change(lock, &RunFolder::set_aside);
+    }
+    if (reuses) reporter.folder(folder.path(), "nothing");
+    folder.change(lock, [&](const RunFolder& locked) { locked.write_definition(submission); });
     LocalRun local(folder, lock, options.resources, options.json);
-    local.follow(local.submit(std::move(submission)), 0);
-  } catch (const BadInput&) {
-    if (!lock.is_displaced() && !folder.record())
+    const RunStatus accepted = local.submit(std::move(submission));
+    folder.change(lock, &RunFolder::remove_what_is_aside);
+    local.follow(accepted, 0);
+  } catch (const std::exception& error) {
+    if (lock.is_displaced()) throw;
+    if (overwrites) {
+      folder.settle(lock);
+    } else if (dynamic_cast<const BadInput*>(&error) != nullptr && !folder.record()) {
       folder.clear(lock);  // so that the corrected command can use it
+    }
     throw;
   }
 }

@@ -26,6 +26,7 @@ class Historian final : public Job {
   /// What to tell someone who waits for a chapter that no member has.
   struct Prospect {
     std::string text;
+    bool is_under_way = false;
     bool hopeless = false;
   };
   /// Makes the run's gaps urgent, for as long as this is called now and then.
@@ -51,6 +52,7 @@ class Historian final : public Job {
 
   bool prepare() override;
   Launcher::Verdict consider_launch() override;
+  void record_launch(Record& record, uint64_t step, const std::string& rollback) override;
   std::string describe_launch(const Launch& launch) override;
   const RunRecord& run() override { return replay_; }
   void take(Epoch& epoch, StoredState state) override;
@@ -82,6 +84,7 @@ class Historian final : public Job {
 
   std::optional<Draft> draft_;
   RunRecord replay_;                   ///< the rest of the draft, as of the last launch
+  uint32_t unexplained_faults_ = 0;    ///< of the launch that is beginning
   std::optional<StoredState> ending_;  ///< the state that completed it
   Duration unhindered_{};              ///< when the draft last had nothing to wait for
   Vault::JobPtr storing_;
