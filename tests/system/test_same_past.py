@@ -72,6 +72,12 @@ def test_an_import_is_verified_although_a_save_has_its_step(run_dir, tmp_path):
         assert "no copy" in halo("verify", run_dir, *options, code=1).errors
 
 
+def test_a_run_that_is_resumed_on_more_nodes_has_all_its_copies(run_dir):
+    run(Scenario("jumpers", 60, "side=20"), run_dir, "--keep-every=1")
+    halo("resume", run_dir, "--nodes=3", "--threads=1")
+    assert {step["copies"] for step in halo("verify", run_dir, "--json").events("verified")} == {2}
+
+
 def test_the_only_record_of_a_local_run_is_rebuilt_if_it_is_damaged(run_dir):
     run(JUMPERS, run_dir)
     state = bytearray((file := run_dir / "nodes/0/keeper/state").read_bytes())
