@@ -73,7 +73,7 @@ def test_an_import_is_verified_although_a_save_has_its_step(run_dir, tmp_path):
 
 
 def test_a_run_that_is_resumed_on_more_nodes_has_all_its_copies(run_dir):
-    run(Scenario("jumpers", 60, "side=20"), run_dir, "--keep-every=1")
+    run(Scenario("jumpers", 60, "side=18"), run_dir, "--keep-every=1")
     halo("resume", run_dir, "--nodes=3", "--threads=1")
     assert {step["copies"] for step in halo("verify", run_dir, "--json").events("verified")} == {2}
 

@@ -73,6 +73,7 @@ void LocalCluster::found(const RunFolder& locked) {
   file_ = found_local_cluster(locked.cluster_file(), addresses, data_folders);
   locked.shrink_to(seats_.size());
   locked.restore_model();
+  locked.complete_copies(seats_.size());
 }
 
 void LocalCluster::start(size_t node) {

@@ -378,6 +378,26 @@ void RunFolder::shrink_to(size_t nodes) const {
   }
 }
 
+void RunFolder::complete_copies(size_t nodes) const {
+  const std::optional<RunRecord> run = nodes > 1 ? record() : std::nullopt;
+  if (!run) return;
+  const size_t wanted = redundancy_of(run->definition(), nodes).copies;
+  std::vector<fs::path> folders = data_folders(nodes);
+  RunFiles files = RunFiles::of(*run);
+  for (const Piece* piece : files.pieces()) {
+    std::ranges::rotate(folders, folders.begin() + 1);  // so that the copies spread
+    try {
+      std::vector<fs::path> held, lacking;
+      for (const fs::path& folder : folders)
+        (is_there(folder / piece->name) ? held : lacking).push_back(folder / piece->name);
+      for (size_t made = 0; !held.empty() && made < lacking.size() && held.size() + made < wanted; ++made)
+        replace_file(lacking[made], read_file(held.front()), only_owner);
+    } catch (const std::runtime_error&) {
+      return;  // The nodes will try again, and say what is wrong.
+    }
+  }
+}
+
 void RunFolder::expect_local_run() const {
   if (!is_there(definition_file())) {
     throw BadInput(

@@ -74,6 +74,9 @@ class RunFolder {
   /// copy is damaged, a sound one takes its place first.
   /// No node may be running, and the keepers' records must have been moved already.
   void shrink_to(size_t nodes) const;
+  /// Gives the saved files the copies that they lack on so many nodes, since the run may end before the nodes
+  /// have made them. No node may be running.
+  void complete_copies(size_t nodes) const;
 
   /// Throws BadInput unless `halo run` has made the folder, so that its cluster's files may be replaced.
   void expect_local_run() const;
