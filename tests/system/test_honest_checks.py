@@ -82,6 +82,20 @@ def test_no_export_is_put_beside_a_part_of_another(tmp_path, run_dir, file_forma
     assert {path.name for path in tmp_path.iterdir()} == {run_dir.name, leftover}
 
 
+@pytest.mark.parametrize("file_format", ["csv", "vtkhdf"])
+def test_an_export_that_is_killed_among_its_files_leaves_no_mixture(tmp_path, run_dir, file_format):
+    run(Scenario("clustering", 2, "scale=0.05"), run_dir, "--keep=1")
+    out = tmp_path / "out" / f"t.{file_format}"
+    words = ["export", run_dir, "--format", file_format, "--out", out]
+    halo(*words, "--step=1")
+    earlier = {path: path.read_bytes() for path in out.parent.iterdir()}
+    calls = "rename,renameat,renameat2"
+    killer = ("strace", "-fo", "/dev/null", f"--trace={calls}", f"--inject={calls}:signal=KILL:when=2")
+    assert halo(*words, "--step=2", prefix=killer, code=None).code != 0
+    replaced = {path.read_bytes() != then for path, then in earlier.items() if path.exists()}
+    assert not out.exists() or len(replaced) == 1
+
+
 def test_no_trees_are_put_among_those_of_another_export(tmp_path, run_dir):
     run(Scenario("network", 20), run_dir, "--threads", 1)
     words = ["export", run_dir, "--format", "swc", "--out", tmp_path / "trees"]

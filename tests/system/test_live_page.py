@@ -193,3 +193,4 @@ def test_prometheus_scrapes_a_run(run_dir, tmp_path):
                 wait_until(
                     lambda: query(port, f'halo_observable{{name="{name}"}}') == values[-1:], "an observable"
                 )
+                wait_until(lambda: query(port, "halo_observed_step") == [stopped["step"]], "its step")

@@ -2,10 +2,11 @@
 
 import os
 import shutil
+import subprocess
 
 import pytest
 
-from harness import BUILD, Process, Scenario, halo, run, wait_until
+from harness import BUILD, HALO, Process, Scenario, halo, run, wait_until
 from known_bugs import expect
 from small_model import write_model
 
@@ -84,3 +85,21 @@ def test_a_plugin_in_the_cache_whose_data_never_reached_the_disk_is_built_again(
     os.truncate(plugin, size)
     again = halo("describe", source, env=env, code=None)
     expect(again.code == 0, again.errors)
+
+
+def test_a_command_whose_reader_has_gone_dies_of_no_signal(run_dir):
+    run(SMALL, run_dir)
+    reading, writing = os.pipe()
+    os.close(reading)
+    ended = subprocess.run([HALO, "watch", run_dir, "--json"], stdout=writing, stderr=subprocess.PIPE)
+    os.close(writing)
+    assert ended.returncode == 1 and b"Broken pipe" in ended.stderr
+
+
+def test_a_resume_is_refused_if_it_would_keep_more_steps_than_a_new_run_may(run_dir):
+    run(SMALL, run_dir, "--keep-every=1")
+    with Process("resume", run_dir, "--steps=100000", "--threads=1", "--json") as resume:
+        wait_until(lambda: resume.popen.poll() is not None or resume.events("saved"), "an answer")
+        assert not resume.events("saved")
+        assert "saved steps can be kept" in resume.finish(code=2).errors
+    halo("resume", run_dir, "--steps=4", "--threads=1")
