@@ -140,6 +140,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [l8-users-files.md](l8-users-files.md) | A user's own files were deleted |
 | [l9-written-and-synced.md](l9-written-and-synced.md) | Success was reported for what was not written |
 | [l11-refused-overwrite.md](l11-refused-overwrite.md) | A refused `--overwrite` had deleted the run |
+| [l12-refused-restart.md](l12-refused-restart.md) | A job's node lost its data if a later start was refused |
 | [w1-no-vectoriser.md](w1-no-vectoriser.md) | No compiler vectorises anything |
 | [w2-ids-after-an-import.md](w2-ids-after-an-import.md) | An import made ids twice |
 | [w3-whole-exports.md](w3-whole-exports.md) | A continued run lost or swapped state |
@@ -159,6 +160,8 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [w17-reuse-and-another-end.md](w17-reuse-and-another-end.md) | `--reuse` reported a run that was given another end meanwhile |
 | [w18-hidden-import.md](w18-hidden-import.md) | `verify` did not read an import that a save hid |
 | [w19-fields-of-one-name.md](w19-fields-of-one-name.md) | Two fields got one name in VTKHDF |
+| [w20-export-killed-among-files.md](w20-export-killed-among-files.md) | An export that was killed left files of two steps |
+| [w21-lagging-observables.md](w21-lagging-observables.md) | The metrics gave an observable the wrong step |
 | [s1-foreign-code.md](s1-foreign-code.md) | Other users' code |
 | [s2-floods.md](s2-floods.md) | Callers without the key took the descriptors and memory of a node and its etcd, and kept peers out |
 | [s3-hdf5-is-only-data.md](s3-hdf5-is-only-data.md) | An HDF5 import was more than data |
@@ -177,6 +180,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [h15-damaged-local-record.md](h15-damaged-local-record.md) | One wrong bit in a local run's record made it unreadable |
 | [h16-origin-and-via.md](h16-origin-and-via.md) | `submit --from CLUSTER` ignored `--via` and `--timeout` |
 | [h17-copies-after-growing.md](h17-copies-after-growing.md) | A local run that was resumed on more nodes lacked copies |
+| [h19-resume-keeps-too-much.md](h19-resume-keeps-too-much.md) | `resume --steps` passed the limit on kept steps |
 | [a1-two-of-three.md](a1-two-of-three.md) | Why two machines of three may need an operator |
 | [a2-first-start.md](a2-first-start.md) | Why a first start waits for all keepers |
 | [a3-rule-takes-every-node.md](a3-rule-takes-every-node.md) | A rule took one node after another |

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include <csignal>
 #include <cstdlib>
 
 #include "agents/model_life.hpp"
@@ -84,6 +85,7 @@ int run_command(int count, char** arguments) {
 
 int run_program(int count, char** arguments) {
   try {
+    std::signal(SIGPIPE, [](int) {});  // Unlike SIG_IGN, this is not passed on to the compiler.
     log_to_standard_error();
     if (count > 1 && arguments[1] == trial_option) be_load_trial({arguments + 2, arguments + count});
     capture_model_output();

@@ -83,6 +83,24 @@ const fs::path& PendingPath::commit() {
   return temporary_ = path_;
 }
 
+std::vector<fs::path> PendingPath::commit_together(const std::vector<PendingPath*>& files) {
+  PendingPath& first = *files.at(0);
+  std::vector<fs::path> paths{first.path_};
+  if (files.size() > 1 && !first.is_direct()) {
+    try {
+      for (const PendingPath* file : files) {
+        if (!file->is_direct()) sync_path(file->temporary_);
+      }
+      if (fs::remove(first.path_)) sync_name(first.temporary_);  // which is in the same folder
+    } catch (const std::system_error& error) {
+      throw std::system_error(error.code(), "cannot write " + first.path_.string());
+    }
+  }
+  for (PendingPath* other : std::span(files).subspan(1)) paths.push_back(other->commit());
+  first.commit();
+  return paths;
+}
+
 OutputFile::OutputFile(const fs::path& path)
     : path_(path), file_(std::fopen(path_.temporary().c_str(), path_.is_direct() ? "wbe" : "wbxe")) {
   if (file_ == nullptr)
@@ -97,9 +115,9 @@ void OutputFile::write(std::string_view bytes) {
   if (!bytes.empty() && std::fwrite(bytes.data(), 1, bytes.size(), file_) != bytes.size()) fail();
 }
 
-fs::path OutputFile::commit() {
+PendingPath& OutputFile::close() {
   if (std::fclose(std::exchange(file_, nullptr)) != 0) fail();
-  return path_.commit();
+  return path_;
 }
 
 void OutputFile::fail() const {

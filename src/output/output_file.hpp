@@ -4,6 +4,7 @@
 #include <cstdio>
 #include <filesystem>
 #include <string_view>
+#include <vector>
 
 #include "base/descriptor.hpp"
 
@@ -38,6 +39,9 @@ class PendingPath {
   /// If not, `temporary` is free, and must be created exclusively, so that no link is followed.
   bool is_direct() const { return temporary_ == path_; }
   const std::filesystem::path& commit();
+  /// For files that are read together, by the name of the first. That is missing while the others are
+  /// renamed, so that it is never found beside files of another time. Returns their paths.
+  static std::vector<std::filesystem::path> commit_together(const std::vector<PendingPath*>& files);
 
  private:
   std::filesystem::path path_, temporary_;
@@ -50,8 +54,10 @@ class OutputFile {
   ~OutputFile();
 
   void write(std::string_view bytes);
+  /// Leaves only the renaming to be done.
+  PendingPath& close();
   /// Returns the path.
-  std::filesystem::path commit();
+  std::filesystem::path commit() { return close().commit(); }
 
  private:
   [[noreturn]] void fail() const;

@@ -61,11 +61,12 @@ void measure_story(const Meter& meter, const RunStory& story) {
   meter.counter("recoveries", "Rollbacks to a saved step", story.recoveries());
   if (story.latest().ledger().empty()) return;
   const LedgerRow& row = story.latest().ledger(0);
+  meter.gauge("observed_step", "The last saved step that has been read; it may lag", story.latest().step());
   uint32_t index = 0;
   for (const SavedStep::Observable& observable : story.latest().observables()) {
     if (observable.numbers() == 1 && std::cmp_less(index, row.observed_size())) {
       meter.with("name", observable.name())
-          .gauge("observable", "In the last saved step", row.observed(static_cast<int>(index)));
+          .gauge("observable", "In observed_step", row.observed(static_cast<int>(index)));
     }
     index += observable.numbers();
   }

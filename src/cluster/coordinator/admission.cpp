@@ -81,6 +81,13 @@ Response::Outcome say(Response& response, Response::Outcome outcome, std::string
   return outcome;
 }
 
+std::string excess_of_kept_saves(const RunDefinition& run, size_t nodes) {
+  const uint64_t most = most_kept_saves(nodes);
+  if (kept_saves(run) <= most) return "";
+  return fmt::format("on these nodes at most {} saved steps can be kept: keep fewer, and archive others",
+                     most);
+}
+
 Response::Outcome refuse_for(const RunRecord& active, Response& response) {
   return say(response, Response::REFUSED,
              fmt::format("the cluster is busy with run {}: wait for it, or stop it", active.id()));
@@ -133,12 +140,8 @@ Response::Outcome Admission::prepare(const Address& client, uint64_t id, const R
   if (wanted == 0 && !roster_.settled()) return Response::NOT_YET;
   const Crew crew = choose_crew(roster_, request.definition());
   if (!crew.lack.empty()) return say(response, Response::NOT_YET, crew.lack);
-  if (const uint64_t most = most_kept_saves(crew.nodes.size()); kept_saves(request.definition()) > most) {
-    return say(
-        response, Response::BAD_INPUT,
-        fmt::format("on these nodes at most {} saved steps can be kept: keep fewer, and archive others",
-                    most));
-  }
+  if (std::string excess = excess_of_kept_saves(request.definition(), crew.nodes.size()); !excess.empty())
+    return say(response, Response::BAD_INPUT, std::move(excess));
   const std::optional<uint64_t> own_id = id != 0 ? id : reserve(client, request.withdrawn());
   return own_id ? offer_places(crew, *own_id, response) : Response::NOT_YET;
 }

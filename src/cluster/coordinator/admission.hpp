@@ -19,6 +19,8 @@ namespace halo {
 /// Sets the response's text, and returns `outcome`.
 wire::Response::Outcome say(wire::Response& response, wire::Response::Outcome outcome, std::string text);
 wire::Response::Outcome refuse_for(const RunRecord& active, wire::Response& response);
+/// Says so if the record has no room for all the steps that the run keeps. Otherwise empty.
+std::string excess_of_kept_saves(const RunDefinition& run, size_t nodes);
 
 class Admission {
  public:

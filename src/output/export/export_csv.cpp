@@ -131,10 +131,10 @@ Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers) {
       for (Sheet& sheet : sheets) sheet.file.write(*text++);
     };
   });
-  Written written;
-  for (Sheet& sheet : sheets) written.push_back(sheet.file.commit());
-  if (provenance) written.push_back(provenance->commit());
-  return written;
+  std::vector<PendingPath*> files;
+  for (Sheet& sheet : sheets) files.push_back(&sheet.file.close());
+  if (provenance) files.push_back(&provenance->close());
+  return PendingPath::commit_together(files);
 }
 
 Written export_observables(SavedRun& run, const ExportOrder& order, Workers&) {

@@ -157,10 +157,10 @@ Written export_vtkhdf(SavedRun& run, const ExportOrder& order, Workers& workers)
     if (lines) add_lines(run, *state, order, workers, *lines);
   }
 
-  Written written{agents.commit()};
-  if (lines) written.push_back(lines->commit());
-  for (VtkImage& grid : grids) written.push_back(grid.commit());
-  return written;
+  std::vector<PendingPath*> files{&agents.close()};
+  if (lines) files.push_back(&lines->close());
+  for (VtkImage& grid : grids) files.push_back(&grid.close());
+  return PendingPath::commit_together(files);
 }
 
 }  // namespace halo

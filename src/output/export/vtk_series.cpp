@@ -40,9 +40,9 @@ void VtkSeries::add_time(uint64_t step) {
   times_.append(&time, 1);
 }
 
-std::filesystem::path VtkSeries::commit() {
+PendingPath& VtkSeries::close() {
   file_.close_file();
-  return path_.commit();
+  return path_;
 }
 
 VtkCells::VtkCells(const std::filesystem::path& path, size_t steps, Cell cell,

@@ -10,8 +10,8 @@ namespace halo {
 
 class VtkSeries {
  public:
-  /// Returns the path.
-  std::filesystem::path commit();
+  /// Leaves only the renaming to be done.
+  PendingPath& close();
 
  protected:
   VtkSeries(const std::filesystem::path& path, const std::string& type, size_t steps);

@@ -1,0 +1,11 @@
+# L12: A job's node lost its data if a later start was refused
+
+**How it showed.** `job-node` ended, and deleted the node's data, if `halo node` exited with 2. A restart does so if the shared disk with the cluster's file fails for a moment, which it may do for all nodes at once. The test shows it with a stand-in for `halo`. An independent tester of the clients, reading the code, found it.
+
+**The cause.** Exit code 2 was taken for a mistake in the command, at any start.
+
+**The fix.** Only the first start counts so. Later ones are tried again.
+
+**The test.** `test_a_node_that_has_run_keeps_its_data_...` in `test_slurm_job.py`.
+
+**What it cost.** Nothing.

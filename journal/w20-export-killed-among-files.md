@@ -1,0 +1,11 @@
+# W20: An export that was killed left files of two steps
+
+**How it showed.** An export replaced an earlier one, and was killed between two renamings. The agents of one step then lay beside the grids of another, and an import read them as one state. An independent tester of the clients, reading the code, found it.
+
+**The cause.** Each file was synced and renamed in turn, the agents' first.
+
+**The fix.** All are synced first. Then the earlier file of agents is removed, the others are renamed, and the new file of agents comes last.
+
+**The test.** `test_an_export_that_is_killed_among_its_files_leaves_no_mixture` in `test_honest_checks.py`.
+
+**What it cost.** For a moment there is no file of agents. The trees of an SWC export are still replaced one by one, and each names its step.
