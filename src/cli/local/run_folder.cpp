@@ -385,7 +385,7 @@ void RunFolder::complete_copies(size_t nodes) const {
   std::vector<fs::path> folders = data_folders(nodes);
   RunFiles files = RunFiles::of(*run);
   for (const Piece* piece : files.pieces()) {
-    std::ranges::rotate(folders, folders.begin() + 1);  // so that the copies spread
+    std::rotate(folders.begin(), folders.begin() + 1, folders.end());  // so that the copies spread
     try {
       std::vector<fs::path> held, lacking;
       for (const fs::path& folder : folders)
