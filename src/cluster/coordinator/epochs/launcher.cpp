@@ -2,8 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include <ranges>
-
 #include "cluster/memory.hpp"
 
 namespace halo {
@@ -311,8 +309,9 @@ bool Launcher::note_damaged_messages() {
   for (const auto& [name, earlier] : damaged_messages_) {
     const Member* receiver = roster_.find(name);
     if (!receiver || receiver->latest.damaged_messages() <= earlier) continue;
-    const auto news = static_cast<ptrdiff_t>(receiver->latest.damaged_messages() - earlier);
-    for (const Address& address : receiver->latest.damage_from() | std::views::take(news)) {
+    uint64_t news = receiver->latest.damaged_messages() - earlier;
+    for (const Address& address : receiver->latest.damage_from()) {
+      if (news-- == 0) break;
       if (const Member* sender = roster_.at(address)) {
         damaging_nodes_.insert(sender->name());
         culprit = sender;
