@@ -1,0 +1,79 @@
+"""Letters and migrants on their way from one block to another count towards a node's `--memory-limit`."""
+
+import contextlib
+import re
+from pathlib import Path
+
+import pytest
+
+from harness import Scenario, start_run, wait_until
+from known_bugs import expect, known_bug
+from small_model import scattered, write_model
+
+LIMIT_MIB = 600
+NEAR, FAR = "world.longest_move = 0.5;", "world.longest_move = INFINITY;"
+
+
+def talkers(folder, cells, moves):
+    """Each sends about 14 letters in a step, which take 1 kB."""
+    side = (cells / 3.24) ** (1 / 3)
+    return write_model(
+        folder,
+        head="struct Gift { double x = 0; HALO_FIELDS(x) };",
+        fields="double x = 1; HALO_VISIBLE(x)",
+        setup=f"world.size = {{{side}, {side}, {side}}}; world.message<Gift>(); {moves}",
+        populate=scattered(cells),
+        rule="""for (auto other : self.neighbours()) self.send(other, Gift{self->x});
+            self.move_by(0.1 * self.random_direction());""",
+    )
+
+
+def jumpers(folder, cells):
+    """Each takes 300 bytes, and leaves its block in every step."""
+    return write_model(
+        folder,
+        fields="std::array<double, 32> genes{}; HALO_PRIVATE(genes)",
+        setup=f"world.size = {{90, 90, 90}}; world.walls = halo::Wall::periodic; {FAR}",
+        populate=scattered(cells),
+        rule="self.move_by(40 * self.random_direction());",
+    )
+
+
+def run_and_measure(source, run_dir):
+    """Returns the ended command, and its node's peak of resident memory in MiB."""
+    peak_mib = 0
+    with start_run(Scenario(source, 6), run_dir, "--threads", 2, f"--memory-limit={LIMIT_MIB}MiB") as process:
+        status = Path(f"/proc/{process.wait_for('node')['pid']}/status")
+
+        def has_ended():
+            nonlocal peak_mib
+            with contextlib.suppress(OSError):
+                if found := re.search(r"VmHWM:\s+(\d+)", status.read_text()):
+                    peak_mib = int(found[1]) / 1024
+            return process.popen.poll() is not None
+
+        wait_until(has_ended, "the run to end")
+        process.finish(code=None)
+    assert peak_mib > 100
+    return process, peak_mib
+
+
+def test_a_node_whose_letters_fit_keeps_within_its_limit(run_dir, tmp_path):
+    process, peak_mib = run_and_measure(talkers(tmp_path, 180_000, NEAR), run_dir)
+    assert process.code == 0, process.errors
+    assert peak_mib <= LIMIT_MIB
+
+
+@pytest.mark.parametrize("kind", ["letters", "migrants"])
+def test_a_run_that_lacks_the_room_for_its_far_moves_says_so(run_dir, tmp_path, kind):
+    source = talkers(tmp_path, 180_000, FAR) if kind == "letters" else jumpers(tmp_path, 650_000)
+    process, peak_mib = run_and_measure(source, run_dir)
+    assert peak_mib <= LIMIT_MIB
+    assert process.code == 1 and "add machines or memory" in process.errors, process.errors
+
+
+@known_bug("H13")
+def test_a_node_keeps_within_its_limit_in_a_step_that_sends_far_too_many_letters(run_dir, tmp_path):
+    process, peak_mib = run_and_measure(talkers(tmp_path, 700_000, NEAR), run_dir)
+    assert process.code == 1 and "memory" in process.errors, process.errors
+    expect(peak_mib <= LIMIT_MIB, f"the node took {peak_mib:.0f} MiB")
