@@ -156,6 +156,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [s3-hdf5-is-only-data.md](s3-hdf5-is-only-data.md) | An HDF5 import was more than data |
 | [h1-uneven-states.md](h1-uneven-states.md) | An uneven state failed on nodes that had room for it |
 | [h2-lasting-troubles.md](h2-lasting-troubles.md) | The same trouble came back for ever |
+| [h13-memory-in-transit.md](h13-memory-in-transit.md) | Letters and migrants took a node past its memory limit |
 | [h3-wide-histories.md](h3-wide-histories.md) | A wide history was never saved |
 | [h4-failing-setup.md](h4-failing-setup.md) | A `setup` that failed only on the nodes took the cluster down |
 | [h5-nodes-that-cannot-rejoin.md](h5-nodes-that-cannot-rejoin.md) | Nodes that return, and cannot rejoin |

@@ -163,7 +163,8 @@ size_t Block::memory_bytes() const {
     for (const auto& [node, sent] : kind.sent)
       bytes += 2 * (sent.rows.capacity() + sent.forecast.memory_bytes());  // and as many come in
   }
-  return bytes;
+  // A quarter is within the margin that memory_budget() leaves for buffers.
+  return bytes + transit_bytes - std::min(transit_bytes, bytes / 4);
 }
 
 Box Block::occupied() const {

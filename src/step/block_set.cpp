@@ -92,6 +92,9 @@ void inherit(Block& heir, std::span<const Block* const> ancestors) {
     for (double& seconds : heir.step_seconds) seconds += share * std::ranges::min(ancestor->step_seconds);
     heir.pairs += share * ancestor->pairs;
     heir.work_done += share * ancestor->work_done;
+    // By space, since most of the agents may just have left.
+    heir.moved_bytes += static_cast<size_t>(Clump{ancestor->box}.share_in(heir.box) *
+                                            static_cast<double>(ancestor->moved_bytes));
   }
 }
 

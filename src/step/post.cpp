@@ -17,7 +17,7 @@ const Departure* AddressBook::find(Id id) const {
 
 uint64_t fill_mailboxes(Block& block, ByteView arrived, size_t letter_bytes) {
   block.mailboxes.clear();
-  empty_out(block.letters);
+  block.letters.clear();
   if (arrived.empty()) return 0;
   thread_local std::vector<const Letter*> letters;
   thread_local IdTable firsts;

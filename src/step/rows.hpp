@@ -43,6 +43,13 @@ inline void empty_out(Bytes& rows) {
   rows.clear();
 }
 
+/// For the tables that every block has, whose spare room would add up to as much as the state.
+inline void release(Bytes& rows) {
+  constexpr size_t most_kept_bytes = size_t{32} << 10;
+  if (rows.capacity() > most_kept_bytes) rows = {};
+  empty_out(rows);
+}
+
 void for_each_row(ByteView rows, size_t row_bytes, const auto& visit) {
   if (rows.size() % row_bytes != 0) throw Corrupt("a table ends in the middle of a row");
   for (size_t at = 0; at < rows.size(); at += row_bytes) visit(rows.data() + at);

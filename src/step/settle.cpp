@@ -75,23 +75,31 @@ std::array<float, BlockLoad::slices> spread_along(const Block& block, const Box&
 
 }  // namespace
 
-void settle(const StepRules& rules, Block& block, uint64_t state, BlockGrids& grids, Tally& tally) {
+void settle(const StepRules& rules, Block& block, uint64_t state, StepTraits step, BlockGrids& grids,
+            Tally& tally) {
   const Model& model = *rules.model;
   Arrivals& arrived = block.arrivals[state % 2];
+  size_t moved_bytes = 0;
   for (uint32_t index = 0; index < block.kinds.size(); ++index) {
     Block::Kind& kind = block.kinds[index];
     Bytes& migrants = arrived.kinds[index].migrants;
     kind.agents.append_rows(migrants);
     kind.agents.trim();
     kind.unsorted += migrants.size() / kind.agents.format.migrant_bytes;
-    empty_out(migrants);
+    moved_bytes += migrants.size() + arrived.kinds[index].loose_ghosts.size();
+    release(migrants);
     // Blocks take turns, so that no step is much slower than the rest.
     if (block.serial % steps_between_sorts == state % steps_between_sorts &&
         8 * kind.unsorted > kind.agents.size())
       sort_by_place(kind);
   }
   tally.letters_delivered += fill_mailboxes(block, arrived.letters, model.world.letter_bytes());
-  empty_out(arrived.letters);
+  // A hand-over passes, and the balancer bounds it.
+  block.moved_bytes = step.moved_cuts ? std::min(moved_bytes, block.moved_bytes) : moved_bytes;
+  // The letters that came have taken the room of the last state's. With far moves the node held copies too.
+  block.transit_bytes =
+      block.moved_bytes + arrived.letters.size() - (step.had_far_moves ? 0 : block.letters.size());
+  release(arrived.letters);
   grids.take_deposits(arrived.deposits, block.voxels, tally.observations);
   arrived.deposits.clear();
   tally.agents += block.agents();

@@ -8,8 +8,15 @@
 
 namespace halo {
 
+/// Of the step that made a state.
+struct StepTraits {
+  bool had_far_moves = false;  ///< or could have had
+  bool moved_cuts = false;
+};
+
 /// Takes in the migrants, letters and deposits that have come for `state`, and counts the block in `tally`.
-void settle(const StepRules& rules, Block& block, uint64_t state, BlockGrids& grids, Tally& tally);
+void settle(const StepRules& rules, Block& block, uint64_t state, StepTraits step, BlockGrids& grids,
+            Tally& tally);
 
 /// Appends a settled block's part of `region`, as parcels.
 void capture(const StepRules& rules, Block& block, const Box& region, const VoxelStore& voxels,
