@@ -23,8 +23,9 @@ namespace halo {
 /// Anchors are ordered by generation, then by revision.
 struct Anchor {
   uint64_t generation = 0;
-  Store::Revision revision = 0;  ///< the store's revision at which `value` was agreed
-  std::string value;             ///< the cluster layer's own; at most 1 MiB
+  Store::Revision revision = 0;       ///< the store's revision at which `value` was agreed
+  std::string value;                  ///< the cluster layer's own; at most 1 MiB
+  std::vector<Address> drained = {};  ///< get no duty, although they may have forgotten that they are leaving
 };
 
 /// The nodes that have been in a cluster.
@@ -67,6 +68,9 @@ class Keeper {
   virtual uint64_t lineage() const { return 0; }
   /// A client knows the cluster to have been founded in `lineage`.
   virtual void heard_of_founding(uint64_t /*lineage*/) {}
+  /// The rest of the node has been waiting so long for the disk, as a HangWatch counts. Call it at every
+  /// tick, so that the node is no witness any more when it finds that its disk hangs.
+  virtual void heard_of_silent_disk(int /*seconds*/) {}
 
   /// Hands this node's duties to others, until it restarts. Calls `released` once it is agreed that the
   /// node neither holds the anchor nor runs etcd, so that it and its disk may vanish. Call it once.

@@ -179,6 +179,37 @@ def test_a_job_with_another_import_does_not_go_on_from_the_latest_of_the_first(q
     assert queue.archives() == ["step-10", "step-20"]
 
 
+@pytest.mark.parametrize("change", ["agents.grids.csv", "agents.provenance.json", "name"])
+def test_an_import_is_known_by_all_its_files(queue, change):
+    first, file = Scenario("clustering", 0), queue.folder / "agents.csv"
+    halo("run", *first.arguments(), "--threads=1", "--dir", queue.folder / "origin")
+    halo("export", queue.folder / "origin", "--format=csv", "--out", file)
+    queue.run(dataclasses.replace(first, steps=2), "--import", file)
+    if change == "name":
+        file = queue.folder / "mistyped.csv"
+    else:
+        (queue.folder / change).write_text((queue.folder / change).read_text().replace("0", "5"))
+    errors = queue.run(dataclasses.replace(first, steps=4), "--import", file, code=2).errors
+    assert "another first state" in errors
+    assert queue.archives() == ["step-2"]
+
+
+def test_a_node_that_has_run_keeps_its_data_if_a_later_start_is_refused(tmp_path):
+    """As when the shared disk with the cluster's file fails for a moment."""
+    (tmp_path / "addresses").write_text("127.0.0.2:7400\n")
+    (tool := tmp_path / "halo").write_text(
+        f"#!/bin/bash\necho >>{tmp_path}/starts\ncase $(wc -l <{tmp_path}/starts) in\n"
+        f'1) touch "$5/piece"; exit 1 ;; 2) exit 2 ;; *) touch {tmp_path}/third; exec sleep 600 ;; esac\n'
+    )
+    tool.chmod(0o755)
+    env = {"PATH": f"{tmp_path}:{os.environ['PATH']}", "SLURM_PROCID": "0", "HALO_SCRATCH": str(tmp_path)}
+    with Process(tmp_path, program=JOB.with_name("job-node"), env=env) as node:
+        wait_until(lambda: node.popen.poll() is not None or (tmp_path / "third").exists(), "a third start")
+        assert list(tmp_path.glob("halo-*/piece"))
+        node.popen.terminate()
+        node.finish()
+
+
 def test_a_job_must_name_its_model_first_so_that_another_is_noticed(queue):
     words = (JOB, queue.results, "--seed=1", "--steps=1", "jumpers")
     env = {"PATH": f"{HALO.parent}:{os.environ['PATH']}", "SLURM_JOB_ID": "1"}

@@ -46,14 +46,20 @@ class AgentArrays {
 
  private:
   size_t place_of(const Table& table, Field field) {
+    const auto is_taken = [&](const std::string& name) {  // by another field of this kind
+      return std::ranges::any_of(sources_.back(),
+                                 [&](const auto& one) { return fields_[one.first].name == name; });
+    };
     if (field.name.find('.') != std::string::npos) {
       std::ranges::replace(field.name, '.', '_');  // VTKHDF allows no dots in names
-      while (table.find(field.name) != nullptr) field.name += '_';
+      while (table.find(field.name) != nullptr || is_taken(field.name)) field.name += '_';
     }
     const auto found = std::ranges::find(fields_, field.name, &Field::name);
     if (found != fields_.end()) {
-      if (found->scalar == field.scalar && found->count == field.count) return found - fields_.begin();
+      if (found->scalar == field.scalar && found->count == field.count && !is_taken(field.name))
+        return found - fields_.begin();
       field.name = fmt::format("{}_of_{}", field.name, table.name);
+      while (std::ranges::count(fields_, field.name, &Field::name) > 0) field.name += '_';
     }
     fields_.push_back(field);
     return fields_.size() - 1;
@@ -151,10 +157,10 @@ Written export_vtkhdf(SavedRun& run, const ExportOrder& order, Workers& workers)
     if (lines) add_lines(run, *state, order, workers, *lines);
   }
 
-  Written written{agents.commit()};
-  if (lines) written.push_back(lines->commit());
-  for (VtkImage& grid : grids) written.push_back(grid.commit());
-  return written;
+  std::vector<PendingPath*> files{&agents.close()};
+  if (lines) files.push_back(&lines->close());
+  for (VtkImage& grid : grids) files.push_back(&grid.close());
+  return PendingPath::commit_together(files);
 }
 
 }  // namespace halo
