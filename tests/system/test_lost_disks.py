@@ -241,3 +241,18 @@ def test_submitted_run_outlives_a_power_cut_and_an_empty_disk(make_cluster):
     cluster.watch()
     cluster.goes_on(cluster.nodes)
     cluster.finish()
+
+
+def test_a_node_that_runs_etcd_stays_in_touch_while_no_file_can_be_removed(make_cluster):
+    """As on a file system that is frozen, where more than the syncs hang."""
+    cluster = make_cluster(4)
+    start(cluster.nodes)
+    cluster.submit(Scenario("jumpers", 10, "side=12"), "--watch")
+    coordinator = cluster.role("coordinator")
+    node = wait_until(
+        lambda: next((node for node in cluster.without(coordinator) if node.etcd_pids()), None), "etcd"
+    )
+    with node.at_each_sync("delay_enter=600s", "fsync,fdatasync,unlink,unlinkat,rmdir,mkdir"):
+        cluster.ask("drain", node.name)
+        assert node.name in [member["name"] for member in cluster.status()["nodes"]]
+        assert not node.etcd_pids()
