@@ -4,7 +4,7 @@
 
 **The cause.** A damaged record with no other copy was an error, from before there were entries.
 
-**The fix.** It counts as missing, and is made anew from the entries. If there are none, saved steps are still never deleted unasked. A file that cannot be read stays an error.
+**The fix.** It is made anew from the entries. If there are none it stays an error, as does a file that cannot be read.
 
 **The test.** The two tests of damaged records in `test_same_past.py`.
 

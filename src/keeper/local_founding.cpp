@@ -16,8 +16,9 @@ namespace fs = std::filesystem;
 using namespace keeping;
 
 /// The newest record in any of the folders, and the highest promise.
-Saved newest_saved(std::span<const fs::path> data_folders) {
+Saved newest_saved(std::span<const fs::path> data_folders, bool has_entries) {
   Saved newest;
+  std::optional<fs::path> damaged;
   for (const fs::path& folder : data_folders) {
     const std::optional<Bytes> bytes = read_if_there(folder / saved_path);
     if (!bytes) continue;
@@ -26,8 +27,11 @@ Saved newest_saved(std::span<const fs::path> data_folders) {
       if (saved.promised() > newest.promised()) *newest.mutable_promised() = saved.promised();
       if (saved.record().version() > newest.record().version()) *newest.mutable_record() = saved.record();
     } catch (const Corrupt&) {
-      continue;  // Like a record that is missing, it is made anew from the nodes' entries.
+      damaged = folder / saved_path;
     }
+  }
+  if (damaged && !newest.has_record() && !has_entries) {
+    throw Corrupt(fmt::format("{} is damaged, and there is no other copy", damaged->string()));
   }
   return newest;
 }
@@ -43,10 +47,10 @@ void write_durably(const fs::path& folder, const Saved& saved) {
 }
 
 /// Gives the keepers' folders, which come first, a record that outranks all earlier ones. Clears the others.
-void reseed(const ClusterFile& file, std::span<const fs::path> data_folders) {
+void reseed(const ClusterFile& file, std::span<const fs::path> data_folders, bool has_entries) {
   const size_t holders = file.keepers.size();
   HALO_CHECK(holders <= data_folders.size());
-  const Saved newest = newest_saved(data_folders);
+  const Saved newest = newest_saved(data_folders, has_entries);
   Saved saved;
   saved.set_cluster(file.identity);
   saved.mutable_promised()->set_round(newest.promised().round() + 1);
@@ -65,8 +69,8 @@ void reseed(const ClusterFile& file, std::span<const fs::path> data_folders) {
 
 }  // namespace
 
-std::optional<Anchor> newest_anchor(std::span<const fs::path> data_folders) {
-  const Saved newest = newest_saved(data_folders);
+std::optional<Anchor> newest_anchor(std::span<const fs::path> data_folders, bool has_entries) {
+  const Saved newest = newest_saved(data_folders, has_entries);
   if (newest.record().anchor().generation() == 0) return std::nullopt;
   return from_stored(newest.record().anchor());
 }
@@ -101,11 +105,11 @@ void remove_local_cluster(const fs::path& path) {
 }
 
 ClusterFile found_local_cluster(const fs::path& path, const std::vector<Address>& nodes,
-                                std::span<const fs::path> data_folders) {
+                                std::span<const fs::path> data_folders, bool has_entries) {
   remove_local_cluster(path);
   ClusterFile file =
       init_cluster({.nodes = nodes, .etcd_members = 1, .encrypt_bulk = false, .replaces = true}, path);
-  reseed(file, data_folders);
+  reseed(file, data_folders, has_entries);
   return file;
 }
 

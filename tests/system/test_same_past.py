@@ -95,6 +95,6 @@ def test_a_damaged_record_with_no_entry_beside_it_deletes_nothing(run_dir):
     for entry in run_dir.glob("nodes/0/entries/*"):
         entry.unlink()
     pieces = sorted(run_dir.rglob("*.piece"))
-    halo("resume", run_dir, code=2)
-    run(JUMPERS, run_dir, "--reuse", code=2)
+    assert "no other copy" in halo("resume", run_dir, code=1).errors
+    run(JUMPERS, run_dir, "--reuse", code=1)
     assert pieces and sorted(run_dir.rglob("*.piece")) == pieces

@@ -70,7 +70,8 @@ void LocalCluster::found(const RunFolder& locked) {
   }
   std::vector<Address> addresses;
   for (const Seat& seat : seats_) addresses.push_back(seat.port.address());
-  file_ = found_local_cluster(locked.cluster_file(), addresses, data_folders);
+  file_ = found_local_cluster(locked.cluster_file(), addresses, data_folders,
+                              /*has_entries=*/locked.record().has_value());
   locked.shrink_to(seats_.size());
   locked.restore_model();
   locked.complete_copies(seats_.size());

@@ -188,11 +188,12 @@ std::vector<fs::path> RunFolder::data_folders(size_t nodes) const {
 bool RunFolder::in_use() const { return FolderLock::is_held(path_); }
 
 std::optional<RunRecord> RunFolder::record() const {
-  const std::optional<Anchor> anchor = newest_anchor(data_folders());
+  const std::vector<Entry> entries = entries_in(data_folders());
+  const std::optional<Anchor> anchor = newest_anchor(data_folders(), !entries.empty());
   Record agreed = decode_record(anchor ? anchor->value : "");
   std::mt19937_64 names_of_branches(agreed.version());  // This record is never committed.
   merge_entries(
-      agreed, entries_in(data_folders()), [](const Manifest&) { return true; }, names_of_branches);
+      agreed, entries, [](const Manifest&) { return true; }, names_of_branches);
   const RunRecord* run = find_run(agreed);
   if (run == nullptr) return std::nullopt;
   require_one_run(agreed);
