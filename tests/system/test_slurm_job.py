@@ -5,6 +5,7 @@ import dataclasses
 import itertools
 import os
 import signal
+from pathlib import Path
 
 import pytest
 
@@ -190,3 +191,27 @@ def test_a_job_goes_on_without_a_keeper_that_never_starts(queue):
     queue.add_tool("srun", STAND_INS["srun"].replace("0 1 2", "0 2"))
     queue.run(SHORT, "--timeout=20")
     assert queue.held_by("latest") == result_of(SHORT)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("machines", [2, 4])
+def test_a_job_that_has_lost_half_its_machines_archives_at_the_signal(queue, machines):
+    queue.add_tool("scontrol", f"seq -f 127.0.0.%g 2 {machines + 1}")
+    srun = STAND_INS["srun"].replace("0 1 2", f"$(seq 0 {machines - 1})")
+    queue.add_tool("srun", srun)
+    queue.add_tool("scancel", "kill $(cat tasks) 2>/dev/null; rm tasks")
+    endless = dataclasses.replace(SHORT, steps=10**9)
+    with queue.start(
+        endless, "--save-every=20", f"--copies={machines // 2 + 1}", f"--nodes={machines}"
+    ) as job:
+        wait_until(lambda: "Saved step 20" in job.output + job.errors, "a save")
+        for task in (queue.folder / "tasks").read_text().split()[machines // 2 :]:
+            node = Path(f"/proc/{task}/task/{task}/children").read_text().split()
+            for process in (task, *node):
+                os.kill(int(process), signal.SIGKILL)
+        job.popen.send_signal(signal.SIGUSR1)
+        wait_until((queue.results / "latest").is_symlink, "an archive")
+        job.finish()
+    step, digest = queue.held_by("latest")
+    assert step >= 20
+    assert (step, digest) == result_of(dataclasses.replace(SHORT, steps=step))
