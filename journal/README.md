@@ -137,6 +137,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [l5-folder-locked-and-written.md](l5-folder-locked-and-written.md) | A folder was locked by its inode and written by its path |
 | [l6-repeated-submit.md](l6-repeated-submit.md) | A repeated submit deleted the run that it had made |
 | [l7-job-discards-results.md](l7-job-discards-results.md) | The Slurm job discarded results |
+| [l10-job-without-quorum.md](l10-job-without-quorum.md) | A Slurm job without a quorum archived nothing |
 | [l8-users-files.md](l8-users-files.md) | A user's own files were deleted |
 | [l9-written-and-synced.md](l9-written-and-synced.md) | Success was reported for what was not written |
 | [w1-no-vectoriser.md](w1-no-vectoriser.md) | No compiler vectorises anything |

@@ -88,10 +88,13 @@ archive_step() {
   sync "$results" && archived+="$1 "
 }
 
+# A job has no operator to say which machines are lost. So it names them all: those that live join again at once.
+recover() { xargs halo cluster recover --gone <"$folder/addresses"; }
+
 # The last saved step goes first, since time may be short, and then those that are kept.
 archive() {
   local status steps step failed=0
-  status=$(halo status --json) || return
+  status=$(halo status --json --timeout 30) || { recover && status=$(halo status --json --timeout 30); } || return
   mapfile -t steps < <(grep -Po '"saved_step":[^,}]*|"kept_steps":[^]]*' <<<"$status" | grep -Eo '[0-9]+' | sort -rnu)
   for step in "${steps[@]}"; do archive_step "$step" || failed=1; done
   return "$failed"
@@ -115,7 +118,7 @@ scontrol show hostnames | sed "s/$/:${HALO_PORT:-7400}/" >"$folder/addresses"
 xargs halo cluster init --out "$HALO_CLUSTER" --etcd-client-port 0 --etcd-peer-port 0 \
   < <(head -n 3 "$folder/addresses") >/dev/null
 srun --ntasks-per-node=1 --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0 "$examples/job-node" "$folder" &
-trap 'scancel --signal=TERM "$SLURM_JOB_ID"; wait' EXIT
+trap 'kill "${watch:-}" 2>/dev/null || true; scancel --signal=TERM "$SLURM_JOB_ID"; wait' EXIT
 
 # A new cluster waits for all its keepers, since a silent one might hold earlier runs. This job knows that none does.
 halo submit "${options[@]}" || {
@@ -128,7 +131,9 @@ halo submit "${options[@]}" || {
 # Only `wait` lets a signal in, so the watch runs in the background.
 code=0
 halo watch &
-if $out_of_time; then code=138; else wait $! || code=$?; fi # as after SIGUSR1
+watch=$!
+if $out_of_time; then code=138; else wait "$watch" || code=$?; fi # as after SIGUSR1
+((code == 138)) || watch=
 
 # If the last save is slow, or never ends, the one before it is archived meanwhile.
 if ! timeout 120 halo stop; then
