@@ -13,15 +13,18 @@ While a cluster said that it was behind, `halo status --timeout 2` ran for ever.
 | "Not yet" because | Counts |
 | --- | --- |
 | The record is behind or being repaired, or has lost the run or step that is watched | yes |
-| Nodes are still joining, too few are there, or an entry is not on two disks | yes |
+| Too few nodes are there, or an entry is not on two disks | yes |
 | A drain is blocked by an unreadable copy or by lack of memory, or a history cannot be recomputed now | yes |
 | A stop's step or save, a drain's moves, or a history's recomputation is under way | no |
+| A submission waits for the nodes that are still joining, which takes a minute at most | no |
 | The watched run is active, even if it waits for machines | no |
 
 Without `--timeout` only a status gives up, after 60 s. Other commands say why they wait, and go on by themselves (P38).
 
 **Cost.** One field in a response. `halo submit --nodes N --timeout T` now fails if the nodes take longer than T to come. A command ends up to a second after its time, since
 the coordinator holds each request for that long.
+
+At first a submission's wait for joining nodes counted too. `test_a_job_goes_on_without_a_keeper_that_never_starts` then failed, since a first run gives the expected nodes a minute.
 
 **The option that lost** was to end every request at its `--timeout`. A drain of a large node would then be reported as failed while it went well.
 

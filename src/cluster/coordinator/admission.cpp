@@ -130,7 +130,10 @@ Response::Outcome Admission::prepare(const Address& client, uint64_t id, const R
     return say(response, Response::NOT_YET,
                fmt::format("waiting for {} nodes, of which {} are there", wanted, roster_.members().size()));
   }
-  if (wanted == 0 && !roster_.settled()) return Response::NOT_YET;
+  if (wanted == 0 && !roster_.settled()) {
+    response.set_is_at_work(true);  // The gathering of the nodes ends by itself, within a minute.
+    return Response::NOT_YET;
+  }
   const Crew crew = choose_crew(roster_, request.definition());
   if (!crew.lack.empty()) return say(response, Response::NOT_YET, crew.lack);
   if (const uint64_t most = most_kept_saves(crew.nodes.size()); kept_saves(request.definition()) > most) {
