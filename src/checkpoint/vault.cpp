@@ -123,9 +123,13 @@ std::vector<std::string> Vault::unreadable() const { return parts_->server.value
 
 std::string Vault::doubt() const { return parts_->server.value().shelf().doubt(); }
 
+const DamagedMessages& Vault::damaged_messages() const { return parts_->calls.damaged(); }
+
 uint64_t Vault::unanswered_calls() const { return parts_->calls.unanswered(); }
 
 bool Vault::disk_hangs() const { return parts_->server.value().shelf().hangs(); }
+
+int Vault::disk_silent_seconds() const { return parts_->server.value().shelf().silent_seconds(); }
 
 DiskRefusal Vault::disk_refusal() const { return parts_->server.value().intake().disk_refusal(); }
 

@@ -142,6 +142,12 @@ struct KeepOrder {
   std::function<bool(const SaveId&)> is_obsolete = [](const SaveId&) { return true; };
 };
 
+/// The requests and replies that a vault has received and could not read. Callers notice only a silence.
+struct DamagedMessages {
+  uint64_t count = 0;
+  std::vector<Address> latest_senders;  ///< of the last few, the latest first
+};
+
 class Vault {
  public:
   /// An order under way. Dropping it cancels the order, and nothing of it is called afterwards.
@@ -210,9 +216,12 @@ class Vault {
   /// Whether an inventory has long been waiting for a disk that ends no operation. Meanwhile this vault
   /// holds nothing and refuses every request at once, so that copies are made elsewhere.
   bool disk_hangs() const;
+  /// How long that wait has lasted: see HangWatch.
+  int disk_silent_seconds() const;
   DiskRefusal disk_refusal() const;
   /// How many of its requests to holders have been given up, for silence or a broken connection.
   uint64_t unanswered_calls() const;
+  const DamagedMessages& damaged_messages() const;
 
   /// Those on which readers have placed a Hold here.
   std::set<SaveId> saves_being_read() const;

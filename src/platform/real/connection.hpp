@@ -1,7 +1,8 @@
 // One TCP connection between two processes, for one lane. Its stages:
 //
 //   1. TLS, in which each end proves that it holds the cluster's key.
-//   2. The caller's greeting and the answer, inside TLS. A declined caller starts again a little later.
+//   2. The caller's greeting and the answer, inside TLS. A caller starts again a little later if it is
+//      declined, or if the other end hangs up before the answer, as a crowded port may.
 //   3. One bare byte from the caller. Until it comes the other end is silent, so that neither end's TLS
 //      stream can have read ahead into the messages.
 //   4. Messages, both ways: in the clear if both agreed to that, and otherwise encrypted. They may be handled
@@ -30,7 +31,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     ~Owner() = default;
   };
   struct Timeouts {
-    Duration connect;
+    Duration connect;  ///< for each TCP connection to be made
+    Duration opening;  ///< for all that comes before stage 4
     Duration link;
   };
 
@@ -55,6 +57,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool awaits_answer() const { return awaits_answer_; }
 
  private:
+  using Clock = std::chrono::steady_clock;
+
   /// A handler that goes on to `next` unless the operation failed or the connection has been closed.
   template <class Next>
   auto then(Next next);
@@ -65,8 +69,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   template <class... Arguments, class Task>
   std::function<void(Arguments...)> on_loop(Task task);
   void fail(const std::string& misdeed);
-  void set_deadline();
+  /// Replaces the last one.
+  void set_deadline(Clock::time_point time);
   void dial();
+  void dial_again();
   void shake_hands(TlsStream::handshake_type role, void (Connection::*next)());
   void write_greeting(const Greeting& greeting, std::function<void()> next);
   void read_greeting(void (Connection::*next)(const Greeting&));
@@ -79,6 +85,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Owner& owner_;
   asio::ssl::context& tls_context_;
   Timeouts timeouts_;
+  const Clock::time_point open_by_ = Clock::now() + timeouts_.opening;
   Tcp::socket socket_;
   std::optional<TlsStream> tls_;           ///< until stage 4
   std::shared_ptr<MessageStream> stream_;  ///< from then on
@@ -89,8 +96,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Lane lane_ = Lane::control;
   Bytes greeting_;
   std::optional<Greeting> agreed_;
-  SendQueue outbox_;  ///< until stage 4
-  bool awaits_answer_ = false;
+  SendQueue outbox_;            ///< until stage 4
+  bool is_calling_ = false;     ///< from the connection until the answer
+  bool awaits_answer_ = false;  ///< from the greeting until the answer
   bool closed_ = false;
 };
 
