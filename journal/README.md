@@ -184,6 +184,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [h16-origin-and-via.md](h16-origin-and-via.md) | `submit --from CLUSTER` ignored `--via` and `--timeout` |
 | [h17-copies-after-growing.md](h17-copies-after-growing.md) | A local run that was resumed on more nodes lacked copies |
 | [h19-resume-keeps-too-much.md](h19-resume-keeps-too-much.md) | `resume --steps` passed the limit on kept steps |
+| [h21-etcd-on-a-hung-disk.md](h21-etcd-on-a-hung-disk.md) | A node that ran etcd hung with its disk |
 | [a1-two-of-three.md](a1-two-of-three.md) | Why two machines of three may need an operator |
 | [a2-first-start.md](a2-first-start.md) | Why a first start waits for all keepers |
 | [a3-rule-takes-every-node.md](a3-rule-takes-every-node.md) | A rule took one node after another |

@@ -26,3 +26,5 @@ Calls took anything up to the limit, and some 2,300 ends of connections reached 
 **What is left.** That run also took three nodes for dead, which were silent for 4.5 s while the connections were made. With all four mended, `test_250_nodes` still failed beside as much other work:
 the bits were right, but it rolled back four times, for silent nodes, for peers that "cannot be reached", and once for a broken link whose cause is not known. It has not been repeated on a quiet machine.
 80 nodes on one core lose nodes in the same way: `test_crowded_cores.py` is expected to fail. The likely cause is that heartbeats wait behind handshakes on the loop. Moving those to another thread has not been tried.
+
+**An attack** by another tester found one more cost. Behind a TCP proxy, which takes calls for a node that is dead, its loss is noticed after 7 s, where it took under 1 s.

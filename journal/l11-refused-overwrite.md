@@ -11,3 +11,6 @@ so the next `halo run` or `halo resume` can tell how far a killed command had go
 **The test.** `test_an_overwrite_that_...` in `test_reuse.py`.
 
 **What it cost.** The disk must hold the old run and the new first state together. After a kill, commands that only read see no saved step until one of those two has put the run back.
+
+**An attack** by another tester, with some 130 kills and errors at renamings, syncs and removals, always left one of the two runs whole. It showed one more cost: with under 128 MiB free, the vaults'
+reserve, the new run is not accepted, and the old one must be removed by hand. A run that is accepted and then fails, as for too little memory, has replaced the old one.

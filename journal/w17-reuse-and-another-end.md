@@ -9,3 +9,5 @@
 **The test.** `test_reusing_a_run_that_is_given_another_end_meanwhile_fails` in `test_same_past.py`.
 
 **What it cost.** Nothing.
+
+**An attack** by another tester found that Python then raised for `steps="5"`, by comparing text with a number. That is mended, and has a test.

@@ -80,7 +80,7 @@ def start(
     if folder["found"] == "finished":
         list(process.events())  # which repeat its warnings, and what it printed
     process.end()  # it only watches a run that another process has, or had
-    return Run(folder["dir"], reused=folder["found"] == "finished", submitted_steps=steps)
+    return Run(folder["dir"], reused=folder["found"] == "finished", submitted_steps=int(steps))
 
 
 def run(

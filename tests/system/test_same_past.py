@@ -62,6 +62,12 @@ def test_reusing_a_run_that_is_given_another_end_meanwhile_fails(run_dir, monkey
         in_python.wait()
 
 
+def test_python_reuses_a_run_whose_steps_are_given_as_text(run_dir, monkeypatch):
+    monkeypatch.setenv("HALO", str(HALO))
+    for reused in False, True:
+        assert halosim.start("epidemic", seed=1, steps="5", dir=run_dir, threads=1).wait().reused == reused
+
+
 def test_an_import_is_verified_although_a_save_has_its_step(run_dir, tmp_path):
     run(JUMPERS, tmp_path / "origin")
     halo("run", "--from", tmp_path / "origin", "--steps=10", "--nodes=2", "--threads=1", "--dir", run_dir)
