@@ -2,11 +2,12 @@
 
 import dataclasses
 import re
+import time
 
 import pytest
 
 from cluster import JUMPERS
-from harness import wait_until
+from harness import Process, wait_until
 
 SHORT = dataclasses.replace(JUMPERS, steps=5)
 
@@ -35,6 +36,25 @@ def test_commands_end_while_the_cluster_says_that_it_is_behind(make_cluster, run
         with cluster.command(*words, timeout_s=4) as client:
             client.popen.wait(60)
             assert "lacks run 123456789012" in client.finish(code=1).errors.splitlines()[-1]
+
+
+def test_without_a_timeout_only_status_gives_up(make_cluster):
+    cluster = make_cluster(3)
+    start_and_finish_a_run(cluster)
+    known = cluster.folder / "keys" / "known.toml"
+    known.write_text(re.sub(r"runs = \[", "runs = [123456789012, ", known.read_text()))
+
+    def start(word):
+        return Process(word, "--cluster", cluster.file, prefix=cluster.network.client_prefix)
+
+    with start("watch") as watch, start("resume") as resume:
+        for client in watch, resume:
+            wait_until(lambda client=client: "lacks run" in client.errors, "the command to be put off")
+        time.sleep(3)  # so that these would give up well before the next
+        with start("status") as status:
+            status.popen.wait(120)
+            assert "lacks run 123456789012" in status.finish(code=1).errors.splitlines()[-1]
+        assert watch.popen.poll() is None and resume.popen.poll() is None
 
 
 @pytest.mark.long

@@ -53,10 +53,10 @@ TEST_F(HeldUp, EveryRequestGivesUpWhileTheClusterIsBehind) {
   }
 }
 
-TEST_F(HeldUp, WithoutATimeoutOnlyAStatusDoes) {
+TEST_F(HeldUp, WithoutATimeoutNoneDoes) {
   cluster.expect_right_ending(cluster.run_until_saved(gossips(10), 10));
   command(/*has_timeout=*/false, {.runs = {77}}).status(note());
-  EXPECT_THAT(outcome_within(4s), HasSubstr("lacks run 77"));
+  EXPECT_EQ(outcome_within(1min), "still waiting");  // `halo watch` and others begin with this request
   command(/*has_timeout=*/false).stop(0, note());
   EXPECT_EQ(outcome_within(1min), "still waiting");
 }
