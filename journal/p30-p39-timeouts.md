@@ -19,7 +19,8 @@ While a cluster said that it was behind, `halo status --timeout 2` ran for ever.
 | A submission waits for the nodes that are still joining, which takes a minute at most | no |
 | The watched run is active, even if it waits for machines | no |
 
-Without `--timeout` only a status gives up, after 60 s. Other commands say why they wait, and go on by themselves (P38).
+Without `--timeout` only `halo status` gives up, after 60 s. Other commands say why they wait, and go on by themselves (P38). At first every request for the status gave up, and an independent tester
+found that `watch` and `resume`, which begin with one, did so too. `test_without_a_timeout_only_status_gives_up` shows it.
 
 **Cost.** One field in a response. `halo submit --nodes N --timeout T` now fails if the nodes take longer than T to come. A command ends up to a second after its time, since
 the coordinator holds each request for that long.

@@ -175,8 +175,8 @@ Finding check_keeper(const Address& address) {
 /// A node that has other keys, or speaks another version of the protocol, refuses this, and logs why.
 Finding check_cluster(const ClusterFile& file) {
   Reporter reporter(/*json=*/false);
-  const auto cluster =
-      Connection(file, {.patience = cluster_patience}, reporter).ask<ClusterStatus>(&Client::status);
+  const auto cluster = Connection(file, {.patience = cluster_patience, .watches_give_up = true}, reporter)
+                           .ask<ClusterStatus>(&Client::status);
   const std::string facts =
       fmt::format("takes these keys and this version, and has {} nodes", cluster.nodes_size());
   for (const RunStatus& run : cluster.runs()) {

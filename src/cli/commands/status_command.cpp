@@ -51,7 +51,8 @@ void print_nodes(const ClusterStatus& cluster) {
   }
 }
 
-ClusterStatus find_status(const ClusterOptions& options) {
+ClusterStatus find_status(ClusterOptions options) {
+  options.timeout_s = options.patience().count();  // Whoever asks this wants to know why it waits.
   try {
     Reporter reporter(false);
     ClusterStatus status;

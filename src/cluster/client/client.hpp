@@ -74,7 +74,7 @@ struct ClientOptions {
   /// A request fails when no coordinator has answered for this long.
   Duration patience = std::chrono::seconds(60);
   /// Otherwise a watch outlasts that, and any outage. With this, a request also fails once the coordinator
-  /// has put it off for that long without being at work on it. A status always does.
+  /// has put it off for that long without being at work on it.
   bool watches_give_up = false;
   /// Tells, when it changes, why a request or the watched run is being held up; empty once it is not.
   std::function<void(const std::string& reason)> waiting;
