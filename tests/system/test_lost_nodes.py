@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from checks import check_equals_reference
 from cluster import CORTEX, ENDLESS, JUMPERS, long
 from harness import Process, Scenario, plugin_for_tests, reference, start_run, wait_until
 from networks import may_make_namespaces, needs_root
@@ -153,12 +154,32 @@ def test_busy_node_on_one_core_is_not_taken_for_dead(make_cluster):
     cluster.finish()
 
 
-def test_clocks_need_not_agree(make_cluster):
-    cluster = make_cluster(4)
-    library = cluster.folder / "skewed_clock.so"
+def build_skewed_clock(folder):
+    library = folder / "skewed_clock.so"
     subprocess.run(
         ["cc", "-shared", "-fPIC", Path(__file__).with_name("skewed_clock.c"), "-o", library], check=True
     )
+    return library
+
+
+def test_clocks_may_jump(make_cluster):
+    cluster = make_cluster(4)
+    library = build_skewed_clock(cluster.folder)
+    for node, period_s in zip(cluster.nodes, [1, 2, 3, 5], strict=True):
+        node.env = {"LD_PRELOAD": str(library), "SKEW_S": str(400 * 24 * 3600), "JUMP_EVERY_S": str(period_s)}
+    cluster.begin()
+    coordinator = cluster.role("coordinator")
+    coordinator.kill()
+    cluster.goes_on(cluster.without(coordinator))
+    coordinator.start()
+    cluster.goes_on(cluster.nodes)
+    cluster.finish()
+    assert len({line[:4] for line in cluster.logged("info")}) > 1, "the logs should show several years"
+
+
+def test_clocks_need_not_agree(make_cluster):
+    cluster = make_cluster(4)
+    library = build_skewed_clock(cluster.folder)
     day_s = 24 * 3600
     for node, skew_s in zip(cluster.nodes, [-400 * day_s, 400 * day_s, 7200, -30], strict=True):
         node.env = {"LD_PRELOAD": str(library), "SKEW_S": str(skew_s)}
@@ -249,3 +270,20 @@ def test_power_loss_in_a_save_that_is_streamed(make_cluster, tmp_path, stage):
     node.start()
     assert watcher.wait_for("done")["digest"] == digest
     cluster.verify()
+
+
+@pytest.mark.long
+def test_cortex_on_eight_nodes_of_which_one_is_destroyed_ends_as_the_reference_does(make_cluster):
+    scenario = Scenario("cortex", 1000, "scale=0.1", seed=3917)
+    cluster = make_cluster(8)
+    for node in cluster.nodes:
+        node.start()
+    cluster.submit(scenario, save_every=25)
+    watcher = cluster.watch()
+    watcher.wait_for("saved", lambda saved: saved["step"] >= 500)
+    victim = cluster.role("coordinator")
+    victim.cut_power()
+    victim.swap_disk()
+    watcher.popen.wait(600)
+    assert watcher.finish().events("recovery")
+    check_equals_reference(scenario, watcher, save_every=25)
