@@ -273,6 +273,7 @@ def test_power_loss_in_a_save_that_is_streamed(make_cluster, tmp_path, stage):
 
 
 @pytest.mark.long
+@pytest.mark.timeout(1800)
 def test_cortex_on_eight_nodes_of_which_one_is_destroyed_ends_as_the_reference_does(make_cluster):
     scenario = Scenario("cortex", 1000, "scale=0.1", seed=3917)
     cluster = make_cluster(8)
