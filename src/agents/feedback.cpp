@@ -7,6 +7,7 @@
 
 #include "agents/model_call.hpp"
 #include "agents/substance_rule.hpp"
+#include "agents/thrown.hpp"
 #include "base/error.hpp"
 
 namespace halo {
@@ -153,9 +154,9 @@ void add_agents(const Model& model, Seed seed, const Moment& moment, const std::
         check_float_mode();
       } catch (const std::bad_alloc&) {
         throw;
-      } catch (const std::exception& error) {
+      } catch (...) {
         throw ModelFailure(
-            fmt::format("step {}: adding agents threw in plot {}: {}", moment.step + 1, plot, error.what()));
+            fmt::format("step {}: adding agents threw in plot {}: {}", moment.step + 1, plot, thrown_text()));
       }
     }
   }
@@ -177,8 +178,8 @@ double changed_value(const World& world, const detail::GridChange& change, uint6
     const ModelCall call(world.grids[change.grid], step + 1, centre);
     value = change.new_value(value, centre);
     check_float_mode();
-  } catch (const std::exception& error) {
-    throw failure(fmt::format("threw: {}", error.what()));
+  } catch (...) {
+    throw failure(fmt::format("threw: {}", thrown_text()));
   }
   if (!std::isfinite(value)) throw failure("gave a value that is NaN or infinite");
   if (value < 0 && belongs_to_substance(world, change.grid))

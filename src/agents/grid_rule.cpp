@@ -6,6 +6,7 @@
 #include <stdexcept>
 
 #include "agents/model_call.hpp"
+#include "agents/thrown.hpp"
 #include "base/error.hpp"
 
 namespace halo {
@@ -73,8 +74,8 @@ double evaluate(const GridSettings& grid, const std::function<double(Vec3)>& fun
     const double value = function(at);
     check_float_mode();
     if (std::isfinite(value)) return value;
-  } catch (const std::exception& error) {
-    problem = fmt::format("threw: {}", error.what());
+  } catch (...) {
+    problem = fmt::format("threw: {}", thrown_text());
   }
   throw ModelFailure(
       fmt::format("grid '{}': {}({:g}, {:g}, {:g}) {}", grid.name, name, at.x, at.y, at.z, problem));

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <cstring>
 #include <mutex>
 
@@ -65,8 +66,15 @@ ThreadCalls& ThreadCalls::enlist() {
   pthread_getcpuclockid(pthread_self(), &clock);
   entry->cpu_clock_ = clock;
   entry->thread_id_ = gettid();
+  // `exit` destroys its thread's objects first, while the rest of the process is still whole.
   thread_local const struct Release {
-    ~Release() { std::exchange(this_thread, nullptr)->taken_ = false; }
+    ~Release() {
+      if (this_thread->subject_ != nullptr) {
+        this_thread->has_called_exit_ = true;
+        std::abort();
+      }
+      std::exchange(this_thread, nullptr)->taken_ = false;
+    }
   } release;
   return *(this_thread = entry);
 }
@@ -86,6 +94,10 @@ void ThreadCalls::complete_site() {
   copy_to_site();
   stack_.capture();
   complete_.store(true, std::memory_order_release);
+}
+
+std::string ThreadCalls::describe_crash(int signal) const {
+  return has_called_exit_ ? "called exit" : fmt::format("crashed ({})", strsignal(signal));
 }
 
 std::string ThreadCalls::caller() const {

@@ -71,6 +71,8 @@ class ThreadCalls {
   const CallSite& site() const { return *site_; }
   /// Where the thread was when its site was completed.
   const CallStack& stack() const { return stack_; }
+  /// Such as "crashed (Aborted)", for a call that raised `signal`. One that calls `exit` is made to abort.
+  std::string describe_crash(int signal) const;
 
   /// Only on the thread itself, during a call. Such as "agent 00...2a (Cell)".
   std::string caller() const;
@@ -93,6 +95,7 @@ class ThreadCalls {
   std::atomic<const void*> subject_ = nullptr;
   std::atomic<uint64_t> serial_ = 0;
   std::atomic<bool> complete_ = false;
+  std::atomic<bool> has_called_exit_ = false;
   const std::string* name_ = nullptr;
   // The batch itself is on the stack, which a rule that crashes may have overwritten.
   std::span<const Id> ids_;

@@ -8,6 +8,7 @@
 #include <stdexcept>
 
 #include "agents/model_call.hpp"
+#include "agents/thrown.hpp"
 #include "base/error.hpp"
 
 namespace halo {
@@ -163,8 +164,8 @@ std::optional<double> evaluate(const SubstanceRule& rule, std::string_view name,
     check_float_mode();
     if (!value || usable(*value)) return value;
     problem = fmt::format("must be from 0 to 1e100, not {:g}", *value);
-  } catch (const std::exception& error) {
-    problem = fmt::format("threw: {}", error.what());
+  } catch (...) {
+    problem = fmt::format("threw: {}", thrown_text());
   }
   throw ModelFailure(fmt::format("substance '{}': {}({:g}, {:g}, {:g}) {}", rule.settings->name, name, at.x,
                                  at.y, at.z, problem));
@@ -345,18 +346,20 @@ void SubstanceRule::fail_as_out_of_range(uint64_t state) const {
 
 double SubstanceRule::law(const Reaction& reaction, std::span<const double> reactants, uint64_t state,
                           Voxel voxel) const {
+  const Vec3 at = grid.centre(voxel);
   std::string problem;
   try {
-    const ModelCall call(*values, state + 1, grid.centre(voxel));
+    const ModelCall call(*values, state + 1, at);
     const double speed = reaction.law(reactants);
     check_float_mode();
     if (usable(speed)) return speed;
     problem = fmt::format("must be from 0 to 1e100, not {:g}", speed);
-  } catch (const std::exception& error) {
-    problem = fmt::format("threw: {}", error.what());
+  } catch (...) {
+    problem = fmt::format("threw: {}", thrown_text());
   }
-  throw ModelFailure(
-      fmt::format("reaction '{}': law({:g}) {}", reaction.name, fmt::join(reactants, ", "), problem));
+  throw ModelFailure(fmt::format("step {}: in the voxel at ({:g}, {:g}, {:g}), reaction '{}': law({:g}) {}",
+                                 state + 1, at.x, at.y, at.z, reaction.name, fmt::join(reactants, ", "),
+                                 problem));
 }
 
 }  // namespace halo

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "agents/model_call.hpp"
+#include "agents/thrown.hpp"
 #include "reference/plain_substances.hpp"
 #include "reference/turn.hpp"
 
@@ -60,8 +61,8 @@ void Reference::generate(bool agents, uint64_t most_agents) {
       check_float_mode();
     } catch (const std::bad_alloc&) {
       throw;
-    } catch (const std::exception& error) {
-      throw ModelFailure(fmt::format("populate threw in plot {}: {}", plot, error.what()));
+    } catch (...) {
+      throw ModelFailure(fmt::format("step 0: populate threw in plot {}: {}", plot, thrown_text()));
     }
     ledger_.agents += std::exchange(founders.added, 0);
   }

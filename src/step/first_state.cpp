@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "agents/model_call.hpp"
+#include "agents/thrown.hpp"
 
 namespace halo {
 namespace {
@@ -120,8 +121,8 @@ void FirstState::make_plot(uint64_t plot, detail::Nursery& nursery) const {
     check_float_mode();
   } catch (const std::bad_alloc&) {
     throw;
-  } catch (const std::exception& error) {
-    throw ModelFailure(fmt::format("step 0: populate threw in plot {}: {}", plot, error.what()));
+  } catch (...) {
+    throw ModelFailure(fmt::format("step 0: populate threw in plot {}: {}", plot, thrown_text()));
   }
 }
 

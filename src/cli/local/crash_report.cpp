@@ -46,9 +46,9 @@ void give_up_report(int) {
   auto lookup = std::async(std::launch::async, source_lines_of, std::cref(stack));
   const auto time_for_lines = std::chrono::seconds(patience_s / 2);
   const std::string lines = lookup.wait_for(time_for_lines) == std::future_status::ready ? lookup.get() : "";
-  const std::string text =
-      fmt::format("halo: {} crashed ({}){}{}\n", call != nullptr ? call->site().describe() : other_code,
-                  strsignal(signal), lines.empty() ? "" : " at ", lines);
+  const std::string what = call != nullptr ? call->site().describe() + " " + call->describe_crash(signal)
+                                           : fmt::format("{} crashed ({})", other_code, strsignal(signal));
+  const std::string text = fmt::format("halo: {}{}{}\n", what, lines.empty() ? "" : " at ", lines);
   std::ignore = write(STDERR_FILENO, text.data(), text.size());
   _exit(EXIT_FAILURE);
 }

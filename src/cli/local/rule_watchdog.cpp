@@ -261,8 +261,12 @@ void RuleWatchdog::watch() {
     std::this_thread::sleep_for(interval);
     watch_teardown(interval);
     watch_load(interval);
-    if (const int signal = crash_signal)
-      end_process(crashed_thread, Death::CRASHED, fmt::format("crashed ({})", strsignal(signal)));
+    if (const int signal = crash_signal) {
+      const ThreadCalls* thread = crashed_thread;
+      end_process(thread, Death::CRASHED,
+                  thread != nullptr ? thread->describe_crash(signal)
+                                    : fmt::format("crashed ({})", strsignal(signal)));
+    }
     std::unique_lock lock(mutex_);
     std::optional<uint64_t> resident;
     std::optional<std::pair<const ThreadCalls*, std::string>> runaway;
