@@ -1,0 +1,64 @@
+"""A `setup` may take as long as a rule may. Its node answers meanwhile, so nothing is taken for a fault."""
+
+from harness import Scenario, reference, wait_until
+from small_model import write_model
+
+EXEMPT = 'extern "C" [[gnu::visibility("default")]] void halo_outside_calls_change_no_result() {}\n'
+HEAD = """#include <cstdlib>
+    #include <filesystem>
+    #include <fstream>
+    #include <thread>
+    using namespace std::chrono_literals;"""
+
+
+def on_nodes(folder, code):
+    """The client is spared, and so is the trial that a node makes in another process."""
+    setup = f"""
+        std::string program, command;
+        std::ifstream words("/proc/self/cmdline");
+        getline(getline(words, program, '\\0'), command, '\\0');
+        if (command == "node") {{ {code} }}"""
+    return Scenario(write_model(folder, head=EXEMPT + HEAD, setup=setup), 4)
+
+
+def test_a_slow_setup_costs_no_recovery(make_cluster, tmp_path):
+    scenario, cluster = on_nodes(tmp_path, "std::this_thread::sleep_for(12s);"), make_cluster(3)
+    for node in cluster.nodes:
+        node.start()
+    cluster.submit(scenario, "--nodes=3")
+    watcher = cluster.watch()
+    outcome = watcher.finish()
+    assert watcher.events("recovery") == []
+    assert "recover" not in outcome.errors
+    assert not cluster.logged("is no longer the coordinator")
+    assert outcome.done["digest"] == reference(scenario).done["digest"]
+
+
+def test_a_node_that_is_told_to_end_in_setup_ends_and_does_not_blame_the_model(make_cluster, tmp_path):
+    begun, gate = tmp_path / "begun", tmp_path / "gate"
+    wait = f"""std::ofstream("{begun}").put('1');
+        while (!std::filesystem::exists("{gate}")) std::this_thread::sleep_for(20ms);"""
+    scenario, cluster = on_nodes(tmp_path, wait), make_cluster(1)
+    (node,) = cluster.nodes
+    node.start()
+    cluster.submit(scenario)
+    for _ in range(2):
+        wait_until(begun.exists, "setup to begin")
+        node.popen.terminate()
+        wait_until(lambda: not node.running(), "the node to end")
+        node.kill()
+        begun.unlink()
+        node.start()
+    gate.touch()
+    assert cluster.watch().finish().done["digest"] == reference(scenario).done["digest"]
+
+
+def test_a_setup_that_overflows_its_stack_on_the_nodes_fails_the_run(make_cluster, tmp_path):
+    dive = "auto dive = [](auto& self, volatile char* up) -> void { volatile char here[999] = {*up}; "
+    dive += "if (*here == 0) self(self, here); *up = *here; }; char top = 0; dive(dive, &top);"
+    cluster = make_cluster(1)
+    cluster.nodes[0].start()
+    with cluster.command("submit", *on_nodes(tmp_path, dive).arguments(), "--watch") as client:
+        wait_until(lambda: client.popen.poll() is not None or not cluster.nodes[0].running(), "an end")
+        assert cluster.nodes[0].running()
+        assert "its setup crashed" in client.finish(code=1).errors
