@@ -97,7 +97,7 @@ void ThreadCalls::complete_site() {
 }
 
 std::string ThreadCalls::describe_crash(int signal) const {
-  return has_called_exit_ ? "called exit" : fmt::format("crashed ({})", strsignal(signal));
+  return has_called_exit_ ? "failed: the model called exit" : fmt::format("crashed ({})", strsignal(signal));
 }
 
 std::string ThreadCalls::caller() const {
