@@ -173,9 +173,11 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [h9-local-mishaps.md](h9-local-mishaps.md) | Local commands crashed or refused after small mishaps |
 | [h10-hung-witness.md](h10-hung-witness.md) | A witness noticed a hung disk later than its vault |
 | [h11-crowds-of-true-callers.md](h11-crowds-of-true-callers.md) | Nodes that all called each other at once broke their own links |
+| [h12-slow-setup.md](h12-slow-setup.md) | A slow `setup` froze each node in turn |
 | [h14-own-address.md](h14-own-address.md) | A node did not find itself in the cluster file |
 | [h15-damaged-local-record.md](h15-damaged-local-record.md) | One wrong bit in a local run's record made it unreadable |
 | [h16-origin-and-via.md](h16-origin-and-via.md) | `submit --from CLUSTER` ignored `--via` and `--timeout` |
+| [h18-unnamed-failures.md](h18-unnamed-failures.md) | Some failures of a model named no step or place |
 | [a1-two-of-three.md](a1-two-of-three.md) | Why two machines of three may need an operator |
 | [a2-first-start.md](a2-first-start.md) | Why a first start waits for all keepers |
 | [a3-rule-takes-every-node.md](a3-rule-takes-every-node.md) | A rule took one node after another |

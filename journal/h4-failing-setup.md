@@ -14,8 +14,8 @@ model without loading it. From there the rules for a node that cannot load a mod
 **Tests.** In `test_impure_setup.py`.
 
 **Cost.** `--rule-timeout` and `--memory-limit` now bind `setup` on a node. A saved run whose `setup` needs longer goes on by `--from` with a larger timeout.
-Each node that the model fails on restarts once, and tries that run again only after another restart. While `setup` loops, its node does not answer,
-and nodes that become coordinator can meet that one after another.
+Each node that the model fails on restarts once, and tries that run again only after another restart. While `setup` looped, its node did not answer,
+until [it left the loop](h12-slow-setup.md).
 
 ## Kills, threads and destructors
 
@@ -29,7 +29,7 @@ An attack on that fix left three ways open. A stack overflow and a thrown string
 
 **Tests.** In `test_impure_setup.py`.
 
-**Cost.** The `setup` of a model that declares outside calls runs twice on each node, and blocks its loop twice as long. Two kills from outside during one node's `setup`
+**Cost.** The `setup` of a model that declares outside calls runs twice on each node. Two kills from outside during one node's `setup`
 leave that node out of the run until its next restart.
 
 **What is left.** Without something that restarts nodes, a kill that only a whole node provokes, as for its memory, still ends that node. So does `_exit` in a destructor that runs only after steps.

@@ -1,5 +1,7 @@
 #include "cluster/model_cache.hpp"
 
+#include <algorithm>
+
 namespace halo {
 
 Duration rule_timeout_of(const RunDefinition& definition) {
@@ -7,37 +9,75 @@ Duration rule_timeout_of(const RunDefinition& definition) {
   return std::chrono::seconds(seconds != 0 ? seconds : 30);
 }
 
-bool ModelCache::load(uint64_t run, std::string_view plugin, const RunDefinition& definition) {
-  ModelPtr model = attempt(run, plugin, definition);
-  if (!model) return false;
-  model_ = std::move(model);
-  plugin_ = plugin;
-  run_ = run;
-  return true;
+bool ModelCache::choose(uint64_t run) {
+  chosen_run_ = run;
+  return run == run_;
 }
 
-void ModelCache::try_out(const wire::LoadTrial& trial, bool may_keep) {
-  if (trial.keep() && may_keep) {
-    load(trial.run(), trial.plugin(), trial.definition());
-  } else {
-    attempt(trial.run(), trial.plugin(), trial.definition());
+void ModelCache::load(uint64_t run, std::string_view plugin, const RunDefinition& definition, Done done) {
+  request(run, plugin, definition).waiting.push_back(std::move(done));
+}
+
+void ModelCache::try_out(const wire::LoadTrial& trial, bool may_keep, Loop::Task done) {
+  if (trial.keep() && may_keep) choose(trial.run());
+  if (trial.run() == run_) {
+    result_.Clear();
+    result_.set_run(run_);
+    result_.set_trial(trial.serial());
+    return done();
   }
-  result_.set_trial(trial.serial());
+  Request& asked = request(trial.run(), trial.plugin(), trial.definition());
+  asked.trial = trial.serial();
+  asked.waiting.emplace_back([done = std::move(done)](const ModelPtr&) { done(); });
 }
 
-ModelPtr ModelCache::attempt(uint64_t run, std::string_view plugin, const RunDefinition& definition) {
+ModelCache::Request& ModelCache::request(uint64_t run, std::string_view plugin,
+                                         const RunDefinition& definition) {
+  const auto earlier = std::ranges::find(requests_, run, &Request::run);
+  if (earlier != requests_.end()) return *earlier;
+  requests_.push_back({.run = run, .plugin = std::string(plugin), .definition = definition});
+  if (requests_.size() == 1) begin_first();
+  return requests_.back();
+}
+
+/// The work has its own copy of all that it reads, since it may outlive the cache.
+void ModelCache::begin_first() {
+  struct Outcome {
+    ModelPtr model;
+    std::string failure;
+  };
+  const auto outcome = std::make_shared<Outcome>();
+  const Request& first = requests_.front();
+  runner_(
+      [outcome, loader = loader_, watcher = watcher_, run = first.run, plugin = first.plugin,
+       definition = first.definition] {
+        try {
+          if (watcher) watcher({run, rule_timeout_of(definition)});
+          outcome->model = loader(view_of(plugin), settings_of(definition));
+        } catch (const std::exception& error) {
+          outcome->failure = fit_for_record(error.what());
+        }
+        if (watcher) watcher({});
+      },
+      lifetime_.guard([this, outcome] { end_first(std::move(outcome->model), outcome->failure); }));
+}
+
+void ModelCache::end_first(ModelPtr model, const std::string& failure) {
+  Request ended = std::move(requests_.front());
+  requests_.pop_front();
+  const bool has_next = !requests_.empty();
   result_.Clear();
-  result_.set_run(run);
-  if (run == run_) return model_;
-  ModelPtr model;
-  try {
-    if (watcher_) watcher_({run, rule_timeout_of(definition)});
-    model = loader_(view_of(plugin), settings_of(definition));
-  } catch (const std::exception& error) {
-    result_.set_failure(fit_for_record(error.what()));
+  result_.set_run(ended.run);
+  result_.set_trial(ended.trial);
+  if (!model) result_.set_failure(failure);
+  if (model && ended.run == chosen_run_) {
+    model_ = model;
+    plugin_ = std::move(ended.plugin);
+    run_ = ended.run;
   }
-  if (watcher_) watcher_({});
-  return model;
+  for (const Done& done : ended.waiting) done(model);
+  model.reset();  // A crash in its destructor must not be taken for one of the next model.
+  if (has_next) begin_first();
 }
 
 }  // namespace halo

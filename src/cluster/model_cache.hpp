@@ -1,9 +1,11 @@
 // The model that a node has loaded, and how its last attempt to load one went.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "cluster/record.hpp"
 #include "cluster/wire.pb.h"
@@ -25,33 +27,59 @@ using LoadWatcher = std::function<void(const ModelLoad&)>;
 
 Duration rule_timeout_of(const RunDefinition& definition);
 
-/// Holds the model of the latest run.
+/// Runs `work` where the loop does not wait for it, then `done` on the loop.
+using LoadRunner = std::function<void(Loop::Task work, Loop::Task done)>;
+
+/// Holds the model of the latest run. A `setup` may take minutes, so loads run beside the loop, one at a
+/// time and in order. The loader and the watcher are called there. All else is for the loop only.
 class ModelCache {
  public:
-  explicit ModelCache(ModelLoader loader, LoadWatcher watcher = {})
-      : loader_(std::move(loader)), watcher_(std::move(watcher)) {}
+  /// Is given the model, or null if this node cannot load it. `result` is then of this load.
+  using Done = std::function<void(const ModelPtr&)>;
+
+  explicit ModelCache(ModelLoader loader, LoadWatcher watcher = {}, LoadRunner runner = {})
+      : loader_(std::move(loader)), watcher_(std::move(watcher)), runner_(std::move(runner)) {}
 
   /// 0 if there is none.
   uint64_t run() const { return run_; }
   const ModelPtr& model() const { return model_; }
   const std::string& plugin() const { return plugin_; }
 
-  /// Returns false, and keeps the model that it had, if this node cannot load the new one.
-  bool load(uint64_t run, std::string_view plugin, const RunDefinition& definition);
-  /// Finds out whether `load` would succeed. It is `load` if the trial asks for that, and `may_keep`.
-  void try_out(const wire::LoadTrial& trial, bool may_keep);
-  /// Of the last call of either.
+  /// Returns whether that run's model is the one held. From now on no load of another run replaces the model,
+  /// not even one that is under way, until that run is chosen.
+  bool choose(uint64_t run);
+  /// Call it if `choose` has returned false. A failure leaves the model that was held.
+  void load(uint64_t run, std::string_view plugin, const RunDefinition& definition, Done done);
+  /// Finds out whether `load` would succeed. Chooses the run if the trial asks for that, and `may_keep`.
+  /// If its model is the one held, calls `done` at once.
+  void try_out(const wire::LoadTrial& trial, bool may_keep, Loop::Task done);
+  /// Of the last load or trial that has ended.
   const wire::LoadResult& result() const { return result_; }
 
  private:
-  ModelPtr attempt(uint64_t run, std::string_view plugin, const RunDefinition& definition);
+  /// One call of the loader, for all who ask for the run before it has ended.
+  struct Request {
+    uint64_t run = 0;
+    std::string plugin;
+    RunDefinition definition;
+    uint64_t trial = 0;
+    std::vector<Done> waiting;
+  };
+
+  Request& request(uint64_t run, std::string_view plugin, const RunDefinition& definition);
+  void begin_first();
+  void end_first(ModelPtr model, const std::string& failure);
 
   ModelLoader loader_;
   LoadWatcher watcher_;
+  LoadRunner runner_;
+  uint64_t chosen_run_ = 0;
   uint64_t run_ = 0;
   std::string plugin_;
   ModelPtr model_;
   wire::LoadResult result_;
+  std::deque<Request> requests_;  ///< the first is under way
+  Lifetime lifetime_;
 };
 
 }  // namespace halo

@@ -25,7 +25,7 @@ def test_a_slow_setup_costs_no_recovery(make_cluster, tmp_path):
     scenario, cluster = on_nodes(tmp_path, "std::this_thread::sleep_for(12s);"), make_cluster(3)
     for node in cluster.nodes:
         node.start()
-    cluster.submit(scenario, "--nodes=3")
+    cluster.submit(scenario)
     watcher = cluster.watch()
     outcome = watcher.finish()
     assert watcher.events("recovery") == []
@@ -41,10 +41,10 @@ def test_a_node_that_is_told_to_end_in_setup_ends_and_does_not_blame_the_model(m
     scenario, cluster = on_nodes(tmp_path, wait), make_cluster(1)
     (node,) = cluster.nodes
     node.start()
-    cluster.submit(scenario)
+    cluster.submit(scenario, "--copies=1")
     for _ in range(2):
         wait_until(begun.exists, "setup to begin")
-        node.popen.terminate()
+        node.process.terminate()
         wait_until(lambda: not node.running(), "the node to end")
         node.kill()
         begun.unlink()
@@ -58,7 +58,7 @@ def test_a_setup_that_overflows_its_stack_on_the_nodes_fails_the_run(make_cluste
     dive += "if (*here == 0) self(self, here); *up = *here; }; char top = 0; dive(dive, &top);"
     cluster = make_cluster(1)
     cluster.nodes[0].start()
-    with cluster.command("submit", *on_nodes(tmp_path, dive).arguments(), "--watch") as client:
+    with cluster.command("submit", *on_nodes(tmp_path, dive).arguments(), "--copies=1", "--watch") as client:
         wait_until(lambda: client.popen.poll() is not None or not cluster.nodes[0].running(), "an end")
         assert cluster.nodes[0].running()
         assert "its setup crashed" in client.finish(code=1).errors

@@ -9,6 +9,7 @@
 #include "agents/model_output.hpp"
 #include "base/allocator.hpp"
 #include "base/presence.hpp"
+#include "base/signal_stack.hpp"
 #include "base/utf8.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/local/folder_lock.hpp"
@@ -20,6 +21,7 @@
 #include "keeper/keepers.hpp"
 #include "platform/real/real_disk.hpp"
 #include "platform/real/tcp_network.hpp"
+#include "platform/real/work_thread.hpp"
 
 namespace halo::cli {
 namespace {
@@ -67,7 +69,7 @@ std::string host_to_bind(const Options& options, const Address& address) {
         lock.expect_in_place();
     } catch (const std::runtime_error& displaced) {
       spdlog::error("{}; this node will {}", displaced.what(), ends ? "end" : "start again");
-      watchdog.note({});
+      watchdog.note_end();
       if (ends) _exit(EXIT_FAILURE);
       watchdog.restart();
     }
@@ -113,6 +115,16 @@ void require_utf8(const std::string& name, const char* option) {
 
   use_huge_pages();
   RealLoop loop;
+  // Not the compute thread, where a rule of an earlier run may be stuck, nor the background thread, for which
+  // other nodes' restores wait.
+  WorkThread loader("halo-loader");
+  node_options.run_load = [&](Loop::Task work, Loop::Task done) {
+    loader.push([&loop, work = std::move(work), done = std::move(done)]() mutable {
+      ensure_signal_stack();  // endless recursion must be reported like any other crash
+      work();
+      loop.post(std::move(done));
+    });
+  };
   TcpNetwork network(loop, {.keys = keys_in(cluster.keys),
                             .listen = host + port,
                             .advertise = port == ":0" ? "" : address,
@@ -132,7 +144,7 @@ void require_utf8(const std::string& name, const char* option) {
   // A node must survive being killed at any moment, so it needs no other way to end.
   for (const int signal : {SIGINT, SIGTERM}) {
     loop.on_signal(signal, [&] {
-      watchdog.note({});  // or the next process would take this end for a kill
+      watchdog.note_end();
       _exit(0);
     });
   }

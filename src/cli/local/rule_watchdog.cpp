@@ -190,10 +190,13 @@ void RuleWatchdog::note(const ModelWork& work) {
   work.traced ? trace_.begin(work) : trace_.end();
 }
 
-void RuleWatchdog::restart() const {
+void RuleWatchdog::note_end() {
+  const std::scoped_lock lock(mutex_);
+  trace_.end();
   trace_.end_setup();
-  start_again({}, signal_at_parents_death_);
 }
+
+void RuleWatchdog::restart() const { start_again({}, signal_at_parents_death_); }
 
 void RuleWatchdog::note_load(const ModelLoad& load) {
   [[maybe_unused]] thread_local const ExitTrap trap;

@@ -4,7 +4,7 @@
 // are, the node is given a moment to tell the coordinator, and the process is replaced by a new one, which
 // repeats the message. That needs no supervisor, and gives back whatever the model had taken.
 //
-// `setup` runs on the loop, so a node that is lost in it can tell nobody. Its next process refuses that
+// A node that is lost in `setup` may be in no epoch, and tells nobody. Its next process refuses that
 // run's model without loading it, and is then like any node that cannot load a model. The same goes
 // for the threads and the destructors of the latest model. Those of an earlier one only cost a restart.
 #pragma once
@@ -36,6 +36,8 @@ class RuleWatchdog {
   void note_load(const ModelLoad& load);
   /// A ModelLoader, for the load that has been noted.
   ModelPtr load(ByteView plugin, const Settings& settings) const;
+  /// The process is about to end for a reason of its own, which the next must not take for a kill.
+  void note_end();
   /// Starts the process again, under its id, and blames no model.
   [[noreturn]] void restart() const;
 

@@ -2,6 +2,8 @@
 //
 // A node may also join an epoch that is running, or leave it (cluster/membership.hpp).
 //
+// While it loads the model it reports itself as busy, and keeps what arrives for later.
+//
 // It mends nothing. At the first sign of trouble it stops, and says why in every heartbeat until the
 // coordinator ends the epoch.
 #pragma once
@@ -53,7 +55,10 @@ class Participant {
 
  private:
   void join_tree(const wire::Begin& begin);
-  bool load_model(const wire::Begin& begin);
+  void load_model(const wire::Begin& begin);
+  void start(const wire::Begin& begin, const ModelPtr& model);
+  void give_up_start();
+  bool is_loading() const { return !model_ && !trouble_; }
   void make_stepper(const wire::Begin& begin);
   void load_state(const wire::Begin& begin);
   void restore_failed(const RestoreResult& result);
@@ -98,6 +103,7 @@ class Participant {
   std::set<Address> halo_peers_;
 
   ModelPtr model_;
+  std::vector<Loop::Task> after_load_;  ///< handles what arrived while the model was being loaded
   ModelWork work_;
   std::shared_ptr<const Layout> layout_;  ///< of the first state
   uint64_t plans_ = 0;

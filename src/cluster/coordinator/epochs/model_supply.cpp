@@ -26,9 +26,7 @@ std::string load_failure(const Member& member, uint64_t run) {
 bool ModelSupply::load(const RunRecord& run, std::string& waiting, std::string& fatal) {
   ModelCache& models = services_.models;
   needs_other_coordinator_ = false;
-  if (fetched_run_ == run.id() && (!has_failed_ || !models.result().has_failure()))
-    has_failed_ = !models.load(run.id(), fetched_plugin_, run.definition());
-  if (models.run() == run.id()) {
+  if (models.choose(run.id())) {
     fetched_run_ = 0;
     fetched_plugin_ = {};
     return true;
@@ -37,6 +35,8 @@ bool ModelSupply::load(const RunRecord& run, std::string& waiting, std::string& 
     fetch(run, waiting);
     return false;
   }
+  if (loading_run_ != run.id() && (!has_failed_ || !models.result().has_failure())) begin_load(run);
+  if (loading_run_ == run.id()) return false;
 
   send_trials(run, fetched_plugin_, /*also_to_untried=*/true);
   bool all_have_failed = roster_.settled() && roster_.since_last_arrival() > time_for_others_to_join;
@@ -50,6 +50,16 @@ bool ModelSupply::load(const RunRecord& run, std::string& waiting, std::string& 
   // The machines that were stepping the run may come back, unless it has only this one.
   if (all_have_failed && (!run.stepping() || run.definition().share_machines())) fatal = text;
   return false;
+}
+
+void ModelSupply::begin_load(const RunRecord& run) {
+  loading_.cancel();
+  loading_run_ = run.id();
+  services_.models.load(run.id(), fetched_plugin_, run.definition(),
+                        loading_.guard([this](const ModelPtr& model) {
+                          if (std::exchange(loading_run_, 0) == fetched_run_) has_failed_ = !model;
+                          changed_();
+                        }));
 }
 
 void ModelSupply::fetch(const RunRecord& run, std::string& waiting) {

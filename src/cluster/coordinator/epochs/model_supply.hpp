@@ -41,6 +41,7 @@ class ModelSupply {
     bool keep = false;
   };
 
+  void begin_load(const RunRecord& run);
   void fetch(const RunRecord& run, std::string& waiting);
   void send_trials(const RunRecord& run, const std::string& plugin, bool also_to_untried);
   /// Returns false if it is too early for another.
@@ -61,6 +62,8 @@ class ModelSupply {
   std::string fetch_failure_;
   bool needs_other_coordinator_ = false;
   std::map<std::string, Trial> trials_;  ///< the latest of each member
+  uint64_t loading_run_ = 0;             ///< 0 if no load is under way
+  Lifetime loading_;
 };
 
 }  // namespace halo

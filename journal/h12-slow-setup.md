@@ -1,0 +1,25 @@
+# H12: a slow `setup` froze each node in turn
+
+**How it showed.** An independent tester of the core ran a model whose `setup` took 5 to 25 s, well inside `--rule-timeout`. A `halo::Places` of 12 million points
+is enough. With no fault, all six runs told of lost nodes or coordinators, or advised `halo cluster recover` for sound machines. They took 3 to 5.5 times as long
+as one `setup` to begin, and ended with the right bits.
+
+**Cause.** `setup` ran on the node's loop, so heartbeats, the lease and the witness stopped meanwhile. Each new coordinator loaded in its turn, and was deposed.
+
+**The fix.** `ModelCache` loads beside the loop, one model at a time: on a thread of its own in `halo node`, and as a background task in the simulator.
+
+- The coordinator begins no epoch until its own load has ended.
+- A node that is given an epoch passes it down the tree, and loads. Meanwhile it reports itself as busy, and keeps the plans, reports and frames that arrive. To
+  the others that is a slow restore, so no message has changed.
+- A load that ends late replaces the node's model only if its run is still the one last asked for.
+- The watchdog follows the thread that loads, as [before](h4-failing-setup.md). That thread has the same stack as all others, and one for signals.
+- A node now obeys SIGTERM during `setup`. It first removes its note of the load, or two such ends would count as kills, and it would refuse the model.
+
+**Options that lost.** On the compute thread, a load would wait behind a stuck rule of an earlier run, which the watchdog ends only once the next model is at work.
+On the background thread it would hold up the restores of other nodes. To begin an epoch only with nodes that have the model, the coordinator would have to send
+the plug-in to each itself, and not down the tree.
+
+**Tests.** `test_slow_setup.py`; `SlowLoad` and `ModelCache` in `tests/unit/cluster`.
+
+**Cost.** One more thread. A run begins after two `setup`s on the nodes: the coordinator's, then the others' at once. A node whose `setup` hangs is no longer dropped
+for its silence, so the run waits until the watchdog ends it: for `--rule-timeout` if it computes, and ten times that if it sleeps. A model's destructors still run on the loop.
