@@ -1,6 +1,6 @@
 """A `setup` may take as long as a rule may. Its node answers meanwhile, so nothing is taken for a fault."""
 
-from harness import Scenario, reference, wait_until
+from harness import Scenario, reference, run, wait_until
 from small_model import write_model
 
 EXEMPT = 'extern "C" [[gnu::visibility("default")]] void halo_outside_calls_change_no_result() {}\n'
@@ -35,30 +35,37 @@ def test_a_slow_setup_costs_no_recovery(make_cluster, tmp_path):
 
 
 def test_a_node_that_is_told_to_end_in_setup_ends_and_does_not_blame_the_model(make_cluster, tmp_path):
-    begun, gate = tmp_path / "begun", tmp_path / "gate"
-    wait = f"""std::ofstream("{begun}").put('1');
+    """Of three such ends, two fall on one node."""
+    gate = tmp_path / "gate"
+    wait = f"""std::ofstream(std::getenv("BEGUN")).put('1');
         while (!std::filesystem::exists("{gate}")) std::this_thread::sleep_for(20ms);"""
-    scenario, cluster = on_nodes(tmp_path, wait), make_cluster(1)
-    (node,) = cluster.nodes
-    node.start()
-    cluster.submit(scenario, "--copies=1")
-    for _ in range(2):
-        wait_until(begun.exists, "setup to begin")
+    scenario, cluster = on_nodes(tmp_path, wait), make_cluster(2)
+    for node in cluster.nodes:
+        node.env = {"BEGUN": str(tmp_path / node.name)}
+        node.start()
+    cluster.submit(scenario)
+
+    def end_one_in_setup():
+        node = wait_until(lambda: [n for n in cluster.nodes if (tmp_path / n.name).exists()], "a setup")[0]
         node.process.terminate()
         wait_until(lambda: not node.running(), "the node to end")
         node.kill()
-        begun.unlink()
+        (tmp_path / node.name).unlink()
         node.start()
+
+    for _ in range(3):
+        end_one_in_setup()
     gate.touch()
     assert cluster.watch().finish().done["digest"] == reference(scenario).done["digest"]
+    assert not cluster.logged("a model is refused")
 
 
-def test_a_setup_that_overflows_its_stack_on_the_nodes_fails_the_run(make_cluster, tmp_path):
-    dive = "auto dive = [](auto& self, volatile char* up) -> void { volatile char here[999] = {*up}; "
-    dive += "if (*here == 0) self(self, here); *up = *here; }; char top = 0; dive(dive, &top);"
-    cluster = make_cluster(1)
-    cluster.nodes[0].start()
-    with cluster.command("submit", *on_nodes(tmp_path, dive).arguments(), "--copies=1", "--watch") as client:
-        wait_until(lambda: client.popen.poll() is not None or not cluster.nodes[0].running(), "an end")
-        assert cluster.nodes[0].running()
-        assert "its setup crashed" in client.finish(code=1).errors
+def test_a_setup_that_overflows_its_stack_on_a_node_fails_the_run(run_dir, tmp_path):
+    dive = """auto dive = [](auto& self, volatile char* up) -> void {
+          volatile char here[999] = {*up};
+          if (*here == 0) self(self, here);
+          *up = *here;
+        };
+        char top = 0;
+        dive(dive, &top);"""
+    assert "its setup crashed" in run(on_nodes(tmp_path, dive), run_dir, code=1).errors
