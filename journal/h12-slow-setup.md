@@ -19,6 +19,10 @@ as one `setup` to begin, and ended with the right bits.
 On the background thread it would hold up the restores of other nodes. To begin an epoch only with nodes that have the model, the coordinator would have to send
 the plug-in to each itself, and not down the tree.
 
+**On the way.** At first loads took simulated time in the unit tests too. That shifted `PreviousSave.OfAnEarlierRunMakesWay*` into
+[the race that N2 records as a cost](n2-no-fallback-after-the-end.md#earlier-runs): the first save began before room was made. That race is not mended. Those tests'
+loads take no time, as before, unless a test asks for it.
+
 **Tests.** `test_slow_setup.py`; `SlowLoad` and `ModelCache` in `tests/unit/cluster`.
 
 **Cost.** One more thread. A run begins after two `setup`s on the nodes: the coordinator's, then the others' at once. A node whose `setup` hangs is no longer dropped

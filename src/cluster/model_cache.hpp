@@ -27,7 +27,7 @@ using LoadWatcher = std::function<void(const ModelLoad&)>;
 
 Duration rule_timeout_of(const RunDefinition& definition);
 
-/// Runs `work` where the loop does not wait for it, then `done` on the loop.
+/// Runs `work` later, on any thread, and then `done` on the loop.
 using LoadRunner = std::function<void(Loop::Task work, Loop::Task done)>;
 
 /// Holds the model of the latest run. A `setup` may take minutes, so loads run beside the loop, one at a

@@ -42,7 +42,7 @@ struct NodeOptions {
 
   VaultSettings vault;                    ///< the name is filled in
   ModelLoader load_model;                 ///< by default, load_model
-  LoadRunner run_load;                    ///< by default, the loop's background thread
+  LoadRunner run_load;                    ///< by default, on the loop: only for quick loads
   double modelled_seconds_per_agent = 0;  ///< see StepperSettings
 
   LoadWatcher watch_load;                            ///< may be empty
