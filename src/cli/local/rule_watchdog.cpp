@@ -92,6 +92,8 @@ struct ExitTrap {
   ~ExitTrap() { leave_model_to_watchdog(exit_call); }
 };
 
+void trap_exit_on_this_thread() { [[maybe_unused]] thread_local const ExitTrap trap; }
+
 void report_crash(int signal, siginfo_t* cause, void*) {
   CallStack::escape_from_capture();
   const bool own_fault = cause->si_code > 0 || cause->si_pid == getpid();
@@ -158,6 +160,7 @@ RuleWatchdog::RuleWatchdog(const std::filesystem::path& data_folder, const NodeO
       trace_(data_folder, node.threads),
       last_death_(trace_.take_death()),
       kills_(trace_.take_kills_in_setup()) {
+  trap_exit_on_this_thread();  // the loop destroys models
   prctl(PR_GET_PDEATHSIG, &signal_at_parents_death_);
   if (std::optional<Death> death = take_over()) last_death_ = std::move(death);
   if (last_death_) spdlog::warn("the last process of this node ended thus: {}", last_death_->text());
@@ -199,7 +202,7 @@ void RuleWatchdog::note_end() {
 void RuleWatchdog::restart() const { start_again({}, signal_at_parents_death_); }
 
 void RuleWatchdog::note_load(const ModelLoad& load) {
-  [[maybe_unused]] thread_local const ExitTrap trap;
+  trap_exit_on_this_thread();
   const std::scoped_lock lock(mutex_);
   if (std::exchange(load_, std::nullopt)) {
     trace_.end_setup();
