@@ -333,7 +333,9 @@ def test_a_node_that_is_killed_twice_in_setup_refuses_the_model(run_dir, tmp_pat
     assert "its setup was running on each of the last 2 occasions when its node was killed" in outcome.errors
 
 
-@pytest.mark.parametrize("fault", ["std::abort()", "std::exit(0)", *long("for (volatile bool loops = true; loops;) {}")])
+@pytest.mark.parametrize(
+    "fault", ["std::abort()", "std::exit(0)", *long("for (volatile bool loops = true; loops;) {}")]
+)
 def test_a_model_that_fails_as_it_is_destroyed_costs_its_nodes_only_a_restart(fault, make_cluster, tmp_path):
     source = write_model(
         tmp_path,
