@@ -179,9 +179,11 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [h9-local-mishaps.md](h9-local-mishaps.md) | Local commands crashed or refused after small mishaps |
 | [h10-hung-witness.md](h10-hung-witness.md) | A witness noticed a hung disk later than its vault |
 | [h11-crowds-of-true-callers.md](h11-crowds-of-true-callers.md) | Nodes that all called each other at once broke their own links |
+| [h12-slow-setup.md](h12-slow-setup.md) | A slow `setup` froze each node in turn |
 | [h14-own-address.md](h14-own-address.md) | A node did not find itself in the cluster file |
 | [h15-damaged-local-record.md](h15-damaged-local-record.md) | One wrong bit in a local run's record made it unreadable |
 | [h16-origin-and-via.md](h16-origin-and-via.md) | `submit --from CLUSTER` ignored `--via` and `--timeout` |
+| [h18-unnamed-failures.md](h18-unnamed-failures.md) | Some failures of a model named no step or place |
 | [h17-copies-after-growing.md](h17-copies-after-growing.md) | A local run that was resumed on more nodes lacked copies |
 | [h19-resume-keeps-too-much.md](h19-resume-keeps-too-much.md) | `resume --steps` passed the limit on kept steps |
 | [h21-etcd-on-a-hung-disk.md](h21-etcd-on-a-hung-disk.md) | A node that ran etcd hung with its disk |

@@ -92,6 +92,8 @@ struct ExitTrap {
   ~ExitTrap() { leave_model_to_watchdog(exit_call); }
 };
 
+void trap_exit_on_this_thread() { [[maybe_unused]] thread_local const ExitTrap trap; }
+
 void report_crash(int signal, siginfo_t* cause, void*) {
   CallStack::escape_from_capture();
   const bool own_fault = cause->si_code > 0 || cause->si_pid == getpid();
@@ -158,6 +160,7 @@ RuleWatchdog::RuleWatchdog(const std::filesystem::path& data_folder, const NodeO
       trace_(data_folder, node.threads),
       last_death_(trace_.take_death()),
       kills_(trace_.take_kills_in_setup()) {
+  trap_exit_on_this_thread();  // the loop destroys models
   prctl(PR_GET_PDEATHSIG, &signal_at_parents_death_);
   if (std::optional<Death> death = take_over()) last_death_ = std::move(death);
   if (last_death_) spdlog::warn("the last process of this node ended thus: {}", last_death_->text());
@@ -190,13 +193,16 @@ void RuleWatchdog::note(const ModelWork& work) {
   work.traced ? trace_.begin(work) : trace_.end();
 }
 
-void RuleWatchdog::restart() const {
+void RuleWatchdog::note_end() {
+  const std::scoped_lock lock(mutex_);
+  trace_.end();
   trace_.end_setup();
-  start_again({}, signal_at_parents_death_);
 }
 
+void RuleWatchdog::restart() const { start_again({}, signal_at_parents_death_); }
+
 void RuleWatchdog::note_load(const ModelLoad& load) {
-  [[maybe_unused]] thread_local const ExitTrap trap;
+  trap_exit_on_this_thread();
   const std::scoped_lock lock(mutex_);
   if (std::exchange(load_, std::nullopt)) {
     trace_.end_setup();
@@ -261,8 +267,12 @@ void RuleWatchdog::watch() {
     std::this_thread::sleep_for(interval);
     watch_teardown(interval);
     watch_load(interval);
-    if (const int signal = crash_signal)
-      end_process(crashed_thread, Death::CRASHED, fmt::format("crashed ({})", strsignal(signal)));
+    if (const int signal = crash_signal) {
+      const ThreadCalls* thread = crashed_thread;
+      end_process(thread, Death::CRASHED,
+                  thread != nullptr ? thread->describe_crash(signal)
+                                    : fmt::format("crashed ({})", strsignal(signal)));
+    }
     std::unique_lock lock(mutex_);
     std::optional<uint64_t> resident;
     std::optional<std::pair<const ThreadCalls*, std::string>> runaway;

@@ -1,0 +1,71 @@
+"""A `setup` may take as long as a rule may. Its node answers meanwhile, so nothing is taken for a fault."""
+
+from harness import Scenario, reference, run, wait_until
+from small_model import write_model
+
+EXEMPT = 'extern "C" [[gnu::visibility("default")]] void halo_outside_calls_change_no_result() {}\n'
+HEAD = """#include <cstdlib>
+    #include <filesystem>
+    #include <fstream>
+    #include <thread>
+    using namespace std::chrono_literals;"""
+
+
+def on_nodes(folder, code):
+    """The client is spared, and so is the trial that a node makes in another process."""
+    setup = f"""
+        std::string program, command;
+        std::ifstream words("/proc/self/cmdline");
+        getline(getline(words, program, '\\0'), command, '\\0');
+        if (command == "node") {{ {code} }}"""
+    return Scenario(write_model(folder, head=EXEMPT + HEAD, setup=setup), 4)
+
+
+def test_a_slow_setup_costs_no_recovery(make_cluster, tmp_path):
+    scenario, cluster = on_nodes(tmp_path, "std::this_thread::sleep_for(12s);"), make_cluster(3)
+    for node in cluster.nodes:
+        node.start()
+    cluster.submit(scenario)
+    watcher = cluster.watch()
+    outcome = watcher.finish()
+    assert watcher.events("recovery") == []
+    assert "recover" not in outcome.errors
+    assert not cluster.logged("is no longer the coordinator")
+    assert outcome.done["digest"] == reference(scenario).done["digest"]
+
+
+def test_a_node_that_is_told_to_end_in_setup_ends_and_does_not_blame_the_model(make_cluster, tmp_path):
+    """Of three such ends, two fall on one node."""
+    gate = tmp_path / "gate"
+    wait = f"""std::ofstream(std::getenv("BEGUN")).put('1');
+        while (!std::filesystem::exists("{gate}")) std::this_thread::sleep_for(20ms);"""
+    scenario, cluster = on_nodes(tmp_path, wait), make_cluster(2)
+    for node in cluster.nodes:
+        node.env = {"BEGUN": str(tmp_path / node.name)}
+        node.start()
+    cluster.submit(scenario)
+
+    def end_one_in_setup():
+        node = wait_until(lambda: [n for n in cluster.nodes if (tmp_path / n.name).exists()], "a setup")[0]
+        node.process.terminate()
+        wait_until(lambda: not node.running(), "the node to end")
+        node.kill()
+        (tmp_path / node.name).unlink()
+        node.start()
+
+    for _ in range(3):
+        end_one_in_setup()
+    gate.touch()
+    assert cluster.watch().finish().done["digest"] == reference(scenario).done["digest"]
+    assert not cluster.logged("a model is refused")
+
+
+def test_a_setup_that_overflows_its_stack_on_a_node_fails_the_run(run_dir, tmp_path):
+    dive = """auto dive = [](auto& self, volatile char* up) -> void {
+          volatile char here[999] = {*up};
+          if (*here == 0) self(self, here);
+          *up = *here;
+        };
+        char top = 0;
+        dive(dive, &top);"""
+    assert "its setup crashed" in run(on_nodes(tmp_path, dive), run_dir, code=1).errors
