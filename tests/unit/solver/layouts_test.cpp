@@ -354,6 +354,46 @@ TEST(Solver, OnlyNodesWhoseTilesMoveAreSentVoxels) {
   EXPECT_EQ(nodes.traffic.messages, 3);  // the first two to each other, and the third to the second
 }
 
+/// A periodic world with one metered substance.
+ModelPtr metered_model(Vec3 size, Voxel voxels, double longest_move) {
+  World world{.size = size, .longest_move = longest_move};
+  world.walls = Wall::periodic;
+  world.substance({.name = "glucose",
+                   .voxels = {voxels[0], voxels[1], voxels[2]},
+                   .diffusion = 1,
+                   .sub_steps = 2,
+                   .walls = GridWall::periodic,
+                   .initial = [](Vec3 at) { return 1 + at.x * at.y + at.z; },
+                   .metered = true});
+  return model_of(world);
+}
+
+TEST(Solver, LongMovesAddAtMostTheWholeGridOfMeansToANode) {
+  // A channel, a cube, and voxels that are thin on one axis.
+  for (const auto& [size, voxels, longest_move] : {std::tuple(Vec3{96, 8, 8}, Voxel{96, 8, 8}, 30.0),
+                                                   std::tuple(Vec3{32, 32, 32}, Voxel{32, 32, 32}, 40.0),
+                                                   std::tuple(Vec3{3, 5, 4}, Voxel{3, 3, 100}, 1.5)}) {
+    const ModelPtr near = metered_model(size, voxels, 0), far = metered_model(size, voxels, longest_move);
+    PlainGrids plain(*far);
+    plain.step(0, {});
+    for (const int cuts : {0, 1, 3}) {
+      SCOPED_TRACE(testing::Message() << voxels[0] << " wide, " << cuts << " cuts");
+      Nodes still(near, halved(near->domain, cuts)), nodes(far, halved(far->domain, cuts));
+      for (Nodes* each : {&still, &nodes}) {
+        each->generate();
+        each->step();
+      }
+      EXPECT_EQ(nodes.digest(), plain.digest());
+      Dice dice(cuts);
+      expect_same_readings(*far, nodes, plain, dice);
+      // The means of this state and of the last, with the usual margin.
+      const Mesh mesh(grid_rule(far->world, 0), voxels);
+      const uint64_t whole = VoxelArray(mesh, grown({{}, voxels}, ImplicitGrid::margin)).memory_bytes();
+      EXPECT_LE(nodes.solvers[0].memory_bytes(), still.solvers[0].memory_bytes() + 2 * whole);
+    }
+  }
+}
+
 TEST(Solver, LeavesGridsWithFewSubStepsAlone) {
   World world{.size = {8, 8, 8}};
   world.grid({.name = "slow", .voxels = 8, .sub_steps = most_sub_steps_with_blocks});
