@@ -24,6 +24,21 @@ bool overlap(const Mesh& mesh, const VoxelRange& a, const VoxelRange& b) {
   return true;
 }
 
+/// The tile with its margin. That is widened for meters, but only until it has all of a periodic axis.
+VoxelRange held_for(const GridShape& shape, const VoxelRange& tile) {
+  VoxelRange held;
+  for (size_t axis = 0; axis < 3; ++axis) {
+    int32_t for_meters = shape.meter_margins[axis];
+    if (shape.mesh.periodic[axis])
+      for_meters =
+          std::min(for_meters, (shape.mesh.cells[axis] - (tile.high[axis] - tile.low[axis]) + 1) / 2);
+    const VoxelRange around = shape.mesh.around(tile, std::max(shape.margin, for_meters));
+    held.low[axis] = around.low[axis];
+    held.high[axis] = around.high[axis];
+  }
+  return held;
+}
+
 void sort_and_unique(std::vector<NodeIndex>& nodes) {
   std::ranges::sort(nodes);
   nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
@@ -56,7 +71,7 @@ Partition::Partition(const GridShape& grid, Tiling owners, NodeIndex node, const
     : shape(grid),
       self(node),
       tiles(std::move(owners)),
-      held(with_ranges(tiles, [&](const VoxelRange& tile) { return grid.mesh.around(tile, grid.margin); })),
+      held(with_ranges(tiles, [&](const VoxelRange& tile) { return held_for(grid, tile); })),
       own(ranges_of(tiles, self)),
       margins(shape.mesh, tiles, held, self, true),
       spares_(last != nullptr && last->own == own ? last->spares_ : std::make_shared<Spares>()) {

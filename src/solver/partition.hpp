@@ -17,6 +17,7 @@ struct GridShape {
   Mesh mesh;
   int32_t margin = 0;          ///< of values, round a tile
   int32_t deposit_margin = 0;  ///< of the deposits that a tile needs
+  Voxel meter_margins{};       ///< of a grid of means: how far from a tile they may be read, on each axis
 };
 
 /// The ghost beyond a wall, from the voxel within.

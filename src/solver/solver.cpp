@@ -9,15 +9,16 @@ namespace halo {
 namespace {
 
 /// A meter is read where its agent was before its last move, which another model may have made.
-int32_t margin_for_meters(const Model& model, const GridRule& rule, double meter_reach) {
+Voxel margins_for_meters(const Model& model, const GridRule& rule, double meter_reach) {
   const double reach = std::max(model.domain.longest_move(), meter_reach) + model.domain.slack();
-  double voxels = 0;
+  Voxel margins{};
   for (size_t axis = 0; axis < 3; ++axis) {
     if (rule.spacing[axis] == 0) continue;
     const double moved = std::ceil(reach / rule.spacing[axis]);
-    voxels = std::max(voxels, std::min<double>(moved, rule.voxels[axis]));
+    margins[axis] =
+        Partition::agent_margin + static_cast<int32_t>(std::min<double>(moved, rule.voxels[axis]));
   }
-  return Partition::agent_margin + static_cast<int32_t>(voxels);
+  return margins;
 }
 
 GridShape shape_of(const Model& model, uint32_t grid, const SubstanceRule* substance, double meter_reach) {
@@ -32,8 +33,8 @@ GridShape shape_of(const Model& model, uint32_t grid, const SubstanceRule* subst
   }
   shape.faces = substance->faces;
   shape.margin = ImplicitGrid::margin;
-  if (substance->settings->metered)
-    shape.margin = std::max(shape.margin, margin_for_meters(model, shape.rule, meter_reach));
+  if (substance->handle.mean == grid)
+    shape.meter_margins = margins_for_meters(model, shape.rule, meter_reach);
   shape.deposit_margin = Multigrid::margin;
   return shape;
 }

@@ -8,7 +8,7 @@
 // A step in which the solver acts:
 //   1. Deposits go to every node whose tile they are near.
 //   2. Each substance takes its sub-steps (implicit_grid.hpp), and each other grid its own
-//      (explicit_grid.hpp), all in the same rounds.
+//      (explicit_grid.hpp), all in the same rounds. Then the means of metered substances go to their holders.
 //   3. Every holder of a voxel applies the changes that fire.
 //   4. If the layout's change moves a tile, voxels go to their new holders.
 #pragma once
@@ -89,7 +89,7 @@ class Solver {
   Processors processors_;
   SolverTuning tuning_;
   Mail mail_;
-  std::vector<GridShape> shapes_;  ///< of the grids that we step. A grid of means has its substance's
+  std::vector<GridShape> shapes_;  ///< of the grids that we step
   std::vector<Tiling> loaded_;     ///< by grid, until introduce()
   Values next_;
   std::shared_ptr<const Values> values_;

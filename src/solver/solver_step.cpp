@@ -58,12 +58,12 @@ void read_deposits(const Partition& partition, Mail& mail, StripedDeposits& depo
   }
 }
 
-/// Adds one sub-step's values to the means, which are whole after the last.
-void add_to_means(const Processors& processors, const TileArrays& values, int sub_step, int sub_steps,
-                  TileArrays& means) {
+/// Adds one sub-step's values to the means in the tiles `own`, which are whole after the last.
+void add_to_means(const Processors& processors, const std::vector<VoxelRange>& own, const TileArrays& values,
+                  int sub_step, int sub_steps, TileArrays& means) {
   const double divisor = sub_step + 1 == sub_steps ? sub_steps : 1;
   for (size_t tile = 0; tile < means.size(); ++tile) {
-    processors.for_each_row(means[tile].range(), [&](Voxel first, size_t width) {
+    processors.for_each_row(own[tile], [&](Voxel first, size_t width) {
       const double* row = values[tile].at(first);
       double* const sums = means[tile].at(first);
       if (sub_step == 0) std::fill_n(sums, width, 0.0);
@@ -150,12 +150,17 @@ Task Solver::advance_substances(uint64_t step) {
     }
     while (run_all(tasks)) co_yield next_round;
 
+    tasks.clear();
     for (const SubstanceRule* rule : due) {
       if (!rule->settings->metered) continue;
+      const Partition& partition = *next_.grids_[rule->handle.mean].partition;
       std::shared_ptr<TileArrays>& means = workspaces_[rule->handle.mean].next;
-      if (sub_step == 0) means = next_.grids_[rule->handle.mean].partition->new_arrays();
-      add_to_means(processors_, *next_.grids_[rule->handle.index].arrays, sub_step, rule->sub_steps, *means);
+      if (sub_step == 0) means = partition.new_arrays();
+      add_to_means(processors_, partition.own, *next_.grids_[rule->handle.index].arrays, sub_step,
+                   rule->sub_steps, *means);
+      if (sub_step + 1 == rule->sub_steps) tasks.push_back(partition.margins.run(mail_, *means, *means));
     }
+    while (run_all(tasks)) co_yield next_round;
   }
 }
 
