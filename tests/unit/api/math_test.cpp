@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <bit>
+#include <cfloat>
 #include <cmath>
 #include <cstdint>
 #include <cstdlib>
@@ -75,6 +76,47 @@ TEST(Math, GivesThePinnedBits) {
     }
     EXPECT_EQ(hash, function.pinned) << function.name;
   }
+}
+
+/// Tries 1,000 arguments from `low` to `high`, and 20 on each side of `high`, the last with a finite result.
+void expect_right_up_to(const char* name, auto ours, auto precise, double low, double high, int ulps = 1) {
+  std::vector<double> xs;
+  for (int i = 0; i < 1000; ++i) xs.push_back(std::lerp(low, high, i / 1000.0));
+  for (int i = -20; i <= 20; ++i) xs.push_back(std::bit_cast<double>(std::bit_cast<int64_t>(high) + i));
+  for (const double x : xs) {
+    if (std::abs(x) <= std::abs(high)) {
+      ASSERT_LE(std::abs(ours(x) - precise(x)), ulps * 0x1p-52L * std::abs(precise(x))) << name << " " << x;
+    } else if (!std::isnan(x)) {
+      ASSERT_EQ(ours(x), std::copysign(HUGE_VAL, ours(high))) << name << " " << x;
+    }
+  }
+}
+
+TEST(Math, IsInfiniteOnlyWhereTheAnswerIs) {
+  expect_right_up_to("exp", halo::exp, expl, 709.78271, 709.782712893384);
+  expect_right_up_to("expm1", halo::expm1, expm1l, 709.78271, 709.782712893384);
+  expect_right_up_to("log1p", halo::log1p, log1pl, 1e306, DBL_MAX);
+  for (const double sign : {-1, 1}) {
+    expect_right_up_to("sinh", halo::sinh, sinhl, sign * 709, sign * 710.4758600739439);
+    expect_right_up_to("cosh", halo::cosh, coshl, sign * 709, sign * 710.4758600739439);
+    expect_right_up_to(
+        "pow", [](double x) { return halo::pow(x, 3); }, [](long double x) { return powl(x, 3); },
+        sign * 5.6438e102, sign * 5.643803094122361e102, 2);
+    EXPECT_EQ(halo::sinh(sign * HUGE_VAL), sign * HUGE_VAL);
+    EXPECT_EQ(halo::cosh(sign * DBL_MAX), HUGE_VAL);
+    EXPECT_NEAR(halo::pow(sign * DBL_MAX, 1), sign * DBL_MAX, 0x1p-52 * DBL_MAX);
+  }
+  expect_right_up_to("tgamma", halo::tgamma, tgammal, 171.6243769, 171.6243769563027);
+  expect_right_up_to("lgamma", halo::lgamma, lgammal, 2.55e305, 2.5599833278516383e305);
+  for (int n = -1024; n <= 1024; ++n) {
+    if (n == 0 || n == 1024 || 1024 % n != 0) continue;
+    EXPECT_EQ(halo::pow(std::ldexp(1.0, n), 1024.0 / n), HUGE_VAL) << n;
+  }
+  for (const double pole : {halo::pow(0, -5e-324), halo::pow(0, -2), -halo::pow(-0.0, -3), halo::tgamma(0),
+                            halo::lgamma(-2), -halo::log1p(-1)})
+    EXPECT_EQ(pole, HUGE_VAL);
+  for (const auto function : {halo::exp, halo::log1p, halo::tgamma, halo::lgamma})
+    EXPECT_EQ(function(HUGE_VAL), HUGE_VAL);
 }
 
 /// Ordinary numbers beside awkward ones, since a vector function takes a slow path if any lane needs it.
