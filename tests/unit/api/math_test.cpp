@@ -54,6 +54,11 @@ const std::vector<Function> functions = {
      0x491ab73bbc13d133},
     {"hypot", [](double x) { return halo::hypot(x, 3); }, [](long double x) { return hypotl(x, 3); }, -9, 9,
      0x3340ba4ba7520d76},
+    // Where SLEEF overflows too soon.
+    {"exp", halo::exp, expl, 709.782711, 709.7827128, 0x5378430569a404d5},
+    {"log1p", halo::log1p, log1pl, 1e307, 1.001e307, 0x0bbdad03eebcb386},
+    {"sinh", halo::sinh, sinhl, -710.475, -709.78, 0xd83afcbca58477b6},
+    {"cosh", halo::cosh, coshl, 709.78, 710.475, 0xaef37a12b0389ad8},
 };
 
 TEST(Math, IsWithinOneUnitInTheLastPlace) {
@@ -140,10 +145,15 @@ std::vector<double> mixed_arguments(uint64_t seed) {
 }
 
 /// `ours` is called with each set of instructions, as a function with a `target` attribute would call it.
-void expect_same_bits(const char* name, auto ours, auto plain) {
+/// It must give the bits of `plain`, unless that is infinite where `precise` is not.
+void expect_same_bits(const char* name, auto ours, auto plain, auto precise) {
   static const std::vector<double> xs = mixed_arguments(1), ys = mixed_arguments(2);
   std::vector<double> expected(xs.size()), results(xs.size());
-  for (size_t i = 0; i < xs.size(); ++i) expected[i] = plain(xs[i], ys[i]);
+  for (size_t i = 0; i < xs.size(); ++i) {
+    expected[i] = plain(xs[i], ys[i]);
+    if (std::isinf(expected[i]) && std::abs(precise(xs[i], ys[i])) <= DBL_MAX)
+      expected[i] = ours(xs[i], ys[i]);
+  }
   const auto agrees = [&](size_t i, double result) {
     return std::isnan(result) ? std::isnan(expected[i])
                               : std::bit_cast<uint64_t>(result) == std::bit_cast<uint64_t>(expected[i]);
@@ -158,14 +168,15 @@ void expect_same_bits(const char* name, auto ours, auto plain) {
   }
 }
 
-#define UNARY(name)                                          \
-  expect_same_bits(                                          \
-      #name, [](double x, double) { return halo::name(x); }, \
-      [](double x, double) { return detail::Sleef_cinz_##name##d1_u10purec(x); })
+#define UNARY(name)                                                               \
+  expect_same_bits(                                                               \
+      #name, [](double x, double) { return halo::name(x); },                      \
+      [](double x, double) { return detail::Sleef_cinz_##name##d1_u10purec(x); }, \
+      [](double x, double) { return name##l(x); })
 #define BINARY(name, ulps)                                        \
   expect_same_bits(                                               \
       #name, [](double x, double y) { return halo::name(x, y); }, \
-      detail::Sleef_cinz_##name##d1_##ulps##purec)
+      detail::Sleef_cinz_##name##d1_##ulps##purec, name##l)
 
 TEST(Math, GivesTheSameBitsInEveryLaneOfEveryWidth) {
   UNARY(exp), UNARY(exp2), UNARY(expm1), UNARY(log), UNARY(log2), UNARY(log10), UNARY(log1p), UNARY(cbrt),
