@@ -159,6 +159,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [w17-reuse-and-another-end.md](w17-reuse-and-another-end.md) | `--reuse` reported a run that was given another end meanwhile |
 | [w18-hidden-import.md](w18-hidden-import.md) | `verify` did not read an import that a save hid |
 | [w19-fields-of-one-name.md](w19-fields-of-one-name.md) | Two fields got one name in VTKHDF |
+| [w22-early-overflow.md](w22-early-overflow.md) | Maths functions gave infinity where the answer is finite |
 | [s1-foreign-code.md](s1-foreign-code.md) | Other users' code |
 | [s2-floods.md](s2-floods.md) | Callers without the key took the descriptors and memory of a node and its etcd, and kept peers out |
 | [s3-hdf5-is-only-data.md](s3-hdf5-is-only-data.md) | An HDF5 import was more than data |
