@@ -160,9 +160,9 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [w17-reuse-and-another-end.md](w17-reuse-and-another-end.md) | `--reuse` reported a run that was given another end meanwhile |
 | [w18-hidden-import.md](w18-hidden-import.md) | `verify` did not read an import that a save hid |
 | [w19-fields-of-one-name.md](w19-fields-of-one-name.md) | Two fields got one name in VTKHDF |
-| [w22-early-overflow.md](w22-early-overflow.md) | Maths functions gave infinity where the answer is finite |
 | [w20-export-killed-among-files.md](w20-export-killed-among-files.md) | An export that was killed left files of two steps |
 | [w21-lagging-observables.md](w21-lagging-observables.md) | The metrics gave an observable the wrong step |
+| [w22-early-overflow.md](w22-early-overflow.md) | Maths functions gave infinity where the answer is finite |
 | [s1-foreign-code.md](s1-foreign-code.md) | Other users' code |
 | [s2-floods.md](s2-floods.md) | Callers without the key took the descriptors and memory of a node and its etcd, and kept peers out |
 | [s3-hdf5-is-only-data.md](s3-hdf5-is-only-data.md) | An HDF5 import was more than data |
@@ -180,9 +180,9 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [h14-own-address.md](h14-own-address.md) | A node did not find itself in the cluster file |
 | [h15-damaged-local-record.md](h15-damaged-local-record.md) | One wrong bit in a local run's record made it unreadable |
 | [h16-origin-and-via.md](h16-origin-and-via.md) | `submit --from CLUSTER` ignored `--via` and `--timeout` |
-| [h20-margins-for-meters.md](h20-margins-for-meters.md) | A metered substance in a periodic world took thousands of times its memory |
 | [h17-copies-after-growing.md](h17-copies-after-growing.md) | A local run that was resumed on more nodes lacked copies |
 | [h19-resume-keeps-too-much.md](h19-resume-keeps-too-much.md) | `resume --steps` passed the limit on kept steps |
+| [h20-margins-for-meters.md](h20-margins-for-meters.md) | A metered substance in a periodic world took thousands of times its memory |
 | [a1-two-of-three.md](a1-two-of-three.md) | Why two machines of three may need an operator |
 | [a2-first-start.md](a2-first-start.md) | Why a first start waits for all keepers |
 | [a3-rule-takes-every-node.md](a3-rule-takes-every-node.md) | A rule took one node after another |
