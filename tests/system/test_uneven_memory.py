@@ -2,6 +2,7 @@
 
 import h5py
 import numpy as np
+import pytest
 
 from cluster import ENDLESS
 from harness import Scenario, halo, plugin_for_tests, run
@@ -45,6 +46,42 @@ def test_an_import_in_one_corner_is_shared_out(run_dir, tmp_path):
     outcome = run(scenario, run_dir, *words, "--nodes=4", "--memory-limit=40MiB")
     assert not outcome.events("recovery")
     assert outcome.done["digest"] == halo("reference", *scenario.arguments(), *words, "--json").done["digest"]
+
+
+@pytest.mark.parametrize("axis", "xz")
+def test_a_short_line_in_a_vast_world_is_shared_out(run_dir, tmp_path, axis):
+    """The nodes would be half full. Each plot also has one stray."""
+    source = write_model(
+        tmp_path,
+        fields="std::array<double, 64> genes{}; HALO_PRIVATE(genes)",
+        setup="world.size = {1e9, 1e9, 1e9}; world.plot_side = 2e8;",
+        populate=f"""plot.add(Cell{{}}, plot.random_position());
+            const halo::Vec3 start{{7e8, 7e8, 7e8}};
+            for (int n = 0; n < 60'000 && plot.box().contains(start); ++n) {{
+              halo::Vec3 place = start;
+              place.{axis} += n * 0.001;
+              plot.add(Cell{{}}, place);
+            }}""",
+        rule="self->genes[0] += 1;",
+    )
+    scenario = Scenario(source, 3)
+    outcome = run(scenario, run_dir, "--nodes=4", "--memory-limit=50MiB")
+    assert outcome.done["digest"] == halo("reference", *scenario.arguments(), "--json").done["digest"]
+
+
+def test_populate_is_not_blamed_for_the_agents_of_one_full_plot(run_dir, tmp_path):
+    """They take 316 MiB, and are all in the first guess at one node's region. The nodes have room for 500."""
+    source = write_model(
+        tmp_path,
+        fields="std::array<double, 64> genes{}; HALO_PRIVATE(genes)",
+        setup="world.size = {1000, 1000, 1000}; world.plot_side = 1000;",
+        populate="""for (int n = 0; n < 600'000; ++n)
+            plot.add(Cell{}, {plot.uniform(0, 100), plot.uniform(0, 100), plot.uniform(0, 100)});""",
+        rule="self->genes[0] += 1;",
+    )
+    outcome = run(Scenario(source, 1), run_dir, "--nodes=8", "--memory-limit=200MiB")
+    assert outcome.done["agents"] == 600_000
+    assert not outcome.events("recovery")
 
 
 def test_a_huddle_outlives_a_loss_and_takes_a_newcomer(make_cluster):

@@ -42,6 +42,31 @@ TEST(EqualBoxes, ThinSidesAreNotCut) {
   }
 }
 
+TEST(EvenlyFilled, SharesOutALineOfAnyLengthAnywhereByMemory) {
+  const std::vector<Capacity> nodes{{.memory_bytes = 1000},
+                                    {.memory_bytes = 3000},
+                                    {.memory_bytes = 1000},
+                                    {.memory_bytes = 2000},
+                                    {.memory_bytes = 3000}};
+  const Domain domain = cube(1e9);
+  for (const double at : {0.0, 7e8}) {
+    for (const double length : {0.01, 60.0, 1e8}) {
+      for (size_t axis = 0; axis < 3; ++axis) {
+        Box line{{at, at, at}, {at + 1e-6, at + 1e-6, at + 1e-6}};
+        line.high[axis] = at + length;
+        const Loads loads{{.box = line, .bytes = 4900}, {.box = domain.box(), .bytes = 100}};
+        const Layout layout = evenly_filled(domain, loads, nodes);
+        for (NodeIndex node = 0; node < nodes.size(); ++node) {
+          const Box region = layout.region(node);
+          EXPECT_NEAR(total(loads, region).bytes, nodes[node].memory_bytes / 2.0, 5) << at << " " << length;
+          const Box part = intersection(region, line);
+          EXPECT_EQ(part.size()[(axis + 1) % 3], line.size()[(axis + 1) % 3]) << "it was cut lengthwise";
+        }
+      }
+    }
+  }
+}
+
 TEST(FirstLayout, SharesOutThePopulatedPartByPower) {
   const Box sheet{{100, 100, 0}, {300, 300, 10}};
   const std::vector<Capacity> nodes{
