@@ -91,6 +91,47 @@ Box worth_cutting(const Domain& domain, const Box& populated, size_t nodes) {
   return cells >= static_cast<double>(nodes) ? populated : Box{{}, domain.size()};
 }
 
+/// The place on one axis of `box` below which a `share` of the loads' bytes lie, or of the box if they have
+/// none. It is found by halving, which is as fine as a double, however small a part of the box the loads
+/// fill.
+double place_of_share(const Box& box, size_t axis, Loads loads, double share) {
+  double low = box.low[axis], high = box.high[axis], wanted = share * total(loads, &Load::bytes);
+  if (!(wanted > 0)) return std::lerp(low, high, share);
+  for (double middle = 0; (middle = std::midpoint(low, high)) > low && middle < high;) {
+    double below = 0;
+    for (const Load& load : loads)
+      below += load.bytes * std::clamp((middle - load.box.low[axis]) / load.box.size()[axis], 0.0, 1.0);
+    (below < wanted ? low : high) = middle;
+    std::erase_if(loads, [&](const Load& load) {
+      if (load.box.high[axis] <= low) wanted -= load.bytes;
+      return load.box.high[axis] <= low || load.box.low[axis] >= high;
+    });
+  }
+  return high;
+}
+
+/// Cuts a leaf in two again and again, across the axis on which the middle half of the bytes is longest. A
+/// few strays do not change that axis.
+void share_out_bytes(BoxTree& tree, BoxTree::Index leaf, const Loads& loads, std::span<const Share> shares) {
+  tree.set(leaf, shares.front().node);
+  if (shares.size() == 1) return;
+  const Box box = tree[leaf].box;
+  const size_t axis = std::ranges::max(std::array<size_t, 3>{0, 1, 2}, {}, [&](size_t along) {
+    return place_of_share(box, along, loads, 0.75) - place_of_share(box, along, loads, 0.25);
+  });
+  const std::array halves{shares.first(shares.size() / 2), shares.subspan(shares.size() / 2)};
+  const double cut = place_of_share(box, axis, loads, weight_of(halves[0]) / weight_of(shares));
+  if (!(box.low[axis] < cut && cut < box.high[axis])) return;
+  const BoxTree::Index lower = tree.split(leaf, axis, cut);
+  for (BoxTree::Index side = 0; side < 2; ++side) {
+    Loads parts;
+    for (const Load& load : loads) {
+      if (const Load part = load.clipped(tree[lower + side].box); part.bytes > 0) parts.push_back(part);
+    }
+    share_out_bytes(tree, lower + side, parts, halves[side]);
+  }
+}
+
 }  // namespace
 
 Layout equal_boxes(const Domain& domain, uint32_t nodes) {
@@ -112,11 +153,14 @@ Layout first_layout(const Domain& domain, const Box& populated, std::span<const 
 }
 
 Layout evenly_filled(const Domain& domain, Loads loads, std::span<const Capacity> nodes) {
-  for (Load& load : loads) load.work = load.bytes;
-  Claims claims(1);
+  for (Load& load : loads) load.box = intersection(load.box, domain.box());
+  std::erase_if(loads, [](const Load& load) { return load.box.empty(); });
+  std::vector<Share> shares;
   for (NodeIndex node = 0; node < nodes.size(); ++node)
-    claims[0].push_back({node, static_cast<double>(nodes[node].memory_bytes) + 1, INFINITY});
-  return shift_cuts(BoxTree(domain.box()), static_cast<uint32_t>(nodes.size()), claims, loads);
+    shares.push_back({node, static_cast<double>(nodes[node].memory_bytes) + 1});
+  Layout layout{BoxTree(domain.box()), static_cast<uint32_t>(nodes.size())};
+  share_out_bytes(layout.tree, BoxTree::root, loads, shares);
+  return layout;
 }
 
 Layout random_layout(const Domain& domain, uint32_t nodes, uint64_t seed) {

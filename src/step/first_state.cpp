@@ -14,19 +14,28 @@ constexpr size_t sampled_plots = 16;
 constexpr size_t mapped_plots = 16;
 /// Blocks are looked at, and so is the memory, whenever about so many agents for each thread have been made.
 constexpr uint64_t batch_agents = 65536;
+/// A thread adds the bytes of the agents that it has made to the common sum whenever they are this many.
+constexpr uint64_t batch_bytes = 65536;
 
-/// Keeps the agents that fall in the region, until they are put in their blocks.
+/// Keeps the agents that fall in the region, until they are put in their blocks. One plot may make more
+/// than a node can hold, so once all threads' `made_bytes` pass `most_bytes`, they are only counted.
 class alignas(64) Founders final : public detail::Nursery {
  public:
-  Founders(const StepRules& rules, const Box& region)
-      : rules_(rules), region_(region), rows_(rules.formats.size()) {}
+  Founders(const StepRules& rules, const Box& region, std::atomic<uint64_t>& made_bytes, uint64_t most_bytes)
+      : rules_(rules),
+        region_(region),
+        made_bytes_(made_bytes),
+        most_bytes_(most_bytes),
+        rows_(rules.formats.size()) {}
 
   void add(uint32_t kind, Id id, Vec3 position, const void* record) override {
     const std::optional<Vec3> placed = rules_.model->domain.place(position);
     if (!placed || !region_.contains(*placed)) return;
     const RowFormat& format = rules_.formats[kind];
-    format.write_migrant(rows_[kind].extend(format.migrant_bytes), id, *placed, record);
     ++count;
+    new_bytes_ += sizeof(Id) + sizeof(Vec3) + format.record_bytes;
+    if (new_bytes_ >= batch_bytes) has_room_ = (made_bytes_ += std::exchange(new_bytes_, 0)) <= most_bytes_;
+    if (has_room_) format.write_migrant(rows_[kind].extend(format.migrant_bytes), id, *placed, record);
   }
 
   /// Returns how many they were.
@@ -59,6 +68,9 @@ class alignas(64) Founders final : public detail::Nursery {
  private:
   const StepRules& rules_;
   Box region_;
+  std::atomic<uint64_t>& made_bytes_;
+  uint64_t most_bytes_, new_bytes_ = 0;
+  bool has_room_ = true;
   std::vector<Bytes> rows_;
   std::vector<std::pair<uint32_t, size_t>> homes_;
 };
@@ -129,7 +141,8 @@ void FirstState::populate(uint64_t most_bytes) {
   if (region_.empty()) return;
   const Model& model = *rules_.model;
   const std::vector<uint64_t> plots = plots_touching(model.domain, model.world.plots(), {region_});
-  std::vector<Founders> founders(workers_.threads(), Founders(rules_, region_));
+  std::atomic<uint64_t> made_bytes = 0;
+  std::vector<Founders> founders(workers_.threads(), Founders(rules_, region_, made_bytes, most_bytes));
   std::vector<bool> made(plots.size());
 
   // A few plots from all over tell how many agents to plan for.
@@ -170,11 +183,12 @@ void FirstState::populate(uint64_t most_bytes) {
       }
     });
     cut_overfull_blocks();
-    if (memory_bytes() <= most_bytes) continue;
+    const uint64_t bytes = std::max<uint64_t>(memory_bytes(), made_bytes);
+    if (bytes <= most_bytes) continue;
     const double share_made = std::min(1.0, static_cast<double>(next) / static_cast<double>(plots.size()));
     throw DoesNotFit(fmt::format(
         "the first state does not fit: one region needs about {:.1f} times the memory of its node",
-        static_cast<double>(memory_bytes()) / static_cast<double>(most_bytes) / share_made));
+        static_cast<double>(bytes) / static_cast<double>(most_bytes) / share_made));
   }
 }
 
