@@ -34,7 +34,7 @@ Two things did not: what a gathering run had lost was never recomputed, and a ru
 - *A line in a world 10^9 radii wide did not fit* nodes that would have been half full. The map was right, but it was cut by the balancer's code, which blurs each box to a millionth of the box that it cuts.
   That also chose the axis by variance, which rounding or a few strays decide. `evenly_filled` now finds each cut by halving, across the axis on which the middle half of the bytes is longest.
 - *`populate` was blamed for the engine's memory* when one plot held every agent. A node kept all of the plot's agents in its region before it looked at their size, so the watchdog saw one call outgrow the limit.
-  Once they pass the node's budget they are now only counted, and the shortage is an ordinary one.
+  Once they pass the node's budget they are now only counted, and the shortage is an ordinary one. That alone was not enough: their one growing array took over twice its size, so they now wait in arrays of 4 MiB.
 
 The tests are `EvenlyFilled`, `test_a_short_line_in_a_vast_world_is_shared_out` and `test_populate_is_not_blamed_for_the_agents_of_one_full_plot`. Only layouts that follow a shortage change.
 

@@ -16,6 +16,8 @@ constexpr size_t mapped_plots = 16;
 constexpr uint64_t batch_agents = 65536;
 /// A thread adds the bytes of the agents that it has made to the common sum whenever they are this many.
 constexpr uint64_t batch_bytes = 65536;
+/// Rows wait in arrays of about this size at most, since one that grows takes its memory twice or more.
+constexpr size_t most_rows_bytes = size_t{4} << 20;
 
 /// Keeps the agents that fall in the region, until they are put in their blocks. One plot may make more
 /// than a node can hold, so once all threads' `made_bytes` pass `most_bytes`, they are only counted.
@@ -35,29 +37,17 @@ class alignas(64) Founders final : public detail::Nursery {
     ++count;
     new_bytes_ += sizeof(Id) + sizeof(Vec3) + format.record_bytes;
     if (new_bytes_ >= batch_bytes) has_room_ = (made_bytes_ += std::exchange(new_bytes_, 0)) <= most_bytes_;
-    if (has_room_) format.write_migrant(rows_[kind].extend(format.migrant_bytes), id, *placed, record);
+    if (!has_room_) return;
+    if (rows_[kind].size() >= most_rows_bytes) full_rows_.emplace_back(kind, std::exchange(rows_[kind], {}));
+    format.write_migrant(rows_[kind].extend(format.migrant_bytes), id, *placed, record);
   }
 
   /// Returns how many they were.
   uint64_t move_to(const BlockSet& blocks) {
+    for (; !full_rows_.empty(); full_rows_.pop_back())
+      place(full_rows_.back().first, full_rows_.back().second, blocks);
     for (uint32_t kind = 0; kind < rows_.size(); ++kind) {
-      const size_t row_bytes = rules_.formats[kind].migrant_bytes;
-      homes_.clear();
-      for (size_t at = 0; at < rows_[kind].size(); at += row_bytes)
-        homes_.emplace_back(blocks.at(RowFormat::migrant_position(&rows_[kind][at])), at);
-      std::ranges::sort(homes_);
-      for (auto home = homes_.begin(); home != homes_.end();) {
-        const uint32_t index = home->first;
-        Block& block = *blocks[index].block;
-        const std::scoped_lock lock(block.arrivals_mutex);
-        const auto end = std::ranges::upper_bound(home, homes_.end(), std::pair(index, SIZE_MAX));
-        AgentTable& table = block.kinds[kind].agents;
-        table.records.grow_to(table.size() + (end - home));
-        for (; home != end; ++home) {
-          const std::byte* row = &rows_[kind][home->second];
-          table.append(load<Id>(row), RowFormat::migrant_position(row), row + RowFormat::record_at);
-        }
-      }
+      place(kind, rows_[kind], blocks);
       rows_[kind].clear();
     }
     return std::exchange(count, 0);
@@ -66,12 +56,33 @@ class alignas(64) Founders final : public detail::Nursery {
   uint64_t count = 0;
 
  private:
+  void place(uint32_t kind, const Bytes& rows, const BlockSet& blocks) {
+    const size_t row_bytes = rules_.formats[kind].migrant_bytes;
+    homes_.clear();
+    for (size_t at = 0; at < rows.size(); at += row_bytes)
+      homes_.emplace_back(blocks.at(RowFormat::migrant_position(&rows[at])), at);
+    std::ranges::sort(homes_);
+    for (auto home = homes_.begin(); home != homes_.end();) {
+      const uint32_t index = home->first;
+      Block& block = *blocks[index].block;
+      const std::scoped_lock lock(block.arrivals_mutex);
+      const auto end = std::ranges::upper_bound(home, homes_.end(), std::pair(index, SIZE_MAX));
+      AgentTable& table = block.kinds[kind].agents;
+      table.records.grow_to(table.size() + (end - home));
+      for (; home != end; ++home) {
+        const std::byte* row = &rows[home->second];
+        table.append(load<Id>(row), RowFormat::migrant_position(row), row + RowFormat::record_at);
+      }
+    }
+  }
+
   const StepRules& rules_;
   Box region_;
   std::atomic<uint64_t>& made_bytes_;
   uint64_t most_bytes_, new_bytes_ = 0;
   bool has_room_ = true;
-  std::vector<Bytes> rows_;
+  std::vector<Bytes> rows_;                            ///< by kind
+  std::vector<std::pair<uint32_t, Bytes>> full_rows_;  ///< with their kinds
   std::vector<std::pair<uint32_t, size_t>> homes_;
 };
 
