@@ -1,4 +1,5 @@
 // The save before the last, which a run falls back on.
+#include <ranges>
 #include <set>
 
 #include "small_cluster.hpp"
@@ -95,6 +96,85 @@ TEST(PreviousSave, ThoseOfEarlierRunsTakeNoMoreRoomThanIsLeft) {
   cluster.expect_right_ending(cluster.watch());
   cluster.world.run_for(5s);
   EXPECT_THAT(steps_on(all), ElementsAre(0, 5, 30));
+}
+
+/// Four machines and a finished run. No disk has room for another piece.
+class PreviousSaveOnFullDisks : public testing::Test {
+ protected:
+  void finish_run(uint64_t steps) {
+    RunDefinition definition = gossips(steps);
+    (*definition.mutable_settings())["agents"] = "3000";
+    cluster.expect_right_ending(cluster.run_until_saved(definition, steps));
+    cluster.world.run_for(5s);
+    for (size_t node = 0; node < 4; ++node) leave_room(cluster.machine(node), 1000);
+    cluster.world.run_for(5s);
+    staying = cluster.followers();
+    leaver = std::exchange(staying[0], &cluster.coordinator());
+  }
+
+  static void leave_room(sim::Machine& machine, uint64_t bytes) {
+    machine.drive().capacity_bytes = VaultSettings().reserve_bytes + machine.drive().used_bytes() + bytes;
+  }
+
+  /// As `halo drain --timeout=20`.
+  std::string drain() {
+    sim::Process& process = terminal.restart();
+    Client& client = process.emplace<Client>(
+        process.loop(), process.network(),
+        ClientOptions{.nodes = {staying[0]->address()}, .patience = 20s, .watches_give_up = true});
+    outcome.reset();
+    client.drain(leaver->address(),
+                 [this](const auto& answer) { outcome = answer.refusal ? answer.refusal->text : "drained"; });
+    cluster.world.run_until([this] { return outcome.has_value(); }, 60s);
+    return outcome.value_or("still waiting");
+  }
+
+  size_t fewest_copies_of_step(uint64_t step) {
+    std::map<std::string, size_t> copies;
+    for (sim::Machine* machine : staying) {
+      for (const Disk::Entry& file : machine->drive().list(std::string(vault_folder))) {
+        if (!is_blob(file.path) && id_in_name(file.path).value().step == step) ++copies[file.path];
+      }
+    }
+    return copies.size() < 4 ? 0 : std::ranges::min(copies | std::views::values);
+  }
+
+  SmallCluster cluster{4};
+  sim::Machine& terminal = cluster.world.add_client("terminal");
+  std::vector<sim::Machine*> staying;
+  sim::Machine* leaver = nullptr;
+  std::optional<std::string> outcome;
+};
+
+TEST_F(PreviousSaveOnFullDisks, MakesWayForADrain) {
+  finish_run(30);
+  EXPECT_EQ(drain(), "drained");
+  EXPECT_EQ(fewest_copies_of_step(30), 2);
+}
+
+TEST_F(PreviousSaveOnFullDisks, MakesWayForTheCopiesOfALostMachine) {
+  finish_run(30);
+  leaver->cut_power();
+  cluster.world.run_for(60s);
+  EXPECT_EQ(fewest_copies_of_step(30), 2);
+}
+
+TEST_F(PreviousSaveOnFullDisks, StaysIfTheCopiesFailForAnotherReason) {
+  finish_run(30);
+  for (sim::Machine* machine : staying) {
+    leave_room(*machine, 1 << 30);
+    machine->faults.disk_fails = [](const std::string& path) { return path.find(".piece") != path.npos; };
+  }
+  EXPECT_THAT(drain(), testing::HasSubstr("cannot write to its disk"));
+  EXPECT_THAT(steps_on(staying), ElementsAre(20, 30));
+}
+
+TEST_F(PreviousSaveOnFullDisks, WithNoneToMakeWayADrainSaysWhyAndHeedsItsTimeout) {
+  finish_run(5);
+  EXPECT_THAT(drain(), testing::HasSubstr("room"));
+  for (sim::Machine* machine : staying) leave_room(*machine, 1 << 30);
+  EXPECT_EQ(drain(), "drained");
+  EXPECT_EQ(fewest_copies_of_step(5), 2);
 }
 
 TEST(PreviousSave, NoOlderStatesPileUpWhileALostSaveIsRecomputed) {
