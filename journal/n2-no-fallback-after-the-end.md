@@ -28,3 +28,18 @@ The first of them had required the save to go with the next submission, which wa
 
 **Cost.** On roomy disks every finished run takes the room of two saves. A first save that comes within a moment of the first state may begin before the room is made, which costs a rollback of those few steps.
 Where the disks are short, all earlier runs give way at once, and P18 does not hold for them.
+
+## Room for drains and repairs
+
+**How it showed.** An independent tester of the last fix finished eight runs on five small disks, and drained three nodes in turn. The third drain never returned, not even at its `--timeout`,
+and gave no reason. With the three machines lost instead, runs stayed at one copy. The disks had room for all that must be kept.
+
+**Cause.** The saves before the last made way only for an active run. And a drain counted as under way for as long as copies were lacking, even if every try to make them failed.
+
+**Fix.** If a repair fails, no disk would take the copy, and some only for lack of room, those saves go. So they do if a recomputed state finds no room. A run keeps its own while part of
+its last save has no copy, and the active run's goes last. The third copy of a model or a chapter is not worth them. A drain whose copies have failed at the latest try gives that failure,
+and is no longer under way.
+
+**Tests.** `PreviousSaveOnFullDisks.*`, all four of which failed before. No test shows the case of a recomputed state.
+
+**Cost.** All earlier runs give way at once, and P18 does not hold for them. `halo drain --timeout` can end while a later try is about to succeed; the node goes on leaving.

@@ -22,8 +22,8 @@ Coordinator::Coordinator(const Services& services, const Office& office, size_t 
       collector_(services, registry_, roster_, replicator_),
       director_(services, registry_, roster_, custodian_, replicator_, repairer_, collector_,
                 [this] { wake(); }),
-      reception_(services, registry_, roster_, custodian_, replicator_, record_repairer_, run_search_,
-                 collector_, director_.historian(), director_.run_job(), [this] { wake(); }),
+      reception_(services, registry_, roster_, custodian_, replicator_, repairer_, record_repairer_,
+                 run_search_, collector_, director_.historian(), director_.run_job(), [this] { wake(); }),
       ticker_(services.loop, tick_period, [this] {
         roster_.tick();
         if (director_.run_job().launcher().lacks_nodes()) invite_absentees();

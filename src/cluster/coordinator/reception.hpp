@@ -19,8 +19,8 @@ namespace halo {
 class Reception {
  public:
   Reception(const Services& services, Registry& registry, Roster& roster, Custodian& custodian,
-            const EntryReplicator& replicator, const RecordRepairer& record_repairer, RunSearch& run_search,
-            GarbageCollector& collector, Historian& historian, RunJob& run_job,
+            const EntryReplicator& replicator, Repairer& repairer, const RecordRepairer& record_repairer,
+            RunSearch& run_search, GarbageCollector& collector, Historian& historian, RunJob& run_job,
             std::function<void()> changed);
 
   void receive(const Address& client, wire::Request request);
@@ -67,6 +67,7 @@ class Reception {
   Roster& roster_;
   Custodian& custodian_;
   const EntryReplicator& replicator_;
+  Repairer& repairer_;
   const RecordRepairer& record_repairer_;
   RunSearch& run_search_;
   GarbageCollector& collector_;

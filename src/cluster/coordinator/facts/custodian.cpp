@@ -182,6 +182,23 @@ bool Custodian::has_room_for(uint64_t bytes, const Redundancy& redundancy,
   return room >= bytes * redundancy.copies;
 }
 
+bool Custodian::lacks_room_for_copy(const Piece& piece, const Redundancy& redundancy) const {
+  bool is_any_full = false;
+  for (const auto& [name, member] : roster_.members()) {
+    const auto is_as_good = [&, &place = member](const std::string& holder) {
+      const Member& other = *roster_.find(holder);
+      if (redundancy.share_machines) return &other == &place;
+      return !other.leaving && other.status().machine() == place.status().machine();
+    };
+    if (member.leaving || std::ranges::any_of(piece.holders, is_as_good)) continue;
+    const bool is_full = member.latest.disk_over_quota() ||
+                         member.status().free_disk_bytes() < VaultSettings().reserve_bytes + piece.bytes;
+    if (!is_full && !member.latest.disk_refuses()) return false;
+    is_any_full |= is_full;
+  }
+  return is_any_full;
+}
+
 bool Custodian::previous_saves_are_in_the_way(const RunRecord& active) {
   const auto& runs = registry_.record().runs();
   const auto has_previous = [](const RunRecord& run) { return !run.previous_save().empty(); };

@@ -45,6 +45,8 @@ class Custodian {
   /// Whether the disks could take a save of which one copy is so large.
   /// The holders of `just_written` may not have told of the room that it takes.
   bool has_room_for(uint64_t bytes, const Redundancy& redundancy, std::span<const Piece> just_written = {});
+  /// Whether no disk would take a further copy of the located piece, and some only for lack of room.
+  bool lacks_room_for_copy(const Piece& piece, const Redundancy& redundancy) const;
   /// Whether the active run's next save may not fit, and some run's previous save could make way for it.
   /// Not while the run might have to fall back.
   bool previous_saves_are_in_the_way(const RunRecord& active);

@@ -256,6 +256,11 @@ void Historian::set_waypoint(std::optional<StoredState> state) {
 void Historian::note_fault(const Epoch& epoch, const std::string& reporter, const wire::Trouble& trouble) {
   Job::note_fault(epoch, reporter, trouble);
   if (trouble.kind() == wire::Trouble::CRASH) fatal_ = trouble.text();
+  // The state that it goes on from takes room too.
+  const Redundancy redundancy = epoch.redundancy();
+  if (trouble.kind() == wire::Trouble::NOT_SAVED &&
+      !custodian_.has_room_for(2 * epoch.save_bytes() / redundancy.copies, redundancy))
+    repairer_.make_room();
 }
 
 void Historian::epoch_ends(const Epoch& /*epoch*/) { unhindered_ = services_.loop.now(); }

@@ -7,6 +7,7 @@ Job::Job(const JobContext& context)
       registry_(context.registry),
       roster_(context.roster),
       custodian_(context.custodian),
+      repairer_(context.repairer),
       collector_(context.collector),
       control_(context.control),
       changed_(context.changed),

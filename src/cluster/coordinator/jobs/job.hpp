@@ -92,6 +92,7 @@ class Job {
   Registry& registry_;
   Roster& roster_;
   Custodian& custodian_;
+  Repairer& repairer_;
   GarbageCollector& collector_;
   EpochControl& control_;
   const std::function<void()>& changed_;

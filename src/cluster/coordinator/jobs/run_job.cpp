@@ -21,7 +21,6 @@ RunJob::RunJob(const JobContext& context, Historian& historian)
     : Job(context),
       historian_(historian),
       replicator_(context.replicator),
-      repairer_(context.repairer),
       probation_(context.probation),
       links_(context.links) {}
 

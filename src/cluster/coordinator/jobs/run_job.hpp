@@ -73,7 +73,6 @@ class RunJob final : public Job {
 
   Historian& historian_;
   const EntryReplicator& replicator_;
-  Repairer& repairer_;
   Probation& probation_;
   LinkGraph& links_;
 

@@ -8,7 +8,7 @@ constexpr Duration pause_after_failed_repair = 5s;
 
 }  // namespace
 
-Repairer::Repairer(const Services& services, const Registry& registry, Roster& roster, Custodian& custodian)
+Repairer::Repairer(const Services& services, Registry& registry, Roster& roster, Custodian& custodian)
     : services_(services), registry_(registry), roster_(roster), custodian_(custodian) {}
 
 bool Repairer::insist_on_blobs(const RunRecord& run) {
@@ -29,6 +29,7 @@ void Repairer::advance(Pace pace) {
     if (std::exchange(repair_, nullptr)) checked_version_ = 0;
     return;
   }
+  if (registry_.idle() && std::exchange(lacks_room_, false)) drop_spare_saves();
   if (repair_ && pace == Pace::hurried) repair_->hurry();
   const bool due = (urgent_ && failed_repairs_ == 0) || (now >= next_check_ && roster_.settled());
   if (repair_ || !due || !roster_.roll_answered()) return;
@@ -46,6 +47,36 @@ void Repairer::advance(Pace pace) {
     confirming_ = true;
     roster_.call_roll();
   }
+}
+
+void Repairer::drop_spare_saves() {
+  std::set<uint64_t> runs;
+  for (const RunRecord& run : registry_.record().runs()) {
+    if (run.previous_save().empty() || run.saves().empty()) continue;
+    Manifest last = Manifest::parse(view_of(*run.saves().rbegin()));
+    if (custodian_.locate(last)) runs.insert(run.id());
+  }
+  if (runs.empty()) return;
+  if (runs.size() > 1 && registry_.active_run()) runs.erase(registry_.active_run()->id());
+  services_.log("{} runs give up the save before their last, to make room for copies", runs.size());
+  failures_.clear();
+  registry_.change([&](Record& record) {
+    for (RunRecord& run : *record.mutable_runs()) {
+      if (runs.contains(run.id())) run.clear_previous_save();
+    }
+  });
+}
+
+std::string Repairer::failure_for(const Member& member) {
+  if (failures_.empty()) return "";
+  for (const RunRecord& run : registry_.record().runs()) {
+    RunFiles files = custodian_.files_of(run);
+    for (const Piece* piece : files.pieces()) {
+      const auto failure = failures_.find(Custodian::key_of(*piece));
+      if (failure != failures_.end() && Custodian::may_have(member, *piece)) return failure->second;
+    }
+  }
+  return "";
 }
 
 /// The pieces of an import that lie on disks which take no entries, and the most such copies of one. Those
@@ -69,6 +100,7 @@ std::optional<Repairer::Shortfall> Repairer::find_shortfall() {
   std::vector<Shortfall> shortfalls;
   Shortfall salvage{.is_salvage = true};
   auto was_given = std::exchange(given_to_, {});
+  auto had_failed = std::exchange(failures_, {});
   const auto& runs = registry_.record().runs();
   for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
     RunFiles files = custodian_.files_of(*run);
@@ -83,10 +115,14 @@ std::optional<Repairer::Shortfall> Repairer::find_shortfall() {
          {std::pair(blobs, 1u), std::pair(files.pieces(), 0u), without_entries(files)}) {
       Shortfall shortfall{{}, redundancy_of(run->definition(), most.copies)};
       Redundancy& wanted = shortfall.redundancy;
-      wanted.copies = std::min(wanted.copies + extra, wanted.share_machines ? most.copies : most.machines);
+      const uint32_t places = wanted.share_machines ? most.copies : most.machines;
+      shortfall.needed = {std::min(wanted.copies, places), wanted.share_machines};
+      wanted.copies = std::min(wanted.copies + extra, places);
       for (const Piece* piece : pieces) {
-        if (!piece->holders.empty() && !custodian_.count(*piece).meets(wanted))
-          shortfall.pieces.push_back(*piece);
+        const CopyCount count = custodian_.count(*piece);
+        if (piece->holders.empty() || count.meets(wanted)) continue;
+        shortfall.pieces.push_back(*piece);
+        if (!count.meets(shortfall.needed)) failures_.insert(had_failed.extract(Custodian::key_of(*piece)));
       }
       if (shortfall.pieces.empty()) continue;
       if (files.previous && custodian_.locate(*files.previous)) shortfall.previous = files.previous->pieces;
@@ -143,6 +179,14 @@ void Repairer::take(const Shortfall& shortfall, RepairResult result) {
     if (piece.holders.empty()) continue;
     given_to_[Custodian::key_of(piece)].insert(piece.holders.begin(), piece.holders.end());
     custodian_.credit(piece, repairing_since_);
+  }
+  for (Piece piece : shortfall.pieces) {
+    const std::string key = Custodian::key_of(piece);
+    failures_.erase(key);
+    custodian_.locate(piece);
+    if (result.failure.empty() || custodian_.count(piece).meets(shortfall.needed)) continue;
+    if (!shortfall.is_salvage) failures_[key] = result.failure;
+    if (custodian_.lacks_room_for_copy(piece, shortfall.needed)) make_room();
   }
   checked_version_ = 0;
   if (result.failure.empty()) return;

@@ -7,7 +7,7 @@ namespace halo {
 
 class Repairer {
  public:
-  Repairer(const Services& services, const Registry& registry, Roster& roster, Custodian& custodian);
+  Repairer(const Services& services, Registry& registry, Roster& roster, Custodian& custodian);
 
   /// Whether the model and the history have as many copies as a saved step.
   /// If not, they are copied without the usual delay.
@@ -17,10 +17,17 @@ class Repairer {
   enum class Pace : uint8_t { paused, gentle, hurried };
   void advance(Pace pace);
 
+  /// Something that must be kept has found no room, so runs are to give up the save before their last: the
+  /// active run only if no other can, and none that might have to fall back on it.
+  void make_room() { lacks_room_ = true; }
+  /// Why the latest try has failed to give some piece of this member the copies that its run asks for, or "".
+  std::string failure_for(const Member& member);
+
  private:
   struct Shortfall {
     std::vector<Piece> pieces;
     Redundancy redundancy;
+    Redundancy needed{1};         ///< without the copies that are only good to have
     std::vector<Piece> previous;  ///< the run's previous save, whose holders are to be avoided
     bool is_salvage = false;      ///< the pieces' holders have only damaged copies
   };
@@ -30,9 +37,10 @@ class Repairer {
   void repair(Shortfall shortfall);
   HoldersPtr places_for(const std::vector<Piece>& pieces) const;
   void take(const Shortfall& shortfall, RepairResult result);
+  void drop_spare_saves();
 
   const Services& services_;
-  const Registry& registry_;
+  Registry& registry_;
   Roster& roster_;
   Custodian& custodian_;
 
@@ -43,6 +51,8 @@ class Repairer {
   size_t failed_repairs_ = 0;
   /// The nodes that repairs have given each piece, by Custodian::key_of, while the record lists it.
   std::map<std::string, std::set<std::string>> given_to_;
+  std::map<std::string, std::string> failures_;  ///< by the same key, while the piece lacks needed copies
+  bool lacks_room_ = false;
   Vault::JobPtr repair_;
   Duration repairing_since_{};
 };
