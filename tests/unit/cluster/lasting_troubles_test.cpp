@@ -103,6 +103,23 @@ TEST(LastingTroubles, SoIsOneThatDamagesAllItsRequestsForPieces) {
   }
 }
 
+/// Some pairs have both copies of a piece, and one is where the role of coordinator goes to and fro.
+TEST(LastingTroubles, SoAreAnyTwoThatDamageWhatTheySend) {
+  for (const size_t garbled : {size_t{1}, SIZE_MAX}) {
+    for (size_t one = 0; one < 4; ++one) {
+      for (size_t other = 0; other < one; ++other) {
+        SCOPED_TRACE(fmt::format("nodes {} and {} damage {} at a time", one, other, garbled));
+        SmallCluster cluster(4);
+        const Transcript& told = begin_slow_run(cluster, 160);
+        const Ticker damage = every(cluster, 2s, [&] {
+          for (const size_t node : {one, other}) cluster.machine(node).faults.messages_to_garble = garbled;
+        });
+        cluster.expect_right_ending(told);
+      }
+    }
+  }
+}
+
 TEST(LastingTroubles, OneThatComesBackOnAllNodesFailsTheRunWhichCanBeResumed) {
   SmallCluster cluster(4);
   const Transcript& told = begin_slow_run(cluster, 80);
