@@ -52,7 +52,10 @@ void Coordinator::broken(const Address& peer) {
 
 bool Coordinator::should_resign(const std::vector<Address>& complainants) {
   const Member* self = roster_.find(services_.name);
-  return registry_.superseded() || director_.needs_other_coordinator() || hears_too_few(complainants) ||
+  if (registry_.superseded()) return true;
+  if (director_.needs_other_coordinator())
+    return successor_choice_.avoid(director_.damaging_nodes()) != SuccessorChoice::Outcome::pending;
+  return hears_too_few(complainants) ||
          (self && self->leaving && roster_.others_can_lead() && director_.run_job().is_at_rest());
 }
 

@@ -17,6 +17,12 @@ bool Director::needs_other_coordinator() const {
   return historian_.launcher().needs_other_coordinator() || run_job_.launcher().needs_other_coordinator();
 }
 
+std::set<std::string> Director::damaging_nodes() const {
+  std::set<std::string> nodes = run_job_.launcher().few_damaging_nodes();
+  nodes.merge(historian_.launcher().few_damaging_nodes());
+  return nodes;
+}
+
 void Director::advance() {
   if (job_) watch_members();
   if (!job_ && context_.registry.idle()) pass_unknown_epochs();

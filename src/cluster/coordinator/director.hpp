@@ -27,6 +27,8 @@ class Director final : EpochControl {
   /// Whether this node cannot load a model that is needed, and another can, or may itself be the cause of
   /// faults that keep coming back.
   bool needs_other_coordinator() const;
+  /// See Launcher::few_damaging_nodes.
+  std::set<std::string> damaging_nodes() const;
 
   /// Does whatever is due. Call it after every change, and at every tick.
   void advance();

@@ -15,7 +15,7 @@ constexpr Duration time_to_rejoin = 5s;
 SuccessorChoice::Outcome SuccessorChoice::advance(const std::vector<Address>& complainants,
                                                   const std::vector<Address>& absentees) {
   const Duration now = services_.loop.now();
-  if (nominated_at_) return now - *nominated_at_ < head_start ? Outcome::pending : Outcome::passed_on;
+  if (nominated_at_) return await_successor();
   if (!tested_at_ || now - *tested_at_ > test_period) begin_test(complainants, absentees);
   if (std::ranges::any_of(testers_, [this](const std::string& name) { return roster_.owes_link_test(name); }))
     return Outcome::pending;
@@ -23,10 +23,29 @@ SuccessorChoice::Outcome SuccessorChoice::advance(const std::vector<Address>& co
   found_at_ = successor ? std::optional(found_at_.value_or(now)) : std::nullopt;
   if (successor == nullptr) return Outcome::none;
   if (outsiders_ != complainants_ && now - *found_at_ < time_to_rejoin) return Outcome::pending;
-  services_.log("passes its role to node {}, which reaches more nodes", successor->name());
-  roster_.nominate(successor->name());
-  nominated_at_ = now;
+  return nominate(*successor, "reaches more nodes");
+}
+
+/// Chosen by chance, since some that are unfit may not be known yet.
+SuccessorChoice::Outcome SuccessorChoice::avoid(const std::set<std::string>& unfit) {
+  if (nominated_at_) return await_successor();
+  std::vector<const Member*> fit;
+  for (const auto& [name, member] : roster_.members()) {
+    if (name != services_.name && !member.leaving && !unfit.contains(name)) fit.push_back(&member);
+  }
+  if (unfit.empty() || fit.empty()) return Outcome::none;
+  return nominate(*fit[services_.random() % fit.size()], "has not been seen to damage its messages");
+}
+
+SuccessorChoice::Outcome SuccessorChoice::nominate(const Member& successor, std::string_view merit) {
+  services_.log("passes its role to node {}, which {}", successor.name(), merit);
+  roster_.nominate(successor.name());
+  nominated_at_ = services_.loop.now();
   return Outcome::pending;
+}
+
+SuccessorChoice::Outcome SuccessorChoice::await_successor() const {
+  return services_.loop.now() - *nominated_at_ < head_start ? Outcome::pending : Outcome::passed_on;
 }
 
 void SuccessorChoice::begin_test(const std::vector<Address>& complainants,

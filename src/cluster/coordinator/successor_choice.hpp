@@ -21,8 +21,12 @@ class SuccessorChoice {
 
   /// Call it at every tick while a successor is wanted. After `passed_on`, this node must resign.
   Outcome advance(const std::vector<Address>& complainants, const std::vector<Address>& absentees);
+  /// The same, for any successor that is not one of `unfit`. An election might go to and fro among those.
+  Outcome avoid(const std::set<std::string>& unfit);
 
  private:
+  Outcome nominate(const Member& successor, std::string_view merit);
+  Outcome await_successor() const;
   void begin_test(const std::vector<Address>& complainants, const std::vector<Address>& absentees);
   bool is_unheard(const Address& outsider) const;
   const Member* best_tester() const;

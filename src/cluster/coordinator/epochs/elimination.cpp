@@ -29,6 +29,12 @@ void Elimination::note_fault(const Roster& roster, const Probation& probation, c
   if (trial >= 3) suspects_ = third_of(roster, trial - 3);
 }
 
+bool Elimination::try_without(const std::set<std::string>& nodes) {
+  if (std::ranges::includes(suspects_, nodes)) return false;
+  suspects_ = nodes;
+  return true;
+}
+
 void Elimination::note_save(Probation& probation, Duration now) {
   faults_ = 0;
   if (suspects_.empty()) return;

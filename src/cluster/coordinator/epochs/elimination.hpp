@@ -6,6 +6,7 @@
 //   3. to 5. each third of the machines;
 //   6. nobody.
 // So within a round the run is tried without any one machine, if it can do without a third of them.
+// If nodes are seen to damage their messages, a trial without all of those comes in between.
 #pragma once
 
 #include <set>
@@ -21,6 +22,8 @@ class Elimination {
 
   /// Begins the next trial.
   void note_fault(const Roster& roster, const Probation& probation, const std::string& likeliest);
+  /// Begins a trial without these nodes, and returns true, unless the last one was without them.
+  bool try_without(const std::set<std::string>& nodes);
   /// Ends the search, and puts the suspects on probation.
   void note_save(Probation& probation, Duration now);
 

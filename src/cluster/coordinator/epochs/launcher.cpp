@@ -293,12 +293,15 @@ void Launcher::search_for_cause(const Fault& fault, const std::string& peer) {
   const bool is_of_link = kind == Trouble::BROKEN_LINK || kind == Trouble::UNREACHABLE;
   const bool is_unsaved = kind == Trouble::NOT_SAVED && std::ranges::none_of(roster_.members(), refuses);
   // Otherwise a restore or a save has failed for a link, a disk or a few nodes, which are avoided or mended.
-  const bool is_spoilt = (fault.trouble.in_restore() || is_unsaved) && note_damaged_messages() &&
-                         2 * damaging_nodes_.size() > roster_.members().size();
+  const bool is_damaged = (fault.trouble.in_restore() || is_unsaved) && note_damaged_messages();
+  const bool is_spoilt = is_damaged && 2 * damaging_nodes_.size() > roster_.members().size();
   const bool is_unexplained = kind == Trouble::UNEXPLAINED || is_spoilt;
   const bool is_of_anyone = is_unexplained || kind == Trouble::NOT_RESTORED;
   if (is_unexplained) unexplained_epoch_ = registry_.record().epoch();
-  if (is_of_anyone || is_unsaved) chooser_.elimination().note_fault(roster_, chooser_.probation(), peer);
+  Elimination& elimination = chooser_.elimination();
+  const bool has_trial =
+      is_damaged && faults_without_loss_ > 0 && elimination.try_without(few_damaging_nodes());
+  if (!has_trial && (is_of_anyone || is_unsaved)) elimination.note_fault(roster_, chooser_.probation(), peer);
   if (is_of_anyone || (is_of_link && (peer == services_.name || fault.reporter == services_.name)))
     doubtful_faults_.emplace_back();
 }
@@ -322,6 +325,11 @@ bool Launcher::note_damaged_messages() {
   return culprit != nullptr;
 }
 
+std::set<std::string> Launcher::few_damaging_nodes() const {
+  if (2 * damaging_nodes_.size() > roster_.members().size()) return {};
+  return damaging_nodes_;
+}
+
 bool Launcher::is_hopeless(const RunRecord& run, Verdict& verdict) const {
   const uint32_t faults = run.unexplained_faults() + 1;
   if (unexplained_epoch_ != registry_.record().epoch() || faults < unexplained_faults_to_fail) return false;
@@ -341,8 +349,9 @@ bool Launcher::should_pass_role_on() const {
   };
   const auto faults = std::ranges::count_if(
       doubtful_faults_, [&](const auto& lost) { return std::ranges::all_of(lost, has_returned); });
-  return faults >= Elimination::trials_in_a_round && faults >= earlier_rollbacks_ &&
-         roster_.others_can_lead();
+  const bool has_had_its_tries = faults >= Elimination::trials_in_a_round && faults >= earlier_rollbacks_;
+  const bool damages = faults_without_loss_ > 1 && few_damaging_nodes().contains(services_.name);
+  return (has_had_its_tries || damages) && roster_.others_can_lead();
 }
 
 /// A connection that breaks once is forgiven. If a test shows nothing, the fault may be of either node.
@@ -422,6 +431,7 @@ bool Launcher::has_room(const Crew& chosen, Verdict& verdict) const {
 bool Launcher::bring_within_reach(const RunRecord& run, const StoredState* waypoint, const Crew& crew,
                                   Source& source, Verdict& verdict) {
   if (!source.manifest || chooser_.has_broken_link(crew)) return true;
+  relay_.shun(few_damaging_nodes());
   const Manifest newest = *source.manifest;
   const auto is_within_reach = [&](Manifest& state) { return relay_.narrow(state, crew); };
   if (is_within_reach(*source.manifest)) return true;

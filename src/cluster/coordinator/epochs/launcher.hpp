@@ -8,7 +8,8 @@
 // No trouble comes back for ever. Nodes and links that keep failing are put on probation, and disks that
 // refuse pieces become last resorts. For any other trouble the nodes are left out in turn (elimination.hpp).
 // After a round of faults that the coordinator may have caused, it passes its role on. A trouble that
-// outlasts a second round fails the run.
+// outlasts a second round fails the run. A few nodes that are seen to damage their messages are left out
+// at once, and neither coordinate nor are restored from.
 #pragma once
 
 #include <optional>
@@ -86,6 +87,9 @@ class Launcher {
   /// Whether part of the last saved step is on no member.
   bool lacks_saved_step() const { return missing_since_.has_value(); }
   bool needs_other_coordinator() const { return models_.needs_other_coordinator() || passes_role_on_; }
+  /// Those seen to damage their messages since the last save. None if they are most, since the damage may
+  /// then be done elsewhere.
+  std::set<std::string> few_damaging_nodes() const;
 
  private:
   struct Fault {

@@ -12,6 +12,10 @@ MemberSet Relay::out_of_reach(const Crew& crew) {
   const std::vector<MemberSet>& broken = links_.broken();
   MemberSet far(broken.size());
   for (const Member* member : crew.nodes) far |= broken[links_.index_of(*member)];
+  for (const std::string& name : damaging_nodes_) {
+    const Member* member = roster_.find(name);
+    if (member && std::ranges::count(crew.nodes, member) == 0) far.set(links_.index_of(*member));
+  }
   return far;
 }
 

@@ -3,6 +3,7 @@
 // Any of those nodes may need any piece. So a piece is *within reach* if one of its holders has a sound link
 // to each of them. Any other piece is first copied to a member that has such links, and reaches a holder too.
 // The coordinator reaches every member, so there is one unless its disk takes nothing.
+// A node that damages what it sends is out of reach too, unless it is one of those that restore.
 #pragma once
 
 #include "cluster/coordinator/epochs/launch.hpp"
@@ -20,6 +21,7 @@ class Relay {
         links_(links),
         changed_(std::move(changed)) {}
 
+  void shun(std::set<std::string> damaging_nodes) { damaging_nodes_ = std::move(damaging_nodes); }
   /// Takes the holders that are out of reach off the pieces, and returns whether each still has one.
   bool narrow(Manifest& state, const Crew& crew);
   /// Copies some of the pieces that are out of reach, unless it is doing so or has just failed.
@@ -41,6 +43,7 @@ class Relay {
   LinkGraph& links_;
   std::function<void()> changed_;
 
+  std::set<std::string> damaging_nodes_;
   Vault::JobPtr copying_;
   Duration copying_since_{};
   size_t failures_ = 0;
