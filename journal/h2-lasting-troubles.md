@@ -66,4 +66,22 @@ then done than before, since probation needs more than eleven tries to find two 
 `RestoresThatOnlyBrokenConnectionsSpoilFailNoRun` guards the other side.
 
 **Cost.** New fields in the heartbeat, the trouble and the record. If most nodes damage their messages for some minutes, the run now fails and must be resumed, where it could have outlasted them.
-If only the two holders of a piece damage all that they send, no node can restore. The run then keeps trying, and names one of them.
+
+## Two nodes that damage their messages
+
+**How it showed.** The trials of the last fix left clusters that had neither finished nor failed after 20 minutes. We tried each pair of nodes in clusters of 3 to 6, with one damaged
+message every 2 s and with all damaged. Of these 68 runs, 26 were still going back after 20 minutes, though two or more machines were sound.
+
+**The cause.** As a rule the two held both copies of a piece. The copies were listed, so every epoch tried to restore from them. A holder that does not answer counted as a broken link, so
+the nodes were set aside one at a time, and often the sound ones, if the coordinator was one of the two.
+
+**The fix.** While at most half of the members have been seen to damage messages, all of those are left out together from the second fault on. Their copies are out of reach, as behind a broken link:
+they are copied to a sound node if that can be done within a minute, and otherwise the step is recomputed from an older state. A coordinator that is among them names a successor that is not.
+All 62 runs on 4 to 6 nodes are now done, within 7 minutes. The six on 3 nodes fail and say why, as before.
+
+**An attempt that failed.** At first the coordinator only resigned. In four clusters the election then went to and fro between the two.
+
+**Test.** `LastingTroubles.SoAreAnyTwoThatDamageWhatTheySend`.
+
+**Cost.** A saved step whose copies are sound, on disks that cannot be read from, may be recomputed. A node that has damaged a message by chance during a failed restore can be left out for 20 s or more.
+If the run needs those nodes, for its copies or its memory, it keeps trying with them, and each rollback names one.
