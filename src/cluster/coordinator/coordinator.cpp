@@ -22,8 +22,8 @@ Coordinator::Coordinator(const Services& services, const Office& office, size_t 
       collector_(services, registry_, roster_, replicator_),
       director_(services, registry_, roster_, custodian_, replicator_, repairer_, collector_,
                 [this] { wake(); }),
-      reception_(services, registry_, roster_, custodian_, replicator_, record_repairer_, run_search_,
-                 collector_, director_.historian(), director_.run_job(), [this] { wake(); }),
+      reception_(services, registry_, roster_, custodian_, replicator_, repairer_, record_repairer_,
+                 run_search_, collector_, director_.historian(), director_.run_job(), [this] { wake(); }),
       ticker_(services.loop, tick_period, [this] {
         roster_.tick();
         if (director_.run_job().launcher().lacks_nodes()) invite_absentees();
@@ -52,7 +52,10 @@ void Coordinator::broken(const Address& peer) {
 
 bool Coordinator::should_resign(const std::vector<Address>& complainants) {
   const Member* self = roster_.find(services_.name);
-  return registry_.superseded() || director_.needs_other_coordinator() || hears_too_few(complainants) ||
+  if (registry_.superseded()) return true;
+  if (director_.needs_other_coordinator())
+    return successor_choice_.avoid(director_.damaging_nodes()) != SuccessorChoice::Outcome::pending;
+  return hears_too_few(complainants) ||
          (self && self->leaving && roster_.others_can_lead() && director_.run_job().is_at_rest());
 }
 
