@@ -232,7 +232,7 @@ def test_a_forgotten_run_stays_forgotten_when_every_machine_that_knew_is_replace
 @pytest.mark.long
 @pytest.mark.parametrize("watcher_calls", [True, False])
 def test_one_entry_among_damaged_ones_brings_every_run_back(begin, watcher_calls):
-    """A watcher that calls tells the two that its run is missing. They must then wait for the third."""
+    """The two must wait for the third, whether or not a watcher tells them that its run is missing."""
     attack, clients, nodes = begin(3)
     finish_a_run(clients, imported=True)
     clients.forget(finish_a_run(clients))
@@ -248,10 +248,14 @@ def test_one_entry_among_damaged_ones_brings_every_run_back(begin, watcher_calls
         file.unlink()
     attack.start(nodes[:2])
     assert attack.recover(nodes[2:], timeout_s=120)
-    if watcher_calls:
-        assert eventually(lambda: not attack.members(), 60), "they deny a run that a client knows"
-    else:
-        assert eventually(lambda: "lacks run" in clients.call("status", timeout_s=5).errors), "they deny it"
+
+    def say_that_they_wait():
+        client = clients.call("status", timeout_s=5)
+        assert not client.output, "they deny the run"
+        return "lacks run" in client.errors
+
+    assert eventually(say_that_they_wait, 60)
+    if not watcher_calls:
         assert attack.recover(nodes[2:], timeout_s=120)
         finish_a_run(clients, 20, "--forget-earlier")
     attack.start(nodes[2:])

@@ -14,6 +14,7 @@ SHORT = dataclasses.replace(JUMPERS, steps=5)
 
 def start_and_finish_a_run(cluster):
     for node in cluster.nodes:
+        node.file = cluster.copy_files(f"files-of-{node.name}")  # or it might write over the test's changes
         node.start()
     cluster.ask("submit", *SHORT.arguments(), "--nodes", len(cluster.nodes), "--watch")
 
@@ -23,6 +24,7 @@ def test_commands_end_while_the_cluster_says_that_it_is_behind(make_cluster, run
     start_and_finish_a_run(cluster)
     known = cluster.folder / "keys" / "known.toml"
     known.write_text(re.sub(r"runs = \[", "runs = [123456789012, ", known.read_text()))
+    cluster.waits_because("lacks run 123456789012")
     for words in (
         ["status"],
         ["watch"],
