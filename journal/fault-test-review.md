@@ -301,3 +301,32 @@ The operator still takes the ids from the record, where a person has only the lo
 | e75520b drains the second machine once the first is back | Sound. With three copies on three machines the drain was rightly refused, and the new test keeps the defect that the first form met. The wait has no deadline of its own |
 | 79d8c4b delays the plan by 2 s, where it was 20 | Sound. A link that is silent for 8 s is broken by design, and the test now counts what overtakes the plan. It demands an early report in only one of its two cases, and still passes if early reports are thrown away |
 | 3c25d58 widens the cube | Acceptable: it was made for speed, and the checks that messages overtake the plan remain. It is a little milder, since each node has fewer neighbours |
+
+## A later review: from b7b70b9 on, and 295ba6b
+
+By someone who had written none of them, commit by commit.
+
+**One changed test hid a defect, U3.** 7a8f187 and 0a9cae2 demand a wait and a `recover` where the files of a saved step have no entry. For their own cases that is right, since the old tests demanded that a
+confirmed run be denied. But they were also the only tests in which such files needed no operator, and there is a case in which they should not. 1c83617 remembers only 32 forgotten runs. On real processes,
+a node was off while 35 were forgotten, and returned after the upgrade: eec5412 answers, and the new rule makes the whole cluster wait. With 20 runs both answer. `test_old_saves.py` has the case.
+A lead: `upgrade()` could note the record's epoch, and files of no later epoch then count as strays and not as proof.
+
+**One workload was made smaller when its test failed, which hid N5.** `OfAnEarlierRunMakesWay…` went from 5,000 agents to 4,000 before it was committed. The test was right: that save fits, once the earlier one is gone.
+But the vaults delete 0.3 s after the record has changed, and nothing holds the save until then. It fails, and what it leaves spoils the second try too. eec5412 does the same.
+The first form is back, as expected to fail. A lead: later saves already wait, in `release_after_deletions`.
+
+| Change | Was the old test wrong, and is the new one as strict? | Now |
+| --- | --- | --- |
+| 226f35d: the simulation's operator removes an old file `drained` | Wrong, yes: the node obeys the file, and its log says what to do. But **milder than it had to be**. The operator came after a minute even if no machine was needed, and so would have ended any hang that such a node caused | It comes only when fewer machines serve than a save needs. With the file forced on a machine in 137 schedules, 130 went on without it, and none hung |
+| 31e78fc, dee8989: two nodes with damaged entries must wait | Wrong, yes, and an operator was already needed there. But both cases allowed a denial before the wait, and one took any failure of `status` for the wait | No `status` may answer, and the reason must be given |
+| 8fcc22f: a broken link must set a node aside, and need not cost a rollback | Yes to both. No rollback was ever promised, and the run must still go on and end right. `test_holders_of_copies…` still demands one for links that steps need | Kept |
+| bf3f9d6: an earlier run keeps the save before its last | Yes to both. The old test demanded N2. The new one lists the steps as exactly, and two more demand that they go when room is short | Kept |
+| 295ba6b, 0a9cae2: clients of the attacks, and of even seeds, forget what they know | As strict for what is stored: a stale side takes commands, as it did before clients knew anything. **It is not what a user meets**, whose client would wait there. Under those attacks, nothing on real processes looks for a needless wait | Kept |
+| 295ba6b: a run that a client knows of is given up only by an operator | Yes to both. The old test demanded a stale answer | Kept |
+| 3c04bda: without a timeout the request for a status waits too | Yes to both. `watch` and `resume` begin with that request, so the old test demanded that they give up. That the command `status` does is now checked on real processes | Kept |
+| df2233a, 8f1dc5f, 400c12e: a side, a number of nodes and an exit code change with their fixes | The side of 20 was refused by the model. The first two tests fail on eec5412 in their new form. The third demands the code that a damaged record always had, and now its reason too | Kept |
+
+**The new tests.** Eighteen cases of the system tests were run on eec5412, and each failed. Twenty-three cases that involve real time or a race were run 20 times each, at a load of 60 to 110 on 32 cores, and none failed.
+One race was found by reading: `test_timeouts.py` changed a `known.toml` that the nodes also write. They now have their own.
+
+The changes in the last column, and that one, have had no reviewer.

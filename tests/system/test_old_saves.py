@@ -3,6 +3,7 @@
 A failure here means that a format or the plug-ins' interface has changed. Do not make the files anew to pass.
 """
 
+import json
 import platform
 import shutil
 import subprocess
@@ -10,6 +11,7 @@ import subprocess
 import pytest
 
 from harness import halo, plugin_for_tests, wait_until
+from known_bugs import expect, known_bug
 from networks import needs_root
 from old_saves import BUNDLE, KEPT_STEP, LATER_STEP, NODES, SAVED_STEP
 
@@ -68,6 +70,29 @@ def test_a_substance_keeps_its_solver_with_a_warning_until_a_branch_names_the_so
 
     assert "name the model's source" in warnings()[0]
     assert warnings(plugin_for_tests("foragers")) == []
+
+
+@needs_root
+@known_bug("U3")
+def test_the_files_of_a_run_that_was_forgotten_long_before_the_upgrade_need_no_operator(old, make_cluster):
+    """That version remembers 32 forgotten runs. A node that was off for longer has the files of another."""
+    cluster = make_cluster(NODES)
+    shutil.copy(old / "cluster" / "cluster.toml", cluster.file)
+    for node in cluster.nodes:
+        shutil.copytree(old / "cluster" / node.name, node.data)
+    (folder,) = cluster.nodes[-1].data.glob("vault/*")
+    shutil.copytree(folder, folder.with_name(f"{int(folder.name, 16) + 12345:016x}"))
+    for node in cluster.nodes:
+        node.start()
+
+    def all_have_joined():
+        with cluster.command("status", "--json") as client:
+            asks = "If it is lost for good"
+            wait_until(lambda: asks in client.errors or client.popen.poll() is not None, "an answer")
+            expect(asks not in client.errors, client.errors)
+            return len(json.loads(client.finish().output)["nodes"]) == NODES
+
+    wait_until(all_have_joined, "the nodes")
 
 
 @needs_root

@@ -54,7 +54,8 @@ TEST(PreviousSave, OutlivesTheEndOfARunOnFourMachinesAndLaterRunsToo) {
   EXPECT_THAT(steps_on(all), ElementsAre(5, 20, 30));
 }
 
-TEST(PreviousSave, OfAnEarlierRunMakesWayForAFirstSaveThatWouldNotFit) {
+/// Returns the rollbacks of a run whose first save needs the room of an earlier run's previous one.
+std::vector<Rollback> rollbacks_of_a_larger_run(const std::string& agents) {
   SmallCluster cluster(4);
   const std::vector all{&cluster.machine(0), &cluster.machine(1), &cluster.machine(2), &cluster.machine(3)};
   RunDefinition definition = gossips(30);
@@ -66,12 +67,22 @@ TEST(PreviousSave, OfAnEarlierRunMakesWayForAFirstSaveThatWouldNotFit) {
     drive.capacity_bytes = VaultSettings().reserve_bytes + drive.used_bytes() * 7 / 4;
   }
   cluster.world.run_for(5s);
-  (*definition.mutable_settings())["agents"] = "4000";
+  (*definition.mutable_settings())["agents"] = agents;
   definition.set_steps(7);
   const Transcript& told = cluster.run_until_saved(definition, 7);
   cluster.expect_right_ending(told);
-  EXPECT_THAT(told.rollbacks, IsEmpty());
   EXPECT_THAT(steps_on(all), ElementsAre(7, 30));
+  return told.rollbacks;
+}
+
+TEST(PreviousSave, OfAnEarlierRunMakesWayForAFirstSaveThatWouldNotFit) {
+  EXPECT_THAT(rollbacks_of_a_larger_run("4000"), IsEmpty());
+}
+
+/// Expected to fail: see N5 in the README's known issues.
+TEST(PreviousSave, AndTheFirstSaveWaitsUntilItIsGone) {
+  if (!rollbacks_of_a_larger_run("5000").empty()) GTEST_SKIP() << "N5: the save began before the deletion";
+  ADD_FAILURE() << "N5 no longer shows: take the skip off";
 }
 
 TEST(PreviousSave, ThoseOfEarlierRunsTakeNoMoreRoomThanIsLeft) {
