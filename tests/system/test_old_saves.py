@@ -11,7 +11,6 @@ import subprocess
 import pytest
 
 from harness import halo, plugin_for_tests, wait_until
-from known_bugs import expect, known_bug
 from networks import needs_root
 from old_saves import BUNDLE, KEPT_STEP, LATER_STEP, NODES, SAVED_STEP
 
@@ -73,7 +72,6 @@ def test_a_substance_keeps_its_solver_with_a_warning_until_a_branch_names_the_so
 
 
 @needs_root
-@known_bug("U3")
 def test_the_files_of_a_run_that_was_forgotten_long_before_the_upgrade_need_no_operator(old, make_cluster):
     """That version remembers 32 forgotten runs. A node that was off for longer has the files of another."""
     cluster = make_cluster(NODES)
@@ -89,7 +87,7 @@ def test_the_files_of_a_run_that_was_forgotten_long_before_the_upgrade_need_no_o
         with cluster.command("status", "--json") as client:
             asks = "If it is lost for good"
             wait_until(lambda: asks in client.errors or client.popen.poll() is not None, "an answer")
-            expect(asks not in client.errors, client.errors)
+            assert asks not in client.errors, client.errors
             return len(json.loads(client.finish().output)["nodes"]) == NODES
 
     wait_until(all_have_joined, "the nodes")

@@ -1,6 +1,7 @@
 // When entries are on the disks, and what they protect.
 #include <set>
 
+#include "cluster/branch.hpp"
 #include "cluster/coordinator/facts/registry.hpp"
 #include "cluster/entry.hpp"
 #include "model/load.hpp"
@@ -242,6 +243,37 @@ TEST(Entries, ProtectARunThatAStaleRecordHasAbandonedAsAnUpload) {
   cluster.world.run_for(10s);
   EXPECT_EQ(cluster.status().runs(0).run(), run);
   EXPECT_THAT(files_on(cluster.machine(2)), testing::IsSupersetOf(before));
+}
+
+/// 1c83617 lists 32 forgotten runs. With fewer, or from a newer record, the entry is of a run that was lost.
+TEST(Entries, OfAFormerWitnessBringBackNoRunThatWasForgottenBeforeTheUpgrade) {
+  for (const auto& [listed, version, runs] : {std::tuple(32, 7, 1), {31, 7, 2}, {32, 2000, 2}}) {
+    SmallCluster cluster(4);
+    cluster.expect_right_ending(cluster.run_until_saved(gossips(10), 10));
+    Record record = stored_record(cluster);
+    record.set_version(1000);
+    record.clear_branch();
+    for (int id = 1; id <= listed; ++id) record.add_lately_forgotten(id);
+    Record other;
+    other.set_version(version);
+    RunRecord& run = *other.add_runs();
+    run.set_id(99);
+    run.set_phase(RUN_DONE);
+    RunFiles{.model = {blob_name({run.id()}, view_of("model"))}}.write_to(run);
+    const uint64_t lineage =
+        decode_entry(*cluster.machine(3).drive().durable(entry_path(latest_run(record).id()))).lineage();
+    std::mt19937_64 random(1);
+    begin_branch(record, random);
+    put_back(cluster, 4, record);
+    cluster.machine(3).drive().replace(entry_path(99),
+                                       encode_entry(entries_never_written(other, lineage)[0]));
+    for (size_t node = 0; node < 4; ++node) cluster.machine(node).start();
+    cluster.world.run_for(30s);
+    ASSERT_EQ(cluster.status().runs_size(), runs);
+    if (runs != 1) continue;
+    const auto drain = [](Client& client, auto done) { client.drain("m3:1", done); };
+    EXPECT_FALSE(cluster.ask<ClusterStatus>(drain).refusal);
+  }
 }
 
 TEST(Entries, AClientThatIsAheadOfAStaleRecordSeesNoStepTwiceAndMissesNoRow) {

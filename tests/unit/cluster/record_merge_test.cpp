@@ -361,6 +361,37 @@ TEST(RecordMerge, ARecordFromBeforeEntriesGoesOnAndIsRepairedLikeAnyOther) {
 }
 
 /// As 1c83617 commits: it counts nothing, and keeps what it does not know.
+TEST(RecordMerge, ARunThatOnlyAnOlderRecordOfAnEarlierVersionListsDisplacesNoOther) {
+  const auto record_of = [](uint64_t version, const Line& line) {
+    Record record;
+    record.set_version(version);
+    *record.mutable_runs() = line.record.runs();
+    for (RunRecord& run : *record.mutable_runs()) {
+      run.clear_versions();
+      run.clear_commanded_at();
+      run.clear_activation();
+      run.clear_activated_on();
+    }
+    return record;
+  };
+  for (const RunPhase phase : {RUN_ACTIVE, RUN_DONE}) {
+    Line before, after;
+    before.submit();
+    before.end(RUN_DONE);
+    const uint64_t forgotten = before.submit();
+    const uint64_t latest = after.submit();
+    after.end(phase);
+    const Record stale = record_of(7, before), present = record_of(100, after);
+    for (auto [record, other] : {std::pair(stale, present), std::pair(present, stale)}) {
+      merge_entries(
+          record, entries_never_written(other, 1), [](const Manifest&) { return true; }, chance());
+      EXPECT_EQ(latest_run(record).id(), latest);
+      EXPECT_EQ(latest_run(record).phase(), phase);
+      EXPECT_EQ(find_run(record, forgotten)->phase(), RUN_STOPPED);
+    }
+  }
+}
+
 TEST(RecordMerge, WhatAnEarlierVersionDidAfterAnUpgradeWasUndoneIsNewerThanTheEntries) {
   Line line;
   const uint64_t forgotten = line.submit();
