@@ -13,7 +13,7 @@ untouched, and the run was gone, although its files were there.
 `test_old_saves.py` shows it with that version's own folders.
 
 **What it costs.** A node that cannot write those entries does not start, and says why. A former witness has an old record, which is now merged too. 1c83617 remembers only the last 32 runs
-that it forgot, so an earlier one that such a record lists returns without files, and must be forgotten again. So may a submission that was never confirmed. Taking such runs for
+that it forgot, so an earlier one that such a record lists came back, which was [U4](u3-u4-forgotten-before-an-upgrade.md). A submission that was never confirmed may return. Taking such runs for
 forgotten lost as an option: a stale record looks the same, and it would delete a confirmed run.
 
 ## U2: an upgrade that was undone and made again gave stale answers

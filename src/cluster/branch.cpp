@@ -13,6 +13,7 @@ constexpr uint64_t longest_leap = uint64_t{1} << 40;
 /// A run that never gets anywhere must not fill the record. An epoch that is dropped only leaves files for
 /// longer: until a later step is saved.
 constexpr int most_listed_epochs = 64;
+constexpr int most_lately_forgotten = 32;
 
 }  // namespace
 
@@ -20,6 +21,9 @@ constexpr int most_listed_epochs = 64;
 void count_earlier_changes(Record& record) {
   if (record.branch() != 0 && record.counted_version() >= record.version()) return;
   record.set_counted_version(record.version());
+  const bool has_dropped_ids = record.lately_forgotten_size() >= most_lately_forgotten;
+  if (has_dropped_ids) record.set_earlier_version(record.version());
+  if (has_dropped_ids || record.branch() == 0) record.set_earlier_epoch(record.epoch());
   for (const uint64_t id : record.lately_forgotten()) insert(*record.mutable_forgotten(), id);
   record.clear_lately_forgotten();
   uint64_t activation = 0;
@@ -31,6 +35,10 @@ void count_earlier_changes(Record& record) {
     if (run.stepping() && std::ranges::count(run.open_epochs(), record.epoch()) == 0)
       run.add_open_epochs(record.epoch());
   }
+}
+
+uint64_t earlier_version_of(const VersionVector& versions) {
+  return versions.changes().size() == 1 && versions.changes().contains(0) ? versions.changes().at(0) : 0;
 }
 
 void begin_branch(Record& record, std::mt19937_64& random) {

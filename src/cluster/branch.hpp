@@ -17,6 +17,8 @@ namespace halo {
 /// one may also have written a record that has a branch, if an upgrade was undone. This counts all runs of
 /// such a record as changed, on branch 0, and gives it what else it lacks.
 void count_earlier_changes(Record& record);
+/// The version of the earlier program's record that a run is taken from, or 0 if it has changed since.
+uint64_t earlier_version_of(const VersionVector& versions);
 
 /// Counts any earlier changes first.
 void begin_branch(Record& record, std::mt19937_64& random);

@@ -125,6 +125,26 @@ void merge_run(Record& record, RunRecord run, const Circumstances& known) {
   }
 }
 
+/// Activations in two records of an earlier program cannot be compared. A run that only the older one lists
+/// has probably been forgotten, and must neither go on nor take another's place.
+void demote_outlived_runs(Record& record) {
+  uint64_t newest = 0;
+  for (const RunRecord& run : record.runs()) {
+    if (run.versions().changes().contains(0)) newest = std::max(newest, run.versions().changes().at(0));
+  }
+  for (RunRecord& run : *record.mutable_runs()) {
+    const uint64_t version = earlier_version_of(run.versions());
+    if (version == 0 || version == newest) continue;
+    run.set_activation(0);
+    if (run.phase() == RUN_ACTIVE) {
+      run.set_phase(RUN_STOPPED);
+      run.set_reason("only an old record from before the upgrade lists it; `halo resume` goes on");
+      run.set_stepping(false);
+    }
+    count_change(record, run);
+  }
+}
+
 /// What users have begun on `present_branch` is later than all that returns, whatever the numbers say. Such a
 /// run is renumbered, so that this also holds at the next repair.
 void sort_by_activation(Record& record, uint64_t present_branch) {
@@ -178,6 +198,7 @@ void merge_entries(Record& record, std::span<const Entry> entries, const IsReada
   for (const Entry& entry : entries) {
     if (entry.head().run() != forgotten_list) merge_run(record, run_in(entry), {present_branch, is_readable});
   }
+  demote_outlived_runs(record);
   auto& runs = *record.mutable_runs();
   const auto is_forgotten = [&](const RunRecord& run) { return contains(record.forgotten(), run.id()); };
   runs.erase(std::remove_if(runs.begin(), runs.end(), is_forgotten), runs.end());

@@ -70,12 +70,13 @@ void RunSearch::note_confirmed(const ToldState& told) {
 }
 
 /// Files of another branch come only with a node that joins. A run has no epoch before it is confirmed.
+/// But a run from before an upgrade may have been forgotten without a trace in the record.
 void RunSearch::note(const Member& member) {
   if (member.enrolment <= latest_enrolment_) return;
   latest_enrolment_ = member.enrolment;
   const auto note_file = [this](const std::string& name) {
     const SaveId id = id_in_name(name).value_or(SaveId{});
-    if (id.epoch != 0) return note_confirmed(id.run);
+    if (id.epoch > registry_.record().earlier_epoch()) return note_confirmed(id.run);
     if (is_stray(id.run) && stray_.insert(id.run).second) heard_.clear();
   };
   std::ranges::for_each(member.inventory.copies(), note_file, &wire::Heartbeat::Copy::name);
