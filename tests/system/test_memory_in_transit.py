@@ -28,14 +28,14 @@ def talkers(folder, cells, moves):
     )
 
 
-def jumpers(folder, cells):
-    """Each takes 300 bytes, and leaves its block in every step."""
+def jumpers(folder, cells, when="true"):
+    """Each takes 300 bytes, and leaves its block in every step, or `when` that holds."""
     return write_model(
         folder,
         fields="std::array<double, 32> genes{}; HALO_PRIVATE(genes)",
         setup=f"world.size = {{90, 90, 90}}; world.walls = halo::Wall::periodic; {FAR}",
         populate=scattered(cells),
-        rule="self.move_by(40 * self.random_direction());",
+        rule=f"if ({when}) self.move_by(40 * self.random_direction());",
     )
 
 
@@ -68,6 +68,18 @@ def test_a_node_whose_letters_fit_keeps_within_its_limit(run_dir, tmp_path):
 def test_a_run_that_lacks_the_room_for_its_far_moves_says_so(run_dir, tmp_path, kind):
     source = talkers(tmp_path, 180_000, FAR) if kind == "letters" else jumpers(tmp_path, 650_000)
     process, peak_mib = run_and_measure(source, run_dir)
+    assert peak_mib <= LIMIT_MIB
+    assert process.code == 1 and "add machines or memory" in process.errors, process.errors
+
+
+def test_far_moves_that_come_once_and_fitted_fail_no_run(run_dir, tmp_path):
+    process, peak_mib = run_and_measure(jumpers(tmp_path, 600_000, "self.step() == 3"), run_dir)
+    assert process.code == 0, process.errors
+    assert peak_mib <= LIMIT_MIB
+
+
+def test_far_moves_that_come_again_after_a_pause_count(run_dir, tmp_path):
+    process, peak_mib = run_and_measure(jumpers(tmp_path, 650_000, "self.step() % 2 == 1"), run_dir)
     assert peak_mib <= LIMIT_MIB
     assert process.code == 1 and "add machines or memory" in process.errors, process.errors
 

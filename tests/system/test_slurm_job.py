@@ -195,12 +195,13 @@ def test_an_import_is_known_by_all_its_files(queue, change):
     assert queue.archives() == ["step-2"]
 
 
-def test_a_node_that_has_run_keeps_its_data_if_a_later_start_is_refused(tmp_path):
+@pytest.mark.parametrize("code", [1, 2], ids=["after_a_crash", "within_the_process"])
+def test_a_node_that_has_run_keeps_its_data_if_a_later_start_is_refused(tmp_path, code):
     """As when the shared disk with the cluster's file fails for a moment."""
     (tmp_path / "addresses").write_text("127.0.0.2:7400\n")
     (tool := tmp_path / "halo").write_text(
         f"#!/bin/bash\necho >>{tmp_path}/starts\ncase $(wc -l <{tmp_path}/starts) in\n"
-        f'1) touch "$5/piece"; exit 1 ;; 2) exit 2 ;; *) touch {tmp_path}/third; exec sleep 600 ;; esac\n'
+        f'1) touch "$5/piece"; exit {code} ;; 2) exit 2 ;; *) touch {tmp_path}/third; exec sleep 600 ;; esac\n'
     )
     tool.chmod(0o755)
     env = {"PATH": f"{tmp_path}:{os.environ['PATH']}", "SLURM_PROCID": "0", "HALO_SCRATCH": str(tmp_path)}
