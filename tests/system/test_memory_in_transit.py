@@ -73,7 +73,7 @@ def test_a_run_that_lacks_the_room_for_its_far_moves_says_so(run_dir, tmp_path, 
 
 
 def test_far_moves_that_come_once_and_fitted_fail_no_run(run_dir, tmp_path):
-    process, peak_mib = run_and_measure(jumpers(tmp_path, 600_000, "self.step() == 3"), run_dir)
+    process, peak_mib = run_and_measure(jumpers(tmp_path, 680_000, "self.step() == 3"), run_dir)
     assert process.code == 0, process.errors
     assert peak_mib <= LIMIT_MIB
 
