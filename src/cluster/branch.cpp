@@ -19,7 +19,11 @@ constexpr int most_listed_epochs = 64;
 /// Those programs' records form one line, on which their version tells the newer.
 void count_earlier_changes(Record& record) {
   if (record.branch() != 0 && record.counted_version() >= record.version()) return;
-  record.set_counted_version(record.version());
+  // They remove a run only to forget it, and list only the last 32.
+  for (const uint64_t id : record.counted_runs()) {
+    if (find_run(record, id) == nullptr) insert(*record.mutable_forgotten(), id);
+  }
+  note_counted(record);
   for (const uint64_t id : record.lately_forgotten()) insert(*record.mutable_forgotten(), id);
   record.clear_lately_forgotten();
   uint64_t activation = 0;
@@ -31,6 +35,12 @@ void count_earlier_changes(Record& record) {
     if (run.stepping() && std::ranges::count(run.open_epochs(), record.epoch()) == 0)
       run.add_open_epochs(record.epoch());
   }
+}
+
+void note_counted(Record& record) {
+  record.set_counted_version(record.version());
+  record.clear_counted_runs();
+  for (const RunRecord& run : record.runs()) record.add_counted_runs(run.id());
 }
 
 void begin_branch(Record& record, std::mt19937_64& random) {

@@ -17,6 +17,8 @@ namespace halo {
 /// one may also have written a record that has a branch, if an upgrade was undone. This counts all runs of
 /// such a record as changed, on branch 0, and gives it what else it lacks.
 void count_earlier_changes(Record& record);
+/// Call it for each commit, so that `count_earlier_changes` can tell what such a program has done since.
+void note_counted(Record& record);
 
 /// Counts any earlier changes first.
 void begin_branch(Record& record, std::mt19937_64& random);
