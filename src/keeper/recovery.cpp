@@ -99,12 +99,15 @@ bool Recovery::is_awaited() const {
 }
 
 /// They are chosen here, in one place, so that all candidates need a quorum of the same nodes. A node that is
-/// declared gone may be running with an empty disk, and is taken if there are too few others.
+/// declared gone may be running with an empty disk, and is taken if there are too few others. A drained
+/// one may be wiped at any time, and is taken only if there is no other.
 std::vector<Address> Recovery::stand_ins() const {
   std::vector<Address> nodes;
   for (const auto& [address, answer] : answers_) {
     if (is_fresh(answer)) nodes.push_back(address);
   }
+  const auto is_leaving = [this](const Address& node) { return answers_.at(node).is_leaving; };
+  if (!std::ranges::all_of(nodes, is_leaving)) std::erase_if(nodes, is_leaving);
   std::stable_partition(nodes.begin(), nodes.end(),
                         [&](const Address& node) { return !keeping::is_among(node, gone_); });
   nodes.resize(std::min(nodes.size(), keeping::max_witnesses));
@@ -121,6 +124,7 @@ void Recovery::heard(const Address& from, ByteView message) {
   contacts_.insert(view.witnesses().begin(), view.witnesses().end());
   Answer& answer = answers_[from];
   answer.at = loop_.now();
+  if (envelope.has_view()) answer.is_leaving = view.leaving();
   if (view.waiting() == keeping::still_listening()) listening_at_ = loop_.now();
   answer.was_without_steward |= envelope.has_view() && view.steward().empty();
   has_new_steward_ |= answer.was_without_steward && !view.steward().empty();

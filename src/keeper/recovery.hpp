@@ -53,6 +53,7 @@ class Recovery {
     State state = State::waits;
     Duration since{};  ///< when that state began
     bool was_without_steward = false;
+    bool is_leaving = false;
   };
 
   void declare();

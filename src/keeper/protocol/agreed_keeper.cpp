@@ -334,6 +334,7 @@ class AgreedKeeper final : public Keeper {
     View view = present_view();
     for (const Address& contact : follower_->contacts()) view.add_witnesses(contact);
     view.set_commits(follower_->has_committed(declare));
+    view.set_leaving(context_.leaving);
     follower_->try_commit(declare);
     context_.send(from, &Envelope::mutable_view, std::move(view));
   }
