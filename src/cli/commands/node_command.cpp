@@ -25,6 +25,9 @@
 namespace halo::cli {
 namespace {
 
+/// Of a node that ends because its folder has gone. halo-node.service does not start it again.
+constexpr int exit_without_folder = 3;
+
 struct Options {
   std::string cluster_file, data_folder;
   Address address;
@@ -69,7 +72,7 @@ std::string host_to_bind(const Options& options, const Address& address) {
     } catch (const std::runtime_error& displaced) {
       spdlog::error("{}; this node will {}", displaced.what(), ends ? "end" : "start again");
       watchdog.note({});
-      if (ends) _exit(EXIT_FAILURE);
+      if (ends) _exit(exit_without_folder);
       watchdog.restart();
     }
   });
