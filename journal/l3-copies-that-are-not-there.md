@@ -23,7 +23,7 @@ A review of 1c83617 showed the first three on real processes, and found the othe
 
 | | |
 | --- | --- |
-| Keep all drained nodes in the record | A wiped machine would stay shut out under its old name, and need a new command. It lists only those that lack the file: see below |
+| Keep all drained nodes in the record | A wiped machine would stay shut out under its old name, and need a new command. It came to list them after all, with no new command: see below |
 | Wait with the drain until the file is written | A failing disk is the usual reason for a drain, which would then never end |
 | Have the node read the file through its disk's queue | It then joins later on a slow disk, and its keeper starts before it knows. So the file is looked for before the node is made |
 
@@ -81,6 +81,22 @@ just the same, and its operator still means to wipe it. If the cluster overruled
 machine that breaks does. `DrainedCopies.ADrainedDiskThatWasAwayIsStillDrained` holds this. The cause of the wait was that the simulation's operator never did what the node's log asks.
 It now removes the file and restarts the node, a minute after an old disk has brought it to a machine that it has in service.
 
+## A disk that goes back to before its drain
+
+The author of the fixes above noted the first of these, and an independent tester of the operator's tools read the other two. `test_lasting_drains.py` shows each, and `DrainedCopies` the first.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A drained node with an older disk was in service again | That looked like a folder from which the operator had removed the file | Every drain is listed. After the file the node syncs a *receipt*, `last-drain`, which is new for each drain, and the list has it too. A drain ends when the node comes back with that receipt and no file, or wiped |
+| After `recover` had rebuilt the record, wiping a drained node made the cluster wait | Any node that answered could stand in as a witness | A drained node says so, and stands in only if no other answers |
+| systemd restarted a drained node whose folder was removed, which put it into service | The node ended, but the unit restarts every end | It ends with code 3, which the unit exempts |
+
+The costs of an unmarked drain are now those of every drain: the commits, the wait for two machines' entries, the bytes, and no seat for a wiped node until it has reached the coordinator.
+A node that never returns stays in the list, with about 100 bytes, and its address in each anchor. If the operator removes the file and the receipt cannot be read, the node is drained again.
+
+That tester also saw a run with `--nodes 4`, stopped with `--now` before its first save, wait for four nodes after one was drained. This breaks no promise: the option waits for that many before the first step,
+and with no saved step that is the next. `watch` says "waiting for 4 nodes". The run holds no result, so it can be stopped and submitted with `--nodes 3`. The same file tests that.
+
 ## Damage that passes from copy to copy
 
 An entry has one checksum, so `n` stretches take 2^n checksums of all of it, and six to twelve were tried. Now:
@@ -119,6 +135,8 @@ Under the timing of a draft, seed 10600000027 waited for ever for its import, si
 ## What remains
 
 - A machine that is replaced faster than its silence is noticed, which takes 5 to 15 s, is counted until then, as any dead machine is.
-- The operator ends a drain by removing the file. A disk that goes back to a time before the file looks the same, and so ends the drain too.
+- A disk that goes back to a time when it held nothing looks wiped, and so ends its drain.
+- A node without its mark that restarts under another name is in service, which a test that is expected to fail shows. Mending that needs an identity of the disk, written before it fails, in the list and in the keepers' protocol. That was not tried.
+- While the witnesses are down to one machine, a drained node without its mark may get a seat, and no copies. Barring it lost: see above. If it is then wiped, the cluster waits for `recover`.
 - An unmarked drain is known as a run is: not while the record is stale and every node with a newer entry is away. The keepers know it by address, so a node that restarts at another can have a seat until it reaches the coordinator.
 - Two copies are not put together if their damage changes sides more than 15 times within one kibibyte, which a test that is expected to fail shows. In an entry without window sums, and in an index, the bound is 5 to 15 times in all. The files stay, and the run waits as if their machines were away. An entry that gives `EIO` in every copy is lost.

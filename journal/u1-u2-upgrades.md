@@ -26,4 +26,14 @@ answered no client, or a forgotten run returned.
 **The fix.** Each commit notes its own number in `counted_version`. If a record's number is higher, another program has written it, and all its runs count as changed (`count_earlier_changes` in `cluster/branch.hpp`).
 `RecordMerge.WhatAnEarlierVersionDidAfterAnUpgradeWasUndoneIsNewerThanTheEntries` shows it.
 
-**What it costs.** One field. A record of 8f2c6a8 lacks it too, so its entries are written once more. If 1c83617 forgets more than 32 runs between the two upgrades, the first of them return without files.
+**What it costs.** One field. A record of 8f2c6a8 lacks it too, so its entries are written once more.
+
+**More than 32 forgotten runs.** That fix left a gap, which its author noted: 1c83617 lists only the last 32 runs that it has forgotten, so earlier ones returned from their entries, without files.
+Each commit now also lists its runs in `counted_runs`, which 1c83617 keeps. That version removes a run only to forget it, so one that is listed there and missing is forgotten. It costs up to ten bytes for each run.
+`RecordMerge.ARunStaysForgottenThatAnEarlierVersionNoLongerLists` shows it. Before the first upgrade there is no such list, so U1's case stays open, with a test that is expected to fail.
+
+## `recover` beside machines with the earlier version
+
+The same tester saw `recover` go on although the named machines answered, in an older protocol. They might have been at work, which made a second cluster. A refused greeting had looked like silence.
+The network now tells the command of it, which holds its word back and says why (`test_other_releases.py`, with a stand-in for that version's greeting).
+It costs availability: a named machine that runs another release must be updated or switched off, even if it is idle. One that only the nodes reach, and not the command, is still taken for silent.

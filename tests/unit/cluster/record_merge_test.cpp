@@ -385,6 +385,37 @@ TEST(RecordMerge, WhatAnEarlierVersionDidAfterAnUpgradeWasUndoneIsNewerThanTheEn
   EXPECT_FALSE(covers(entries.back().head(), entry_of_run(record, latest_run(record), 1).head()));
 }
 
+TEST(RecordMerge, ARunStaysForgottenThatAnEarlierVersionNoLongerLists) {
+  Line line;
+  const uint64_t forgotten = line.submit();
+  line.save(10);
+  const uint64_t kept = line.submit();
+  line.record.set_version(7);
+  note_counted(line.record);
+  const std::vector<Entry> entries{entry_of_run(line.record, *find_run(line.record, forgotten), 1)};
+  Record record = line.record;
+  record.mutable_runs()->erase(record.mutable_runs()->begin());
+  record.set_version(record.version() + 1);
+
+  merge_entries(
+      record, entries, [](const Manifest&) { return true; }, chance());
+  ASSERT_EQ(record.runs_size(), 1);
+  EXPECT_EQ(latest_run(record).id(), kept);
+}
+
+/// Expected to fail: see U1 in the README's known issues.
+TEST(RecordMerge, NorDoesAFormerWitnessOfAnEarlierVersionBringItBack) {
+  Record stale;
+  stale.set_version(7);
+  stale.add_runs()->set_id(5);
+  Record record;
+  record.set_version(100);
+  merge_entries(
+      record, entries_never_written(stale, 1), [](const Manifest&) { return true; }, chance());
+  if (!record.runs().empty()) GTEST_SKIP() << "U1: the forgotten run has returned";
+  ADD_FAILURE() << "this part of U1 no longer shows: take the skip off";
+}
+
 TEST(Entry, AnyDamageIsNoticed) {
   Line line;
   line.submit();

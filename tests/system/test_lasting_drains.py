@@ -1,0 +1,96 @@
+"""Only the operator puts a drained node back into service."""
+
+import re
+
+import pytest
+
+from cluster import ENDLESS, PORT
+from harness import ROOT, wait_until
+from known_bugs import expect, known_bug
+from test_counted_copies import LEAVING
+from test_lost_record import put_back_records, run_to_end, start
+
+
+def state_of(cluster, node):
+    return {one["name"]: one["state"] for one in cluster.status()["nodes"]}.get(node.name)
+
+
+def switch_off(cluster, node):
+    node.kill()
+    wait_until(lambda: state_of(cluster, node) is None, "the node to be missed")
+
+
+def state_at_return(cluster, node):
+    node.start()
+    return wait_until(lambda: state_of(cluster, node), "its return")
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    cluster = make_cluster(4)
+    start(cluster.nodes)
+    run_to_end(cluster, "first", "--nodes=4")
+    return cluster
+
+
+def test_a_disk_that_goes_back_to_before_the_drain_stays_drained(cluster):
+    leaver = cluster.nodes[3]
+    in_service = leaver.copy_disk()
+    cluster.ask("drain", leaver.name)
+    switch_off(cluster, leaver)
+    leaver.swap_disk(in_service)
+    assert state_at_return(cluster, leaver) in LEAVING
+
+    cluster.ask("drain", leaver.name)
+    switch_off(cluster, leaver)
+    (leaver.data / "drained").unlink()
+    assert state_at_return(cluster, leaver) not in LEAVING
+
+
+@known_bug("L3")
+def test_a_drain_that_left_no_mark_outlives_a_change_of_address(cluster):
+    leaver = cluster.nodes[3]
+    (leaver.data / "drained.replacing").mkdir()
+    cluster.ask("drain", leaver.name)
+    switch_off(cluster, leaver)
+    leaver.name = leaver.address = f"{leaver.host}:{PORT + 1}"  # as it is named by default
+    expect(state_at_return(cluster, leaver) in LEAVING, "it is in service again")
+
+
+@pytest.mark.long
+def test_recover_seats_no_drained_node_as_a_stand_in(cluster):
+    survivor, *gone, leaver = cluster.nodes
+    cluster.ask("drain", leaver.name)
+    cluster.cut_all_power()
+    put_back_records([survivor, leaver])
+    start([survivor, leaver])
+    cluster.ask("cluster", "recover", "--gone", *(node.address for node in gone))
+    leaver.cut_power()
+    leaver.swap_disk()
+    survivor.kill()
+    survivor.start()
+    with cluster.command("status", timeout_s=60) as client:
+        client.finish()
+
+
+def test_systemd_does_not_restart_a_drained_node_whose_folder_is_removed(cluster, tmp_path):
+    leaver = cluster.nodes[3]
+    cluster.ask("drain", leaver.name)
+    leaver.data.rename(tmp_path / "removed")
+    wait_until(lambda: not leaver.running(), "the node to end")
+    unit = (ROOT / "share/halo/cluster/halo-node.service").read_text()
+    assert str(leaver.process.returncode) in re.findall(r"(?m)^RestartPreventExitStatus=(\d+)$", unit)
+
+
+def test_a_run_that_is_resumed_before_its_first_save_says_that_it_waits_for_its_nodes(cluster):
+    words = ["submit", "jumpers", "--seed=1", f"--steps={ENDLESS}", "--set=side=12", "--save-every=0"]
+    cluster.ask(*words, "--nodes=4")
+    wait_until(lambda: state_of(cluster, cluster.nodes[3]) == "STEPPING", "the run to step")
+    cluster.ask("stop", "--now")
+    cluster.ask("drain", cluster.nodes[3].name)
+    switch_off(cluster, cluster.nodes[3])
+    cluster.ask("resume")
+    cluster.waits_because("waiting for 4 nodes")
+    cluster.ask("stop", "--now")
+    cluster.ask(*words, "--nodes=3")
+    cluster.ask("stop")
