@@ -405,9 +405,11 @@ TEST(RecordMerge, ARunStaysForgottenThatAnEarlierVersionNoLongerLists) {
 
 /// Expected to fail: see U1 in the README's known issues.
 TEST(RecordMerge, NorDoesAFormerWitnessOfAnEarlierVersionBringItBack) {
+  Line line;
+  line.submit();
   Record stale;
   stale.set_version(7);
-  stale.add_runs()->set_id(5);
+  *stale.add_runs() = latest_run(line.record);
   Record record;
   record.set_version(100);
   merge_entries(
