@@ -137,6 +137,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [l5-folder-locked-and-written.md](l5-folder-locked-and-written.md) | A folder was locked by its inode and written by its path |
 | [l6-repeated-submit.md](l6-repeated-submit.md) | A repeated submit deleted the run that it had made |
 | [l7-job-discards-results.md](l7-job-discards-results.md) | The Slurm job discarded results |
+| [l10-job-without-quorum.md](l10-job-without-quorum.md) | A Slurm job without a quorum archived nothing |
 | [l8-users-files.md](l8-users-files.md) | A user's own files were deleted |
 | [l9-written-and-synced.md](l9-written-and-synced.md) | Success was reported for what was not written |
 | [u1-u2-upgrades.md](u1-u2-upgrades.md) | Upgrades lost a run, or gave stale answers |
@@ -168,6 +169,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [s3-hdf5-is-only-data.md](s3-hdf5-is-only-data.md) | An HDF5 import was more than data |
 | [h1-uneven-states.md](h1-uneven-states.md) | An uneven state failed on nodes that had room for it |
 | [h2-lasting-troubles.md](h2-lasting-troubles.md) | The same trouble came back for ever |
+| [h13-memory-in-transit.md](h13-memory-in-transit.md) | Letters and migrants took a node past its memory limit |
 | [h3-wide-histories.md](h3-wide-histories.md) | A wide history was never saved |
 | [h4-failing-setup.md](h4-failing-setup.md) | A `setup` that failed only on the nodes took the cluster down |
 | [h5-nodes-that-cannot-rejoin.md](h5-nodes-that-cannot-rejoin.md) | Nodes that return, and cannot rejoin |
@@ -182,6 +184,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [h16-origin-and-via.md](h16-origin-and-via.md) | `submit --from CLUSTER` ignored `--via` and `--timeout` |
 | [h17-copies-after-growing.md](h17-copies-after-growing.md) | A local run that was resumed on more nodes lacked copies |
 | [h19-resume-keeps-too-much.md](h19-resume-keeps-too-much.md) | `resume --steps` passed the limit on kept steps |
+| [h21-etcd-on-a-hung-disk.md](h21-etcd-on-a-hung-disk.md) | A node that ran etcd hung with its disk |
 | [a1-two-of-three.md](a1-two-of-three.md) | Why two machines of three may need an operator |
 | [a2-first-start.md](a2-first-start.md) | Why a first start waits for all keepers |
 | [a3-rule-takes-every-node.md](a3-rule-takes-every-node.md) | A rule took one node after another |
