@@ -92,7 +92,7 @@ The author of the fixes above noted the first of these, and an independent teste
 | systemd restarted a drained node whose folder was removed, which put it into service | The node ended, but the unit restarts every end | It ends with code 3, which the unit exempts |
 
 The costs of an unmarked drain are now those of every drain: the commits, the wait for two machines' entries, the bytes, and no seat for a wiped node until it has reached the coordinator.
-A node that never returns stays in the list, with about 100 bytes, and its address in each anchor. If the operator removes the file and the receipt cannot be read, the node is drained again.
+A node that never returns stays in the list, with about 100 bytes, and its address in each anchor. If the operator removes the file and the receipt cannot be read, the node is drained again. So is a wiped node that is given an entry and restarts before the end of its drain is committed.
 
 That tester also saw a run with `--nodes 4`, stopped with `--now` before its first save, wait for four nodes after one was drained. This breaks no promise: the option waits for that many before the first step,
 and with no saved step that is the next. `watch` says "waiting for 4 nodes". The run holds no result, so it can be stopped and submitted with `--nodes 3`. The same file tests that.
