@@ -3,6 +3,8 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
+#include <iomanip>
 #include <random>
 #include <thread>
 
@@ -26,6 +28,9 @@
 
 namespace halo::cli {
 namespace {
+
+/// Of a node that ends because its folder has gone. halo-node.service does not start it again.
+constexpr int exit_without_folder = 3;
 
 struct Options {
   std::string cluster_file, data_folder;
@@ -71,7 +76,7 @@ std::string host_to_bind(const Options& options, const Address& address) {
     } catch (const std::runtime_error& displaced) {
       spdlog::error("{}; this node will {}", displaced.what(), ends ? "end" : "start again");
       watchdog.note_end();
-      if (ends) _exit(EXIT_FAILURE);
+      if (ends) _exit(exit_without_folder);
       watchdog.restart();
     }
   });
@@ -104,6 +109,7 @@ void require_utf8(const std::string& name, const char* option) {
   RuleWatchdog watchdog(options.data_folder, node_options);
   node_options.last_death = watchdog.last_death();
   node_options.is_drained = is_there(std::filesystem::path(options.data_folder) / drain_mark_path);
+  std::ifstream(lock.pinned() / drain_receipt_path) >> std::setw(16) >> node_options.drain_receipt;
   // A drained node that is wiped is about to be switched off, and must not be given copies again.
   std::atomic<bool> ends_with_folder = options.ends_with_folder;
   node_options.on_leaving = [&] { ends_with_folder = true; };
