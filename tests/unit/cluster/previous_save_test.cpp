@@ -198,6 +198,28 @@ TEST(PreviousSave, NoOlderStatesPileUpWhileALostSaveIsRecomputed) {
   EXPECT_LE(most_steps, 5);
 }
 
+TEST(PreviousSave, NorDoTheStatesThatAreStoredForJoinsAndTheLatestIsRestored) {
+  SmallCluster cluster(3);
+  cluster.world.conditions().compute = {50ms, 150ms};
+  RunDefinition definition = gossips(600);
+  definition.set_save_every(300);
+  std::vector all{&cluster.machine(0), &cluster.machine(1), &cluster.machine(2)};
+  const Transcript& told = cluster.run_until_saved(definition, 300);
+  const size_t saves = steps_on(all).size();
+  uint64_t before_last_join = 0;
+  for (int join = 0; join < 4; ++join) {
+    before_last_join = told.progress;
+    all.push_back(&cluster.add_node());
+    cluster.world.run_for(15s);
+    ASSERT_EQ(told.saved.back().step(), 300);
+    EXPECT_EQ(steps_on(all).size(), saves + 1);
+  }
+  all[3]->cut_power();  // The later ones may still be waiting for work.
+  cluster.expect_right_ending(told);
+  ASSERT_EQ(told.rollbacks.size(), 1);
+  EXPECT_GE(told.rollbacks[0].from_step(), before_last_join);
+}
+
 TEST(PreviousSave, IsKeptUntilTheRunIsDoneIfThereIsRoom) {
   for (const bool roomy : {true, false}) {
     SmallCluster cluster(3);
