@@ -14,4 +14,10 @@ That moment was the last saved step if the running epoch had saved it, and other
 **Cost.** One more order to the nodes for each waypoint.
 
 **What else keeps a step that is not kept.** By reading: a reader's hold, until 30 s after it has gone; a save that a new founding of etcd interrupted, until a later step is saved, since another side may have
-confirmed it; and the waypoint of each join, until the next saved step or fault.
+confirmed it; and the waypoint of the latest join, until the next saved step or fault.
+
+## The waypoints of joins
+
+That reading also found that the waypoint of every join stayed until the next save. A node deletes no step beyond the last saved one unless its epoch is closed, since some other record may list it.
+No record ever lists a waypoint, so the order now names those that a later one has replaced. That is a new field, which earlier versions ignore.
+The test is `PreviousSave.NorDoTheStatesThatAreStoredForJoins*`.

@@ -16,6 +16,7 @@ GarbageCollector::GarbageCollector(const Services& services, const Registry& reg
     : services_(services), registry_(registry), roster_(roster), replicator_(replicator) {}
 
 void GarbageCollector::hold(std::optional<SaveId> save) {
+  if (held_ && save && held_->step < save->step) passed_.insert(*held_);
   if (std::exchange(held_, save) != save) tidied_version_.reset();
 }
 
@@ -69,6 +70,10 @@ void GarbageCollector::keep_house() {
   const bool changed = std::exchange(tidied_version_, record.version()) != record.version();
   if (!changed && !unpinned && now < tidied_at_ + tidying_period) return;
   tidied_at_ = now;
+  std::erase_if(passed_, [&](const SaveId& save) {
+    const RunRecord* run = find_run(record, save.run);
+    return !run || save.step < progress_of(*run);
+  });
   wire::Housekeeping housekeeping;
   housekeeping.set_branch(record.branch());
   *housekeeping.mutable_forgotten() = record.forgotten();
@@ -99,6 +104,9 @@ void GarbageCollector::keep_house() {
     for (const SaveId& save : being_read_) *keep.add_saves() = wire::encode(save);
     for (const std::optional<SaveId>& held : {held_, replayed_}) {
       if (held) *keep.add_saves() = wire::encode(*held);
+    }
+    for (const SaveId& save : passed_) {
+      if (save.run == run.id()) *keep.add_passed_waypoints() = wire::encode(save);
     }
     for (const Piece& chapter : files.chapters) keep.add_blobs(chapter.name);
   }

@@ -51,6 +51,7 @@ class GarbageCollector {
   std::set<SaveId> being_read_;  ///< at the last look
   bool has_heard_members_ = false;
   std::optional<SaveId> held_;
+  std::set<SaveId> passed_;  ///< were held before it, and are beyond the last saved step
   uint64_t replayed_run_ = 0;
   std::optional<SaveId> replayed_;
   std::optional<uint64_t> tidied_version_;
