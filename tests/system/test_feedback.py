@@ -85,6 +85,21 @@ def test_whatever_goes_on_past_an_ending_says_so(run_dir, tmp_path):
     assert not warnings_of(halo("resume", run_dir, "--steps", ended.steps + 10, "--json"))
 
 
+def test_a_branch_that_is_continued_from_its_first_step_still_goes_past_the_ending(run_dir, tmp_path):
+    submitted, ended = treatment()
+    run(submitted, run_dir)
+    at_once, later = ("--steps", ended.steps), ("--steps", ended.steps + 9, "--json")
+    whole = halo("reference", "--from", run_dir, "--seed", 99, *later).done
+    halo("run", "--from", run_dir, "--seed", 99, *at_once, "--dir", tmp_path / "branch")
+    halo("run", "--from", tmp_path / "branch", *at_once, "--dir", tmp_path / "branch again")
+    for origin in ("branch", "branch again"):
+        rest = halo("reference", "--from", tmp_path / origin, *later)
+        assert (rest.done["step"], rest.done["digest"]) == (ended.steps + 9, whole["digest"])
+        assert PASSES_THE_ENDING in warnings_of(rest)[0]
+    halo("run", "--from", run_dir, *at_once, "--dir", tmp_path / "no branch")
+    assert halo("reference", "--from", tmp_path / "no branch", *later).done["step"] == ended.steps
+
+
 def test_the_same_command_again_finds_the_run_that_has_ended(run_dir):
     submitted, ended = treatment()
     run(submitted, run_dir)

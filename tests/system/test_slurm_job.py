@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import HALO, ROOT, Process, Scenario, halo, reference, wait_until
+from harness import HALO, ROOT, Process, Scenario, halo, plugin_for_tests, reference, wait_until
 from known_bugs import expect
 from networks import Namespace, needs_root
 from small_model import write_model
@@ -113,6 +113,17 @@ def test_a_job_with_an_import_can_be_repeated(queue):
     for steps in (20, 30):
         queue.run(dataclasses.replace(SHORT, steps=steps), "--import", "agents.h5", "--from-step=10")
     assert queue.held_by("latest") == result_of(dataclasses.replace(SHORT, steps=30))
+
+
+def test_a_branch_from_an_ending_that_is_archived_at_its_first_step_is_not_done(queue):
+    origin, model = queue.folder / "origin", plugin_for_tests("treatment")
+    end = halo("run", *Scenario(model, 1000).arguments(), "--dir", origin, "--json").done["step"]
+    branch = Scenario(model, end + 9, seed=99)
+    queue.run(dataclasses.replace(branch, steps=end), "--from", origin)
+    assert queue.archives() == [f"step-{end}"]
+    queue.run(branch, "--from", origin)
+    whole = halo("reference", *branch.arguments(), "--from", origin, "--json").done
+    assert queue.held_by("latest") == (end + 9, whole["digest"])
 
 
 def test_an_archive_that_fails_for_some_seconds_is_tried_again(queue):
