@@ -321,14 +321,36 @@ TEST_P(TwoSides, NorAStepThatAClientWasToldOf) {
   EXPECT_TRUE(runs_told(traveller, reached));
 }
 
-/// Expected to fail: see L4 in the README's known issues.
 TEST_P(TwoSides, NorAStepOfAWatchThatWasCutShort) {
   resume(stranger, most, 1000);
   bool has_seen = false;
   command(traveller, most).watch({.saved = [&](const SavedStep& saved) { has_seen |= saved.step() > 10; }});
   cluster.await([&] { return has_seen; });
-  if (runs_told(traveller, few)) GTEST_SKIP() << "L4: the recovered side answers without that step";
-  ADD_FAILURE() << "this part of L4 no longer shows: take the skip off";
+  for (auto& [run, state] : traveller.known.states) state.order = 0;
+  EXPECT_EQ(runs_told(traveller, few), std::nullopt);
+  EXPECT_THAT(traveller.reasons_to_wait, Contains(HasSubstr("lacks saved step")));
+  GetParam() == 0 ? cluster.world.heal() : recover(few, most);
+  EXPECT_TRUE(runs_told(traveller, GetParam() == 0 ? all : few));
+}
+
+TEST_P(TwoSides, AWatchNotesEachStepBeforeItTellsOfItAndNoCoordinatorLacksIt) {
+  resume(stranger, most, 100000);
+  cluster.world.heal();
+  for (const size_t node : all) {
+    const uint64_t from =
+        traveller.known.states.empty() ? 11 : traveller.known.states.begin()->second.progress;
+    bool has_seen = false;
+    const auto saved = [&](const SavedStep& saved) {
+      has_seen = true;
+      ASSERT_EQ(traveller.known.states.size(), 1);
+      EXPECT_GT(traveller.known.states.begin()->second.progress, saved.step());
+    };
+    command(traveller, all).watch({.from_step = from, .saved = saved});
+    cluster.await([&] { return has_seen; });
+    cluster.machine(node).restart();
+    EXPECT_TRUE(runs_told(traveller, all));
+  }
+  EXPECT_THAT(traveller.reasons_to_wait, testing::Each(testing::Not(HasSubstr("lacks saved step"))));
 }
 
 TEST_P(TwoSides, ANewWatchIsNotGivenAnEarlierRunForTheLatest) {

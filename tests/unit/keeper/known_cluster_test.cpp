@@ -54,6 +54,29 @@ TEST(KnownCluster, KeepsTheLatestStateOfEachRunThatItLists) {
   EXPECT_EQ(after(6, {11, 3, 0}), (States{{5, {31, 9, 1}}}));
 }
 
+TEST(KnownCluster, AWatchThatWritesWithoutAPauseUndoesNobodysNews) {
+  const ScratchFolder scratch;
+  const fs::path keys = scratch / "keys";
+  generate_keys(keys);
+  const std::jthread watch([&](const std::stop_token& stop) {
+    for (uint64_t step = 1; !stop.stop_requested(); ++step)
+      update_known_cluster(keys, "x", {.founded = 7, .runs = {5}, .states = {{5, {step}}}});
+  });
+  for (uint64_t generation = 1; generation <= 30; ++generation) {
+    ASSERT_EQ(update_known_cluster(keys, "x", {.founded = 7, .generation = generation}), "");
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    ASSERT_EQ(read_known_cluster(keys, "x").generation, generation);
+  }
+}
+
+TEST(KnownCluster, TheDraftOfAWriterThatWasKilledGoesWithTheNextWrite) {
+  const ScratchFolder scratch;
+  generate_keys(scratch / "keys");
+  std::ofstream(scratch / "keys/.known.toml-123") << "identity";
+  EXPECT_EQ(update_known_cluster(scratch / "keys", "x", {7}), "");
+  EXPECT_FALSE(fs::exists(scratch / "keys/.known.toml-123"));
+}
+
 TEST(KnownCluster, GetsTheOwnerAndModeOfTheKey) {
   const ScratchFolder scratch;
   const fs::path key = shared_keys(scratch / "keys");
