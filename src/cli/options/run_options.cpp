@@ -63,7 +63,13 @@ bool branches_from(const RunDefinition& origin, const RunDefinition& run) {
          run.model_name() != origin.model_name();
 }
 
-/// A run that continues from a state at which the model ends it makes no step. A branch goes on.
+/// For a step at which the model ends a run. Only a branch begins there without being ended.
+bool began_as_branch_at(const RunDefinition& run, uint64_t step) {
+  return run.first_step() == step && !run.has_asked_steps() && !run.has_passed_ending();
+}
+
+/// A run that continues from a state at which the model ends it makes no step. A branch goes on, and so does
+/// a run that continues that branch from its first state.
 /// The state itself tells, so it does not matter what wrote it. `origin` is null for an imported file.
 void heed_ending(Submission& submission, const SavedRun* origin, const std::vector<GlobalValue>& globals,
                  Reporter& reporter) {
@@ -71,7 +77,8 @@ void heed_ending(Submission& submission, const SavedRun* origin, const std::vect
   RunDefinition& run = submission.definition;
   const uint64_t step = run.first_step();
   if (!is_last_state(world, step, globals)) return;
-  const bool branches = origin != nullptr && branches_from(origin->definition(), run);
+  const bool branches = origin != nullptr && (branches_from(origin->definition(), run) ||
+                                              began_as_branch_at(origin->definition(), step));
   if (run.steps() > step) {
     reporter.warning(fmt::format("the model ends the run at step {}, where this one starts, {}.", step,
                                  branches ? "but this is a branch, and goes on past that"

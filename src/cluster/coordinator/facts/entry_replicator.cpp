@@ -212,8 +212,11 @@ RunRecord EntryReplicator::without_undurable_step(const RunRecord& run) const {
   earlier.set_reason(run.reason());
   // A resume since then counts, but not an ending at the step that is hidden.
   RunDefinition& definition = *earlier.mutable_definition() = run.definition();
-  definition.set_steps(asked_steps_of(definition));
-  definition.clear_asked_steps();
+  // One at the first step was known from the start, and tells the run from a branch.
+  if (definition.steps() > definition.first_step()) {
+    definition.set_steps(asked_steps_of(definition));
+    definition.clear_asked_steps();
+  }
   return earlier;
 }
 
