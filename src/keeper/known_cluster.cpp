@@ -20,6 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t most_runs = 16;
+constexpr int most_attempts = 1000;
 
 std::string to_toml(const std::string& identity, const KnownCluster& known) {
   std::vector<std::string> states;
@@ -103,14 +104,17 @@ KnownCluster read_known_cluster(const fs::path& keys, const std::string& identit
 std::string update_known_cluster(const fs::path& keys, const std::string& identity,
                                  const KnownCluster& news) {
   try {
-    const KnownCluster before = read_known_cluster(keys, identity);
-    KnownCluster after = before;
-    after.update(news);
-    // Whoever can use the cluster's key can read this file too.
-    if (after != before)
-      replace_shared_file(keys / known_cluster_name, view_of(to_toml(identity, after)),
-                          keys_in(keys).private_key);
-    return "";
+    for (int attempt = 0; attempt < most_attempts; ++attempt) {
+      const KnownCluster before = read_known_cluster(keys, identity);
+      KnownCluster after = before;
+      after.update(news);
+      const auto is_unchanged = [&] { return read_known_cluster(keys, identity) == before; };
+      // Whoever can use the cluster's key can read this file too.
+      if (after == before || replace_shared_file(keys / known_cluster_name, view_of(to_toml(identity, after)),
+                                                 keys_in(keys).private_key, is_unchanged))
+        return "";
+    }
+    return fmt::format("cannot write {}: others keep changing it", (keys / known_cluster_name).string());
   } catch (const BadInput& unreadable) {
     return unreadable.what();
   } catch (const std::system_error& error) {

@@ -1,12 +1,14 @@
 #include "platform/real/files.hpp"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <memory>
 #include <random>
+#include <thread>
 #include <tuple>
 
 namespace halo {
@@ -53,6 +55,14 @@ class File {
   void copy_access(const struct stat& from) const {
     std::ignore = ::fchown(descriptor_, from.st_uid, from.st_gid);
     ::fchmod(descriptor_, from.st_mode & ACCESSPERMS);
+  }
+  /// Until it is closed. Goes on without the lock where there are none, or if its holder seems to be paused.
+  void try_to_lock() const {
+    constexpr int longest_wait_ms = 2000;
+    for (int waited_ms = 0; waited_ms < longest_wait_ms; ++waited_ms) {
+      if (::flock(descriptor_, LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK) return;
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
   }
   void sync() const { checked(::fsync(descriptor_)); }
   void sync_file_system() const { checked(::syncfs(descriptor_)); }
@@ -197,24 +207,38 @@ void replace_file(const fs::path& path, ByteView bytes, mode_t mode) {
   sync_path(folder);
 }
 
-void replace_shared_file(const fs::path& path, ByteView bytes, const fs::path& like) {
+bool replace_shared_file(const fs::path& path, ByteView bytes, const fs::path& like,
+                         const std::function<bool()>& is_unchanged) {
   struct stat access {};
   checked(::stat(like.c_str(), &access));
   const fs::path folder = fs::absolute(path).parent_path();
-  const fs::path draft =
-      folder / ('.' + path.filename().string() + '-' + std::to_string(std::random_device()()));
+  const std::string draft_prefix = '.' + path.filename().string() + '-';
+  const fs::path draft = folder / (draft_prefix + std::to_string(std::random_device()()));
   File file(draft, O_WRONLY | O_CREAT | O_EXCL, only_owner);
   try {
     file.write(0, bytes);
     file.copy_access(access);
     file.sync();
     file.close();
-    fs::rename(draft, path);
-  } catch (const std::system_error&) {
+    const File lock(folder, O_RDONLY | O_DIRECTORY);
+    lock.try_to_lock();
+    if (!is_unchanged()) {
+      ::unlink(draft.c_str());
+      return false;
+    }
+    // The other drafts are about to be out of date, and their writers may have been killed.
+    for (const fs::path& other : fs::directory_iterator(folder)) {
+      if (other != draft && other.filename().string().starts_with(draft_prefix)) ::unlink(other.c_str());
+    }
+    const int result = ::rename(draft.c_str(), path.c_str());
+    if (result < 0 && errno == ENOENT) return false;
+    checked(result);
+  } catch (...) {
     ::unlink(draft.c_str());
     throw;
   }
   File(folder, O_RDONLY | O_DIRECTORY).sync();
+  return true;
 }
 
 }  // namespace halo
