@@ -308,6 +308,22 @@ TEST_P(TwoSides, TheRecoveredSideDoesNotDenyAResumeThatAClientBringsWordOf) {
   EXPECT_TRUE(runs_told(traveller, reached));
 }
 
+/// The next order has the number of the one that was given up.
+TEST_P(TwoSides, AnOrderThatWasGivenUpDoesNotKeepTheNextOutOfAClientsFiles) {
+  resume(traveller, most, 30);
+  EXPECT_EQ(runs_told(traveller, few), std::nullopt);
+  recover(few, most);
+  if (GetParam() == 0) {
+    EXPECT_TRUE(runs_told(traveller, few));
+  }
+  resume(traveller, few, 20);
+  cluster.world.run_for(1min);
+  for (Terminal* terminal : {&traveller, &stranger}) EXPECT_TRUE(runs_told(*terminal, few));
+  ASSERT_EQ(stranger.known.states.size(), 1);
+  EXPECT_NE(stranger.known.states.begin()->second.order, 0);
+  EXPECT_EQ(traveller.known.states, stranger.known.states);
+}
+
 TEST_P(TwoSides, NorAStepThatAClientWasToldOf) {
   resume(stranger, most, 30);
   bool has_ended = false;
