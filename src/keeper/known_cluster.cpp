@@ -62,6 +62,7 @@ void KnownCluster::update(const KnownCluster& news) {
   }
   for (const auto& [run, told] : news.states) {
     KnownState& own = states[run];
+    if (std::ranges::count(news.lost_orders, own.order) > 0) own = told;
     if (told.order != 0 && (own.order == 0 || told.earlier_orders > own.earlier_orders)) own = told;
     own.progress = std::max(own.progress, told.progress);
   }

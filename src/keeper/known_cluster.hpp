@@ -35,6 +35,8 @@ struct KnownCluster {
   uint64_t generation = 0;
   /// Of some of `runs`, and to the same end.
   std::map<uint64_t, KnownState> states = {};
+  /// Only in news: orders that an operator has given up. A state that has one makes way for that in `states`.
+  std::vector<uint64_t> lost_orders = {};
 
   /// Takes in `news`, unless that is of another cluster or from before the founding.
   void update(const KnownCluster& news);
