@@ -105,9 +105,41 @@ returned in turn never ended it. A node that has been a member since the latest 
 Any other absent node must be waited for, which P38 allows. It may have been down on this side and at work on the other, and those that have returned may have been cut off before the other side's last
 commit. `TwoSides.EveryNodeThatHasNotJoinedItIs` plays that. We have not replayed seed 3812, so we do not know which of the two it met.
 
+## The steps of a watch
+
+A watch noted its steps only when the run ended. If it was cut short, a side that was behind answered the same files with an earlier step.
+
+**Fix.** An answer with announcements now names the run's state too, and the client syncs it before it prints them. That is one write for an answer, and not for a step: the
+next answer has all that was saved meanwhile, so a slow disk makes the watch late by one write, and the run never waits for it.
+
+That made an old race likely. Two writers of `known.toml` could each read it, and the later undid the earlier's news, such as the generation of a `recover`. A writer now looks again
+just before it renames its draft, under a lock, and starts again if the file has changed. It also deletes the drafts of writers that were killed.
+
+| Option that lost | Why |
+| --- | --- |
+| Write once a second, on another thread, or at a signal | A `kill -9` or a power cut loses steps that were printed |
+| Do not sync | A power cut could leave an empty file, which also forgets the founding |
+| Hold the lock throughout | A watch would hold it most of the time, also when it is paused. Even the short lock is waited for only 2 s |
+
+**Tests.** `NorAStepOfAWatchThatWasCutShort` and `AWatchNotesEachStepBeforeItTellsOfItAndNoCoordinatorLacksIt` in `TwoSides`, and two in `KnownCluster`.
+
+**Cost.** Two syncs for each answer with announcements. With 200 saves in 12 s on a busy machine, a watch printed a step 5 ms later in the median, and 51 ms at most, where it had been 25.
+A watch hangs while the disk of its keys does. A copy of `keys/` that is made meanwhile may meet a draft that
+vanishes. A record that has lost a step which only a watch was told of now holds commands up, until the run has saved that step again or an operator gives it up.
+Writers on different machines may not see each other's lock, which leaves the moment between the last look and the rename.
+
+## An order that was given up
+
+An independent tester of that fix lost a resume with three machines of five, and gave it up. The next resume had the same number among the run's orders, so `known.toml` kept the lost one. Since the steps
+that follow a lost order are given up with it, they went unchecked too. After a second such loss, a stale record told "done at step 20" to files that had been told "done at step 500".
+
+**Fix.** With a run's state, an answer names those of its orders that were given up. A client that has one takes the answer's state in its place. `TwoSides.AnOrderThatWasGivenUpDoesNotKeepTheNextOutOfAClientsFiles`
+shows it. To let the order of a later generation win would not do, since `recover` on a working cluster founds none, and the side that was lost may have founded many.
+
+**Cost.** One field in a response.
+
 ## Still open
 
-Each has a test in `TwoSides` that is expected to fail.
+This has a test in `TwoSides` that is expected to fail.
 
 - A run is denied while its entry and all its saved steps are on absent nodes that this side never listed, even if its upload's files are here.
-- A watch notes its steps only when the run ends. Noting each would sync a file at every saved step, in the loop that prints them. That has not been tried.

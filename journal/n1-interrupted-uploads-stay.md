@@ -16,3 +16,10 @@ A cluster's very first upload was also taken for inherited if its commit was ref
 
 **What could still be mended.** If etcd is founded anew by witnesses that have run without a break, as after a pause, the record cannot be stale, and its uploads
 could stay its own. The keepers would have to carry that certainty through all later foundings, and a mistake there deletes a confirmed import. It has not been tried.
+
+We looked at it again, and changed nothing, since we could not show it safe.
+
+- **A power cut cannot be mended.** Every witness has restarted, and so may have an old disk. That is the case above.
+- **For a pause, the latest founding does not tell.** Let the disks go back to the upload, and etcd be founded anew. Let a pause then end that generation before any coordinator has committed in it.
+  The next founding is by witnesses that have run without a break, and its record is the stale one, with the upload not yet marked as inherited. So the doubt would have to be
+  part of the register's value, and outlive every change of steward and witnesses. That is a change to the Paxos and its Spin models, to gain only room that `halo forget` frees.
