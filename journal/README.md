@@ -164,6 +164,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [w19-fields-of-one-name.md](w19-fields-of-one-name.md) | Two fields got one name in VTKHDF |
 | [w20-export-killed-among-files.md](w20-export-killed-among-files.md) | An export that was killed left files of two steps |
 | [w21-lagging-observables.md](w21-lagging-observables.md) | The metrics gave an observable the wrong step |
+| [w22-early-overflow.md](w22-early-overflow.md) | Maths functions gave infinity where the answer is finite |
 | [w23-branch-at-its-first-step.md](w23-branch-at-its-first-step.md) | A branch from an ending counted as done at its first step |
 | [s1-foreign-code.md](s1-foreign-code.md) | Other users' code |
 | [s2-floods.md](s2-floods.md) | Callers without the key took the descriptors and memory of a node and its etcd, and kept peers out |
@@ -180,12 +181,15 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [h9-local-mishaps.md](h9-local-mishaps.md) | Local commands crashed or refused after small mishaps |
 | [h10-hung-witness.md](h10-hung-witness.md) | A witness noticed a hung disk later than its vault |
 | [h11-crowds-of-true-callers.md](h11-crowds-of-true-callers.md) | Nodes that all called each other at once broke their own links |
+| [h12-slow-setup.md](h12-slow-setup.md) | A slow `setup` froze each node in turn |
 | [h14-own-address.md](h14-own-address.md) | A node did not find itself in the cluster file |
 | [h15-damaged-local-record.md](h15-damaged-local-record.md) | One wrong bit in a local run's record made it unreadable |
 | [h16-origin-and-via.md](h16-origin-and-via.md) | `submit --from CLUSTER` ignored `--via` and `--timeout` |
+| [h18-unnamed-failures.md](h18-unnamed-failures.md) | Some failures of a model named no step or place |
 | [h17-copies-after-growing.md](h17-copies-after-growing.md) | A local run that was resumed on more nodes lacked copies |
 | [h19-resume-keeps-too-much.md](h19-resume-keeps-too-much.md) | `resume --steps` passed the limit on kept steps |
 | [h21-etcd-on-a-hung-disk.md](h21-etcd-on-a-hung-disk.md) | A node that ran etcd hung with its disk |
+| [h20-margins-for-meters.md](h20-margins-for-meters.md) | A metered substance in a periodic world took thousands of times its memory |
 | [a1-two-of-three.md](a1-two-of-three.md) | Why two machines of three may need an operator |
 | [a2-first-start.md](a2-first-start.md) | Why a first start waits for all keepers |
 | [a3-rule-takes-every-node.md](a3-rule-takes-every-node.md) | A rule took one node after another |

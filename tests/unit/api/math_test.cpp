@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <bit>
+#include <cfloat>
 #include <cmath>
 #include <cstdint>
 #include <cstdlib>
@@ -53,6 +54,11 @@ const std::vector<Function> functions = {
      0x491ab73bbc13d133},
     {"hypot", [](double x) { return halo::hypot(x, 3); }, [](long double x) { return hypotl(x, 3); }, -9, 9,
      0x3340ba4ba7520d76},
+    // Where SLEEF overflows too soon.
+    {"exp", halo::exp, expl, 709.782711, 709.7827128, 0x5378430569a404d5},
+    {"log1p", halo::log1p, log1pl, 1e307, 1.001e307, 0x0bbdad03eebcb386},
+    {"sinh", halo::sinh, sinhl, -710.475, -709.78, 0xd83afcbca58477b6},
+    {"cosh", halo::cosh, coshl, 709.78, 710.475, 0xaef37a12b0389ad8},
 };
 
 TEST(Math, IsWithinOneUnitInTheLastPlace) {
@@ -77,6 +83,47 @@ TEST(Math, GivesThePinnedBits) {
   }
 }
 
+/// Tries 1,000 arguments from `low` to `high`, and 20 on each side of `high`, the last with a finite result.
+void expect_right_up_to(const char* name, auto ours, auto precise, double low, double high, int ulps = 1) {
+  std::vector<double> xs;
+  for (int i = 0; i < 1000; ++i) xs.push_back(std::lerp(low, high, i / 1000.0));
+  for (int i = -20; i <= 20; ++i) xs.push_back(std::bit_cast<double>(std::bit_cast<int64_t>(high) + i));
+  for (const double x : xs) {
+    if (std::abs(x) <= std::abs(high)) {
+      ASSERT_LE(std::abs(ours(x) - precise(x)), ulps * 0x1p-52L * std::abs(precise(x))) << name << " " << x;
+    } else if (!std::isnan(x)) {
+      ASSERT_EQ(ours(x), std::copysign(HUGE_VAL, ours(high))) << name << " " << x;
+    }
+  }
+}
+
+TEST(Math, IsInfiniteOnlyWhereTheAnswerIs) {
+  expect_right_up_to("exp", halo::exp, expl, 709.78271, 709.782712893384);
+  expect_right_up_to("expm1", halo::expm1, expm1l, 709.78271, 709.782712893384);
+  expect_right_up_to("log1p", halo::log1p, log1pl, 1e306, DBL_MAX);
+  for (const double sign : {-1, 1}) {
+    expect_right_up_to("sinh", halo::sinh, sinhl, sign * 709, sign * 710.4758600739439);
+    expect_right_up_to("cosh", halo::cosh, coshl, sign * 709, sign * 710.4758600739439);
+    expect_right_up_to(
+        "pow", [](double x) { return halo::pow(x, 3); }, [](long double x) { return powl(x, 3); },
+        sign * 5.6438e102, sign * 5.643803094122361e102, 2);
+    EXPECT_EQ(halo::sinh(sign * HUGE_VAL), sign * HUGE_VAL);
+    EXPECT_EQ(halo::cosh(sign * DBL_MAX), HUGE_VAL);
+    EXPECT_NEAR(halo::pow(sign * DBL_MAX, 1), sign * DBL_MAX, 0x1p-52 * DBL_MAX);
+  }
+  expect_right_up_to("tgamma", halo::tgamma, tgammal, 171.6243769, 171.6243769563027);
+  expect_right_up_to("lgamma", halo::lgamma, lgammal, 2.55e305, 2.5599833278516383e305);
+  for (int n = -1024; n <= 1024; ++n) {
+    if (n == 0 || n == 1024 || 1024 % n != 0) continue;
+    EXPECT_EQ(halo::pow(std::ldexp(1.0, n), 1024.0 / n), HUGE_VAL) << n;
+  }
+  for (const double pole : {halo::pow(0, -5e-324), halo::pow(0, -2), -halo::pow(-0.0, -3), halo::tgamma(0),
+                            halo::lgamma(-2), -halo::log1p(-1)})
+    EXPECT_EQ(pole, HUGE_VAL);
+  for (const auto function : {halo::exp, halo::log1p, halo::tgamma, halo::lgamma})
+    EXPECT_EQ(function(HUGE_VAL), HUGE_VAL);
+}
+
 /// Ordinary numbers beside awkward ones, since a vector function takes a slow path if any lane needs it.
 std::vector<double> mixed_arguments(uint64_t seed) {
   constexpr std::array<double, 16> awkward{0.0,  -0.0,   1,      -1,     0.5,   2,        -3,        15,
@@ -98,10 +145,15 @@ std::vector<double> mixed_arguments(uint64_t seed) {
 }
 
 /// `ours` is called with each set of instructions, as a function with a `target` attribute would call it.
-void expect_same_bits(const char* name, auto ours, auto plain) {
+/// It must give the bits of `plain`, unless that is infinite where `precise` is not.
+void expect_same_bits(const char* name, auto ours, auto plain, auto precise) {
   static const std::vector<double> xs = mixed_arguments(1), ys = mixed_arguments(2);
   std::vector<double> expected(xs.size()), results(xs.size());
-  for (size_t i = 0; i < xs.size(); ++i) expected[i] = plain(xs[i], ys[i]);
+  for (size_t i = 0; i < xs.size(); ++i) {
+    expected[i] = plain(xs[i], ys[i]);
+    if (std::isinf(expected[i]) && std::abs(precise(xs[i], ys[i])) <= DBL_MAX)
+      expected[i] = ours(xs[i], ys[i]);
+  }
   const auto agrees = [&](size_t i, double result) {
     return std::isnan(result) ? std::isnan(expected[i])
                               : std::bit_cast<uint64_t>(result) == std::bit_cast<uint64_t>(expected[i]);
@@ -116,14 +168,15 @@ void expect_same_bits(const char* name, auto ours, auto plain) {
   }
 }
 
-#define UNARY(name)                                          \
-  expect_same_bits(                                          \
-      #name, [](double x, double) { return halo::name(x); }, \
-      [](double x, double) { return detail::Sleef_cinz_##name##d1_u10purec(x); })
+#define UNARY(name)                                                               \
+  expect_same_bits(                                                               \
+      #name, [](double x, double) { return halo::name(x); },                      \
+      [](double x, double) { return detail::Sleef_cinz_##name##d1_u10purec(x); }, \
+      [](double x, double) { return name##l(x); })
 #define BINARY(name, ulps)                                        \
   expect_same_bits(                                               \
       #name, [](double x, double y) { return halo::name(x, y); }, \
-      detail::Sleef_cinz_##name##d1_##ulps##purec)
+      detail::Sleef_cinz_##name##d1_##ulps##purec, name##l)
 
 TEST(Math, GivesTheSameBitsInEveryLaneOfEveryWidth) {
   UNARY(exp), UNARY(exp2), UNARY(expm1), UNARY(log), UNARY(log2), UNARY(log10), UNARY(log1p), UNARY(cbrt),
