@@ -138,6 +138,8 @@ shows it. To let the order of a later generation win would not do, since `recove
 
 **Cost.** One field in a response.
 
+By reading, a like gap remains for steps. A record that lists a step as given up takes every earlier one for given up too, even if the run has since saved it anew. That needs the same two losses, and we have not forced it.
+
 ## Still open
 
 This has a test in `TwoSides` that is expected to fail.
