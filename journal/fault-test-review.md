@@ -324,9 +324,11 @@ The first form is back, as expected to fail. A lead: later saves already wait, i
 | 295ba6b, 0a9cae2: clients of the attacks, and of even seeds, forget what they know | As strict for what is stored: a stale side takes commands, as it did before clients knew anything. **It is not what a user meets**, whose client would wait there. Under those attacks, nothing on real processes looks for a needless wait | Kept |
 | 295ba6b: a run that a client knows of is given up only by an operator | Yes to both. The old test demanded a stale answer | Kept |
 | 3c04bda: without a timeout the request for a status waits too | Yes to both. `watch` and `resume` begin with that request, so the old test demanded that they give up. That the command `status` does is now checked on real processes | Kept |
+| b9a05c7: the test of equal bits takes a finite answer where SLEEF's infinity is false | Yes to both. The old test demanded W22. All widths must still agree there, and those answers are checked against `long double` | Kept |
+| 42cfb24, c1590ac: the tests of a slow `setup` get other clusters with their fix | One node could not take the run. Ends in `setup` are tested more strictly. The overflow is now played only in a local run | Kept |
 | df2233a, 8f1dc5f, 400c12e: a side, a number of nodes and an exit code change with their fixes | The side of 20 was refused by the model. The first two tests fail on eec5412 in their new form. The third demands the code that a damaged record always had, and now its reason too | Kept |
 
-**The new tests.** Eighteen cases of the system tests were run on eec5412, and each failed. Twenty-three cases that involve real time or a race were run 20 times each, at a load of 60 to 110 on 32 cores, and none failed.
+**The new tests.** Eighteen cases of the system tests were run on eec5412, and each failed. Twenty-six cases that involve real time or a race were run 20 times each, at a load of 60 to 120 on 32 cores, and none failed.
 One race was found by reading: `test_timeouts.py` changed a `known.toml` that the nodes also write. They now have their own.
 
 The changes in the last column, and that one, have had no reviewer.
