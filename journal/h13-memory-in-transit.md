@@ -18,6 +18,9 @@ counts as the block's memory, so the balancer and the checks between steps see i
 **An attempt that failed.** To leave hand-overs out, migrants first counted only if as many had come in the step before. An epoch's first step then always passed, and its second never did.
 So a run that was too large crept on by one step for each rollback, and overran the limit each time.
 
+**An attack** by another tester found runs that failed at 55% of their limit, for far moves that came in one step only. Such a burst now counts from its second time in an epoch, or if it is the epoch's first step.
+Agents that move far in every step still count in full: 520,000 of 300 bytes are refused 600 MiB, in which they used to finish with a peak of 581.
+
 **Tests.** `test_memory_in_transit.py`. Three of its cases failed before.
 
 **Cost.** A model with 14 letters for each agent steps in 1.35 times the time, since its tables grow anew in each step. `spheres`, `cortex` and `jumpers` showed no change beyond the noise of

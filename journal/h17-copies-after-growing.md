@@ -9,3 +9,5 @@
 **The test.** `test_a_run_that_is_resumed_on_more_nodes_has_all_its_copies` in `test_same_past.py`.
 
 **What it cost.** Such a resume begins later, by the time to copy the kept steps, which was not measured.
+
+**An attack** by another tester showed that with three copies a damaged one could be the one that was copied. The copies are now mended from each other first, and that has a test.

@@ -4,7 +4,8 @@
 
 **The cause.** Exit code 2 was taken for a mistake in the command, at any start.
 
-**The fix.** Only the first start counts so. Later ones are tried again.
+**The fix.** The start is tried again if the node has stored anything. At first the starts were counted, and another tester lost step 2,800 of a real job,
+since after a rule's crash a node starts again within its process.
 
 **The test.** `test_a_node_that_has_run_keeps_its_data_...` in `test_slurm_job.py`.
 

@@ -93,8 +93,10 @@ void inherit(Block& heir, std::span<const Block* const> ancestors) {
     heir.pairs += share * ancestor->pairs;
     heir.work_done += share * ancestor->work_done;
     // By space, since most of the agents may just have left.
-    heir.moved_bytes += static_cast<size_t>(Clump{ancestor->box}.share_in(heir.box) *
-                                            static_cast<double>(ancestor->moved_bytes));
+    const double of_space = Clump{ancestor->box}.share_in(heir.box);
+    heir.moved_bytes += static_cast<size_t>(of_space * static_cast<double>(ancestor->moved_bytes));
+    heir.most_moved_bytes += static_cast<size_t>(of_space * static_cast<double>(ancestor->most_moved_bytes));
+    heir.has_stepped |= ancestor->has_stepped;
   }
 }
 

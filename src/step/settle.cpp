@@ -96,9 +96,13 @@ void settle(const StepRules& rules, Block& block, uint64_t state, StepTraits ste
   tally.letters_delivered += fill_mailboxes(block, arrived.letters, model.world.letter_bytes());
   // A hand-over passes, and the balancer bounds it.
   block.moved_bytes = step.moved_cuts ? std::min(moved_bytes, block.moved_bytes) : moved_bytes;
+  // So may a burst of moves, which has found room by now. It counts if it comes again, or begins the epoch.
+  const size_t lasting =
+      block.has_stepped ? std::min(block.moved_bytes, block.most_moved_bytes) : block.moved_bytes;
+  block.most_moved_bytes = std::max(block.most_moved_bytes, block.moved_bytes);
+  block.has_stepped = !step.only_loaded;
   // The letters that came have taken the room of the last state's. With far moves the node held copies too.
-  block.transit_bytes =
-      block.moved_bytes + arrived.letters.size() - (step.had_far_moves ? 0 : block.letters.size());
+  block.transit_bytes = lasting + arrived.letters.size() - (step.had_far_moves ? 0 : block.letters.size());
   release(arrived.letters);
   grids.take_deposits(arrived.deposits, block.voxels, tally.observations);
   arrived.deposits.clear();

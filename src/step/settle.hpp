@@ -12,6 +12,7 @@ namespace halo {
 struct StepTraits {
   bool had_far_moves = false;  ///< or could have had
   bool moved_cuts = false;
+  bool only_loaded = false;  ///< it is the first state of an epoch, and no step made it
 };
 
 /// Takes in the migrants, letters and deposits that have come for `state`, and counts the block in `tally`.

@@ -84,6 +84,15 @@ def test_a_run_that_is_resumed_on_more_nodes_has_all_its_copies(run_dir):
     assert {step["copies"] for step in halo("verify", run_dir, "--json").events("verified")} == {2}
 
 
+@pytest.mark.parametrize("node", [0, 1])
+def test_a_damaged_copy_does_not_spread_to_more_nodes(run_dir, node):
+    run(JUMPERS, run_dir, "--nodes=2", "--copies=3", "--keep=5")
+    for copy in run_dir.glob(f"nodes/{node}/vault/*/5-*.piece"):
+        copy.write_bytes(bytes(64) + copy.read_bytes()[64:])
+    halo("resume", run_dir, "--nodes=4", "--threads=1")
+    assert {step["copies"] for step in halo("verify", run_dir, "--json").events("verified")} == {3}
+
+
 def test_the_only_record_of_a_local_run_is_rebuilt_if_it_is_damaged(run_dir):
     run(JUMPERS, run_dir)
     state = bytearray((file := run_dir / "nodes/0/keeper/state").read_bytes())

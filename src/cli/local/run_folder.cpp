@@ -391,6 +391,7 @@ void RunFolder::complete_copies(size_t nodes) const {
       std::vector<fs::path> held, lacking;
       for (const fs::path& folder : folders)
         (is_there(folder / piece->name) ? held : lacking).push_back(folder / piece->name);
+      if (held.size() > 1 && held.size() < wanted) mend(*piece, folders);  // or a damaged copy might spread
       for (size_t made = 0; !held.empty() && made < lacking.size() && held.size() + made < wanted; ++made)
         replace_file(lacking[made], read_file(held.front()), only_owner);
     } catch (const std::runtime_error&) {
