@@ -20,10 +20,14 @@ constexpr int most_lately_forgotten = 32;
 /// Those programs' records form one line, on which their version tells the newer.
 void count_earlier_changes(Record& record) {
   if (record.branch() != 0 && record.counted_version() >= record.version()) return;
-  record.set_counted_version(record.version());
   const bool has_dropped_ids = record.lately_forgotten_size() >= most_lately_forgotten;
   if (has_dropped_ids) record.set_earlier_version(record.version());
   if (has_dropped_ids || record.branch() == 0) record.set_earlier_epoch(record.epoch());
+  // They remove a run only to forget it, and list only the last 32.
+  for (const uint64_t id : record.counted_runs()) {
+    if (find_run(record, id) == nullptr) insert(*record.mutable_forgotten(), id);
+  }
+  note_counted(record);
   for (const uint64_t id : record.lately_forgotten()) insert(*record.mutable_forgotten(), id);
   record.clear_lately_forgotten();
   uint64_t activation = 0;
@@ -39,6 +43,12 @@ void count_earlier_changes(Record& record) {
 
 uint64_t earlier_version_of(const VersionVector& versions) {
   return versions.changes().size() == 1 && versions.changes().contains(0) ? versions.changes().at(0) : 0;
+}
+
+void note_counted(Record& record) {
+  record.set_counted_version(record.version());
+  record.clear_counted_runs();
+  for (const RunRecord& run : record.runs()) record.add_counted_runs(run.id());
 }
 
 void begin_branch(Record& record, std::mt19937_64& random) {

@@ -19,6 +19,8 @@ namespace halo {
 void count_earlier_changes(Record& record);
 /// The version of the earlier program's record that a run is taken from, or 0 if it has changed since.
 uint64_t earlier_version_of(const VersionVector& versions);
+/// Call it for each commit, so that `count_earlier_changes` can tell what such a program has done since.
+void note_counted(Record& record);
 
 /// Counts any earlier changes first.
 void begin_branch(Record& record, std::mt19937_64& random);

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import HALO, ROOT, Process, Scenario, halo, reference, wait_until
+from harness import HALO, ROOT, Process, Scenario, halo, plugin_for_tests, reference, wait_until
 from known_bugs import expect
 from networks import Namespace, needs_root
 from small_model import write_model
@@ -115,6 +115,17 @@ def test_a_job_with_an_import_can_be_repeated(queue):
     assert queue.held_by("latest") == result_of(dataclasses.replace(SHORT, steps=30))
 
 
+def test_a_branch_from_an_ending_that_is_archived_at_its_first_step_is_not_done(queue):
+    origin, model = queue.folder / "origin", plugin_for_tests("treatment")
+    end = halo("run", *Scenario(model, 1000).arguments(), "--dir", origin, "--json").done["step"]
+    branch = Scenario(model, end + 9, seed=99)
+    queue.run(dataclasses.replace(branch, steps=end), "--from", origin)
+    assert queue.archives() == [f"step-{end}"]
+    queue.run(branch, "--from", origin)
+    whole = halo("reference", *branch.arguments(), "--from", origin, "--json").done
+    assert queue.held_by("latest") == (end + 9, whole["digest"])
+
+
 def test_an_archive_that_fails_for_some_seconds_is_tried_again(queue):
     fails = "{ [[ -e failed ]] || date +%s >failed; (($(date +%s) - $(cat failed) < 5)); }"
     queue.add_tool("halo", f'[[ $1 == archive ]] && {fails} && exit 1\nexec {HALO} "$@"')
@@ -195,18 +206,19 @@ def test_an_import_is_known_by_all_its_files(queue, change):
     assert queue.archives() == ["step-2"]
 
 
-def test_a_node_that_has_run_keeps_its_data_if_a_later_start_is_refused(tmp_path):
+@pytest.mark.parametrize("code", [1, 2], ids=["after_a_crash", "within_the_process"])
+def test_a_node_that_has_run_keeps_its_data_if_a_later_start_is_refused(tmp_path, code):
     """As when the shared disk with the cluster's file fails for a moment."""
     (tmp_path / "addresses").write_text("127.0.0.2:7400\n")
     (tool := tmp_path / "halo").write_text(
         f"#!/bin/bash\necho >>{tmp_path}/starts\ncase $(wc -l <{tmp_path}/starts) in\n"
-        f'1) touch "$5/piece"; exit 1 ;; 2) exit 2 ;; *) touch {tmp_path}/third; exec sleep 600 ;; esac\n'
+        f'1) mkdir "$5/vault"; touch "$5/vault/piece"; exit {code} ;; 2) exit 2 ;; *) touch {tmp_path}/third; exec sleep 600 ;; esac\n'
     )
     tool.chmod(0o755)
     env = {"PATH": f"{tmp_path}:{os.environ['PATH']}", "SLURM_PROCID": "0", "HALO_SCRATCH": str(tmp_path)}
     with Process(tmp_path, program=JOB.with_name("job-node"), env=env) as node:
         wait_until(lambda: node.popen.poll() is not None or (tmp_path / "third").exists(), "a third start")
-        assert list(tmp_path.glob("halo-*/piece"))
+        assert list(tmp_path.glob("halo-*/vault/piece"))
         node.popen.terminate()
         node.finish()
 

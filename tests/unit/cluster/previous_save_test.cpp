@@ -209,6 +209,34 @@ TEST(PreviousSave, NoOlderStatesPileUpWhileALostSaveIsRecomputed) {
   EXPECT_LE(most_steps, 5);
 }
 
+TEST(PreviousSave, NorDoTheStatesThatAreStoredForJoinsAndTheLatestIsRestored) {
+  SmallCluster cluster(3);
+  cluster.world.conditions().compute = {50ms, 150ms};
+  RunDefinition definition = gossips(600);
+  definition.set_save_every(300);
+  std::vector all{&cluster.machine(0), &cluster.machine(1), &cluster.machine(2)};
+  const Transcript& told = cluster.run_until_saved(definition, 300);
+  const size_t saves = steps_on(all).size();
+  uint64_t before_last_join = 0;
+  for (int join = 0; join < 4; ++join) {
+    before_last_join = told.progress;
+    all.push_back(&cluster.add_node());
+    cluster.world.run_for(15s);
+    ASSERT_EQ(told.saved.back().step(), 300);
+    EXPECT_EQ(steps_on(all).size(), saves + 1);
+  }
+  all[3]->cut_power();  // The later ones may still be waiting for work.
+  // A rollback names the last saved step, also if the run goes on from a later state.
+  uint64_t lowest_beyond_save = told.progress;
+  cluster.await([&] {
+    if (told.progress > 300) lowest_beyond_save = std::min(lowest_beyond_save, told.progress);
+    return told.ending.has_value();
+  });
+  cluster.expect_right_ending(told);
+  EXPECT_EQ(told.rollbacks.size(), 1);
+  EXPECT_GE(lowest_beyond_save, before_last_join);
+}
+
 TEST(PreviousSave, IsKeptUntilTheRunIsDoneIfThereIsRoom) {
   for (const bool roomy : {true, false}) {
     SmallCluster cluster(3);
