@@ -212,7 +212,8 @@ def test_a_node_that_has_run_keeps_its_data_if_a_later_start_is_refused(tmp_path
     (tmp_path / "addresses").write_text("127.0.0.2:7400\n")
     (tool := tmp_path / "halo").write_text(
         f"#!/bin/bash\necho >>{tmp_path}/starts\ncase $(wc -l <{tmp_path}/starts) in\n"
-        f'1) mkdir "$5/vault"; touch "$5/vault/piece"; exit {code} ;; 2) exit 2 ;; *) touch {tmp_path}/third; exec sleep 600 ;; esac\n'
+        f'1) mkdir "$5/vault"; touch "$5/vault/piece"; exit {code} ;;\n'
+        f"2) exit 2 ;; *) touch {tmp_path}/third; exec sleep 600 ;; esac\n"
     )
     tool.chmod(0o755)
     env = {"PATH": f"{tmp_path}:{os.environ['PATH']}", "SLURM_PROCID": "0", "HALO_SCRATCH": str(tmp_path)}

@@ -151,10 +151,17 @@ TEST(LastingTroubles, SoDoesOneThatAlsoSpoilsTheRestores) {
   const Ticker damage = every(cluster, 2s, [&] {
     for (size_t node = 0; node < 4; ++node) cluster.machine(node).faults.messages_to_garble = garbled;
   });
-  cluster.await([&] { return told.ending.has_value(); });
+  bool was_handed_on = false;  // It may come back.
+  cluster.await([&] {
+    for (size_t node = 0; node < 4; ++node) {
+      sim::Machine& machine = cluster.machine(node);
+      was_handed_on |= &machine != &first_coordinator && cluster.node(machine).is_coordinator();
+    }
+    return told.ending.has_value();
+  });
   EXPECT_EQ(told.ending->phase(), RUN_FAILED);
   EXPECT_THAT(told.ending->reason(), HasSubstr("checksum is wrong"));
-  EXPECT_NE(&cluster.coordinator(), &first_coordinator);
+  EXPECT_TRUE(was_handed_on);
 
   garbled = 0;
   cluster.world.run_for(2s);

@@ -221,9 +221,10 @@ TEST(PreviousSave, NorDoTheStatesThatAreStoredForJoinsAndTheLatestIsRestored) {
   for (int join = 0; join < 4; ++join) {
     before_last_join = told.progress;
     all.push_back(&cluster.add_node());
-    cluster.world.run_for(15s);
+    // One must stay while the next is being stored, but there are never more, and not for long.
+    EXPECT_FALSE(cluster.world.run_until([&] { return steps_on(all).size() > saves + 2; }, 15s));
+    EXPECT_TRUE(cluster.world.run_until([&] { return steps_on(all).size() == saves + 1; }, 2s));
     ASSERT_EQ(told.saved.back().step(), 300);
-    EXPECT_EQ(steps_on(all).size(), saves + 1);
   }
   all[3]->cut_power();  // The later ones may still be waiting for work.
   // A rollback names the last saved step, also if the run goes on from a later state.
