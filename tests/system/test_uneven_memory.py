@@ -69,6 +69,21 @@ def test_a_short_line_in_a_vast_world_is_shared_out(run_dir, tmp_path, axis):
     assert outcome.done["digest"] == halo("reference", *scenario.arguments(), "--json").done["digest"]
 
 
+@pytest.mark.parametrize("seed", [4, 6, 8])
+def test_two_flat_layers_are_shared_out(run_dir, tmp_path, seed):
+    """The nodes would be 61% full. With these seeds the middle of the map's bytes is in the upper layer."""
+    source = write_model(
+        tmp_path,
+        fields="std::array<double, 64> genes{}; HALO_PRIVATE(genes)",
+        setup="world.size = {100, 100, 100}; world.plot_side = 100; world.longest_move = 0.1;",
+        populate="""for (int n = 0; n < 72'000; ++n)
+            plot.add(Cell{}, {plot.uniform(0, 20), plot.uniform(0, 20), 5.0 + 20 * (n % 2)});""",
+        rule="self->genes[0] += 1;",
+    )
+    words = [f"--seed={seed}", "--steps=2", "--nodes=4", "--threads=1", "--memory-limit=50MiB"]
+    assert halo("run", source, *words, "--dir", run_dir, "--json").done["agents"] == 72_000
+
+
 def test_populate_is_not_blamed_for_the_agents_of_one_full_plot(run_dir, tmp_path):
     """They take 316 MiB, and are all in the first guess at one node's region. The nodes have room for 500."""
     source = write_model(

@@ -67,6 +67,29 @@ TEST(EvenlyFilled, SharesOutALineOfAnyLengthAnywhereByMemory) {
   }
 }
 
+TEST(EvenlyFilled, DoesNotCountOnCuttingWhatIsFlat) {
+  // Two layers, two lines and two points. As in a map, all that is in a flat box lies on its lower face.
+  for (const Vec3 size : {Vec3{20, 20, 1e-9}, Vec3{20, 1e-9, 1e-9}, Vec3{1e-9, 1e-9, 1e-9}}) {
+    for (const double upper_bytes : {990.0, 1010.0}) {
+      const Vec3 lower{5, 5, 5}, upper{5, 5, 45};
+      const Loads loads{{.box = {lower, lower + size}, .bytes = 1000},
+                        {.box = {upper, upper + size}, .bytes = upper_bytes}};
+      const std::vector<Capacity> nodes(size.x > 1 ? 4 : 2, {.memory_bytes = 2000});
+      const Layout layout = evenly_filled(cube(100), loads, nodes);
+      for (NodeIndex node = 0; node < nodes.size(); ++node) {
+        double bytes = 0;
+        for (Load load : loads) {
+          for (size_t axis = 0; axis < 3; ++axis) {
+            if (size[axis] < 1) load.box.high[axis] = std::nextafter(load.box.low[axis], HUGE_VAL);
+          }
+          bytes += load.clipped(layout.region(node)).bytes;
+        }
+        EXPECT_NEAR(bytes, 2000.0 / nodes.size(), 11) << size.x << " " << size.y << " " << upper_bytes;
+      }
+    }
+  }
+}
+
 TEST(FirstLayout, SharesOutThePopulatedPartByPower) {
   const Box sheet{{100, 100, 0}, {300, 300, 10}};
   const std::vector<Capacity> nodes{
