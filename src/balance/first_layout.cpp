@@ -5,6 +5,7 @@
 #include <cmath>
 #include <numeric>
 #include <random>
+#include <utility>
 #include <vector>
 
 #include "balance/cuts.hpp"
@@ -110,25 +111,65 @@ double place_of_share(const Box& box, size_t axis, Loads loads, double share) {
   return high;
 }
 
-/// Cuts a leaf in two again and again, across the axis on which the middle half of the bytes is longest. A
-/// few strays do not change that axis.
-void share_out_bytes(BoxTree& tree, BoxTree::Index leaf, const Loads& loads, std::span<const Share> shares) {
+/// Whether a box has next to no extent on an axis. Its agents may then all be on its lower face.
+bool is_flat(const Box& box, size_t axis, double radius) {
+  return box.high[axis] <= std::nextafter(std::nextafter(box.low[axis], HUGE_VAL), HUGE_VAL) + 1e-8 * radius;
+}
+
+struct Cut {
+  size_t axis = 0;
+  double at = 0;
+  double miss = 0;    ///< by how many bytes, if flat loads were in its way
+  double spread = 0;  ///< the length of the middle half of the bytes
+};
+
+/// A cut with a `share` of the bytes below it. It goes to the better side of a flat layer in its way.
+Cut cut_across(const Box& box, size_t axis, const Loads& loads, double share, double radius) {
+  Cut cut{.axis = axis,
+          .at = place_of_share(box, axis, loads, share),
+          .spread = place_of_share(box, axis, loads, 0.75) - place_of_share(box, axis, loads, 0.25)};
+  double before = cut.at, after = cut.at, layer_bytes = 0;
+  for (const Load& load : loads) {
+    if (!is_flat(load.box, axis, radius) || cut.at < load.box.low[axis] || cut.at > load.box.high[axis])
+      continue;
+    before = std::min(before, load.box.low[axis]);
+    after = std::max(after, load.box.high[axis]);
+    layer_bytes += load.bytes;
+  }
+  const double bytes = total(loads, &Load::bytes);
+  if (layer_bytes <= bytes / 100) return cut;
+  cut.miss = INFINITY;
+  for (const double at : {after, before}) {
+    Box below = box;
+    below.high[axis] = at;
+    const double miss = std::abs(total(loads, below).bytes - share * bytes);
+    if (at <= box.low[axis] || at >= box.high[axis] || miss >= cut.miss) continue;
+    cut.at = at;
+    cut.miss = miss;
+  }
+  return cut;
+}
+
+/// Cuts a leaf in two again and again. Of the cuts that miss their share least, it takes the one across which
+/// the middle half of the bytes is longest. A few strays do not change that axis.
+void share_out_bytes(BoxTree& tree, BoxTree::Index leaf, const Loads& loads, std::span<const Share> shares,
+                     double radius) {
   tree.set(leaf, shares.front().node);
   if (shares.size() == 1) return;
   const Box box = tree[leaf].box;
-  const size_t axis = std::ranges::max(std::array<size_t, 3>{0, 1, 2}, {}, [&](size_t along) {
-    return place_of_share(box, along, loads, 0.75) - place_of_share(box, along, loads, 0.25);
-  });
   const std::array halves{shares.first(shares.size() / 2), shares.subspan(shares.size() / 2)};
-  const double cut = place_of_share(box, axis, loads, weight_of(halves[0]) / weight_of(shares));
-  if (!(box.low[axis] < cut && cut < box.high[axis])) return;
-  const BoxTree::Index lower = tree.split(leaf, axis, cut);
+  std::array<Cut, 3> cuts;
+  for (size_t axis = 0; axis < 3; ++axis)
+    cuts[axis] = cut_across(box, axis, loads, weight_of(halves[0]) / weight_of(shares), radius);
+  const Cut cut = std::ranges::min(cuts, {}, [](const Cut& one) { return std::pair(one.miss, -one.spread); });
+  if (!(box.low[cut.axis] < cut.at && cut.at < box.high[cut.axis])) return;
+  const BoxTree::Index lower = tree.split(leaf, cut.axis, cut.at);
   for (BoxTree::Index side = 0; side < 2; ++side) {
     Loads parts;
     for (const Load& load : loads) {
       if (const Load part = load.clipped(tree[lower + side].box); part.bytes > 0) parts.push_back(part);
     }
-    share_out_bytes(tree, lower + side, parts, halves[side]);
+    share_out_bytes(tree, lower + side, parts, halves[side], radius);
   }
 }
 
@@ -159,7 +200,7 @@ Layout evenly_filled(const Domain& domain, Loads loads, std::span<const Capacity
   for (NodeIndex node = 0; node < nodes.size(); ++node)
     shares.push_back({node, static_cast<double>(nodes[node].memory_bytes) + 1});
   Layout layout{BoxTree(domain.box()), static_cast<uint32_t>(nodes.size())};
-  share_out_bytes(layout.tree, BoxTree::root, loads, shares);
+  share_out_bytes(layout.tree, BoxTree::root, loads, shares, domain.radius());
   return layout;
 }
 

@@ -155,7 +155,7 @@ void FirstState::populate(uint64_t most_bytes) {
   const std::vector<uint64_t> plots = plots_touching(model.domain, model.world.plots(), {region_});
   std::atomic<uint64_t> made_bytes = 0;
   std::vector<Founders> founders(workers_.threads(), Founders(rules_, region_, made_bytes, most_bytes));
-  std::vector<bool> made(plots.size());
+  std::vector<uint8_t> made(plots.size());  // not bits, since threads set them at once
 
   // A few plots from all over tell how many agents to plan for.
   const size_t samples = std::min(sampled_plots, plots.size() / 8);
@@ -163,7 +163,7 @@ void FirstState::populate(uint64_t most_bytes) {
     const size_t stride = plots.size() / samples;
     return index * stride + index * index * 7919 % stride;
   };
-  for (size_t index = 0; index < samples; ++index) made[sample(index)] = true;
+  for (size_t index = 0; index < samples; ++index) made[sample(index)] = 1;
   workers_.for_each(samples,
                     [&](size_t index, size_t thread) { make_plot(plots[sample(index)], founders[thread]); });
   double sampled = 0;
@@ -191,13 +191,14 @@ void FirstState::populate(uint64_t most_bytes) {
       Founders& own = founders[thread];
       for (size_t index = 0; (batch += own.move_to(all)) < lanes * batch_agents &&
                              (index = take_plot(thread)) < plots.size();) {
-        if (!made[index]) make_plot(plots[index], own);
+        if (std::exchange(made[index], 1) == 0) make_plot(plots[index], own);
       }
     });
     cut_overfull_blocks();
     const uint64_t bytes = std::max<uint64_t>(memory_bytes(), made_bytes);
     if (bytes <= most_bytes) continue;
-    const double share_made = std::min(1.0, static_cast<double>(next) / static_cast<double>(plots.size()));
+    const double share_made =
+        static_cast<double>(std::ranges::count(made, 1)) / static_cast<double>(plots.size());
     throw DoesNotFit(fmt::format(
         "the first state does not fit: one region needs about {:.1f} times the memory of its node",
         static_cast<double>(bytes) / static_cast<double>(most_bytes) / share_made));
