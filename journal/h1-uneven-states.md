@@ -38,4 +38,11 @@ Two things did not: what a gathering run had lost was never recomputed, and a ru
 
 The tests are `EvenlyFilled`, `test_a_short_line_in_a_vast_world_is_shared_out` and `test_populate_is_not_blamed_for_the_agents_of_one_full_plot`. Only layouts that follow a shortage change.
 
+**Flat layers.** An independent tester of those two fixes found that two flat layers, or six lines, did not fit nodes that would have been 55 to 61% full, depending on the seed. For the lines, the new choice
+of the axis had caused it. `evenly_filled` took every box of the map as evenly filled, even on an axis on which it has no extent. A cut fell inside such a box, and the whole layer went to its lower side.
+A cut that meets flat boxes with over 1% of the bytes now goes to their better side, and the axis whose cut misses its share least is taken. That costs two more searches for each cut, after a shortage only.
+The same tester saw a need of "about inf times the memory": the sampled plots were not counted as made, and now are.
+The tests are `DoesNotCountOnCuttingWhatIsFlat`, `test_two_flat_layers_are_shared_out` and `test_the_need_is_told_when_the_sampled_plots_alone_do_not_fit`.
+Each cut is still chosen without looking ahead, so a state of a few heavy points may be shared out less evenly than it could be.
+
 **What remains.** One layout holds both ends of a step. So a single step that takes most agents to one place still ends a run, and so do more agents on one point than a node holds. `test_one_step_may_take_most_agents_to_one_corner` is expected to fail.

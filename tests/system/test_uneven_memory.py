@@ -1,5 +1,7 @@
 """A state that fits its nodes goes on fitting them, however unevenly its agents lie."""
 
+import re
+
 import h5py
 import numpy as np
 import pytest
@@ -97,6 +99,20 @@ def test_populate_is_not_blamed_for_the_agents_of_one_full_plot(run_dir, tmp_pat
     outcome = run(Scenario(source, 1), run_dir, "--nodes=8", "--memory-limit=200MiB")
     assert outcome.done["agents"] == 600_000
     assert not outcome.events("recovery")
+
+
+def test_the_need_is_told_when_the_sampled_plots_alone_do_not_fit(run_dir, tmp_path):
+    """The 64 plots make about 670 MiB, and a node has room for less than its limit."""
+    source = write_model(
+        tmp_path,
+        fields="std::array<double, 8> genes{}; HALO_PRIVATE(genes)",
+        setup="world.size = {400, 400, 400}; world.plot_side = 100;",
+        populate="for (int n = 0; n < 106'000; ++n) plot.add(Cell{}, plot.random_position());",
+        rule="self->genes[0] += 1;",
+    )
+    words = ["--seed=1", "--steps=1", "--nodes=1", "--threads=1", "--memory-limit=50MiB"]
+    errors = halo("run", source, *words, "--dir", run_dir, code=None).errors
+    assert 13 < float(re.search(r"one region needs about (\S+) times", errors)[1]) < 100, errors
 
 
 def test_a_huddle_outlives_a_loss_and_takes_a_newcomer(make_cluster):
