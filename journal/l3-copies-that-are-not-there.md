@@ -23,7 +23,7 @@ A review of 1c83617 showed the first three on real processes, and found the othe
 
 | | |
 | --- | --- |
-| Keep all drained nodes in the record | A wiped machine would stay shut out under its old name, and need a new command. It came to list them after all, with no new command: see below |
+| Keep all drained nodes in the record | A wiped machine would stay shut out under its old name, and need a new command. It lists only those that lack the file: see below |
 | Wait with the drain until the file is written | A failing disk is the usual reason for a drain, which would then never end |
 | Have the node read the file through its disk's queue | It then joins later on a slow disk, and its keeper starts before it knows. So the file is looked for before the node is made |
 
@@ -83,16 +83,18 @@ It now removes the file and restarts the node, a minute after an old disk has br
 
 ## A disk that goes back to before its drain
 
-The author of the fixes above noted the first of these, and an independent tester of the operator's tools read the other two. `test_lasting_drains.py` shows each, and `DrainedCopies` the first.
+The author of the fixes above noted the first of these, and an independent tester of the operator's tools read the other two. `test_lasting_drains.py` shows each.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
-| A drained node with an older disk was in service again | That looked like a folder from which the operator had removed the file | Every drain is listed. After the file the node syncs a *receipt*, `last-drain`, which is new for each drain, and the list has it too. A drain ends when the node comes back with that receipt and no file, or wiped |
+| A drained node with an older disk was in service again | That looked like a folder from which the operator had removed the file | **Open.** A fix was undone: see below |
 | After `recover` had rebuilt the record, wiping a drained node made the cluster wait | Any node that answered could stand in as a witness | A drained node says so, and stands in only if no other answers |
 | systemd restarted a drained node whose folder was removed, which put it into service | The node ended, but the unit restarts every end | It ends with code 3, which the unit exempts |
 
-The costs of an unmarked drain are now those of every drain: the commits, the wait for two machines' entries, the bytes, and no seat for a wiped node until it has reached the coordinator.
-A node that never returns stays in the list, with about 100 bytes, and its address in each anchor. If the operator removes the file and the receipt cannot be read, the node is drained again. So is a wiped node that is given an entry and restarts before the end of its drain is committed.
+**The attempt that was undone** (fba0ccb) listed every drain. The node synced a receipt beside its mark, and a drain ended when it came back with the receipt and no mark, or wiped.
+That held against old disks, but an independent tester broke it three times in plain use. A local run that shrank and grew after a drain kept a node drained for good, and saved one copy for two.
+A folder that was emptied under a running node no longer ended its drain. And a node that took a retired node's name was drained unasked, even as one of the last two. These were worse than the bug,
+which needs an old disk. The first and the last are now tests. The last remains for the name of a node whose drain left no mark. A sound fix needs an identity for each disk, and not a name.
 
 That tester also saw a run with `--nodes 4`, stopped with `--now` before its first save, wait for four nodes after one was drained. This breaks no promise: the option waits for that many before the first step,
 and with no saved step that is the next. `watch` says "waiting for 4 nodes". The run holds no result, so it can be stopped and submitted with `--nodes 3`. The same file tests that.
@@ -135,7 +137,7 @@ Under the timing of a draft, seed 10600000027 waited for ever for its import, si
 ## What remains
 
 - A machine that is replaced faster than its silence is noticed, which takes 5 to 15 s, is counted until then, as any dead machine is.
-- A disk that goes back to a time when it held nothing looks wiped, and so ends its drain.
+- The operator ends a drain by removing the file. A disk that goes back to a time before the file looks the same, and so ends the drain too.
 - A node without its mark that restarts under another name is in service, which a test that is expected to fail shows. Mending that needs an identity of the disk, written before it fails, in the list and in the keepers' protocol. That was not tried.
 - While the witnesses are down to one machine, a drained node without its mark may get a seat, and no copies. Barring it lost: see above. If it is then wiped, the cluster waits for `recover`.
 - An unmarked drain is known as a run is: not while the record is stale and every node with a newer entry is away. The keepers know it by address, so a node that restarts at another can have a seat until it reaches the coordinator.

@@ -1,4 +1,4 @@
-// The list of the drained nodes, whose folders may not say so. See coordinator/upkeep/unmarked_drains.hpp.
+// The list of the drained nodes whose folders do not say so. See coordinator/upkeep/unmarked_drains.hpp.
 //
 // Each drain has a random id, and is first open and then ended, for ever. So the lists of any two branches of
 // the record can be merged, and neither a stale record nor an old entry undoes a drain or its end.

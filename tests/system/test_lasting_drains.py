@@ -5,7 +5,7 @@ import re
 import pytest
 
 from cluster import ENDLESS, PORT
-from harness import ROOT, wait_until
+from harness import ROOT, Scenario, halo, start_run, wait_until
 from known_bugs import expect, known_bug
 from test_counted_copies import LEAVING
 from test_lost_record import put_back_records, run_to_end, start
@@ -33,18 +33,44 @@ def cluster(make_cluster):
     return cluster
 
 
+@known_bug("L3")
 def test_a_disk_that_goes_back_to_before_the_drain_stays_drained(cluster):
     leaver = cluster.nodes[3]
     in_service = leaver.copy_disk()
     cluster.ask("drain", leaver.name)
     switch_off(cluster, leaver)
     leaver.swap_disk(in_service)
-    assert state_at_return(cluster, leaver) in LEAVING
+    expect(state_at_return(cluster, leaver) in LEAVING, "it is in service again")
 
     cluster.ask("drain", leaver.name)
     switch_off(cluster, leaver)
     (leaver.data / "drained").unlink()
     assert state_at_return(cluster, leaver) not in LEAVING
+
+
+@pytest.mark.parametrize("is_marked", [True, pytest.param(False, marks=known_bug("L3"))])
+def test_a_node_that_takes_the_name_of_a_retired_one_stays_in_service(cluster, is_marked):
+    successor, leaver = cluster.nodes[2:]
+    if not is_marked:
+        (leaver.data / "drained.replacing").mkdir()
+    cluster.ask("drain", leaver.name)
+    switch_off(cluster, leaver)
+    switch_off(cluster, successor)
+    successor.name = leaver.name
+    expect(state_at_return(cluster, successor) not in LEAVING, "it is drained unasked")
+
+
+def test_a_local_run_that_shrinks_and_grows_after_a_drain_uses_all_its_nodes(tmp_path):
+    folder = tmp_path / "local"
+    with start_run(Scenario("jumpers", ENDLESS, "side=12"), folder, "--nodes=3", "--save-every=20") as first:
+        first.wait_for("saved")
+        halo("drain", "node1", "--cluster", folder)
+        halo("stop", "--cluster", folder)
+        step = first.finish(code=1).events("saved")[-1]["step"]
+    halo("resume", folder, "--nodes=1", "--threads=1", "--steps", step + 10)
+    last = halo("resume", folder, "--nodes=2", "--threads=1", "--steps", step + 400, "--json")
+    assert last.events("saved")[-1]["copies"] == 2
+    assert not list(folder.glob("nodes/*/drained"))
 
 
 @known_bug("L3")

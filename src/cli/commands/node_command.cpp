@@ -3,8 +3,6 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <fstream>
-#include <iomanip>
 #include <random>
 #include <thread>
 
@@ -109,7 +107,6 @@ void require_utf8(const std::string& name, const char* option) {
   RuleWatchdog watchdog(options.data_folder, node_options);
   node_options.last_death = watchdog.last_death();
   node_options.is_drained = is_there(std::filesystem::path(options.data_folder) / drain_mark_path);
-  std::ifstream(lock.pinned() / drain_receipt_path) >> std::setw(16) >> node_options.drain_receipt;
   // A drained node that is wiped is about to be switched off, and must not be given copies again.
   std::atomic<bool> ends_with_folder = options.ends_with_folder;
   node_options.on_leaving = [&] { ends_with_folder = true; };

@@ -50,7 +50,6 @@ struct NodeOptions {
   std::optional<Death> last_death;                   ///< of the process before this one
   std::function<void()> on_leaving;                  ///< may be empty
   bool is_drained = false;                           ///< the data folder has the file of drain_mark.hpp
-  std::string drain_receipt = {};                    ///< the other file there; empty if it cannot be read
 };
 
 class Node {

@@ -118,28 +118,6 @@ TEST_F(DrainedCopies, ADrainedDiskThatWasAwayIsStillDrained) {
   }
 }
 
-/// In the second round the disk has the receipt of the first drain.
-TEST_F(DrainedCopies, ADiskThatGoesBackToBeforeItsMarkIsStillDrainedUntilTheMarkIsRemoved) {
-  sim::Machine& leaver = holder(0);
-  const auto drained_nodes = [&] {
-    cluster.world.run_for(1min);
-    const ClusterStatus status = cluster.status();
-    EXPECT_EQ(status.nodes_size(), 4);
-    return std::ranges::count(status.nodes(), NodeStatus::DRAINED, &NodeStatus::state);
-  };
-  for (int round = 0; round < 2; ++round) {
-    const sim::Drive::Image in_service = leaver.drive().durable();
-    ASSERT_FALSE(drain(leaver).refusal);
-    leaver.cut_power();
-    leaver.drive().restore(in_service);
-    leaver.start();
-    EXPECT_EQ(drained_nodes(), 1);
-    leaver.drive().remove(std::string(drain_mark_path));
-    leaver.restart();
-    EXPECT_EQ(drained_nodes(), 0);
-  }
-}
-
 TEST_F(DrainedCopies, ANodeWhoseDiskTakesNoWritesIsDrained) {
   holder(0).faults.disk_fails = [](const std::string& path) { return !id_in_name(path); };
   expect_two_sound_copies_after_the_drain();

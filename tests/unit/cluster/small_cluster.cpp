@@ -53,8 +53,6 @@ sim::Machine& SmallCluster::add_node() {
   machines_.push_back(&machine);
   machine.install([this](sim::Process& process) {
     options.is_drained = process.machine().drive().find(std::string(drain_mark_path)) != nullptr;
-    const Bytes* receipt = process.machine().drive().find(std::string(drain_receipt_path));
-    options.drain_receipt = receipt != nullptr ? text_of(*receipt) : "";
     options.incarnation = world.random().bits();
     Keeper& keeper = make_keeper(process);
     nodes_[process.machine().address()] =

@@ -10,15 +10,10 @@ bool is_wiped(const Member& member, const UnmarkedDrain& drain) {
   const auto& inventory = member.inventory;
   const bool has_no_copies =
       inventory.copies().empty() && inventory.unreadable().empty() && inventory.doubt().empty();
-  return member.latest.began_without_entries() && has_no_copies &&
-         (drain.had_entries() || !drain.receipt().empty());
+  return !member.leaving && member.latest.began_without_entries() && has_no_copies && drain.had_entries();
 }
 
-/// Whether the operator has wiped the node's folder, or removed its mark.
-bool is_over(const Member& member, const UnmarkedDrain& drain) {
-  const bool had_mark = !drain.receipt().empty() && member.latest.drain_receipt() == drain.receipt();
-  return !member.leaving && (had_mark || is_wiped(member, drain));
-}
+bool has_mark(const Member& member) { return member.latest.leaving() && !member.latest.lacks_drain_mark(); }
 
 /// Where the drained node is, as far as the roster knows better than the list.
 Address address_of(const UnmarkedDrain& drain, const Roster& roster) {
@@ -29,15 +24,14 @@ Address address_of(const UnmarkedDrain& drain, const Roster& roster) {
 }  // namespace
 
 bool stays_drained(const Record& record, const Member& member) {
-  return std::ranges::any_of(record.drains().open(), [&](const UnmarkedDrain& drain) {
-    return drain.name() == member.name() && drain.receipt() == member.latest.drain_receipt();
-  });
+  return has_mark(member) ||
+         std::ranges::count(record.drains().open(), member.name(), &UnmarkedDrain::name) > 0;
 }
 
 void renew_drains(const Record& record, Roster& roster) {
   for (const UnmarkedDrain& drain : record.drains().open()) {
     const Member* member = roster.find(drain.name());
-    if (member != nullptr && !is_over(*member, drain)) roster.ask_to_leave(drain.name());
+    if (member != nullptr && !is_wiped(*member, drain)) roster.ask_to_leave(drain.name());
   }
 }
 
@@ -45,16 +39,13 @@ void list_unmarked_drains(Registry& registry, const Roster& roster, std::mt19937
   if (!registry.idle()) return;
   for (UnmarkedDrain drain : registry.record().drains().open()) {
     const Member* member = roster.find(drain.name());
-    const bool ends = member != nullptr && is_over(*member, drain);
-    const std::string receipt =
-        member != nullptr && member->latest.released() ? member->latest.drain_receipt() : drain.receipt();
-    if (!ends && address_of(drain, roster) == drain.address() && receipt == drain.receipt()) continue;
-    // What an id stands for never changes, so another address or receipt needs another id.
-    drain.set_receipt(receipt);
+    const bool is_over = member != nullptr && (has_mark(*member) || is_wiped(*member, drain));
+    if (!is_over && address_of(drain, roster) == drain.address()) continue;
+    // What an id stands for never changes, so another address needs another id.
     drain.set_address(address_of(drain, roster));
     return registry.change([&](Record& record) {
       end_drain(*record.mutable_drains(), drain.id());
-      if (!ends) open_drain(*record.mutable_drains(), drain, random());
+      if (!is_over) open_drain(*record.mutable_drains(), drain, random());
     });
   }
   for (const auto& [name, member] : roster.members()) {
@@ -62,7 +53,6 @@ void list_unmarked_drains(Registry& registry, const Roster& roster, std::mt19937
     UnmarkedDrain drain;
     drain.set_name(name);
     drain.set_address(member.address());
-    drain.set_receipt(member.latest.drain_receipt());
     drain.set_had_entries(
         std::ranges::any_of(member.entries.items(), &wire::EntryList::Item::has_synced_progress));
     return registry.change([&](Record& record) { open_drain(*record.mutable_drains(), drain, random()); });

@@ -1,8 +1,7 @@
-// Keeps a node drained whose disk has not taken the mark of node/drain_mark.hpp, or has gone back to before
-// it.
+// Keeps a node drained whose disk has not taken the mark of node/drain_mark.hpp.
 //
-// The record lists every node before its drain returns, and it is asked to leave whenever it joins. It is
-// taken off the list once it comes back wiped, or with the listed receipt and no mark.
+// The record lists such a node before its drain returns, and it is asked to leave whenever it joins. It is
+// taken off the list once it has the mark after all, or comes back wiped.
 //
 // The list (drain_list.hpp) is also in an entry, which outlives the record, and the keepers are given its
 // addresses with every anchor, so that such a node gets no seat before it has reached the coordinator.
