@@ -124,6 +124,35 @@ TEST(Math, IsInfiniteOnlyWhereTheAnswerIs) {
     EXPECT_EQ(function(HUGE_VAL), HUGE_VAL);
 }
 
+/// The largest relative error at 1,000 arguments. It is a few times 2^-52 where all is well.
+long double worst_error(double (*ours)(double), long double (*precise)(long double), double low,
+                        double high) {
+  long double worst = 0;
+  for (int i = 0; i < 1000; ++i) {
+    const double x = low + (high - low) * (i + 0.5) / 1000;
+    // Numbers below DBL_MIN have the spacing of those just above it.
+    const long double scale = std::max<long double>(std::abs(precise(x)), DBL_MIN);
+    worst = std::max(worst, std::abs(ours(x) - precise(x)) / scale);
+  }
+  return worst;
+}
+
+/// Expected to fail: see W22 in the README's known issues.
+TEST(Math, TgammaKeepsItsDigitsFarBelowZero) {
+  ASSERT_LE(worst_error(halo::tgamma, tgammal, -101, -100), 0x1p-50);
+  const long double error = worst_error(halo::tgamma, tgammal, -177 - 1e-10, -177 - 1e-13);
+  if (error > 0x1p-50) GTEST_SKIP() << "W22: a relative error of " << error;
+  ADD_FAILURE() << "this part of W22 no longer shows: take the skip off";
+}
+
+/// Expected to fail: see W22 in the README's known issues.
+TEST(Math, LgammaKeepsItsDigitsNearItsNegativeZeros) {
+  ASSERT_LE(worst_error(halo::lgamma, lgammal, -1.9, -1.1), 0x1p-50);
+  const long double error = worst_error(halo::lgamma, lgammal, -2.4570248, -2.4570247);
+  if (error > 0x1p-50) GTEST_SKIP() << "W22: a relative error of " << error;
+  ADD_FAILURE() << "this part of W22 no longer shows: take the skip off";
+}
+
 /// Ordinary numbers beside awkward ones, since a vector function takes a slow path if any lane needs it.
 std::vector<double> mixed_arguments(uint64_t seed) {
   constexpr std::array<double, 16> awkward{0.0,  -0.0,   1,      -1,     0.5,   2,        -3,        15,

@@ -83,6 +83,24 @@ class DrainWithoutMark : public FailingDisk, public testing::WithParamInterface<
     }
   }
 
+  void recover_on_one_machine() {
+    const sim::Machine& survivor = cluster.machine((GetParam() + 1) % nodes);
+    std::vector<Address> gone{leaver.address()};
+    for (const size_t other : {2, 3}) {
+      sim::Machine& machine = cluster.machine((GetParam() + other) % nodes);
+      machine.crash();
+      gone.push_back(machine.address());
+    }
+    bool works = false;
+    sim::Machine& terminal = cluster.world.add_client("operator");
+    terminal.process().emplace<Recovery>(terminal.process().loop(), terminal.process().network(),
+                                         std::vector{survivor.address()}, gone,
+                                         [&](const std::string& obstacle) { works = obstacle.empty(); });
+    cluster.await([&] { return works; });
+    terminal.crash();
+    cluster.await([&] { return witnesses().size() == 1; });
+  }
+
   NodeStatus::State state_of_leaver() {
     cluster.world.run_for(1min);
     const ClusterStatus status = cluster.status();
@@ -152,24 +170,33 @@ TEST_P(DrainWithoutMark, KeepsNoOtherNodeAtItsAddressFromASeat) {
 
 TEST_P(DrainWithoutMark, EndsForAWipedNodeThatIsTheSecondMachineAfterRecover) {
   drain_and_switch_off();
-  const sim::Machine& survivor = cluster.machine((GetParam() + 1) % nodes);
-  std::vector<Address> gone{leaver.address()};
-  for (const size_t other : {2, 3}) {
-    sim::Machine& machine = cluster.machine((GetParam() + other) % nodes);
-    machine.crash();
-    gone.push_back(machine.address());
-  }
-  bool works = false;
-  sim::Machine& terminal = cluster.world.add_client("operator");
-  terminal.process().emplace<Recovery>(terminal.process().loop(), terminal.process().network(),
-                                       std::vector{survivor.address()}, gone,
-                                       [&](const std::string& obstacle) { works = obstacle.empty(); });
-  cluster.await([&] { return works; });
-  terminal.crash();
-  cluster.await([&] { return witnesses().size() == 1; });
+  recover_on_one_machine();
   leaver.drive().restore({});
   leaver.start();
   EXPECT_EQ(state_of_leaver(), NodeStatus::IDLE);
+}
+
+/// Expected to fail: see L3 in the README's known issues.
+TEST_P(DrainWithoutMark, GivesNoSeatToANodeThatIsTheSecondMachineAfterRecover) {
+  drain_and_switch_off();
+  recover_on_one_machine();
+  leaver.start();
+  if (cluster.world.run_until([&] { return is_witness(); }, 1min)) GTEST_SKIP() << "L3: it has a seat";
+  ADD_FAILURE() << "this part of L3 no longer shows: take the skip off";
+}
+
+/// Expected to fail: see L3 in the README's known issues.
+TEST_P(DrainWithoutMark, GivesNoSeatToANodeThatKeepsItsNameAtANewAddress) {
+  drain_and_switch_off();
+  cluster.options.name = leaver.address();
+  sim::Machine& moved = cluster.add_node();
+  moved.cut_power();
+  moved.drive().restore(leaver.drive().durable());
+  moved.faults.cut_from_store = true;
+  moved.start();
+  if (cluster.world.run_until([&] { return witnesses().contains(moved.address()); }, 1min))
+    GTEST_SKIP() << "L3: it has a seat";
+  ADD_FAILURE() << "this part of L3 no longer shows: take the skip off";
 }
 
 INSTANTIATE_TEST_SUITE_P(OfEachNode, DrainWithoutMark, testing::Range<size_t>(0, 4));

@@ -120,6 +120,25 @@ TEST(LastingTroubles, SoAreAnyTwoThatDamageWhatTheySend) {
   }
 }
 
+/// Expected to fail: see H2 in the README's known issues.
+TEST(LastingTroubles, ARunThatNeedsSuchNodesForItsCopiesEnds) {
+  SmallCluster cluster(4);
+  cluster.world.conditions().compute = {50ms, 150ms};
+  RunDefinition definition = gossips(160);
+  definition.set_save_every(40);
+  definition.set_copies(3);
+  const Transcript& told = cluster.run_until_saved(definition, 40);
+  const Ticker damage = every(cluster, 2s, [&] {
+    for (const size_t node : {2, 3}) cluster.machine(node).faults.messages_to_garble = SIZE_MAX;
+  });
+  cluster.world.run_for(30min);
+  const size_t rollbacks = told.rollbacks.size();
+  cluster.world.run_for(10min);
+  if (!told.ending && told.saved.back().step() == 40 && told.rollbacks.size() > rollbacks)
+    GTEST_SKIP() << "H2: it is still trying, after " << told.rollbacks.size() << " rollbacks";
+  ADD_FAILURE() << "this part of H2 no longer shows: take the skip off";
+}
+
 TEST(LastingTroubles, OneThatComesBackOnAllNodesFailsTheRunWhichCanBeResumed) {
   SmallCluster cluster(4);
   const Transcript& told = begin_slow_run(cluster, 80);

@@ -55,6 +55,34 @@ TEST(PreviousSave, OutlivesTheEndOfARunOnFourMachinesAndLaterRunsToo) {
   EXPECT_THAT(steps_on(all), ElementsAre(5, 20, 30));
 }
 
+/// Expected to fail: see N2 in the README's known issues.
+TEST(PreviousSave, OutlivesTheReplacementOfMachines) {
+  SmallCluster cluster(4);
+  std::vector all{&cluster.machine(0), &cluster.machine(1), &cluster.machine(2), &cluster.machine(3)};
+  const auto pieces_of = [&](uint64_t step) {
+    std::set<std::string> pieces;
+    for (sim::Machine* machine : all) {
+      for (const Disk::Entry& file : machine->drive().list(std::string(vault_folder))) {
+        if (!is_blob(file.path) && id_in_name(file.path).value().step == step) pieces.insert(file.path);
+      }
+    }
+    return pieces.size();
+  };
+  cluster.expect_right_ending(cluster.run_until_saved(gossips(30), 30));
+  ASSERT_EQ(pieces_of(20), 4);
+  for (size_t node = 0; node < 3; ++node) {
+    sim::Machine* leaver = std::exchange(all[node], &cluster.add_node());
+    cluster.world.run_for(30s);
+    const auto drain = [&](Client& client, auto done) { client.drain(leaver->address(), done); };
+    ASSERT_FALSE(cluster.ask<ClusterStatus>(drain).refusal);
+    leaver->cut_power();
+    cluster.world.run_for(1min);
+  }
+  ASSERT_EQ(pieces_of(30), 4);
+  if (pieces_of(20) < 4) GTEST_SKIP() << "N2: " << pieces_of(20) << " of its 4 pieces are left";
+  ADD_FAILURE() << "this part of N2 no longer shows: take the skip off";
+}
+
 /// Returns the rollbacks of a run whose first save needs the room of an earlier run's previous one.
 std::vector<Rollback> rollbacks_of_a_larger_run(const std::string& agents) {
   SmallCluster cluster(4);

@@ -134,6 +134,43 @@ class TwoSides : public testing::TestWithParam<int> {
     cluster.world.run_for(10s);
   }
 
+  /// The few save step 20, tell a new client of it, and go back to before it. Returns the last saved step
+  /// that they then name to that client, if they answer before they can have saved it again.
+  std::optional<uint64_t> step_told_after_losing_step_20() {
+    Terminal user{cluster.world.add_client("user")};
+    const auto slow_down = [&](double factor) {
+      for (const size_t node : few) cluster.machine(node).faults.compute_slowdown = factor;
+    };
+    slow_down(1000);
+    resume(user, few, 20);
+    cluster.world.run_for(5s);
+    std::map<size_t, sim::Drive::Image> disks;
+    for (const size_t node : few) disks[node] = cluster.machine(node).drive().durable();
+    slow_down(1);
+    cluster.world.run_for(2min);
+    const auto step_told = [&] {
+      std::optional<uint64_t> step;
+      command(user, few).status(
+          [&](const Answer<ClusterStatus>& answer) { step = answer.value.runs(0).saved_step(); });
+      cluster.world.run_until([&] { return step.has_value(); }, 1min);
+      user.machine.crash();
+      return step;
+    };
+    EXPECT_EQ(step_told(), 20);
+
+    for (const size_t node : few) cluster.machine(node).cut_power();
+    slow_down(1000);
+    for (const size_t node : few) {
+      cluster.machine(node).drive().restore(disks[node]);
+      cluster.machine(node).start();
+    }
+    const std::optional<uint64_t> step = step_told();
+    if (!step) {
+      EXPECT_THAT(user.reasons_to_wait, Contains(HasSubstr("lacks saved step 20 of run")));
+    }
+    return step;
+  }
+
   void remove_folder(size_t node, std::string_view folder) {
     sim::Drive::Image image = cluster.machine(node).drive().durable();
     std::erase_if(image, [&](const auto& file) { return file.first.starts_with(folder); });
@@ -347,6 +384,24 @@ TEST_P(TwoSides, NorAStepOfAWatchThatWasCutShort) {
   EXPECT_THAT(traveller.reasons_to_wait, Contains(HasSubstr("lacks saved step")));
   GetParam() == 0 ? cluster.world.heal() : recover(few, most);
   EXPECT_TRUE(runs_told(traveller, GetParam() == 0 ? all : few));
+}
+
+TEST_P(TwoSides, NorAStepThatIsLostWhenTheDisksGoBack) {
+  EXPECT_EQ(step_told_after_losing_step_20(), std::nullopt);
+}
+
+/// Expected to fail: see L4 in the README's known issues.
+TEST_P(TwoSides, NotEvenIfALaterStepWasGivenUpBeforeItWasSaved) {
+  resume(stranger, most, 30);
+  bool has_ended = false;
+  command(traveller, most).watch({.ended = [&](const auto&) { has_ended = true; }});
+  cluster.await([&] { return has_ended; });
+  for (auto& [run, state] : traveller.known.states) state.order = 0;
+  ASSERT_EQ(runs_told(traveller, few), std::nullopt);
+  recover(few, most);
+  ASSERT_TRUE(runs_told(traveller, few));
+  if (step_told_after_losing_step_20() == 10) GTEST_SKIP() << "L4: step 20 is denied";
+  ADD_FAILURE() << "this part of L4 no longer shows: take the skip off";
 }
 
 TEST_P(TwoSides, AWatchNotesEachStepBeforeItTellsOfItAndNoCoordinatorLacksIt) {
