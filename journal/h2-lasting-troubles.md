@@ -85,3 +85,6 @@ All 62 runs on 4 to 6 nodes are now done, within 7 minutes. The six on 3 nodes f
 
 **Cost.** A saved step whose copies are sound, on disks that cannot be read from, may be recomputed. A node that has damaged a message by chance during a failed restore can be left out for 20 s or more.
 If the run needs those nodes, for its copies or its memory, it keeps trying with them, and each rollback names one.
+
+**Still open.** That last case never ends. With three copies on four machines, two of which damage every message, a run had gone back 64 times after 40 simulated minutes, and had neither saved nor failed.
+`LastingTroubles.ARunThatNeedsSuchNodesForItsCopiesEnds` is expected to fail. No fix has been tried.

@@ -138,10 +138,20 @@ shows it. To let the order of a later generation win would not do, since `recove
 
 **Cost.** One field in a response.
 
-By reading, a like gap remains for steps. A record that lists a step as given up takes every earlier one for given up too, even if the run has since saved it anew. That needs the same two losses, and we have not forced it.
+## A step that was given up
+
+The author of that fix read that a like gap remains for steps, and a test has since forced it. Step 30 is given up, the run saves step 20 anew, and all disks go back to before that. A client that was told
+of step 20 is then told step 10. Without the first loss the cluster waits, as `NorAStepThatIsLostWhenTheDisksGoBack` shows. A record that has the run's latest order is still at work on it, so the answer is stale only
+until the step is computed again.
+
+**Cause.** A client's word does not say whether it heard of its step before or after the operator gave one up. `RunSearch::note_confirmed` takes every step up to the lost one for the old news.
+
+**Not mended.** To excuse only the very step that was given up would take a few lines, and was not built. Each client that had heard of another step on the lost side would then need a `recover` of its own.
+And it would miss that step itself when it is saved anew, and every client whose file still has it. A whole fix must count the losses in the record, in answers and in `known.toml`.
 
 ## Still open
 
-This has a test in `TwoSides` that is expected to fail.
+Each has a test in `TwoSides` that is expected to fail.
 
+- A step that is lost after a later one was given up is not missed: see above.
 - A run is denied while its entry and all its saved steps are on absent nodes that this side never listed, even if its upload's files are here.

@@ -43,3 +43,8 @@ and is no longer under way.
 **Tests.** `PreviousSaveOnFullDisks.*`, all four of which failed before. No test shows the case of a recomputed state.
 
 **Cost.** All earlier runs give way at once, and P18 does not hold for them. `halo drain --timeout` can end while a later try is about to succeed; the node goes on leaving.
+
+## Still open
+
+A drain moves what must be kept, and not the save before the last. That was found by reading, and then forced: after three of four machines were replaced in turn, a finished run had two of that save's four pieces.
+So P18 lapses for a run at rest, until it saves again. Its last save has all its copies. `PreviousSave.OutlivesTheReplacementOfMachines` is expected to fail. No fix has been tried.

@@ -77,4 +77,4 @@ A pass that changed with time would make calls depend on clocks. One that answer
 - **A port forgets** its passes when the node restarts, and the oldest as new ones come. Calls that were made to its address while it was away it has never seen. Each of those is good for one place for 10 s,
   so whoever has recorded hundreds keeps new connections out for 10 s with every 128, and with over 32,768 can begin again. To close such callers sooner would [close true ones too](h11-crowds-of-true-callers.md).
   `test_calls_that_were_overheard_before_a_node_started_keep_no_client_out` shows it, and is expected to fail.
-- **A copy that arrives before the call itself** uses up its pass. That takes a faster way to the node than the caller has, for every call. It has no test.
+- **A copy that arrives before the call itself** uses up its pass. That takes a faster way to the node than the caller has, for every call. The call is then one without a pass. This is a known limit, and has no test with a flood.

@@ -36,4 +36,5 @@ Each commit now also lists its runs in `counted_runs`, which 1c83617 keeps. That
 
 The same tester saw `recover` go on although the named machines answered, in an older protocol. They might have been at work, which made a second cluster. A refused greeting had looked like silence.
 The network now tells the command of it, which holds its word back and says why (`test_other_releases.py`, with a stand-in for that version's greeting).
-It costs availability: a named machine that runs another release must be updated or switched off, even if it is idle. One that only the nodes reach, and not the command, is still taken for silent.
+It costs availability: a named machine that runs another release must be updated or switched off, even if it is idle. One that only the nodes reach, and not the command, is still taken for silent,
+which a test in the same file shows. It is expected to fail.

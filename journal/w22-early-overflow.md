@@ -26,3 +26,5 @@ They are within about one unit in the last place, and those of `pow` within two.
 - `tgamma` below -170 loses digits: up to 1% near -177, where the answer is about 1e-309. Below -178 it gives 0 where the answer rounds to -0.
 - `lgamma` near its zeros between -2 and -4 has a small absolute error, which is many units in the last place.
 - `erf`, `atan2` and `hypot` are off by up to 1.6 units where the answer is below 1e-307.
+
+The first two are open bugs. `Math.TgammaKeepsItsDigitsFarBelowZero` and `Math.LgammaKeepsItsDigitsNearItsNegativeZeros` show them, and are expected to fail. The third is within what [the API](../docs/api.md) promises.
