@@ -1,6 +1,11 @@
 """A `setup` may take as long as a rule may. Its node answers meanwhile, so nothing is taken for a fault."""
 
+import contextlib
+import subprocess
+from dataclasses import replace
+
 from harness import Scenario, reference, run, wait_until
+from known_bugs import expect, known_bug
 from small_model import write_model
 
 EXEMPT = 'extern "C" [[gnu::visibility("default")]] void halo_outside_calls_change_no_result() {}\n'
@@ -69,3 +74,42 @@ def test_a_setup_that_overflows_its_stack_on_a_node_fails_the_run(run_dir, tmp_p
         char top = 0;
         dive(dive, &top);"""
     assert "its setup crashed" in run(on_nodes(tmp_path, dive), run_dir, code=1).errors
+
+
+def blocked_on_one_node(make_cluster, tmp_path):
+    """Returns the cluster, that node, and a sound scenario."""
+    begun = tmp_path / "begun"
+    block = f"""if (std::getenv("BLOCKS")) {{
+        std::ofstream("{begun}").put('1');
+        std::this_thread::sleep_for(1h);
+    }}"""
+    sound, blocking = on_nodes(tmp_path / "sound", ""), on_nodes(tmp_path / "blocking", block)
+    cluster = make_cluster(4)
+    cluster.nodes[-1].env = {"BLOCKS": "1"}
+    for node in cluster.nodes:
+        node.start()
+    cluster.submit(replace(sound, seed=2))
+    cluster.watch().finish()
+    cluster.submit(blocking, "--rule-timeout=1000")
+    wait_until(begun.exists, "the setup that blocks")
+    return cluster, cluster.nodes[-1], sound
+
+
+def test_the_next_run_does_not_wait_for_a_setup_that_was_stopped(make_cluster, tmp_path):
+    cluster, _, sound = blocked_on_one_node(make_cluster, tmp_path)
+    cluster.ask("stop")
+    cluster.submit(sound)
+    assert cluster.watch().finish().done["digest"] == reference(sound).done["digest"]
+    assert not cluster.logged("the model's setup")
+
+
+@known_bug("H12", race=True)  # the node might be the coordinator, and resign
+def test_a_drain_does_not_wait_for_a_setup_that_blocks(make_cluster, tmp_path):
+    cluster, blocked, _ = blocked_on_one_node(make_cluster, tmp_path)
+    with cluster.command("drain", blocked.name) as drain:
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            drain.popen.wait(30)
+        expect(drain.popen.poll() is not None, "the drain waits for the setup")
+        drain.finish()
+    cluster.watch().finish()
+    assert not cluster.logged("the model's setup")
