@@ -27,3 +27,19 @@ loads take no time, as before, unless a test asks for it.
 
 **Cost.** One more thread. A run begins after two `setup`s on the nodes: the coordinator's, then the others' at once. A node whose `setup` hangs is no longer dropped
 for its silence, so the run waits until the watchdog ends it: for `--rule-timeout` if it computes, and ten times that if it sleeps. A model's destructors still run on the loop.
+
+## A `setup` that nobody needs
+
+**How it showed.** An independent tester of this fix had `setup` block on one node. After `halo stop`, the next run did not begin, and a drain of that node hung. Both
+lasted until the watchdog acted, 300 s by default. The next load waited behind the stopped one, and the epoch for the leaving node.
+
+**The fix, for the next run.** At each tick the node tells the watchdog whether the chosen run's load waits behind another. After 10 s of that, the process starts again
+and blames no model. No message has changed.
+
+**The drain is open.** We ended the `setup` of a leaving node in the same way. But while the node started again, `halo drain` failed with "no node n3 is in the cluster",
+which would have hit a sound slow `setup` too. That half was taken out. Not tried: the coordinator could begin the epoch again without a leaver that has not loaded.
+
+**Tests.** The two `*_does_not_wait_for_a_setup_*` in `test_slow_setup.py`. That of the drain is expected to fail.
+
+**Cost.** A stopped run's sound `setup` is ended too, if it keeps the next run waiting for 10 s. The nodes in it then start again, which can cost that run a recovery.
+`--timeout` does not count those 10 s, and nothing says what is awaited. A run that is still wanted waits for a blocked `setup` as before.

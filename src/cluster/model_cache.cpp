@@ -31,6 +31,10 @@ void ModelCache::try_out(const wire::LoadTrial& trial, bool may_keep, Loop::Task
   asked.waiting.emplace_back([done = std::move(done)](const ModelPtr&) { done(); });
 }
 
+bool ModelCache::is_held_up() const {
+  return loading_run() != chosen_run_ && std::ranges::count(requests_, chosen_run_, &Request::run) > 0;
+}
+
 ModelCache::Request& ModelCache::request(uint64_t run, std::string_view plugin,
                                          const RunDefinition& definition) {
   const auto earlier = std::ranges::find(requests_, run, &Request::run);

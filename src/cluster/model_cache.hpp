@@ -55,6 +55,10 @@ class ModelCache {
   void try_out(const wire::LoadTrial& trial, bool may_keep, Loop::Task done);
   /// Of the last load or trial that has ended.
   const wire::LoadResult& result() const { return result_; }
+  /// The run whose load is under way, or 0.
+  uint64_t loading_run() const { return requests_.empty() ? 0 : requests_.front().run; }
+  /// Whether the load of the chosen run waits for that of another.
+  bool is_held_up() const;
 
  private:
   /// One call of the loader, for all who ask for the run before it has ended.

@@ -120,6 +120,7 @@ void require_utf8(const std::string& name, const char* option) {
   };
   node_options.load_model = std::bind_front(&RuleWatchdog::load, &watchdog);
   node_options.watch_load = [&watchdog](const ModelLoad& load) { watchdog.note_load(load); };
+  node_options.unwanted_load = [&watchdog](uint64_t run) { watchdog.note_unwanted_load(run); };
 
   use_huge_pages();
   RealLoop loop;

@@ -27,6 +27,8 @@ constexpr Duration interval_during_long_call = 10ms;
 constexpr Duration time_to_tell = 2s;
 /// How long a call of an earlier run may keep the present one from its threads.
 constexpr Duration longest_overstay = 1s;
+/// The same for a setup. A sound one takes seconds, and to wait for that costs less than to start again.
+constexpr Duration longest_overstay_of_setup = 10s;
 constexpr Duration least_time_for_teardown = 5s;
 /// A call that uses no processor may only be waiting for a machine that is overloaded or swapping.
 constexpr int timeouts_while_blocked = 10;
@@ -242,6 +244,9 @@ void RuleWatchdog::watch_load(Duration interval) {
   load_->call.waited += interval;
   if (const auto what = excess_of(load_->call, cpu_time, resident_bytes(), latest_load_.rule_timeout))
     end_model(/*is_latest=*/true, "setup " + *what);
+  load_->overstay = unwanted_run_ == latest_load_.run ? load_->overstay + interval : Duration{};
+  if (load_->overstay > longest_overstay_of_setup)
+    end_model(/*is_latest=*/false, "setup has not returned, and is no longer needed here");
 }
 
 void RuleWatchdog::watch_teardown(Duration interval) {

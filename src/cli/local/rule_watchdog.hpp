@@ -9,6 +9,7 @@
 // for the threads and the destructors of the latest model. Those of an earlier one only cost a restart.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <optional>
 
@@ -34,6 +35,8 @@ class RuleWatchdog {
   void note(const ModelWork& work);
   /// A LoadWatcher. Call it on the thread that loads.
   void note_load(const ModelLoad& load);
+  /// See NodeOptions::unwanted_load. If that load lasts, the node starts again, and blames no model.
+  void note_unwanted_load(uint64_t run) { unwanted_run_ = run; }
   /// A ModelLoader, for the load that has been noted.
   ModelPtr load(ByteView plugin, const Settings& settings) const;
   /// The process is about to end for a reason of its own, which the next must not take for a kill.
@@ -53,6 +56,7 @@ class RuleWatchdog {
   struct Load {
     clockid_t cpu_clock = 0;
     Sighting call;
+    Duration overstay{};
   };
 
   [[noreturn]] void watch();
@@ -76,6 +80,7 @@ class RuleWatchdog {
   std::map<const ThreadCalls*, Sighting> sightings_;
   ModelTeardown::Progress teardown_;
   Duration teardown_waited_{};
+  std::atomic<uint64_t> unwanted_run_ = 0;
 
   std::mutex mutex_;
   ModelWork work_;

@@ -45,6 +45,9 @@ struct NodeOptions {
   LoadRunner run_load;                    ///< by default, on the loop: only for quick loads
   double modelled_seconds_per_agent = 0;  ///< see StepperSettings
 
+  /// Is told at each tick the run whose load is only in the way, or 0. May be empty.
+  std::function<void(uint64_t)> unwanted_load;
+
   LoadWatcher watch_load;                            ///< may be empty
   std::function<void(const ModelWork&)> model_work;  ///< is told before the model is called, if given
   std::optional<Death> last_death;                   ///< of the process before this one
