@@ -43,3 +43,6 @@ which would have hit a sound slow `setup` too. That half was taken out. Not trie
 
 **Cost.** A stopped run's sound `setup` is ended too, if it keeps the next run waiting for 10 s. The nodes in it then start again, which can cost that run a recovery.
 `--timeout` does not count those 10 s, and nothing says what is awaited. A run that is still wanted waits for a blocked `setup` as before.
+
+**Two interruptions of a local run in its `setup`** were taken for kills by the model, so that the next `halo resume` failed. The same tester found it. A stop no longer waits for `setup`, and the command then kills its nodes.
+Each command now forgets such kills before it starts them. `test_a_local_run_that_is_interrupted_twice_in_setup_can_be_resumed` shows it.

@@ -28,3 +28,6 @@ three short runs on a loaded machine. A run that overran its limit unnoticed now
 
 **Still open.** Memory is looked at between steps, so the step that first outgrows it runs to its end. `test_a_node_keeps_within_its_limit_in_a_step_that_sends_far_too_many_letters` is expected to fail.
 Ending a step halfway has not been tried.
+
+A further tester showed that a burst which fits still fails the run if it is the first step after a restore, or comes twice. To let the first pass is the attempt that failed above, and to count no migrants
+brings back a node at twice its limit, which is worse. A second test is expected to fail for this.

@@ -155,3 +155,6 @@ Each has a test in `TwoSides` that is expected to fail.
 
 - A step that is lost after a later one was given up is not missed: see above.
 - A run is denied while its entry and all its saved steps are on absent nodes that this side never listed, even if its upload's files are here.
+
+**An order that no disk has.** Seed 10801000031 then failed. Three of four disks went back to before a resume that had been confirmed while the fourth node was paused. The cluster rightly waits, where it used to answer
+as if the resume had never been given, and the simulation had no operator for that. Its operator now gives `recover` if, and only if, a strike has taken from every disk an order that clients were told of.

@@ -1,5 +1,6 @@
 #include "record_loss.hpp"
 
+#include "cluster/entry.hpp"
 #include "keeper/recovery.hpp"
 #include "rescue.hpp"
 
@@ -101,7 +102,23 @@ void RecordLoss::strike() {
     if (holders_are_late || random_.chance(0.3)) keep_away(*machine, holders_are_late ? lateness : 3s);
   }
   for (Machine* machine : cluster_.machines) survivals_[machine] = machine->drive().durable();
+  note_lost_orders();
   operators_attempts_ = 0;
+}
+
+/// A strike spares every step that was confirmed, but not every stop or resume.
+void RecordLoss::note_lost_orders() {
+  for (const auto& [run, known] : cluster_.clients_know.states) {
+    bool has_run = false, has_order = false;
+    for (const auto& [machine, image] : survivals_) {
+      for (const auto& [path, bytes] : image) {
+        if (run_of_entry_path(path) != run) continue;
+        has_run = true;
+        has_order |= std::ranges::count(run_in(decode_entry(*bytes)).orders(), known.order) > 0;
+      }
+    }
+    if (known.order != 0 && has_run && !has_order) lost_orders_.insert(known.order);
+  }
 }
 
 /// The machines of one side may come back with older records too.
@@ -188,7 +205,15 @@ void RecordLoss::call_operator() {
   };
   terminal_.crash();
   const auto waiting = std::ranges::find_if(cluster_.machines, is_waiting);
-  if (waiting == cluster_.machines.end()) return emptied_.clear();
+  if (waiting == cluster_.machines.end()) {
+    // The cluster must not answer as if such an order had never been given. Only an operator can give it up.
+    const auto is_lost = [this](const auto& state) { return lost_orders_.contains(state.second.order); };
+    if (is_over() && std::ranges::any_of(cluster_.clients_know.states, is_lost)) {
+      findings_.count("an operator gives up an order that no disk has");
+      recover(cluster_.addresses(), {});
+    }
+    return emptied_.clear();
+  }
   if (!side_.empty()) return recover_one_side(**waiting);
   std::vector<std::string> gone;
   const bool names_all = ++operators_attempts_ > 2;

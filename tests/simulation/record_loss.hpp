@@ -37,6 +37,7 @@ class RecordLoss {
   void take_snapshot();
   void cause_lesser_fault(Machine& victim);
   void strike();
+  void note_lost_orders();
   void split();
   void recover_one_side(const Machine& waiting);
   void roll_back(const std::vector<Machine*>& losers, bool whole_disks);
@@ -59,6 +60,7 @@ class RecordLoss {
   double lesser_fault_rate_;
   std::multiset<const Machine*> away_;
   std::set<const Machine*> emptied_;  ///< of their records, by the last strike
+  std::set<uint64_t> lost_orders_;    ///< that clients were told of, and that a strike took from every disk
   Machine& terminal_;
   size_t operators_attempts_ = 0;
   bool has_lost_files_ = false;

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Scenario, start_run, wait_until
+from harness import Scenario, halo, run, start_run, wait_until
 from known_bugs import expect, known_bug
 from small_model import scattered, write_model
 
@@ -76,6 +76,15 @@ def test_far_moves_that_come_once_and_fitted_fail_no_run(run_dir, tmp_path):
     process, peak_mib = run_and_measure(jumpers(tmp_path, 680_000, "self.step() == 3"), run_dir)
     assert process.code == 0, process.errors
     assert peak_mib <= LIMIT_MIB
+
+
+@known_bug("H13")
+def test_far_moves_that_fit_do_so_also_in_the_first_step_after_a_resume(run_dir, tmp_path):
+    limit = f"--memory-limit={LIMIT_MIB}MiB"
+    run(Scenario(jumpers(tmp_path, 680_000, "self.step() == 3"), 3), run_dir, limit)
+    resumed = halo("resume", run_dir, "--steps=6", "--threads=2", limit, code=None)
+    assert resumed.code == 0 or "add machines or memory" in resumed.errors, resumed.errors
+    expect(resumed.code == 0, resumed.errors)
 
 
 def test_far_moves_that_come_again_after_a_pause_count(run_dir, tmp_path):

@@ -4,7 +4,7 @@ import contextlib
 import subprocess
 from dataclasses import replace
 
-from harness import Scenario, reference, run, wait_until
+from harness import Process, Scenario, halo, reference, run, wait_until
 from known_bugs import expect, known_bug
 from small_model import write_model
 
@@ -113,3 +113,21 @@ def test_a_drain_does_not_wait_for_a_setup_that_blocks(make_cluster, tmp_path):
         drain.finish()
     cluster.watch().finish()
     assert not cluster.logged("the model's setup")
+
+
+def test_a_local_run_that_is_interrupted_twice_in_setup_can_be_resumed(run_dir, tmp_path):
+    gate, begun = tmp_path / "gate", tmp_path / "begun"
+    wait = f"""std::ofstream("{begun}").put('1');
+        while (!std::filesystem::exists("{gate}")) std::this_thread::sleep_for(20ms);"""
+    gate.touch()
+    run(on_nodes(tmp_path, wait), run_dir)
+    gate.unlink()
+    words = ("resume", run_dir, "--steps=8", "--threads=1")
+    for _ in range(2):
+        begun.unlink()
+        with Process(*words) as resume:
+            wait_until(begun.exists, "the setup")
+            resume.popen.terminate()
+            resume.finish(code=1)
+    gate.touch()
+    halo(*words)

@@ -6,6 +6,7 @@
 
 #include <fstream>
 
+#include "cli/local/call_trace.hpp"
 #include "cli/local/machine.hpp"
 #include "cluster/node/drain_mark.hpp"
 #include "keeper/keepers.hpp"
@@ -45,7 +46,11 @@ LocalCluster::LocalCluster(RunFolder folder, const FolderLock& lock, LocalResour
     resources_.memory_bytes_per_node = usable_memory_bytes() / seats_.size();
   prctl(PR_SET_CHILD_SUBREAPER, 1);  // etcd dies with its node, and this process can then wait for it
   folder_.change(lock_, [this](const RunFolder& locked) { found(locked); });
-  for (size_t node = 0; node < seats_.size(); ++node) start(node);
+  for (size_t node = 0; node < seats_.size(); ++node) {
+    // An earlier command has killed its nodes itself, and that says nothing of the model's setup.
+    CallTrace(folder_.data_folder(node), /*threads=*/0).end_setup();
+    start(node);
+  }
 }
 
 LocalCluster::~LocalCluster() {

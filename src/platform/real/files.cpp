@@ -51,9 +51,10 @@ class File {
 
   uint64_t size() const { return checked(::lseek(descriptor_, 0, SEEK_END)); }
   void drop_cached_pages() const { ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
-  /// Only root can give a file away, so for others the owner may stay.
+  /// Only root can give a file away, so for others the owner may stay. Its group they can set.
   void copy_access(const struct stat& from) const {
-    std::ignore = ::fchown(descriptor_, from.st_uid, from.st_gid);
+    if (::fchown(descriptor_, from.st_uid, from.st_gid) != 0)
+      std::ignore = ::fchown(descriptor_, static_cast<uid_t>(-1), from.st_gid);
     ::fchmod(descriptor_, from.st_mode & ACCESSPERMS);
   }
   /// Until it is closed. Goes on without the lock where there are none, or if its holder seems to be paused.

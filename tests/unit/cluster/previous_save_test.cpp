@@ -1,5 +1,4 @@
 // The save before the last, which a run falls back on.
-#include <ranges>
 #include <set>
 
 #include "small_cluster.hpp"
@@ -175,7 +174,8 @@ class PreviousSaveOnFullDisks : public testing::Test {
         if (!is_blob(file.path) && id_in_name(file.path).value().step == step) ++copies[file.path];
       }
     }
-    return copies.size() < 4 ? 0 : std::ranges::min(copies | std::views::values);
+    const auto count = [](const auto& piece) { return piece.second; };
+    return copies.size() < 4 ? 0 : std::ranges::min(copies, {}, count).second;
   }
 
   SmallCluster cluster{4};
