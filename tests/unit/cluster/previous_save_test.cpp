@@ -175,7 +175,7 @@ class PreviousSaveOnFullDisks : public testing::Test {
       }
     }
     const auto count = [](const auto& piece) { return piece.second; };
-    return copies.size() < 4 ? 0 : std::ranges::min(copies, {}, count).second;
+    return copies.size() < 4 ? 0 : std::ranges::min_element(copies, {}, count)->second;
   }
 
   SmallCluster cluster{4};
