@@ -88,3 +88,7 @@ If the run needs those nodes, for its copies or its memory, it keeps trying with
 
 **Still open.** That last case never ends. With three copies on four machines, two of which damage every message, a run had gone back 64 times after 40 simulated minutes, and had neither saved nor failed.
 `LastingTroubles.ARunThatNeedsSuchNodesForItsCopiesEnds` is expected to fail. No fix has been tried.
+
+**A coordinator that damages only its larger messages** stalled a run in five of six tries by an independent tester, who changed bits before they were encrypted. By reading, it tries for ever to secure the next epoch,
+so no fault is counted. Two such nodes of four once failed a run, since a damaged frame names no sender, and copying from such nodes was given up only after 130 to 155 s. No fix has been tried.
+The keepers' messages have no checksum beside that of TLS, so such damage might also enter the record; that has not been seen. `test_damaging_coordinator.py` is expected to fail.

@@ -110,7 +110,7 @@ commit. `TwoSides.EveryNodeThatHasNotJoinedItIs` plays that. We have not replaye
 A watch noted its steps only when the run ended. If it was cut short, a side that was behind answered the same files with an earlier step.
 
 **Fix.** An answer with announcements now names the run's state too, and the client syncs it before it prints them. That is one write for an answer, and not for a step: the
-next answer has all that was saved meanwhile, so a slow disk makes the watch late by one write, and the run never waits for it.
+next answer has all that was saved meanwhile, up to 256 KiB, so a slow disk makes the watch late by one write for so much, and the run never waits for it.
 
 That made an old race likely. Two writers of `known.toml` could each read it, and the later undid the earlier's news, such as the generation of a `recover`. A writer now looks again
 just before it renames its draft, under a lock, and starts again if the file has changed. It also deletes the drafts of writers that were killed.
