@@ -332,3 +332,6 @@ The first form is back, as expected to fail. A lead: later saves already wait, i
 One race was found by reading: `test_timeouts.py` changed a `known.toml` that the nodes also write. They now have their own.
 
 The changes in the last column, and that one, have had no reviewer.
+
+**Three later replacements** were judged by someone who had written none of them. Two unit checks had sampled one moment, and are as strict as they were. The simulation's operator for an order that no disk has was at first
+too ready: it would also have come for an order that had never been synced. It now comes only for one that was on a disk before the strike.

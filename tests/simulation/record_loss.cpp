@@ -84,6 +84,7 @@ void RecordLoss::strike() {
     (loses ? losers : others).push_back(machine);
   }
   for (Machine* machine : losers) machine->cut_power();
+  const std::set<uint64_t> synced_orders = known_orders_on_disks();
   // Some of those keep all their files, and are among the holders that may come late.
   if (random_.chance(0.6)) {
     for (size_t left = random_.below(losers.size() / 2 + 1); left > 0; --left) {
@@ -102,23 +103,23 @@ void RecordLoss::strike() {
     if (holders_are_late || random_.chance(0.3)) keep_away(*machine, holders_are_late ? lateness : 3s);
   }
   for (Machine* machine : cluster_.machines) survivals_[machine] = machine->drive().durable();
-  note_lost_orders();
+  // A strike spares every step that was confirmed, but not every stop or resume.
+  std::ranges::set_difference(synced_orders, known_orders_on_disks(),
+                              std::inserter(lost_orders_, lost_orders_.end()));
   operators_attempts_ = 0;
 }
 
-/// A strike spares every step that was confirmed, but not every stop or resume.
-void RecordLoss::note_lost_orders() {
-  for (const auto& [run, known] : cluster_.clients_know.states) {
-    bool has_run = false, has_order = false;
-    for (const auto& [machine, image] : survivals_) {
-      for (const auto& [path, bytes] : image) {
-        if (run_of_entry_path(path) != run) continue;
-        has_run = true;
-        has_order |= std::ranges::count(run_in(decode_entry(*bytes)).orders(), known.order) > 0;
-      }
+std::set<uint64_t> RecordLoss::known_orders_on_disks() const {
+  std::set<uint64_t> orders;
+  for (Machine* machine : cluster_.machines) {
+    for (const auto& [path, bytes] : machine->drive().durable()) {
+      const auto known = cluster_.clients_know.states.find(run_of_entry_path(path).value_or(0));
+      if (known == cluster_.clients_know.states.end()) continue;
+      const RunRecord run = run_in(decode_entry(*bytes));
+      if (std::ranges::count(run.orders(), known->second.order) > 0) orders.insert(known->second.order);
     }
-    if (known.order != 0 && has_run && !has_order) lost_orders_.insert(known.order);
   }
+  return orders;
 }
 
 /// The machines of one side may come back with older records too.

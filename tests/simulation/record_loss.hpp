@@ -37,7 +37,7 @@ class RecordLoss {
   void take_snapshot();
   void cause_lesser_fault(Machine& victim);
   void strike();
-  void note_lost_orders();
+  std::set<uint64_t> known_orders_on_disks() const;
   void split();
   void recover_one_side(const Machine& waiting);
   void roll_back(const std::vector<Machine*>& losers, bool whole_disks);
