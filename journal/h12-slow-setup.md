@@ -46,3 +46,5 @@ which would have hit a sound slow `setup` too. That half was taken out. Not trie
 
 **Two interruptions of a local run in its `setup`** were taken for kills by the model, so that the next `halo resume` failed. The same tester found it. A stop no longer waits for `setup`, and the command then kills its nodes.
 Each command now forgets such kills before it starts them. `test_a_local_run_that_is_interrupted_twice_in_setup_can_be_resumed` shows it.
+
+A last tester saw the next run pay two recoveries and a rest, when two of three nodes started again together. Its digest was right.

@@ -9,3 +9,5 @@
 **The test.** `test_shared_keys.py`.
 
 **What it cost.** Nothing.
+
+**What remains.** Another tester showed the same if the owner is no member of the group. The file could be made readable by all when its owner cannot be kept; that has not been tried. A case of the test is expected to fail.

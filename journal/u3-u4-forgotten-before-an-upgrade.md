@@ -29,3 +29,6 @@ Listing the run as forgotten lost as an option, since that deletes files on the 
 
 **What it costs.** One field. After `recover` or the loss of the record, the run can be listed again, and must be forgotten again. A run that 1c83617 had itself lost, by going on from a stale record
 with 32 forgotten runs until it had the higher version, is not brought back by the upgrade.
+
+**What remains.** Another tester lost the record after an upgrade at which no run was listed. The forgotten run was then the newest of its kind, so it was not put back, and it stopped the user's run.
+It could be put back whenever any run has been begun since the upgrade, or entries could carry `earlier_version`. Neither has been tried. A test in `RecordMerge` is expected to fail.

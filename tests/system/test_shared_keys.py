@@ -5,14 +5,20 @@ import subprocess
 import tempfile
 from pathlib import Path
 
+import pytest
+
 from harness import HALO, Scenario, halo
+from known_bugs import expect, known_bug
 from networks import needs_root
 
 OWNER, COLLEAGUE, GROUP = 5001, 5002, 5000
 
 
 @needs_root
-def test_one_users_command_does_not_lock_the_other_out(make_cluster):
+@pytest.mark.parametrize(
+    "owners_group", [GROUP, pytest.param(OWNER, marks=known_bug("H22"))], ids=["member", "no_member"]
+)
+def test_one_users_command_does_not_lock_the_other_out(make_cluster, owners_group):
     cluster = make_cluster(3)
     with tempfile.TemporaryDirectory(dir="/tmp") as name:  # which both can reach
         shared = Path(name)
@@ -28,8 +34,10 @@ def test_one_users_command_does_not_lock_the_other_out(make_cluster):
         for node in cluster.nodes:
             node.start()
         cluster.submit(Scenario("jumpers", 10, "side=12"), "--watch")
-        for user in COLLEAGUE, OWNER:
-            switch = ("setpriv", f"--reuid={user}", f"--regid={user}", f"--groups={GROUP}")
-            prefix = (*cluster.network.client_prefix, *switch)
-            halo("watch", "--cluster", shared / "cluster.toml", program=shared / "halo", prefix=prefix)
+        for user, group in (COLLEAGUE, GROUP), (OWNER, owners_group):
+            switch = ("setpriv", f"--reuid={user}", f"--regid={user}", f"--groups={group}")
+            where = {"program": shared / "halo", "prefix": (*cluster.network.client_prefix, *switch)}
+            watch = halo("watch", "--cluster", shared / "cluster.toml", code=None, **where)
+            expect("known.toml: Permission denied" not in watch.errors, watch.errors)
+            assert watch.code == 0, watch.errors
             assert (shared / "keys" / "known.toml").stat().st_gid == GROUP

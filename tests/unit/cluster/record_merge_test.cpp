@@ -449,6 +449,29 @@ TEST(RecordMerge, NorDoesAFormerWitnessOfAnEarlierVersionBringItBack) {
   ADD_FAILURE() << "this part of U1 no longer shows: take the skip off";
 }
 
+/// Expected to fail: see U4 in the README's known issues. With the fix, demand it and drop the skip.
+TEST(RecordMerge, ARunThatWasForgottenBeforeAnUpgradeDisplacesNoRunThatWasBegunAfterIt) {
+  Line before, after;
+  before.submit();
+  before.end(RUN_DONE);
+  before.submit();
+  Record stale;
+  stale.set_version(7);
+  *stale.mutable_runs() = before.record.runs();
+  for (RunRecord& run : *stale.mutable_runs()) {
+    run.clear_versions();
+    run.clear_commanded_at();
+    run.clear_activation();
+    run.clear_activated_on();
+  }
+  const uint64_t latest = after.submit();
+  Record record = after.fork().record;  // as it is rebuilt from the later run's entry
+  merge_entries(
+      record, entries_never_written(stale, 1), [](const Manifest&) { return true; }, chance());
+  if (find_run(record, latest)->phase() != RUN_ACTIVE) GTEST_SKIP() << "U4: the user's run has been stopped";
+  ADD_FAILURE() << "U4 no longer shows: take the skip off";
+}
+
 TEST(Entry, AnyDamageIsNoticed) {
   Line line;
   line.submit();
