@@ -137,20 +137,32 @@ long double worst_error(double (*ours)(double), long double (*precise)(long doub
   return worst;
 }
 
-/// Expected to fail: see W22 in the README's known issues.
 TEST(Math, TgammaKeepsItsDigitsFarBelowZero) {
-  ASSERT_LE(worst_error(halo::tgamma, tgammal, -101, -100), 0x1p-50);
-  const long double error = worst_error(halo::tgamma, tgammal, -177 - 1e-10, -177 - 1e-13);
-  if (error > 0x1p-50) GTEST_SKIP() << "W22: a relative error of " << error;
-  ADD_FAILURE() << "this part of W22 no longer shows: take the skip off";
+  EXPECT_LE(worst_error(halo::tgamma, tgammal, -177 - 1e-10, -177 - 1e-13), 0x1p-52);
+  for (int pole = -100; pole > -210; --pole) {
+    for (const double reach : {-1e-10, 1e-10, 0.999})
+      ASSERT_LE(worst_error(halo::tgamma, tgammal, pole + reach / 1000, pole + reach), 0x1p-52) << pole;
+    EXPECT_EQ(halo::signbit(halo::tgamma(pole - 0.5)), pole % 2 == 0) << pole;
+    EXPECT_TRUE(std::isnan(halo::tgamma(pole))) << pole;
+  }
+  EXPECT_TRUE(halo::signbit(halo::tgamma(-1e15 - 0.5)));
+  EXPECT_TRUE(std::isnan(halo::tgamma(-HUGE_VAL)));
 }
 
-/// Expected to fail: see W22 in the README's known issues.
 TEST(Math, LgammaKeepsItsDigitsNearItsNegativeZeros) {
-  ASSERT_LE(worst_error(halo::lgamma, lgammal, -1.9, -1.1), 0x1p-50);
-  const long double error = worst_error(halo::lgamma, lgammal, -2.4570248, -2.4570247);
-  if (error > 0x1p-50) GTEST_SKIP() << "W22: a relative error of " << error;
-  ADD_FAILURE() << "this part of W22 no longer shows: take the skip off";
+  EXPECT_LE(worst_error(halo::lgamma, lgammal, -2.4570248, -2.4570247), 0x1p-51);
+  for (int left = -3; left > -20; --left) {
+    for (const int pole : {left, left + 1}) {
+      double zero = left + 0.4, beyond = pole;
+      for (int halving = 0; halving < 60; ++halving) {
+        const double middle = (zero + beyond) / 2;
+        (lgammal(middle) < 0 ? zero : beyond) = middle;
+      }
+      // The least reach tries every number around the zero.
+      for (double reach = std::abs(zero - pole) / 2; reach > 1e-15; reach /= 16)
+        ASSERT_LE(worst_error(halo::lgamma, lgammal, zero - reach, zero + reach), 0x1p-51) << zero;
+    }
+  }
 }
 
 /// Ordinary numbers beside awkward ones, since a vector function takes a slow path if any lane needs it.
