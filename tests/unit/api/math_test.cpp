@@ -185,14 +185,20 @@ std::vector<double> mixed_arguments(uint64_t seed) {
   return all;
 }
 
+/// Where SLEEF's finite results lose digits. The two tests above judge those that take their place.
+bool is_replaced(std::string_view name, double x, double result) {
+  return (name == "tgamma" && x < -170) || (name == "lgamma" && x < -2 && std::abs(result) < 0.0625);
+}
+
 /// `ours` is called with each set of instructions, as a function with a `target` attribute would call it.
-/// It must give the bits of `plain`, unless that is infinite where `precise` is not.
+/// It must give the bits of `plain`, unless that is infinite where `precise` is not, or `is_replaced`.
 void expect_same_bits(const char* name, auto ours, auto plain, auto precise) {
   static const std::vector<double> xs = mixed_arguments(1), ys = mixed_arguments(2);
   std::vector<double> expected(xs.size()), results(xs.size());
   for (size_t i = 0; i < xs.size(); ++i) {
     expected[i] = plain(xs[i], ys[i]);
-    if (std::isinf(expected[i]) && std::abs(precise(xs[i], ys[i])) <= DBL_MAX)
+    if ((std::isinf(expected[i]) && std::abs(precise(xs[i], ys[i])) <= DBL_MAX) ||
+        is_replaced(name, xs[i], expected[i]))
       expected[i] = ours(xs[i], ys[i]);
   }
   const auto agrees = [&](size_t i, double result) {
