@@ -96,6 +96,24 @@ def test_an_export_that_is_killed_among_its_files_leaves_no_mixture(tmp_path, ru
     assert not out.exists() or len(replaced) == 1
 
 
+@pytest.mark.parametrize("call", ["fsync", "unlink,unlinkat", "rename,renameat,renameat2"])
+def test_an_export_that_is_killed_among_its_trees_leaves_no_mixture(tmp_path, run_dir, call):
+    run(Scenario("network", 20), run_dir, "--keep=19")
+    words = ["export", run_dir, "--format", "swc", "--out", tmp_path / "trees", "--threads=1"]
+
+    def headers():
+        return [path.read_text().splitlines()[0] for path in (tmp_path / "trees").glob("*.swc")]
+
+    halo(*words, "--step=19")
+    trees = len(headers())
+    killer = ("strace", "-fo", "/dev/null", f"--trace={call}", f"--inject={call}:signal=KILL:when=5")
+    assert halo(*words, "--step=20", prefix=killer, code=None).code != 0
+    assert len(set(headers())) == 1
+    assert len(headers()) == trees or list((tmp_path / "trees").glob("*.partial"))
+    halo(*words, "--step=20")
+    assert [header.split()[-1] for header in headers()] == ["20"] * trees
+
+
 def test_no_trees_are_put_among_those_of_another_export(tmp_path, run_dir):
     run(Scenario("network", 20), run_dir, "--threads", 1)
     words = ["export", run_dir, "--format", "swc", "--out", tmp_path / "trees"]

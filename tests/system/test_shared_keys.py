@@ -8,16 +8,13 @@ from pathlib import Path
 import pytest
 
 from harness import HALO, Scenario, halo
-from known_bugs import expect, known_bug
 from networks import needs_root
 
 OWNER, COLLEAGUE, GROUP = 5001, 5002, 5000
 
 
 @needs_root
-@pytest.mark.parametrize(
-    "owners_group", [GROUP, pytest.param(OWNER, marks=known_bug("H22"))], ids=["member", "no_member"]
-)
+@pytest.mark.parametrize("owners_group", [GROUP, OWNER], ids=["member", "no_member"])
 def test_one_users_command_does_not_lock_the_other_out(make_cluster, owners_group):
     cluster = make_cluster(3)
     with tempfile.TemporaryDirectory(dir="/tmp") as name:  # which both can reach
@@ -38,6 +35,5 @@ def test_one_users_command_does_not_lock_the_other_out(make_cluster, owners_grou
             switch = ("setpriv", f"--reuid={user}", f"--regid={user}", f"--groups={group}")
             where = {"program": shared / "halo", "prefix": (*cluster.network.client_prefix, *switch)}
             watch = halo("watch", "--cluster", shared / "cluster.toml", code=None, **where)
-            expect("known.toml: Permission denied" not in watch.errors, watch.errors)
             assert watch.code == 0, watch.errors
             assert (shared / "keys" / "known.toml").stat().st_gid == GROUP

@@ -2,13 +2,16 @@
 
 #include <gtest/gtest.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
+#include <array>
 #include <fstream>
 #include <thread>
 
 #include "base/error.hpp"
 #include "base/scratch_folder.hpp"
+#include "platform/real/files.hpp"
 #include "platform/real/keys.hpp"
 
 namespace halo {
@@ -67,6 +70,34 @@ TEST(KnownCluster, AWatchThatWritesWithoutAPauseUndoesNobodysNews) {
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
     ASSERT_EQ(read_known_cluster(keys, "x").generation, generation);
   }
+}
+
+TEST(KnownCluster, AWriterThatSharesNoLockIsNotUndoneAtTheLastMoment) {
+  const ScratchFolder scratch;
+  const fs::path key = generate_keys(scratch / "keys").private_key;
+  const fs::path file = scratch / "keys/known.toml", others_draft = scratch / "keys/.known.toml-123";
+  std::ofstream(others_draft) << "the other's";
+  std::error_code other_must_retry;
+  const auto is_unchanged = [&] {
+    if (fs::exists(file)) return false;
+    fs::rename(others_draft, file, other_must_retry);
+    return true;
+  };
+  const bool has_won = replace_shared_file(file, view_of(std::string("ours")), key, is_unchanged);
+  EXPECT_EQ(has_won, static_cast<bool>(other_must_retry));
+}
+
+TEST(KnownCluster, CanBeReadByThoseWhomAnAccessListLetsReadTheKey) {
+  const ScratchFolder scratch;
+  const fs::path key = generate_keys(scratch / "keys").private_key;
+  constexpr uint32_t version = 2, nobody = ~0U;
+  // Pairs of a tag with its rights, and an id: the owner, the user 5002, the group, the mask and the rest.
+  constexpr std::array<uint32_t, 11> list{version, 0x60001, nobody, 0x40002, 5002,  0x4,
+                                          nobody,  0x40010, nobody, 0x20,    nobody};
+  if (setxattr(key.c_str(), "system.posix_acl_access", list.data(), sizeof list, 0) != 0)
+    GTEST_SKIP() << "this file system has no access lists";
+  EXPECT_EQ(update_known_cluster(scratch / "keys", "x", {7}), "");
+  EXPECT_NE(fs::status(scratch / "keys/known.toml").permissions() & fs::perms::others_read, fs::perms::none);
 }
 
 TEST(KnownCluster, TheDraftOfAWriterThatWasKilledGoesWithTheNextWrite) {
