@@ -4,6 +4,7 @@
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <memory>
@@ -52,10 +53,14 @@ class File {
   uint64_t size() const { return checked(::lseek(descriptor_, 0, SEEK_END)); }
   void drop_cached_pages() const { ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
   /// Only root can give a file away, so for others the owner may stay. Its group they can set.
-  void copy_access(const struct stat& from) const {
-    if (::fchown(descriptor_, from.st_uid, from.st_gid) != 0)
-      std::ignore = ::fchown(descriptor_, static_cast<uid_t>(-1), from.st_gid);
-    ::fchmod(descriptor_, from.st_mode & ACCESSPERMS);
+  void copy_access(const fs::path& like) const {
+    struct stat from {};
+    checked(::stat(like.c_str(), &from));
+    const bool has_owners = ::fchown(descriptor_, from.st_uid, from.st_gid) == 0;
+    if (!has_owners) std::ignore = ::fchown(descriptor_, static_cast<uid_t>(-1), from.st_gid);
+    const bool has_list = ::getxattr(like.c_str(), "system.posix_acl_access", nullptr, 0) > 0;
+    const bool shuts_some_out = (from.st_mode & S_IRGRP) != 0 && (!has_owners || has_list);
+    ::fchmod(descriptor_, (from.st_mode & ACCESSPERMS) | (shuts_some_out ? S_IROTH : 0));
   }
   /// Until it is closed. Goes on without the lock where there are none, or if its holder seems to be paused.
   void try_to_lock() const {
@@ -210,26 +215,27 @@ void replace_file(const fs::path& path, ByteView bytes, mode_t mode) {
 
 bool replace_shared_file(const fs::path& path, ByteView bytes, const fs::path& like,
                          const std::function<bool()>& is_unchanged) {
-  struct stat access {};
-  checked(::stat(like.c_str(), &access));
   const fs::path folder = fs::absolute(path).parent_path();
   const std::string draft_prefix = '.' + path.filename().string() + '-';
   const fs::path draft = folder / (draft_prefix + std::to_string(std::random_device()()));
   File file(draft, O_WRONLY | O_CREAT | O_EXCL, only_owner);
   try {
     file.write(0, bytes);
-    file.copy_access(access);
+    file.copy_access(like);
     file.sync();
     file.close();
     const File lock(folder, O_RDONLY | O_DIRECTORY);
     lock.try_to_lock();
-    if (!is_unchanged()) {
+    // The other drafts are about to be out of date, and their writers may have been killed. One that has no
+    // part in the lock has either renamed its draft before the second look, or cannot any more.
+    const bool may_win = is_unchanged();
+    for (const fs::path& other : fs::directory_iterator(folder)) {
+      if (may_win && other != draft && other.filename().string().starts_with(draft_prefix))
+        ::unlink(other.c_str());
+    }
+    if (!may_win || !is_unchanged()) {
       ::unlink(draft.c_str());
       return false;
-    }
-    // The other drafts are about to be out of date, and their writers may have been killed.
-    for (const fs::path& other : fs::directory_iterator(folder)) {
-      if (other != draft && other.filename().string().starts_with(draft_prefix)) ::unlink(other.c_str());
     }
     const int result = ::rename(draft.c_str(), path.c_str());
     if (result < 0 && errno == ENOENT) return false;

@@ -43,6 +43,7 @@ void replace_file(const std::filesystem::path& path, ByteView bytes, mode_t mode
 
 /// The same for a file that several processes may replace at once. It gets the owner and mode of the file
 /// `like`. They are set through the open file and never by name, so the folder may be another user's.
+/// If that would shut out some who share `like`, all may read it: it must hold no secret.
 /// `is_unchanged` is asked at the last moment, while the other writers wait. Returns false, and leaves the
 /// file, if another has come first.
 bool replace_shared_file(const std::filesystem::path& path, ByteView bytes, const std::filesystem::path& like,
