@@ -83,19 +83,25 @@ const fs::path& PendingPath::commit() {
   return temporary_ = path_;
 }
 
+void PendingPath::make_way(std::span<PendingPath* const> files, std::span<PendingPath* const> replaced) {
+  try {
+    for (const PendingPath* file : files) {
+      if (!file->is_direct()) sync_path(file->temporary_);
+    }
+    const PendingPath* removed = nullptr;
+    for (const PendingPath* file : replaced) {
+      if (!file->is_direct() && fs::remove(file->path_)) removed = file;
+    }
+    if (removed != nullptr) sync_name(removed->temporary_);  // All are in the same folder.
+  } catch (const std::system_error& error) {
+    throw std::system_error(error.code(), "cannot write " + files.front()->path_.string());
+  }
+}
+
 std::vector<fs::path> PendingPath::commit_together(const std::vector<PendingPath*>& files) {
   PendingPath& first = *files.at(0);
   std::vector<fs::path> paths{first.path_};
-  if (files.size() > 1 && !first.is_direct()) {
-    try {
-      for (const PendingPath* file : files) {
-        if (!file->is_direct()) sync_path(file->temporary_);
-      }
-      if (fs::remove(first.path_)) sync_name(first.temporary_);  // which is in the same folder
-    } catch (const std::system_error& error) {
-      throw std::system_error(error.code(), "cannot write " + first.path_.string());
-    }
-  }
+  if (files.size() > 1 && !first.is_direct()) make_way(files, std::span(files).first(1));
   for (PendingPath* other : std::span(files).subspan(1)) paths.push_back(other->commit());
   first.commit();
   return paths;

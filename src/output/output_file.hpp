@@ -3,6 +3,7 @@
 
 #include <cstdio>
 #include <filesystem>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -39,6 +40,8 @@ class PendingPath {
   /// If not, `temporary` is free, and must be created exclusively, so that no link is followed.
   bool is_direct() const { return temporary_ == path_; }
   const std::filesystem::path& commit();
+  /// Syncs all of `files`, and then removes those that `replaced` are to replace.
+  static void make_way(std::span<PendingPath* const> files, std::span<PendingPath* const> replaced);
   /// For files that are read together, by the name of the first. That is missing while the others are
   /// renamed, so that it is never found beside files of another time. Returns their paths.
   static std::vector<std::filesystem::path> commit_together(const std::vector<PendingPath*>& files);

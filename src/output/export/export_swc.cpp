@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <optional>
 #include <set>
 
 #include "agents/moves.hpp"
@@ -69,14 +70,18 @@ Written export_swc(SavedRun& run, const ExportOrder& order, Workers& workers) {
     if (file.extension() == ".swc" && is_id && !names.contains(name)) refuse_leftover(file);
   }
 
-  Written written(roots.size());
+  std::vector<std::optional<OutputFile>> files(roots.size());
+  std::vector<PendingPath*> pending(roots.size());
   workers.for_each(roots.size(), [&](size_t index, size_t) {
-    OutputFile file(order.out / (to_string(roots[index]->id) + ".swc"));
+    OutputFile& file = files[index].emplace(order.out / (to_string(roots[index]->id) + ".swc"));
     file.write(fmt::format("# halo: {}, seed {}, step {}\n", run.definition().model_name(),
                            run.definition().seed(), state.id.step));
     file.write(swc_of(joints, *roots[index], model.domain));
-    written[index] = file.commit();
+    pending[index] = &file.close();
   });
+  PendingPath::make_way(pending, pending);  // so that no tree is ever found beside one of another step
+  Written written(roots.size());
+  workers.for_each(roots.size(), [&](size_t index, size_t) { written[index] = pending[index]->commit(); });
   return written;
 }
 
