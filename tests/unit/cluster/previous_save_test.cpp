@@ -107,10 +107,8 @@ TEST(PreviousSave, OfAnEarlierRunMakesWayForAFirstSaveThatWouldNotFit) {
   EXPECT_THAT(rollbacks_of_a_larger_run("4000"), IsEmpty());
 }
 
-/// Expected to fail: see N5 in the README's known issues.
 TEST(PreviousSave, AndTheFirstSaveWaitsUntilItIsGone) {
-  if (!rollbacks_of_a_larger_run("5000").empty()) GTEST_SKIP() << "N5: the save began before the deletion";
-  ADD_FAILURE() << "N5 no longer shows: take the skip off";
+  EXPECT_THAT(rollbacks_of_a_larger_run("5000"), IsEmpty());
 }
 
 TEST(PreviousSave, ThoseOfEarlierRunsTakeNoMoreRoomThanIsLeft) {

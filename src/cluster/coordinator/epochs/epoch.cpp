@@ -75,7 +75,8 @@ Epoch::Epoch(const Services& services, const RunRecord& run, uint64_t number, La
                      launch.opening.pages.told.ledger_size()),
       first_step_(launch.opening.step),
       last_progress_(services.loop.now()),
-      pause_step_(launch.pause_step.value_or(UINT64_MAX)) {
+      pause_step_(launch.pause_step.value_or(UINT64_MAX)),
+      awaits_room_(launch.awaits_room) {
   if (launch.only_maps) unmapped_nodes_ = membership_->size();
   for (const Capacity& node : launch.capacities) memory_budget_ += static_cast<double>(node.memory_bytes);
   if (!launch.source || model_->world.readings.empty())
@@ -253,6 +254,12 @@ void Epoch::release(const Roster& roster) {
   extend();
 }
 
+void Epoch::has_room() {
+  awaits_room_ = false;
+  last_progress_ = services_.loop.now();
+  extend();
+}
+
 void Epoch::note_mistake(const wire::Trouble& mistake) {
   if (!mistake_ || mistake.step() < mistake_->step()) mistake_ = mistake;
   extend();
@@ -299,9 +306,9 @@ wire::Plan Epoch::next_plan() {
     const uint64_t next_save = (save_now || needs_waypoint()) && !save_ ? planned_step_ + 1 : next_named;
     const uint64_t step = std::min(next_save, wanted_step);
     const bool saves = step == next_save || step == final_step_;
-    if (saves && save_) {
+    if (saves && (save_ || awaits_room_)) {
       planned_step_ = step - 1;
-      hurry_step_ = save_->step;
+      hurry_step_ = save_ ? save_->step : planned_step_;
       break;
     }
     if (saves) {

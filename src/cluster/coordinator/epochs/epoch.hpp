@@ -57,6 +57,9 @@ class Epoch {
   std::optional<StoredState> take_stored();
   /// The next save avoids the members that have become last resorts.
   void release(const Roster& roster);
+  /// Until `has_room` it plans no save, but for one of its first state.
+  bool awaits_room() const { return awaits_room_; }
+  void has_room();
 
   /// Saves as soon as it can, and goes no further.
   void halt();
@@ -157,6 +160,7 @@ class Epoch {
   std::optional<uint64_t> waypoint_from_;  ///< newcomers are waiting for a save of this step or a later one
   bool halting_ = false;
   const uint64_t pause_step_;
+  bool awaits_room_;
   std::optional<Shortage> shortage_;
   std::optional<uint32_t> unmapped_nodes_;  ///< if it only maps
   Loads map_;

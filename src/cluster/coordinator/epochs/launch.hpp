@@ -85,6 +85,7 @@ struct Launch {
   Layout layout;
   bool only_maps = false;  ///< this and the next: see shortages.hpp
   std::optional<uint64_t> pause_step;
+  bool awaits_room = false;  ///< see Epoch::awaits_room
   std::string lack;  ///< why the state does not fit, if it does not
 };
 

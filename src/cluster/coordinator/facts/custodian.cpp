@@ -19,6 +19,16 @@ bool cannot_read(const Member& member, const Piece& piece) {
   return std::ranges::count(member.inventory.unreadable(), piece.name) > 0;
 }
 
+bool lists_a_piece(const Roster& roster, const std::function<bool(const SaveId&)>& is_of_interest) {
+  const auto matches = [&](const wire::Heartbeat::Copy& copy) {
+    const std::optional<SaveId> id = id_in_name(copy.name());
+    return id && !is_blob(copy.name()) && is_of_interest(*id);
+  };
+  return std::ranges::any_of(roster.members(), [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.inventory.copies(), matches);
+  });
+}
+
 }  // namespace
 
 Custodian::Custodian(const Services& services, const Registry& registry, const Roster& roster)
@@ -229,14 +239,13 @@ bool Custodian::awaits_deletions(const RunRecord& run) const {
   std::set<SaveId> kept;
   for (const Manifest& save : files.saves) kept.insert(save.id);
   if (files.previous) kept.insert(files.previous->id);
-  const auto is_obsolete = [&](const wire::Heartbeat::Copy& copy) {
-    const std::optional<SaveId> id = id_in_name(copy.name());
-    return id && id->run == run.id() && id->epoch != 0 && id->step < run.last_saved().step() &&
-           !is_blob(copy.name()) && !kept.contains(*id);
-  };
-  return std::ranges::any_of(roster_.members(), [&](const auto& entry) {
-    return std::ranges::any_of(entry.second.inventory.copies(), is_obsolete);
+  return lists_a_piece(roster_, [&](const SaveId& id) {
+    return id.run == run.id() && id.epoch != 0 && id.step < run.last_saved().step() && !kept.contains(id);
   });
+}
+
+bool Custodian::awaits_deletions(const std::set<SaveId>& saves) const {
+  return lists_a_piece(roster_, [&](const SaveId& id) { return saves.contains(id); });
 }
 
 std::string Custodian::irreplaceable_loss(const RunRecord& run) {

@@ -55,6 +55,8 @@ class Custodian {
   bool earlier_runs_are_in_the_way(uint64_t save_bytes, const Redundancy& redundancy);
   /// Whether some member still lists a piece of an older save that the run no longer keeps.
   bool awaits_deletions(const RunRecord& run) const;
+  /// The same for these saves.
+  bool awaits_deletions(const std::set<SaveId>& saves) const;
 
   /// Words for the operator if no member has the run's model, or some piece of its imported state.
   std::string irreplaceable_loss(const RunRecord& run);

@@ -45,21 +45,34 @@ bool RunJob::prepare() {
 bool RunJob::makes_room() {
   if (!custodian_.previous_saves_are_in_the_way(run())) return false;
   services_.log("the save before the last is deleted, to make room for the next");
-  registry_.change([](Record& record) { drop_previous_saves(record); });
+  give_up_previous_saves();
   return true;
 }
 
 /// The same while the epoch runs, which forecasts the size of its next save, even of a run's first.
-bool RunJob::makes_room(const Epoch& epoch) {
+/// An epoch that may need the room saves nothing until that has been judged, and the room is there.
+bool RunJob::makes_room(Epoch& epoch) {
   const Duration now = services_.loop.now();
   if (now < next_look_at_room_ || !epoch.reached_step()) return false;
-  next_look_at_room_ = now + room_period;
+  next_look_at_room_ = now + (epoch.awaits_room() ? tick_period / 2 : room_period);
   const Redundancy redundancy = epoch.redundancy();
-  if (!custodian_.earlier_runs_are_in_the_way(epoch.save_bytes() / redundancy.copies, redundancy))
-    return false;
-  services_.log("earlier runs give up the save before their last, to make room");
-  registry_.change([this](Record& record) { drop_previous_saves(record, /*except_run=*/run().id()); });
-  return true;
+  if (custodian_.earlier_runs_are_in_the_way(epoch.save_bytes() / redundancy.copies, redundancy)) {
+    services_.log("earlier runs give up the save before their last, to make room");
+    give_up_previous_saves(/*except_run=*/run().id());
+    return true;
+  }
+  if (now >= making_way_until_ || !custodian_.awaits_deletions(making_way_)) making_way_.clear();
+  if (epoch.awaits_room() && making_way_.empty()) epoch.has_room();
+  return false;
+}
+
+void RunJob::give_up_previous_saves(uint64_t except_run) {
+  for (const RunRecord& run : registry_.record().runs()) {
+    if (run.id() != except_run && !run.previous_save().empty())
+      making_way_.insert(Manifest::parse(view_of(run.previous_save())).id);
+  }
+  making_way_until_ = services_.loop.now() + time_for_deletions;
+  registry_.change([except_run](Record& record) { drop_previous_saves(record, except_run); });
 }
 
 Launcher::Verdict RunJob::consider_launch() {
@@ -82,6 +95,11 @@ Launcher::Verdict RunJob::consider_launch() {
   if (!registry_.idle() || !verdict.launch || (is_leaving() && !run.stepping())) return {};
 
   if (waypoint_ && waypoint_->manifest.id.step != verdict.launch->opening.step) set_waypoint(std::nullopt);
+  const auto could_make_way = [&](const RunRecord& other) {
+    return other.id() != run.id() && !other.previous_save().empty();
+  };
+  verdict.launch->awaits_room =
+      !making_way_.empty() || std::ranges::any_of(registry_.record().runs(), could_make_way);
   verdict.launch->may_end_after = verdict.launch->opening.announced_step;
   if (!verdict.rollback.empty()) {
     recovering_ = true;

@@ -58,7 +58,8 @@ class RunJob final : public Job {
 
   void judge_deaths();
   bool makes_room();
-  bool makes_room(const Epoch& epoch);
+  bool makes_room(Epoch& epoch);
+  void give_up_previous_saves(uint64_t except_run = 0);
   bool gives_way_to_history();
   void replace_save(const StoredState& state);
   void commit_announcement(Epoch& epoch);
@@ -82,6 +83,8 @@ class RunJob final : public Job {
   Duration next_look_at_room_{};
   std::optional<Announcer> announcer_;
   std::optional<DeletionWait> deletion_wait_;
+  std::set<SaveId> making_way_;  ///< previous saves that were given up, and may still be on the disks
+  Duration making_way_until_{};
   int failed_waypoint_restores_ = 0;
   std::set<uint64_t> stop_orders_;
   bool orderly_ = false;
