@@ -1,4 +1,6 @@
 // The save before the last, which a run falls back on.
+#include <spdlog/sinks/ringbuffer_sink.h>
+
 #include <set>
 
 #include "small_cluster.hpp"
@@ -254,14 +256,20 @@ TEST(PreviousSave, NorDoTheStatesThatAreStoredForJoinsAndTheLatestIsRestored) {
   }
   all[3]->cut_power();  // The later ones may still be waiting for work.
   // A rollback names the last saved step, also if the run goes on from a later state.
-  uint64_t lowest_beyond_save = told.progress;
-  cluster.await([&] {
-    if (told.progress > 300) lowest_beyond_save = std::min(lowest_beyond_save, told.progress);
-    return told.ending.has_value();
-  });
+  const auto log = std::make_shared<spdlog::sinks::ringbuffer_sink_st>(10'000);
+  const auto usual_logger = spdlog::default_logger();
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("", log));
   cluster.expect_right_ending(told);
+  spdlog::set_default_logger(usual_logger);
   EXPECT_EQ(told.rollbacks.size(), 1);
-  EXPECT_GE(lowest_beyond_save, before_last_join);
+  constexpr std::string_view begins = "begins at step ";
+  std::vector<uint64_t> restored;
+  for (const std::string& line : log->last_formatted()) {
+    if (const size_t at = line.find(begins); at != line.npos)
+      restored.push_back(std::stoull(line.substr(at + begins.size())));
+  }
+  ASSERT_GT(before_last_join, 300);
+  EXPECT_THAT(restored, ElementsAre(testing::Ge(before_last_join)));
 }
 
 TEST(PreviousSave, IsKeptUntilTheRunIsDoneIfThereIsRoom) {
