@@ -194,3 +194,33 @@ def test_the_imported_step_has_the_voxels_that_were_not_given(tmp_path, run_dir)
 @pytest.mark.parametrize("option", ["--import", "--from"])
 def test_an_empty_path_is_not_taken_for_none(option):
     assert option in halo("reference", *FIRST.arguments(), option, "", code=2).errors
+
+
+TALKERS = """
+#include <halo/halo.hpp>
+struct Cell { double level = 0; HALO_PRIVATE(level) };
+struct Word { std::array<double, 120> sounds{}; HALO_FIELDS(sounds) };
+struct Talkers {
+  void setup(halo::World& world) { world.size = {6, 6, 6}; world.message<Word>(); }
+  void populate(halo::Plot& plot) const {
+    for (auto left = plot.share(2000); left > 0; --left)
+      plot.add(Cell{plot.uniform()}, plot.random_position());
+  }
+  void step(halo::Self<Cell> self) const {
+    for (const auto word : self.messages<Word>()) self->level += 0.01 * (word->sounds[0] - self->level);
+    for (const auto other : self.neighbours()) self.send(other, Word{{self->level}});
+  }
+};
+HALO_MODEL(Talkers, Cell)
+"""
+
+
+def test_a_state_whose_letters_far_outweigh_its_agents_can_be_imported(tmp_path):
+    model = tmp_path / "talkers.cpp"
+    model.write_text(TALKERS)
+    whole = run(Scenario(model, steps=2), tmp_path / "whole", "--keep=1", "--threads=2")
+    file = export(tmp_path / "whole", tmp_path / "state.hdf5", "--step=1")
+    assert file.stat().st_size > 50 << 20
+    words = [model, "--seed=1", "--steps=2", "--import", file, "--from-step=1", "--json"]
+    assert halo("run", *words, "--dir", tmp_path / "rest", "--nodes=2").done["digest"] == whole.done["digest"]
+    assert halo("reference", *words).done["digest"] == whole.done["digest"]
