@@ -14,6 +14,8 @@ namespace {
 /// This much is sorted by place at a time.
 constexpr size_t batch_bytes = size_t{128} << 20;
 constexpr size_t parcel_bytes = size_t{1} << 20;
+/// Letters beyond this go into parcels of their own, so that none is too large to be stored.
+constexpr size_t most_letter_bytes = size_t{32} << 20;
 
 Box box_around(Vec3 point) {
   Box box{point, point};
@@ -187,6 +189,11 @@ void ParcelMaker::pack_agents(std::span<const Held> agents, const Box& box) {
     for (auto waiting = letters_.lower_bound({id, {}, 0});
          waiting != letters_.end() && std::get<0>(waiting->first) == id; waiting = letters_.erase(waiting)) {
       store(&waiting->second.letter[offsetof(Letter, place)], agent.position);
+      if (letters.size() + waiting->second.letter.size() > most_letter_bytes) {
+        const std::vector<AgentColumns> no_agents(kinds.size());
+        ready_.push_back(pack(world, {.box = box, .kinds = no_agents, .letters = letters}));
+        letters.clear();
+      }
       letters.append(waiting->second.letter);
     }
   }
