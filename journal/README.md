@@ -191,6 +191,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [h19-resume-keeps-too-much.md](h19-resume-keeps-too-much.md) | `resume --steps` passed the limit on kept steps |
 | [h21-etcd-on-a-hung-disk.md](h21-etcd-on-a-hung-disk.md) | A node that ran etcd hung with its disk |
 | [h22-keys-shared-by-a-group.md](h22-keys-shared-by-a-group.md) | One user's command locked another out of shared keys |
+| [h29-imports-with-many-letters.md](h29-imports-with-many-letters.md) | An export with many letters could not be imported |
 | [h20-margins-for-meters.md](h20-margins-for-meters.md) | A metered substance in a periodic world took thousands of times its memory |
 | [a1-two-of-three.md](a1-two-of-three.md) | Why two machines of three may need an operator |
 | [a2-first-start.md](a2-first-start.md) | Why a first start waits for all keepers |
@@ -200,6 +201,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [p30-crashes-in-commands.md](p30-crashes-in-commands.md) | A model's crash killed a command |
 | [n1-interrupted-uploads-stay.md](n1-interrupted-uploads-stay.md) | The files of an interrupted upload stay |
 | [n2-no-fallback-after-the-end.md](n2-no-fallback-after-the-end.md) | A finished run had no save to fall back on |
+| [n5-first-save-and-room.md](n5-first-save-and-room.md) | A first save did not wait for the room that was being made for it |
 | [p41-states-that-piled-up.md](p41-states-that-piled-up.md) | States piled up while a lost saved step was recomputed |
 | [f1-late-followers.md](f1-late-followers.md) | A new coordinator began without nodes that still trusted the old one |
 | [f2-false-advice.md](f2-false-advice.md) | Clients advised `recover` for sound machines |

@@ -10,4 +10,12 @@
 
 **What it cost.** Nothing.
 
-**What remains.** Another tester showed the same if the owner is no member of the group. The file could be made readable by all when its owner cannot be kept; that has not been tried. A case of the test is expected to fail.
+## Other ways to share
+
+Another independent tester showed the same if the owner is no member of the group, and suspected it for an access list. Now, if the key is shared and its owners or its list cannot be copied, `known.toml` is readable by all who can enter `keys/`.
+It holds addresses and numbers of runs, and no secret. The tests are the case `no_member`, and `KnownCluster.CanBeReadByThoseWhomAnAccessListLetsReadTheKey`.
+
+## Without shared locks
+
+We found by reading that two writers who share no lock could undo each other's note: one renamed its draft just after the other's last look. A writer now looks once more after it has removed the other drafts, so the other has either been seen or must
+try again. `KnownCluster.AWriterThatSharesNoLockIsNotUndoneAtTheLastMoment` forces that order. It costs one more read of the file. A file system that serves old listings from a cache was not tried.

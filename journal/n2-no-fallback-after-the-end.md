@@ -26,7 +26,7 @@ They also go if the record would otherwise refuse a submission or a save. So a r
 **Tests.** `PreviousSave.OutlivesTheEnd*`, `OfAnEarlierRunMakesWay*`, `ThoseOfEarlierRuns*`, and `test_losing_both_holders_of_an_earlier_runs_piece_goes_back_one_save`, which is `long`.
 The first of them had required the save to go with the next submission, which was the bug.
 
-**Cost.** On roomy disks every finished run takes the room of two saves. A first save that comes within a moment of the first state may begin before the room is made, which costs a rollback of those few steps.
+**Cost.** On roomy disks every finished run takes the room of two saves. A first save [waits for that room](n5-first-save-and-room.md).
 Where the disks are short, all earlier runs give way at once, and P18 does not hold for them.
 
 ## Room for drains and repairs

@@ -8,4 +8,7 @@
 
 **The test.** `test_an_export_that_is_killed_among_its_files_leaves_no_mixture` in `test_honest_checks.py`.
 
-**What it cost.** For a moment there is no file of agents. The trees of an SWC export are still replaced one by one, and each names its step.
+**What it cost.** For a moment there is no file of agents.
+
+**SWC.** The trees were still replaced one by one. Now all are written and synced, then the earlier ones are removed, and then the new ones are renamed. A kill leaves trees of one step, and any that are missing lie there as `.partial` files.
+`test_an_export_that_is_killed_among_its_trees_leaves_no_mixture` kills it in each of the three phases. It takes room for both exports at once, and the first syncs are made one after another.

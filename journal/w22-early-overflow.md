@@ -21,10 +21,17 @@ They are within about one unit in the last place, and those of `pow` within two.
 
 **What it cost.** A comparison in each call of the seven. A saved run keeps its plug-in, and so its infinities.
 
-**What was left.** The comparison also showed these, in finite results, which could not be mended without changing bits.
+## Digits lost at negative arguments
 
-- `tgamma` below -170 loses digits: up to 1% near -177, where the answer is about 1e-309. Below -178 it gives 0 where the answer rounds to -0.
-- `lgamma` near its zeros between -2 and -4 has a small absolute error, which is many units in the last place.
-- `erf`, `atan2` and `hypot` are off by up to 1.6 units where the answer is below 1e-307.
+**How it showed.** The same comparison found `tgamma` off by up to 1% below -170, with the wrong sign on its zeros, and `lgamma` without any right digit next to its zeros, which lie from -2 to about -17.
 
-The first two are open bugs. `Math.TgammaKeepsItsDigitsFarBelowZero` and `Math.LgammaKeepsItsDigitsNearItsNegativeZeros` show them, and are expected to fail. The third is within what [the API](../docs/api.md) promises.
+**The cause.** SLEEF passes through numbers below the normal range in the first, and subtracts nearly equal logarithms in the second.
+
+**The fix.** There alone, both come from 1 / Γ(x) in 128 bits: a product that brings x to within a half of 0, times a Taylor series. Against libquadmath, at about two million arguments from -200 to 3,
+and at the 400 numbers around each zero, no result is off by more than one unit in the last place, with g++ or clang++.
+
+**The tests.** `Math.TgammaKeepsItsDigitsFarBelowZero` and `Math.LgammaKeepsItsDigitsNearItsNegativeZeros`. `GivesTheSameBitsInEveryLaneOfEveryWidth` no longer asks for SLEEF's bits in those two ranges, and still asks for the same bits in every lane.
+
+**What it cost.** Results change for `tgamma` below -170, and for `lgamma` below -2 where it is within 1/16 of 0. A call there takes some hundred operations in software.
+
+`erf`, `atan2` and `hypot` are off by up to 1.6 units where the answer is below 1e-307, which is within what [the API](../docs/api.md) promises.
