@@ -39,7 +39,7 @@ def jumpers(folder, cells, when="true"):
     )
 
 
-def run_and_measure(source, run_dir):
+def run_and_measure(source, run_dir, least_mib=100):
     """Returns the ended command, and its node's peak of resident memory in MiB."""
     peak_mib = 0
     with start_run(Scenario(source, 6), run_dir, "--threads", 2, f"--memory-limit={LIMIT_MIB}MiB") as process:
@@ -54,7 +54,7 @@ def run_and_measure(source, run_dir):
 
         wait_until(has_ended, "the run to end")
         process.finish(code=None)
-    assert peak_mib > 100
+    assert peak_mib > least_mib
     return process, peak_mib
 
 
@@ -98,3 +98,16 @@ def test_a_node_keeps_within_its_limit_in_a_step_that_sends_far_too_many_letters
     process, peak_mib = run_and_measure(talkers(tmp_path, 700_000, NEAR), run_dir)
     assert process.code == 1 and "memory" in process.errors, process.errors
     expect(peak_mib <= LIMIT_MIB, f"the node took {peak_mib:.0f} MiB")
+
+
+def test_saving_a_few_very_wide_agents_takes_little_memory(run_dir, tmp_path):
+    source = write_model(
+        tmp_path,
+        fields="std::array<float, 500'000> weights{}; HALO_PRIVATE(weights)",
+        populate=scattered(10),
+        rule="self->weights[self.step()] += 1;",
+    )
+    process, peak_mib = run_and_measure(source, run_dir, least_mib=20)
+    assert process.code == 0, process.errors
+    assert peak_mib <= LIMIT_MIB
+    halo("verify", run_dir)

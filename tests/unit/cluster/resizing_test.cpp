@@ -292,6 +292,31 @@ TEST_F(Resizing, ADrainWaitsUntilTheOthersHaveTheMemory) {
   expect_undisturbed_ending();
 }
 
+TEST_F(Resizing, SoDoesThatOfTheCoordinator) {
+  begin(3, tissue(400), {.memory_limit_bytes = 8 << 20});
+  start_draining({&cluster->coordinator()});
+  const uint64_t step = told->progress;
+  cluster->await([&] { return told->ending || told->progress > step + 80; });
+  ASSERT_FALSE(told->ending) << told->ending->reason();
+  EXPECT_EQ(draining, 1);
+  EXPECT_THAT(cluster->reasons_to_wait, testing::Contains(testing::HasSubstr("lack the memory")));
+  cluster->add_node();
+  cluster->await([&] { return draining == 0; });
+  cluster->expect_right_ending(*told);
+  EXPECT_THAT(told->rollbacks, IsEmpty());
+}
+
+TEST_F(Resizing, TheCoordinatorCanBeDrainedWhileTheRunWaitsForMachines) {
+  begin(4, tissue(100), {.memory_limit_bytes = 5 << 20});
+  cluster->followers()[0]->cut_power();
+  cluster->world.run_for(30s);
+  ASSERT_THAT(cluster->status().runs(0).reason(), testing::HasSubstr("waiting for machines"));
+  drain({&cluster->coordinator()});
+  cluster->options.memory_limit_bytes = 64 << 20;
+  cluster->add_node();
+  cluster->expect_right_ending(*told);
+}
+
 TEST_F(Resizing, ANodeThatDiesWhileItLoadsTheModelCostsNothing) {
   begin(3, long_run(500));
   sim::Machine& newcomer = cluster->add_node();
