@@ -218,7 +218,7 @@ HALO_MODEL(Talkers, Cell)
 def test_a_state_whose_letters_far_outweigh_its_agents_can_be_imported(tmp_path):
     model = tmp_path / "talkers.cpp"
     model.write_text(TALKERS)
-    whole = run(Scenario(model, steps=2), tmp_path / "whole", "--keep=1", "--threads=2")
+    whole = run(Scenario(model, steps=2), tmp_path / "whole", "--keep=1")
     file = export(tmp_path / "whole", tmp_path / "state.hdf5", "--step=1")
     assert file.stat().st_size > 50 << 20
     words = [model, "--seed=1", "--steps=2", "--import", file, "--from-step=1", "--json"]
