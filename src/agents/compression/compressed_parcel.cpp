@@ -13,6 +13,8 @@ using namespace parcel_layout;
 /// No LZ4 block begins with this, since it would have to copy from before its start.
 constexpr uint8_t mark = 0;
 constexpr uint32_t no_group = UINT32_MAX;
+/// Coding by columns takes some 300 times the bytes of one agent, however few there are.
+constexpr size_t widest_coded_bytes = size_t{64} << 10;
 
 void put_ids(std::span<const Id> ids, Bytes& out) {
   put(out, static_cast<uint32_t>(ids.size()));
@@ -105,6 +107,12 @@ CompressedParcel compress_parcel(const World& world, const ParcelView& parcel) {
       {}, packed_bytes(world, parcel), parcel.box, parcel.agents(), digest_of(world, parcel)};
   Bytes& out = result.bytes;
   out.reserve(result.plain_bytes);
+  for (size_t kind = 0; kind < parcel.kinds.size(); ++kind) {
+    if (parcel.kinds[kind].count == 0 || world.kinds[kind].bytes <= widest_coded_bytes) continue;
+    append_lz4_or_plain(pack(world, parcel), out);
+    out.trim();
+    return result;
+  }
   Array<Id> ids;
   ids.reserve(result.agents + result.agents / 4);
   for (const AgentColumns& agents : parcel.kinds) ids.append({agents.ids, agents.count});

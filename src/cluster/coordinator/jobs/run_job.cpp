@@ -15,6 +15,14 @@ constexpr Duration time_for_deletions = 10s;
 constexpr uint32_t machines_for_other_pairs = 4;
 constexpr const char* mending_history = "a client is waiting for lost history, which is being recomputed";
 
+bool state_fits_without_leavers(const Roster& roster, const Enrolments& nodes) {
+  double bytes = 0;
+  for (const auto& [name, member] : roster.members()) {
+    if (nodes.contains(name)) bytes += static_cast<double>(member.status().memory_bytes());
+  }
+  return bytes <= comfortable_fill * room_bytes_of(roster);
+}
+
 }  // namespace
 
 RunJob::RunJob(const JobContext& context, Historian& historian)
@@ -156,7 +164,9 @@ void RunJob::watch_members(Epoch& epoch) {
     const Duration now = services_.loop.now();
     if (now < next_look_at_role_) return;
     next_look_at_role_ = now + role_period;
-    if (launcher_.crew(run).lack.empty() && roster_.settled()) return epoch.halt();
+    const Enrolments& nodes = control_.nodes();
+    const bool can_be_spared = !nodes.contains(services_.name) || state_fits_without_leavers(roster_, nodes);
+    if (can_be_spared && launcher_.crew(run).lack.empty() && roster_.settled()) return epoch.halt();
   }
   if (!resizer_) resizer_.emplace(services_, roster_, launcher_);
   members_changed_ |= resizer_->advance(run, epoch, control_.nodes());
@@ -417,7 +427,7 @@ Repairer::Pace RunJob::pace_of_repairs() const {
 
 bool RunJob::is_at_rest() const {
   const RunRecord* run = registry_.active_run();
-  return registry_.idle() && !epoch() && (!run || !run->stepping());
+  return registry_.idle() && !epoch() && (!run || !run->stepping() || launcher_.lacks_nodes());
 }
 
 }  // namespace halo

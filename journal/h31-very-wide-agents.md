@@ -1,0 +1,11 @@
+# H31: Saving very wide agents took a node past its memory
+
+**How it showed.** Sixty agents of 500 kB took a node to 735 MiB, with a limit of 400. An independent tester of the core found it.
+
+**The cause.** The codec keeps over a kilobyte for each four bytes of an agent's record, however few agents there are, on each thread.
+
+**The fix.** A parcel with agents of more than 64 KiB is stored as an LZ4 block, which every version reads.
+
+**The test.** `test_saving_a_few_very_wide_agents_takes_little_memory` in `test_memory_in_transit.py`.
+
+**What it cost.** Such saves may be larger. Just below that width the codec still takes about 20 MiB on each thread.
