@@ -4,8 +4,8 @@
 
 **The cause.** A coordinator that leaves halts the run and hands it on. It asked only whether enough machines stayed for the copies, and its successor judged the run as a new one. With no epoch there was nothing to halt, so it never handed on.
 
-**The fix.** It halts the run only if the state fits the nodes that stay, as for any other drain. Should the successor find otherwise, the run waits for machines. A run that is waiting for nodes is handed on as it is.
+**The fix.** It halts the run only if the state fits the nodes that stay, as for any other drain. If the halted state then does not fit after all, the run waits for machines. A run that is waiting for nodes is handed on as it is.
 
 **The test.** `Resizing.SoDoesThatOfTheCoordinator` and `Resizing.TheCoordinatorCanBeDrainedWhileTheRunWaitsForMachines`.
 
-**What it cost.** A run that is resumed on too little memory, while a drained node is still running, waits for machines and says so, where it used to fail.
+**What it cost.** The drain of a coordinator now waits, as others do, while the state would fill more than nine tenths of the nodes that stay.

@@ -118,6 +118,7 @@ void Epoch::enter(const StepTotal& step) {
   save_cost_.note(sum);
   schedule_.reached(last_progress_, save_cost_.forecast_seconds());
   reached_step_ = sum.step();
+  memory_bytes_ = static_cast<double>(sum.memory_bytes());
   if (single_steps_ && sum.step() + 1 == single_steps_->last_step) hold();
   lead_.note(sum, last_progress_, steering_.is_pressed());
   ledger_.costs().set_rebalances(ledger_.costs().rebalances() +

@@ -50,6 +50,8 @@ class Epoch {
   /// Set if the epoch is halting for lack of memory.
   const std::optional<Shortage>& shortage() const { return shortage_; }
   uint64_t first_step() const { return first_step_; }
+  /// Of the state that it has reached, on all nodes.
+  double memory_bytes() const { return memory_bytes_; }
   /// Of a mapping epoch, once every node has reported. Otherwise null.
   const Loads* map() const { return unmapped_nodes_ == 0U ? &map_ : nullptr; }
 
@@ -128,6 +130,7 @@ class Epoch {
   HoldersPtr holders_;        ///< those of membership_, with the latest news of last resorts
   wire::Begin begin_;         ///< what is the same for every node that joins
   double memory_budget_ = 0;  ///< of all nodes
+  double memory_bytes_ = 0;
   std::function<void()> changed_;
 
   StepMerger merger_;

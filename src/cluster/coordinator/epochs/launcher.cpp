@@ -223,10 +223,7 @@ Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* wa
   if (!launch.lack.empty() && chooser_.widen()) return consider(run, waypoint, orderly);
   note_lack_of_nodes(!launch.lack.empty() || chooser_.has_broken_link(chosen));
   if (!launch.lack.empty()) {
-    // A coordinator that is being drained leaves the run as one that has not begun to step.
-    const bool may_be_handed_on =
-        !run.saves().empty() && room_bytes_of(roster_) < room_bytes_of(roster_, /*with_leaving=*/true);
-    if (!run.stepping() && !may_be_handed_on) {
+    if (!run.stepping()) {
       verdict.fatal = "the cluster is too small: " + launch.lack;
     } else if (shortage_.empty()) {
       verdict.waiting = "waiting for machines: " + launch.lack;

@@ -15,14 +15,6 @@ constexpr Duration time_for_deletions = 10s;
 constexpr uint32_t machines_for_other_pairs = 4;
 constexpr const char* mending_history = "a client is waiting for lost history, which is being recomputed";
 
-bool state_fits_without_leavers(const Roster& roster, const Enrolments& nodes) {
-  double bytes = 0;
-  for (const auto& [name, member] : roster.members()) {
-    if (nodes.contains(name)) bytes += static_cast<double>(member.status().memory_bytes());
-  }
-  return bytes <= comfortable_fill * room_bytes_of(roster);
-}
-
 }  // namespace
 
 RunJob::RunJob(const JobContext& context, Historian& historian)
@@ -97,6 +89,9 @@ Launcher::Verdict RunJob::consider_launch() {
   if (roster_.roll_answered()) waiting_ = verdict.waiting;
   if (verdict.done) {
     finish(RUN_DONE, "");
+  } else if (!verdict.fatal.empty() && orderly_ && is_leaving() && !run.stepping()) {
+    // It was halted only to be handed on. It is judged again as one that steps, which waits for machines.
+    registry_.change([](Record& record) { latest_run(record).set_stepping(true); });
   } else if (!verdict.fatal.empty()) {
     finish(RUN_FAILED, verdict.fatal);
   }
@@ -164,8 +159,8 @@ void RunJob::watch_members(Epoch& epoch) {
     const Duration now = services_.loop.now();
     if (now < next_look_at_role_) return;
     next_look_at_role_ = now + role_period;
-    const Enrolments& nodes = control_.nodes();
-    const bool can_be_spared = !nodes.contains(services_.name) || state_fits_without_leavers(roster_, nodes);
+    const bool can_be_spared = !control_.nodes().contains(services_.name) ||
+                               epoch.memory_bytes() <= comfortable_fill * room_bytes_of(roster_);
     if (can_be_spared && launcher_.crew(run).lack.empty() && roster_.settled()) return epoch.halt();
   }
   if (!resizer_) resizer_.emplace(services_, roster_, launcher_);
