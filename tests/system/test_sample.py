@@ -63,3 +63,18 @@ def test_a_wrong_result_is_found_though_its_files_are_sound(run_dir):
     check_agrees(sample(run_dir, "--step", 2).events("window"), (0, 2), regions=2)
     failed = sample(run_dir, code=1)
     assert any("(Ticket) differs" in window["difference"] for window in failed.events("window"))
+
+
+@pytest.mark.parametrize("start", ["own", "import", "branch"])
+def test_an_archive_is_sampled_only_if_its_run_began_with_the_models_first_state(tmp_path, start):
+    (tmp_path / "people.csv").write_text("x,y,z,health\n1,1,1,1\n2,2,2,0\n")
+    run(Scenario("epidemic", 2, seed=7), tmp_path / "origin")
+    options = {"import": ["--import", tmp_path / "people.csv"], "branch": ["--from", tmp_path / "origin"]}
+    run(Scenario("epidemic", 4), tmp_path / "run", *options.get(start, []))
+    halo("archive", tmp_path / "run", "--out", tmp_path / "archive")
+    sample(tmp_path / "run")
+    for chosen in ([], ["--from", 0]):
+        if start == "own":
+            check_agrees(sample(tmp_path / "archive", *chosen).events("window"), (0, 4), regions=1)
+        else:
+            assert "no earlier step" in sample(tmp_path / "archive", *chosen, code=2).errors
