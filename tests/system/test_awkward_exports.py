@@ -77,3 +77,35 @@ def test_a_grid_may_have_the_name_under_which_another_is_exported(run_dir, tmp_p
     source = write_model(tmp_path, setup=grid("a/b", voxels="2") + grid("a%2Fb", voxels="3"))
     ended = halosim.run(source, seed=1, steps=1, dir=run_dir, threads=1)
     assert [ended.grid(name).shape for name in ("a/b", "a%2Fb")] == [(2, 2, 2), (3, 3, 3)]
+
+
+@pytest.mark.parametrize(
+    ("cut", "first_parent", "trees"),
+    [
+        (-1, "halo::Id{}", [(1, 6)]),
+        (2, "halo::Id{}", [(1, 2), (3, 3)]),
+        (0, "halo::Id{}", [(3, 5)]),
+        (-1, "self.id()", [(1, 6)]),
+    ],
+    ids=["whole", "cut", "without_founder", "founder_is_its_own_parent"],
+)
+def test_swc_has_the_branches_whose_parent_has_died(tmp_path, cut, first_parent, trees):
+    model = write_model(
+        tmp_path,
+        fields="halo::Id parent; int type = 3, depth = 0; HALO_PRIVATE(parent, type, depth)",
+        populate="if (plot.contains({1, 1, 1})) plot.add(Cell{}, {1, 1, 1});",
+        rule=f"if (self->depth == 0) self->parent = {first_parent};"
+        "if (int(self.step()) == self->depth && self->depth < 5)"
+        "  self.give_birth(Cell{self.id(), 3, self->depth + 1}, {0.5, 0, 0});"
+        f"if (self.step() == 7 && self->depth == {cut}) self.die();",
+    )
+    halo("run", model, "--seed=1", "--steps=9", "--threads=1", "--dir", tmp_path / "run")
+
+    def exported(name, *options):
+        """For each tree, the type of its root and its number of points."""
+        halo("export", tmp_path / "run", "--format=swc", "--out", tmp_path / name, *options)
+        files = [file.read_text().splitlines()[1:] for file in (tmp_path / name).iterdir()]
+        return sorted((int(lines[0].split()[1]), len(lines)) for lines in files)
+
+    assert exported("all") == trees
+    assert exported("tip", "--box=2.75,0,0,20,20,20") == []
