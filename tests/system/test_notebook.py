@@ -18,6 +18,7 @@ from PIL import Image
 
 import halosim
 from harness import HALO, ROOT, processes_using, wait_until
+from small_model import write_model
 
 matplotlib.use("agg")
 
@@ -276,3 +277,27 @@ def test_a_large_state_is_drawn_as_a_slice_and_bad_options_get_advice(monkeypatc
             run.picture(**wrong)
     with pytest.raises(halosim.BadInput, match="keep_every"):
         run.animation()
+
+
+def test_a_sweep_keeps_numbered_observables_apart_and_bins_in_place(tmp_path):
+    model = write_model(
+        tmp_path,
+        members="int bins = 3; halo::Observable two, three, near, ages;"
+        'void parameters(halo::Parameters& all) { all.add("bins", bins, {1, 9}, "of ages"); }',
+        setup='two = world.sum("layer.2"); three = world.sum("layer.3"); near = world.sum("within_0.5");'
+        'ages = world.histogram("ages", 0, 9, bins);',
+        rule="self.observe(two, 2); self.observe(three, 3); self.observe(near, 1); self.observe(ages, 1);",
+    )
+    runs = halosim.sweep(model, seeds=[1], steps=1, parameters={"bins": [1, 3]}, at_once=1).sel(
+        seed=1, step=1
+    )
+    np.testing.assert_array_equal(runs.ages, [[200, np.nan, np.nan], [200, 0, 0]])
+    assert [runs[name].sel(bins=3) for name in ("layer.2", "layer.3", "within_0.5")] == [400, 600, 200]
+
+
+@pytest.mark.parametrize("index", ["id", ["x", "id"]], ids=["id", "with_an_axis"])
+def test_a_first_state_has_the_ids_and_positions_of_its_frames_index(tmp_path, index):
+    job = {"model": write_model(tmp_path), "steps": 0, "threads": 1}
+    agents = halosim.run(seed=1, **job).agents()
+    first_state = halosim.FirstState({"Cell": agents.set_index(index)})
+    assert halosim.run(seed=2, first_state=first_state, **job).agents().equals(agents)
