@@ -1,0 +1,38 @@
+// An archive has the ledger up to its step, and no further.
+#include <gmock/gmock.h>
+
+#include "unit/output/archived.hpp"
+
+namespace halo {
+namespace {
+
+/// A repair of the record can keep a step that only the other of two histories has announced.
+TEST(ArchivedHistory, ReachesAStepThatWasNeverAnnounced) {
+  const ScratchFolder scratch;
+  const medley::Case one{.steps = 3};
+  Reference reference(one.load(), 1);
+  run_case(reference, one);
+  RunRecord record = archived(scratch.path() / "run", one, reference.state()).record();
+  for (uint64_t step = 2; step <= 6; step += 2) {
+    SavedStep& saved = *record.mutable_history()->add_recent()->mutable_saved();
+    saved.set_step(step);
+    saved.add_ledger()->set_step(step - 1);
+    saved.add_ledger()->set_step(step);
+  }
+  SavedRun run = SavedRun::in_folders({scratch.path() / "run"}, record);
+  write_archive(run, run.state(), scratch.path() / "archive");
+
+  std::vector<uint64_t> rows;
+  SavedStep last;
+  open_archive(scratch.path() / "archive").for_each_saved_step([&](const SavedStep& saved) {
+    for (const LedgerRow& row : saved.ledger()) rows.push_back(row.step());
+    last = saved;
+  });
+  EXPECT_THAT(rows, testing::ElementsAre(1, 2, 3));
+  EXPECT_EQ(last.step(), 3);
+  EXPECT_EQ(last.agents(), run.state().agents);
+  EXPECT_EQ(last.digest(), run.state().digest.hex());
+}
+
+}  // namespace
+}  // namespace halo
