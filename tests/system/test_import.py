@@ -84,3 +84,25 @@ def test_a_bad_import_leaves_no_run_behind(tmp_path, run_dir):
     (tmp_path / "cells.csv").write_text("id,x,y,z\n5,1,2,3\n5,4,4,4\n")
     assert "line 3" in run(SPHERES, run_dir, "--import", tmp_path / "cells.csv", code=2).errors
     assert not run_dir.exists()
+
+
+def test_a_health_that_the_epidemic_does_not_have_fails_the_run(tmp_path, run_dir):
+    (file := tmp_path / "people.csv").write_text("x,y,z,health\n1,1,1,24\n50,2,2,1\n")
+    epidemic = Scenario("epidemic", 2)
+    assert "(which is 24)" in reference_with(file, epidemic, code=1).errors
+    assert (
+        "(which is 24)"
+        in halo("run", *epidemic.arguments(), "--import", file, "--dir", run_dir, code=1).errors
+    )
+
+
+def test_a_signal_of_a_layer_that_the_cortex_does_not_have_fails_the_run(tmp_path, run_dir):
+    run(Scenario("cortex", 300, "scale=0.01"), run_dir)
+    halo("export", run_dir, "--format=csv", "--out", file := tmp_path / "cortex.csv")
+    rows = list(csv.DictReader(file.read_text().splitlines()))
+    with file.open("w", newline="") as text:
+        writer = csv.DictWriter(text, rows[0])
+        writer.writeheader()
+        writer.writerows(row | {"layer": 6} if row["kind"] == "Signal" else row for row in rows)
+    words = (*Scenario("cortex", 330, "scale=0.01").arguments(), "--import", file, "--from-step=300")
+    assert "(which is 6)" in halo("reference", *words, code=1).errors
