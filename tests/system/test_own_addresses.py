@@ -1,6 +1,7 @@
 """A node that is given no --address finds itself in the cluster file, as docs/cluster.md relies on."""
 
 import contextlib
+import re
 from pathlib import Path
 
 import pytest
@@ -42,3 +43,21 @@ def test_a_submission_looks_for_its_origin_where_it_looks_for_the_cluster(make_c
     (stale.parent / "keys" / "known.toml").unlink(missing_ok=True)
     options = ("--cluster", stale, "--via", cluster.nodes[0].address, "--steps=20", "--watch")
     halo("submit", "--from", stale, *options, prefix=cluster.network.client_prefix)
+
+
+def test_an_ipv6_host_gets_the_usual_port(tmp_path):
+    hosts = ("[fd00::1]", "fd00::2", "[fd00::3]:7500")
+    written = halo("cluster", "init", *hosts, "--out", tmp_path / "cluster.toml").output
+    assert re.findall(r"--address (\S+)", written) == ["[fd00::1]:7400", "[fd00::2]:7400", "[fd00::3]:7500"]
+
+
+@needs_root
+def test_an_ipv6_host_is_declared_gone_without_its_port(tmp_path):
+    addresses = [f"[fd00::{number}]:7400" for number in (1, 2, 3)]
+    halo("cluster", "init", *addresses, "--out", file := tmp_path / "cluster.toml")
+    with contextlib.closing(Namespace()) as machine:
+        machine.run("ip -6 addr add fd00::1/128 dev lo nodad")
+        words = ("node", "--cluster", file, "--address", addresses[0], "--data", tmp_path / "data")
+        with Process(*words, "--threads=1", prefix=machine.prefix):
+            words = ("cluster", "recover", "--cluster", file, "--gone", "[fd00::2]", "fd00::3")
+            halo(*words, prefix=machine.prefix)
