@@ -150,6 +150,33 @@ def test_kept_steps_are_archived_too(queue):
     assert (queue.results / "latest").readlink().name == "step-16"
 
 
+def test_kept_steps_that_a_job_had_no_time_to_archive_are_made_by_the_next(queue):
+    hangs = '[[ $* == "archive --step 4 "* && $SLURM_JOB_ID == 1 ]] && touch late && exec sleep 600'
+    queue.add_tool("halo", f'{hangs}\nexec {HALO} "$@"')
+    (queue.folder / "share").symlink_to(HALO.parents[1] / "share")
+    with queue.start(SHORT, "--keep-every=2"):
+        wait_until((queue.folder / "late").exists, "the archive that the time limit cuts short")
+    queue.run(SHORT, "--keep-every=2")
+    for step in (2, 4, 6, 8, 10):
+        assert f"step-{step}" in queue.archives()
+        assert queue.held_by(f"step-{step}") == result_of(dataclasses.replace(SHORT, steps=step))
+    assert queue.held_by("latest") == result_of(SHORT)
+
+
+def test_kept_steps_are_archived_while_the_run_goes_on_and_do_not_hold_up_its_stop(queue):
+    hangs = '[[ $* == "archive --step 5 "* && ! -e slow ]] && touch slow && exec sleep 600'
+    queue.add_tool("halo", f'{hangs}\nexec {HALO} "$@"')
+    (queue.folder / "share").symlink_to(HALO.parents[1] / "share")
+    with queue.start(dataclasses.replace(SHORT, steps=10**9), "--save-every=20", "--keep=3,5") as job:
+        wait_until((queue.folder / "slow").exists, "the second archive")
+        assert queue.archives() == [(queue.results / "latest").readlink().name] == ["step-3"]
+        job.popen.send_signal(signal.SIGUSR1)
+        job.finish()
+    step, _ = queue.held_by("latest")
+    assert step >= 20
+    assert queue.archives() == sorted(["step-3", "step-5", f"step-{step}"])
+
+
 @pytest.mark.parametrize("change", [{"seed": 2}, {"settings": "side=12 jump=4"}])
 def test_another_run_does_not_go_on_from_the_latest_of_the_first(queue, change):
     queue.run(SHORT)
