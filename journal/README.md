@@ -143,6 +143,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [u1-u2-upgrades.md](u1-u2-upgrades.md) | Upgrades lost a run, or gave stale answers |
 | [l11-refused-overwrite.md](l11-refused-overwrite.md) | A refused `--overwrite` had deleted the run |
 | [l12-refused-restart.md](l12-refused-restart.md) | A job's node lost its data if a later start was refused |
+| [l13-kept-steps-at-the-time-limit.md](l13-kept-steps-at-the-time-limit.md) | A Slurm job loses kept steps at its time limit |
 | [u3-u4-forgotten-before-an-upgrade.md](u3-u4-forgotten-before-an-upgrade.md) | Runs that were forgotten long before an upgrade |
 | [w1-no-vectoriser.md](w1-no-vectoriser.md) | No compiler vectorises anything |
 | [w2-ids-after-an-import.md](w2-ids-after-an-import.md) | An import made ids twice |

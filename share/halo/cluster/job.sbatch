@@ -5,6 +5,7 @@
 #
 # The same command again goes on from RESULTS/latest, on any number of machines. RESULTS must be shared by
 # them, and `halo` must be on PATH. Leave time after the signal for one save and one archive.
+# Kept steps are archived as the run goes on.
 #SBATCH --job-name=halo
 #SBATCH --nodes=4
 #SBATCH --exclusive
@@ -83,24 +84,70 @@ if ((goes_on)) && [[ $start && -e $results/start && $(<"$results/start") != "$st
   echo "$results holds a run from another first state, which its file 'start' describes. Name another folder." >&2 && exit 2
 fi
 
-# Replaces no archive, and never moves `latest` back.
-archived=" $(step_in "$origin") "
+out_of_time=false
+trap 'out_of_time=true' USR1
+
+# Only `wait` lets a signal in. So until the run is stopped, a command runs in the background, and the signal ends it.
+stepping=true
+is_late() { $stepping && $out_of_time; }
+until_signal() {
+  $stepping || { "$@"; return; }
+  "$@" &
+  if ! is_late && wait $!; then return 0; fi
+  ! is_late || { kill -KILL $! && wait $!; } 2>/dev/null
+  return 1
+}
+
+# Replaces no archive.
+declare -A archives=()
+first_step=$(step_in "$origin")
+[[ ! $first_step ]] || archives[$first_step]=$origin
 archive_step() {
-  local name=step-$1 newest
-  [[ $archived != *" $1 "* ]] || return 0
+  local name=step-$1
+  [[ ! ${archives[$1]:-} ]] || return 0
   rm -rf "$folder/archive"
-  halo archive --step "$1" --out "$folder/archive" || return
+  until_signal halo archive --step "$1" --out "$folder/archive" || return
   [[ ! -e $results/$name ]] || name=$name-${folder##*/}
   mv -T "$folder/archive" "$results/$name" || return
+  archives[$1]=$name
+  sync "$results"
+}
+
+describe_run() {
+  [[ $(cat "$results/run" 2>/dev/null) == "$run" ]] || echo "$run" >"$results/run" || return
+  [[ -e $results/sources && $(<"$results/sources") == "$sources" ]] || echo "$sources" >"$results/sources" || return
+  ((goes_on)) || echo "$start" >"$results/start" || return
+  ((goes_on)) || [[ ! $import ]] || printf '%s\n' "$import" "$imported" >"$results/import"
+}
+
+# Never moves `latest` back.
+passed_step=${first_step:--1}
+described=false
+move_latest() {
+  local newest
+  (($1 > passed_step)) || return 0
   newest=$(step_in "$(latest)")
   if (($1 >= ${newest:-0})); then
-    [[ $(cat "$results/run" 2>/dev/null) == "$run" ]] || echo "$run" >"$results/run" || return
-    [[ -e $results/sources && $(<"$results/sources") == "$sources" ]] || echo "$sources" >"$results/sources" || return
-    ((goes_on)) || echo "$start" >"$results/start" || return
-    ((goes_on)) || [[ ! $import ]] || printf '%s\n' "$import" "$imported" >"$results/import" || return
-    ln -sfT "$name" "$results/latest" || return
+    $described || { describe_run && described=true; } || return
+    ln -sfT "${archives[$1]}" "$results/latest" || return
   fi
-  sync "$results" && archived+="$1 "
+  sync "$results" && passed_step=$1
+}
+
+# Takes rising steps. `latest` passes none that has no archive, since the next job would not make that again.
+archive_steps() {
+  local step failed=0
+  for step in "$@"; do
+    ! is_late || return
+    archive_step "$step" && { ((failed)) || move_latest "$step"; } || failed=1
+  done
+  return "$failed"
+}
+
+# Sets `steps` to the kept steps, and then the last saved one.
+list_steps() {
+  until_signal halo status --json --timeout 30 >"$folder/status.json" || return
+  mapfile -t steps < <(grep -Po '"saved_step":[^,}]*|"kept_steps":[^]]*' "$folder/status.json" | grep -Eo '[0-9]+' | sort -nu)
 }
 
 # A job has no operator to say which machines are lost. So it names them all: those that live join again at once.
@@ -108,11 +155,15 @@ recover() { xargs halo cluster recover --gone <"$folder/addresses"; }
 
 # The last saved step goes first, since time may be short, and then those that are kept.
 archive() {
-  local status steps step failed=0
-  status=$(halo status --json --timeout 30) || { recover && status=$(halo status --json --timeout 30); } || return
-  mapfile -t steps < <(grep -Po '"saved_step":[^,}]*|"kept_steps":[^]]*' <<<"$status" | grep -Eo '[0-9]+' | sort -rnu)
-  for step in "${steps[@]}"; do archive_step "$step" || failed=1; done
-  return "$failed"
+  list_steps || { recover && list_steps; } || return
+  ((${#steps[@]})) || return 0
+  archive_step "${steps[-1]}" || true # it is tried again in its turn
+  archive_steps "${steps[@]}"
+}
+
+# What fails here is tried again.
+archive_kept_steps() {
+  list_steps 2>/dev/null && ((${#steps[@]} > 1)) && archive_steps "${steps[@]:0:${#steps[@]}-1}" || true
 }
 
 # The nodes' data goes with the job, so a failure that passes must not end it.
@@ -124,9 +175,6 @@ insist() {
   done
   "$@"
 }
-
-out_of_time=false
-trap 'out_of_time=true' USR1
 
 mkdir -p "$folder"
 scontrol show hostnames | sed "s/$/:${HALO_PORT:-7400}/" >"$folder/addresses"
@@ -143,12 +191,17 @@ halo submit "${options[@]}" || {
   halo submit "${options[@]}"
 }
 
-# Only `wait` lets a signal in, so the watch runs in the background.
 code=0
 halo watch &
 watch=$!
-if $out_of_time; then code=138; else wait "$watch" || code=$?; fi # as after SIGUSR1
+is_watching() { grep -qx "$watch" <<<"$(jobs -rp)"; }
+for ((seconds = 1; ; ++seconds)); do
+  ! $out_of_time && is_watching || break
+  if ((seconds % 10)); then sleep 1; else archive_kept_steps; fi
+done
+if is_watching; then code=138; else wait "$watch" || code=$?; fi # as after SIGUSR1
 ((code == 138)) || watch=
+stepping=false
 
 # If the last save is slow, or never ends, the one before it is archived meanwhile.
 if ! timeout 120 halo stop; then
