@@ -133,7 +133,15 @@ const Manifest* earlier_state(const SavedRun& run, std::optional<uint64_t> step,
   if (step.value_or(run.definition().first_step()) >= before) {
     throw BadInput(fmt::format("a sample of step {} must be recomputed from an earlier step", before));
   }
-  if (step) return *step == 0 && !run.files().imported ? nullptr : &run.state(step);
+  const bool has_own_start = run.definition().import_hash().empty();
+  if (!has_own_start && run.states().front()->id.step >= before) {
+    throw BadInput(
+        fmt::format("step {} cannot be recomputed: its run began with --import or --from, and no earlier "
+                    "step is held here; "
+                    "sample the run's own folder or cluster",
+                    before));
+  }
+  if (step) return *step == 0 && has_own_start ? nullptr : &run.state(step);
   const Manifest* latest = nullptr;
   for (const Manifest* state : run.states()) {
     if (state->id.step < before) latest = state;
