@@ -11,6 +11,20 @@ namespace {
 
 constexpr int32_t soma_type = 1;
 
+/// Leaves no parent in the roots. A joint that never had one is a soma. One whose parent has died keeps its
+/// type, and can be told only if `joints` has every agent.
+void mark_roots(Array<Joint>& joints, bool has_every_agent) {
+  std::ranges::sort(joints, {}, &Joint::id);
+  for (Joint& joint : joints) {
+    if (joint.parent == Id{} || joint.parent == joint.id) {
+      joint.parent = {};
+      joint.type = soma_type;
+    } else if (has_every_agent && !std::ranges::binary_search(joints, joint.parent, {}, &Joint::id)) {
+      joint.parent = {};
+    }
+  }
+}
+
 /// `joints` are sorted by parent.
 std::span<const Joint> children_of(const Array<Joint>& joints, Id parent) {
   return {std::ranges::lower_bound(joints, parent, {}, &Joint::parent),
@@ -29,9 +43,8 @@ std::string swc_of(const Array<Joint>& joints, const Joint& root, const Domain& 
   for (std::vector<Visit> open{{&root, root.position, -1}}; !open.empty();) {
     const auto [joint, place, parent_line] = open.back();
     open.pop_back();
-    fmt::format_to(std::back_inserter(text), "{} {} {} {} {} {} {}\n", ++line,
-                   joint == &root ? soma_type : joint->type, place.x, place.y, place.z, joint->diameter / 2,
-                   parent_line);
+    fmt::format_to(std::back_inserter(text), "{} {} {} {} {} {} {}\n", ++line, joint->type, place.x, place.y,
+                   place.z, joint->diameter / 2, parent_line);
     for (const Joint& child : children_of(joints, joint->id)) {
       open.push_back({&child, place + domain.offset(joint->position, child.position), line});
     }
@@ -55,6 +68,7 @@ Written export_swc(SavedRun& run, const ExportOrder& order, Workers& workers) {
   const Manifest& state = *order.states.at(0);
   Array<Joint> joints;
   for_each_joint(run, state, order, workers, [&](const Joint& joint) { joints.push_back(joint); });
+  mark_roots(joints, joints.size() == state.agents);
   std::ranges::sort(joints, {}, [](const Joint& joint) { return std::pair(joint.parent, joint.id); });
   std::vector<const Joint*> roots;
   for (const Joint& root : children_of(joints, Id{})) {
