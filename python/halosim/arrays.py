@@ -29,6 +29,7 @@ class FirstState:
     that are left out get the model's defaults, and agents without ids are numbered from 1. An id may be one
     number, and an axis for which a DataFrame has no column is 0. `grids` has arrays indexed [x, y, z], or
     DataArrays with those dimensions in any order; grids that are left out start as the model says.
+    Of a DataFrame's index, only levels called id, x, y or z are read.
     """
 
     agents: Mapping[str, pd.DataFrame | Mapping[str, ArrayLike]]

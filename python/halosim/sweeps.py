@@ -52,14 +52,27 @@ def whole_series(ended: Run) -> pd.DataFrame:
     return series
 
 
+def variables_in(columns: Iterable[str]) -> dict[str, list[str]]:
+    """The columns of each variable. Only NAME.0, NAME.1 and so on, without a gap, are a histogram's bins."""
+    groups: dict[str, list[str]] = {}
+    for column in columns:
+        groups.setdefault(re.sub(r"\.\d+$", "", column), []).append(column)
+    variables = {}
+    for name, group in groups.items():
+        numbered = set(group) - {name}
+        bins = [f"{name}.{number}" for number in range(len(numbered))]
+        is_histogram = len(bins) > 1 and numbered == set(bins)
+        variables |= {name: bins} if is_histogram else {column: [column] for column in group}
+    return variables
+
+
 def dataset_of(
     series: list[pd.DataFrame], axes: Mapping[str, Sequence[Value]], seeds: list[int]
 ) -> xr.Dataset:
     """`series` has a frame for each combination, with the seed changing fastest."""
-    columns = list(dict.fromkeys(column for frame in series for column in frame.columns))
-    bins: dict[str, list[str]] = {}
-    for column in columns:
-        bins.setdefault(re.sub(r"\.\d+$", "", column), []).append(column)
+    bins = variables_in(dict.fromkeys(column for frame in series for column in frame.columns))
+    # The column of a histogram with one bin has no number.
+    series = [frame.rename(columns={name: parts[0] for name, parts in bins.items()}) for frame in series]
     taken = {*bins, "seed", "step"}
     coordinates: dict[str, Any] = {
         f"{name}_parameter" if name in taken else name: list(values) for name, values in axes.items()

@@ -92,10 +92,13 @@ def frame_of(arrays: dict[str, NDArray[Any]], ids: Collection[str], vectors: Col
 
 def arrays_of(frame: pd.DataFrame) -> dict[str, NDArray[Any]]:
     """The other way. An axis that has no column is 0, as suits a flat world."""
+    known = frame.attrs.get("fields_named_like_axes", ())
+    if levels := [name for name in frame.index.names if name in ("id", *AXES) and name not in frame.columns]:
+        frame = frame.reset_index(levels)
     if any(axis in frame.columns for axis in AXES):
         frame = frame.assign(**{axis: 0.0 for axis in AXES if axis not in frame.columns})
     arrays = {}
-    for name, columns in fields_in(frame.columns, frame.attrs.get("fields_named_like_axes", ())).items():
+    for name, columns in fields_in(frame.columns, known).items():
         values = frame[columns].to_numpy()
         if is_text(values) and all(isinstance(value, str) and len(value) == 32 for value in values[:1].flat):
             values = numbers_of_ids(values).reshape(len(frame), 2 * len(columns))
