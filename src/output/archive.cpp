@@ -42,14 +42,24 @@ class PieceWriter {
   uint64_t bytes_ = 0;
 };
 
-/// The history up to `step`, as one chapter for each few megabytes.
-void copy_history(SavedRun& run, uint64_t step, ArchiveWriter& writer, History& history) {
+/// A repair of the record can keep a step that this history has not announced. Its rows are then with the
+/// next step that it has, which is `later`.
+SavedStep cut_back(SavedStep later, const Manifest& state) {
+  later.set_step(state.id.step);
+  later.set_agents(state.agents);
+  later.set_digest(state.digest.hex());
+  while (later.ledger_size() > 0 && later.ledger().rbegin()->step() > state.id.step)
+    later.mutable_ledger()->RemoveLast();
+  return later;
+}
+
+/// The history up to `state`, as one chapter for each few megabytes.
+void copy_history(SavedRun& run, const Manifest& state, ArchiveWriter& writer, History& history) {
   constexpr size_t chapter_bytes = size_t{4} << 20;
   Announcements chapter;
   size_t bytes = 0;
   uint64_t count = 0;
-  run.for_each_saved_step([&](const SavedStep& saved) {
-    if (saved.step() > step) return;
+  const auto add = [&](const SavedStep& saved) {
     *chapter.add_entries()->mutable_saved() = saved;
     ++count;
     bytes += saved.ByteSizeLong();
@@ -60,6 +70,10 @@ void copy_history(SavedRun& run, uint64_t step, ArchiveWriter& writer, History& 
     entry.set_latest_step(saved.step());
     chapter.Clear();
     bytes = 0;
+  };
+  run.for_each_saved_step([&](const SavedStep& saved) {
+    if (saved.step() <= state.id.step) return add(saved);
+    if (saved.ledger_size() > 0 && saved.ledger(0).step() <= state.id.step) add(cut_back(saved, state));
   });
   *history.mutable_recent() = chapter.entries();
 }
@@ -97,7 +111,7 @@ void write_archive(SavedRun& run, const Manifest& state, const fs::path& folder)
   record.mutable_last_saved()->set_agents(state.agents);
   record.mutable_last_saved()->set_digest(state.digest.hex());
   files.write_to(record);
-  copy_history(run, state.id.step, writer, *record.mutable_history());
+  copy_history(run, state, writer, *record.mutable_history());
   writer.finish(record);
 }
 
