@@ -40,8 +40,8 @@ inline void follow_daughters(Self<Segment> self, Links& links) {
 /// The message comes a step after the meeting, so the cone may have moved on to a daughter by now.
 inline void take_up_signals(Self<Segment> self, const Tissue& tissue) {
   for (const auto uptake : self.messages<Uptake>()) {
-    const float affinity = self->receptors[uptake->layer];
-    self->bound[uptake->layer] += affinity;
+    const float affinity = self->receptors.at(uptake->layer);
+    self->bound.at(uptake->layer) += affinity;
     self->attraction += affinity * uptake->bearing;
     // Only near its end: a cone beside a cell body could otherwise store up reach, and its forks multiply it.
     if (self->reach < tissue.oblique_reach) self->reach += affinity * tissue.reach_per_signal;

@@ -44,7 +44,7 @@ struct Epidemic {
   }
 
   void step(halo::Self<Person> self) const {
-    self.observe(counts[self->health]);
+    self.observe(counts.at(self->health));
     if (self->health == susceptible && self.chance(infection) && self.neighbours().any(is_infected)) {
       self->health = infected;
     }
