@@ -197,6 +197,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [h19-resume-keeps-too-much.md](h19-resume-keeps-too-much.md) | `resume --steps` passed the limit on kept steps |
 | [h21-etcd-on-a-hung-disk.md](h21-etcd-on-a-hung-disk.md) | A node that ran etcd hung with its disk |
 | [h22-keys-shared-by-a-group.md](h22-keys-shared-by-a-group.md) | One user's command locked another out of shared keys |
+| [h23-ipv6-hosts-without-a-port.md](h23-ipv6-hosts-without-a-port.md) | An IPv6 host without a port loses its brackets |
 | [h20-margins-for-meters.md](h20-margins-for-meters.md) | A metered substance in a periodic world took thousands of times its memory |
 | [a1-two-of-three.md](a1-two-of-three.md) | Why two machines of three may need an operator |
 | [a2-first-start.md](a2-first-start.md) | Why a first start waits for all keepers |

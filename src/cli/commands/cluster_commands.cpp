@@ -23,10 +23,16 @@ struct RecoverOptions {
   std::vector<std::string> gone;
 };
 
+/// CLI11 takes a word in brackets for a list, and so strips those of an IPv6 host that has no port.
+std::string with_brackets(const std::string& word) {
+  return !word.starts_with('[') && std::ranges::count(word, ':') > 1 ? "[" + word + "]" : word;
+}
+
 void init(const InitOptions& options) {
   ClusterPlan plan = options.plan;
   plan.encrypt_bulk = !options.plain_bulk;
   for (Address& node : plan.nodes) {
+    node = with_brackets(node);
     if (node.find(':') == Address::npos || node.ends_with(']')) node += fmt::format(":{}", usual_node_port);
   }
   const ClusterFile file = init_cluster(plan, options.out);
@@ -42,9 +48,11 @@ void recover(const RecoverOptions& options) {
   const ClusterFile file = read_cluster_file(options.cluster.cluster);
   std::vector<Address> contacts = options.cluster.via;
   for (const Address& contact : contacts) host_of(contact);
+  std::vector<std::string> gone = options.gone;  // a node's own address may be spelt without brackets
   for (const std::string& name : options.gone) {
     if (!is_utf8(name))
       throw BadInput(fmt::format("'{}' is not UTF-8, so no machine has that name", to_utf8(name)));
+    if (with_brackets(name) != name) gone.push_back(with_brackets(name));
   }
   std::ranges::copy(file.contacts(), std::back_inserter(contacts));
 
@@ -56,7 +64,7 @@ void recover(const RecoverOptions& options) {
   std::string obstacle = "no node answers; name one that is running with --via";
   std::string obstacle_to_word = obstacle;
   recovery.emplace(
-      loop, network, contacts, options.gone,
+      loop, network, contacts, gone,
       [&](const std::string& latest) {
         if (latest.empty()) return loop.stop();
         obstacle = latest;
