@@ -57,7 +57,7 @@ def variables_in(columns: Iterable[str]) -> dict[str, list[str]]:
     groups: dict[str, list[str]] = {}
     for column in columns:
         groups.setdefault(re.sub(r"\.\d+$", "", column), []).append(column)
-    variables = {}
+    variables: dict[str, list[str]] = {}
     for name, group in groups.items():
         numbered = set(group) - {name}
         bins = [f"{name}.{number}" for number in range(len(numbered))]
