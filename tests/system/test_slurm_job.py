@@ -156,6 +156,7 @@ def test_kept_steps_that_a_job_had_no_time_to_archive_are_made_by_the_next(queue
     (queue.folder / "share").symlink_to(HALO.parents[1] / "share")
     with queue.start(SHORT, "--keep-every=2"):
         wait_until((queue.folder / "late").exists, "the archive that the time limit cuts short")
+    (queue.folder / "tasks").unlink()
     queue.run(SHORT, "--keep-every=2")
     for step in (2, 4, 6, 8, 10):
         assert f"step-{step}" in queue.archives()
