@@ -16,6 +16,7 @@ from harness import (
     start_run,
     wait_until,
 )
+from small_model import write_model
 
 SMALL = Scenario("epidemic", 30)
 ENDLESS = Scenario("epidemic", 10**9)
@@ -176,3 +177,30 @@ def test_an_overwrite_that_is_accepted_leaves_nothing_of_the_run(run_dir):
     run(Scenario("epidemic", 5, "scale=0.1", seed=2), run_dir, "--overwrite")
     assert [folder.name for folder in (run_dir / "nodes").iterdir()] == ["0"]
     assert not list(run_dir.rglob("*set-aside*"))
+
+
+@pytest.mark.parametrize("place", ["--dir-in", "--dir"])
+def test_equal_commands_at_once_share_one_run(run_dir, place):
+    words = ("run", *SMALL.arguments(), place, run_dir, "--reuse", "--threads=1", "--json")
+    with Process(*words) as first, Process(*words) as second, Process(*words) as third:
+        outcomes = [each.finish() for each in (first, second, third)]
+    assert {each.done["digest"] for each in outcomes} == {reference(SMALL).done["digest"]}
+    assert [found_by(each) for each in outcomes].count("nothing") == 1
+
+
+def test_a_run_that_goes_on_names_the_options_that_it_cannot_take(run_dir):
+    def warnings_with(*options):
+        with start_run(ENDLESS, run_dir, "--reuse", *options) as running:
+            running.wait_for("saved")
+            wait_until(lambda: halo("stop", run_dir, code=None).code == 0, "the stop")
+            return [event["text"] for event in running.finish(1).events("warning")]
+
+    assert warnings_with("--save-every=50") == warnings_with("--save-every=50", "--copies=2") == []
+    (warning,) = warnings_with("--save-every=70", "--copies=3", "--rule-timeout=600")
+    assert all(option in warning for option in ("--save-every 70", "--copies 3", "--rule-timeout 600"))
+
+
+def test_a_dot_in_the_models_path_makes_no_other_run(tmp_path, run_dir):
+    source = write_model(tmp_path / "model")
+    run(Scenario(source, 2), run_dir)
+    assert found_by(run(Scenario(f"{source.parent}/./{source.name}", 2), run_dir, "--reuse")) == "finished"
