@@ -97,12 +97,21 @@ ScratchFolder scratch_in(const fs::path& cache) {
   }
 }
 
+/// A source's path is in its plug-in, which tells runs apart. ".." stays, since it may follow a link.
+fs::path absolute_without_dots(const fs::path& source) {
+  fs::path path;
+  for (const fs::path& part : fs::absolute(source)) {
+    if (part != ".") path /= part;
+  }
+  return path;
+}
+
 /// Writes the model to `text`, without its settings for the optimiser. Returns it with them.
 Bytes preprocess(const Compiler& compiler, const std::string& flags, const fs::path& source,
                  const fs::path& text) {
   run_compiler(compiler.command,
                fmt::format("{} -isystem {} -E -x c++ {} -o {}", flags, for_shell(installation().headers),
-                           for_shell(fs::absolute(source)), for_shell(text)));
+                           for_shell(absolute_without_dots(source)), for_shell(text)));
   Bytes whole = read_file(text);
   whole.append(view_of(mark_for_waiting(text_of(whole))));
   write_file(text, view_of(without_optimiser_settings(text_of(whole))));

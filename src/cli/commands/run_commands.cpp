@@ -20,6 +20,7 @@ namespace halo::cli {
 namespace {
 
 constexpr uint64_t most_local_nodes = 4096;
+constexpr int most_looks = 24;  ///< at a folder that another command holds; each waits some seconds
 /// Long, because LocalCluster notices sooner if the nodes cannot run at all.
 constexpr auto local_patience = std::chrono::minutes(10);
 constexpr auto printing_interval = std::chrono::milliseconds(250);
@@ -197,20 +198,53 @@ struct RunOptions {
   bool json = false;
 };
 
+/// These options change no result, so they do not make another run. But a run keeps them for life.
+void warn_of_unheeded_options(const RunFolder& folder, const RunDefinition& wanted, Reporter& reporter) {
+  const RunDefinition held = folder.status_at_rest().definition();
+  std::vector<std::string> options;
+  if (wanted.copies() > std::max(held.copies(), 2U))
+    options.push_back(fmt::format("--copies {}", wanted.copies()));
+  if (wanted.has_save_every() && (!held.has_save_every() || wanted.save_every() != held.save_every()))
+    options.push_back(fmt::format("--save-every {}", wanted.save_every()));
+  if (wanted.rule_timeout_seconds() != 0 && wanted.rule_timeout_seconds() != held.rule_timeout_seconds())
+    options.push_back(fmt::format("--rule-timeout {}", wanted.rule_timeout_seconds()));
+  if (options.empty()) return;
+  reporter.warning(fmt::format(
+      "the run goes on with the options that it began with, and NOT with {}.\n"
+      "For those, start a run in another --dir; with --from, it starts at this run's last saved step.",
+      fmt::join(options, " or ")));
+}
+
+/// Returns false if the lock is with another command that has a run there, and that run may be waited for.
+bool take(std::optional<FolderLock>& lock, const std::filesystem::path& folder, bool may_wait) {
+  try {
+    lock.emplace(folder);
+  } catch (const BadInput&) {
+    if (!may_wait || !FolderLock::is_held(folder) || !RunFolder::holds_run(folder)) throw;
+  }
+  return lock.has_value();
+}
+
 /// Does for the run in `folder` whatever is left to do, and tells all of it again, as if it were new.
-void reuse(const RunFolder& folder, const Submission& wanted, const RunOptions& options, Reporter& reporter) {
+/// Returns false if another command has taken the folder first.
+bool reuse(const RunFolder& folder, const Submission& wanted, const RunOptions& options, bool may_wait,
+           Reporter& reporter) {
   const bool finished = folder.status_at_rest().phase() == RUN_DONE, going = folder.in_use();
+  std::optional<FolderLock> lock;
+  if (!finished && !going && !take(lock, folder.path(), may_wait)) return false;
   reporter.folder(folder.path(), finished ? "finished" : going ? "going" : "unfinished");
-  if (finished || going) {
+  if (!finished) warn_of_unheeded_options(folder, wanted.definition, reporter);
+  if (!lock) {
     PrintedLines(folder, /*from_start=*/true).collect([&](const PrintedLine& line) {
       reporter.printed(line);
     });
-    return watch_folder(folder.path(), wanted.definition, options.json);
+    watch_folder(folder.path(), wanted.definition, options.json);
+    return true;
   }
-  const FolderLock lock(folder.path());
   if (!folder.holds_same(wanted)) folder.refuse(wanted);  // another command has changed it meanwhile
-  LocalRun local(folder, lock, options.resources, options.json, /*with_earlier_lines=*/true);
+  LocalRun local(folder, *lock, options.resources, options.json, /*with_earlier_lines=*/true);
   local.follow(local.resume(0), 0);
+  return true;
 }
 
 void refuse_to_overwrite_origin(const RunOptions& options, const std::filesystem::path& folder) {
@@ -221,19 +255,9 @@ void refuse_to_overwrite_origin(const RunOptions& options, const std::filesystem
   }
 }
 
-void run(const RunOptions& options) {
-  create_only_private_files();
-  Reporter reporter(options.json);
-  const ReportedPrinting printing(reporter);
+/// With `may_wait`, returns false, having changed nothing, if another command has taken the folder first.
+bool run_in_folder(Submission& submission, const RunOptions& options, bool may_wait, Reporter& reporter) {
   const bool is_named = options.parent.empty(), reuses = options.reuse || !is_named;
-  if (is_named) RunFolder::settle(options.folder);
-  if (is_named && !RunFolder::holds_run(options.folder))
-    RunFolder::unused(options.folder);  // before the model is built, which takes seconds
-  if (options.resources.nodes > 1) keeping::find_etcd();
-  Submission submission = options.scenario.prepare(reporter);
-  options.engine.write_to(submission.definition);
-  submission.definition.set_share_machines(true);
-
   const std::filesystem::path path =
       is_named ? options.folder : RunFolder::named_after(submission, options.parent).string();
   const bool replaces = RunFolder::holds_run(path), overwrites = replaces && options.overwrite;
@@ -243,10 +267,14 @@ void run(const RunOptions& options) {
   } else if (replaces) {
     const RunFolder held = RunFolder::existing(path);
     if (!reuses || !held.holds_same(submission)) held.refuse(submission);
-    if (held.record()) return reuse(held, submission, options, reporter);
+    if (held.record()) return reuse(held, submission, options, may_wait, reporter);
   }
 
-  const FolderLock lock(path);
+  std::optional<FolderLock> taken;
+  if (!take(taken, path, may_wait)) return false;
+  const FolderLock& lock = *taken;
+  if (may_wait && RunFolder::holds_run(path) && (!replaces || RunFolder::existing(path).record()))
+    return false;
   const RunFolder folder = replaces ? RunFolder::existing(path) : RunFolder::unused(path);
   if (replaces && !overwrites) {
     if (folder.record()) folder.refuse(submission);  // another command has got further meanwhile
@@ -273,6 +301,26 @@ void run(const RunOptions& options) {
     }
     throw;
   }
+  return true;
+}
+
+void run(const RunOptions& options) {
+  create_only_private_files();
+  Reporter reporter(options.json);
+  const ReportedPrinting printing(reporter);
+  const bool is_named = options.parent.empty();
+  if (is_named) RunFolder::settle(options.folder);
+  if (is_named && !RunFolder::holds_run(options.folder))
+    RunFolder::unused(options.folder);  // before the model is built, which takes seconds
+  if (options.resources.nodes > 1) keeping::find_etcd();
+  Submission submission = options.scenario.prepare(reporter);
+  options.engine.write_to(submission.definition);
+  submission.definition.set_share_machines(true);
+
+  // Of equal commands at once, one begins the run, and the others find it when they look again.
+  const bool shares = (options.reuse || !is_named) && !options.overwrite;
+  int looks = 1;
+  while (!run_in_folder(submission, options, shares && looks < most_looks, reporter)) ++looks;
 }
 
 void resume_on_cluster(const ResumeOptions& options) {

@@ -1,0 +1,16 @@
+# H24: `--reuse` refuses the same run, or drops options in silence
+
+**How it showed.** Of two equal commands at once, as from a pool of Python processes, one was refused. `./m.cpp` was another model than `m.cpp`.
+A run that was continued with another `--copies`, `--save-every` or `--rule-timeout` kept its own, and did not say so. An independent tester of the clients found all three.
+
+**The cause.** A command decided what to do before it had the folder's lock, and gave up if the folder had changed by then. The source's path is in the plug-in, as it was spelt.
+A resume carries only a last step.
+
+**The fix.** A command that finds the folder taken looks again, and so follows or reports the other's run. It gives up after two minutes without a record there. A `.` is left out of the path.
+
+A run still keeps the options with which it began. None of them changes a result, and to change them would take a new order in the protocol. The command now names those that it does not heed, and says how
+to go on with them, by `--from`. To refuse would have broken a notebook's cell that is run again with another `save_every`. A model whose folder has moved is still another model, which errs on the safe side.
+
+**The tests.** `test_equal_commands_at_once_...`, `test_a_dot_in_...` and `test_a_run_that_goes_on_names_...` in `test_reuse.py`.
+
+**What it cost.** The later command waits up to five seconds for the lock before it looks again. A run that an earlier version began as `./m.cpp` is not reused, though it can be resumed.
