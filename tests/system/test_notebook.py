@@ -301,3 +301,20 @@ def test_a_first_state_has_the_ids_and_positions_of_its_frames_index(tmp_path, i
     agents = halosim.run(seed=1, **job).agents()
     first_state = halosim.FirstState({"Cell": agents.set_index(index)})
     assert halosim.run(seed=2, first_state=first_state, **job).agents().equals(agents)
+
+
+@pytest.mark.parametrize("origin", ["run", "started", "reused", "opened"])
+def test_a_run_that_was_overwritten_does_not_answer_with_the_new_ones_results(origin):
+    job = {"model": "epidemic", "steps": 5, "dir": "mine", "threads": 1}
+    if origin == "started":
+        with halosim.start(seed=1, **job) as first:
+            list(first.saved_steps())
+    else:
+        first = halosim.run(seed=1, **job)
+    if origin in ("reused", "opened"):
+        first = halosim.run(seed=1, **job) if origin == "reused" else halosim.open_run("mine")
+    second = halosim.run(seed=2, overwrite=True, **job)
+    for ask in (first.observables, first.agents, first.status, lambda: first.resume(steps=9)):
+        with pytest.raises(halosim.BadInput, match="not run|no such run"):
+            ask()
+    assert second.status().saved == halosim.reference("epidemic", seed=2, steps=5)
