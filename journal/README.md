@@ -173,6 +173,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [w26-names-and-indexes-in-python.md](w26-names-and-indexes-in-python.md) | A sweep renumbers observables, and a first state drops the ids of an index |
 | [w27-ledger-of-a-repaired-step.md](w27-ledger-of-a-repaired-step.md) | The archive of a step that a repair has kept lacks its last observables |
 | [w28-imported-indexes.md](w28-imported-indexes.md) | `epidemic` and `cortex` use an imported number as an unchecked index |
+| [w29-overwritten-runs-in-python.md](w29-overwritten-runs-in-python.md) | A `Run` answers with the results of the run that has overwritten it |
 | [s1-foreign-code.md](s1-foreign-code.md) | Other users' code |
 | [s2-floods.md](s2-floods.md) | Callers without the key took the descriptors and memory of a node and its etcd, and kept peers out |
 | [s3-hdf5-is-only-data.md](s3-hdf5-is-only-data.md) | An HDF5 import was more than data |

@@ -21,7 +21,7 @@ from halosim import pictures
 from halosim.arrays import Agents, names_in, only_or_named, read_rows, sorted_by_id
 from halosim.command import Background, Event, call
 from halosim.display import is_watched, progress_bar
-from halosim.errors import BadInput, HaloWarning, RunFailed
+from halosim.errors import BadInput, HaloError, HaloWarning, RunFailed
 from halosim.frames import Frame
 from halosim.options import PathLike, flags
 from halosim.shapes import Style, check_style, fields_to_draw, slice_to_read
@@ -93,6 +93,14 @@ class Run:
         self._process = process
         self._last_step = last_step  # for the progress bar
         self._submitted_steps = submitted_steps  # until this object resumes the run
+        self._id = number  # a folder's run has one too, which tells it from a run that overwrites it
+        if number is None:
+            try:
+                with contextlib.suppress(HaloError):  # the first use reports it
+                    self._record()
+            except (HaloWarning, KeyboardInterrupt):  # the user will get no Run to stop
+                self.__exit__()
+                raise
 
     def __repr__(self) -> str:
         return f"Run({str(self.path)!r}, {self.number})"
@@ -105,14 +113,15 @@ class Run:
             self._process.end()
 
     def _where(self) -> list[str]:
-        return [str(self.path), *flags(run=self.number)]
+        return [str(self.path), *flags(run=self._id)]
 
     def _record(self) -> Any:
         runs = json.loads(call("status", str(self.path), "--json"))["runs"]
-        matching = [run for run in runs if self.number in (None, int(run["run"]))]
+        matching = [run for run in runs if self._id in (None, int(run["run"]))]
         if not matching:
             known = ", ".join(run["run"] for run in runs) or "none"
             raise BadInput(f"{self.path} has no such run; it has {known}")
+        self._id = int(matching[-1]["run"]) or None
         return matching[-1]
 
     def status(self) -> Status:
@@ -173,8 +182,9 @@ class Run:
 
     def resume(self, *, steps: int | None = None, nodes: int | None = None) -> Self:
         """Goes on from the last saved step, in the background, to `steps` in all if that is given."""
+        definition = self._record()["definition"]
         self._submitted_steps = None
-        self._last_step = steps or int(self._record()["definition"]["steps"])
+        self._last_step = steps or int(definition["steps"])
         if self.number is None:
             self._process = start_local("resume", str(self.path), *flags(steps=steps, nodes=nodes))
         elif nodes is None:
