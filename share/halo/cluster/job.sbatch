@@ -128,7 +128,8 @@ move_latest() {
   (($1 > passed_step)) || return 0
   newest=$(step_in "$(latest)")
   if (($1 >= ${newest:-0})); then
-    $described || { describe_run && described=true; } || return
+    $described || describe_run || return
+    described=true
     ln -sfT "${archives[$1]}" "$results/latest" || return
   fi
   sync "$results" && passed_step=$1
@@ -139,7 +140,8 @@ archive_steps() {
   local step failed=0
   for step in "$@"; do
     ! is_late || return
-    archive_step "$step" && { ((failed)) || move_latest "$step"; } || failed=1
+    archive_step "$step" || failed=1
+    ((failed)) || move_latest "$step" || failed=1
   done
   return "$failed"
 }
@@ -161,9 +163,8 @@ archive() {
   archive_steps "${steps[@]}"
 }
 
-# What fails here is tried again.
 archive_kept_steps() {
-  list_steps 2>/dev/null && ((${#steps[@]} > 1)) && archive_steps "${steps[@]:0:${#steps[@]}-1}" || true
+  list_steps 2>/dev/null && ((${#steps[@]} > 1)) && archive_steps "${steps[@]:0:${#steps[@]}-1}"
 }
 
 # The nodes' data goes with the job, so a failure that passes must not end it.
@@ -195,9 +196,9 @@ code=0
 halo watch &
 watch=$!
 is_watching() { grep -qx "$watch" <<<"$(jobs -rp)"; }
-for ((seconds = 1; ; ++seconds)); do
-  ! $out_of_time && is_watching || break
-  if ((seconds % 10)); then sleep 1; else archive_kept_steps; fi
+seconds=0
+while ! $out_of_time && is_watching; do
+  if ((++seconds % 10)); then sleep 1; else archive_kept_steps || true; fi # what fails is tried again
 done
 if is_watching; then code=138; else wait "$watch" || code=$?; fi # as after SIGUSR1
 ((code == 138)) || watch=
