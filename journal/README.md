@@ -143,6 +143,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [u1-u2-upgrades.md](u1-u2-upgrades.md) | Upgrades lost a run, or gave stale answers |
 | [l11-refused-overwrite.md](l11-refused-overwrite.md) | A refused `--overwrite` had deleted the run |
 | [l12-refused-restart.md](l12-refused-restart.md) | A job's node lost its data if a later start was refused |
+| [l13-kept-steps-at-the-time-limit.md](l13-kept-steps-at-the-time-limit.md) | A Slurm job loses kept steps at its time limit |
 | [u3-u4-forgotten-before-an-upgrade.md](u3-u4-forgotten-before-an-upgrade.md) | Runs that were forgotten long before an upgrade |
 | [w1-no-vectoriser.md](w1-no-vectoriser.md) | No compiler vectorises anything |
 | [w2-ids-after-an-import.md](w2-ids-after-an-import.md) | An import made ids twice |
@@ -167,6 +168,12 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [w21-lagging-observables.md](w21-lagging-observables.md) | The metrics gave an observable the wrong step |
 | [w22-early-overflow.md](w22-early-overflow.md) | Maths functions gave infinity where the answer is finite |
 | [w23-branch-at-its-first-step.md](w23-branch-at-its-first-step.md) | A branch from an ending counted as done at its first step |
+| [w24-sampled-archives.md](w24-sampled-archives.md) | `verify --sample` calls a sound archive wrong |
+| [w25-branches-of-the-dead.md](w25-branches-of-the-dead.md) | An SWC export leaves out the branches of a dead parent |
+| [w26-names-and-indexes-in-python.md](w26-names-and-indexes-in-python.md) | A sweep renumbers observables, and a first state drops the ids of an index |
+| [w27-ledger-of-a-repaired-step.md](w27-ledger-of-a-repaired-step.md) | The archive of a step that a repair has kept lacks its last observables |
+| [w28-imported-indexes.md](w28-imported-indexes.md) | `epidemic` and `cortex` use an imported number as an unchecked index |
+| [w29-overwritten-runs-in-python.md](w29-overwritten-runs-in-python.md) | A `Run` answers with the results of the run that has overwritten it |
 | [s1-foreign-code.md](s1-foreign-code.md) | Other users' code |
 | [s2-floods.md](s2-floods.md) | Callers without the key took the descriptors and memory of a node and its etcd, and kept peers out |
 | [s3-hdf5-is-only-data.md](s3-hdf5-is-only-data.md) | An HDF5 import was more than data |
@@ -194,6 +201,8 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [h29-imports-with-many-letters.md](h29-imports-with-many-letters.md) | An export with many letters could not be imported |
 | [h30-draining-the-coordinator.md](h30-draining-the-coordinator.md) | Draining the coordinator failed the run, or never ended |
 | [h31-very-wide-agents.md](h31-very-wide-agents.md) | Saving very wide agents took a node past its memory |
+| [h23-ipv6-hosts-without-a-port.md](h23-ipv6-hosts-without-a-port.md) | An IPv6 host without a port loses its brackets |
+| [h24-reuse-refuses-its-own-run.md](h24-reuse-refuses-its-own-run.md) | `--reuse` refuses the same run, or drops options in silence |
 | [h20-margins-for-meters.md](h20-margins-for-meters.md) | A metered substance in a periodic world took thousands of times its memory |
 | [a1-two-of-three.md](a1-two-of-three.md) | Why two machines of three may need an operator |
 | [a2-first-start.md](a2-first-start.md) | Why a first start waits for all keepers |
