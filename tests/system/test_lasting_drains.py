@@ -6,7 +6,6 @@ import pytest
 
 from cluster import ENDLESS, PORT
 from harness import ROOT, Scenario, halo, start_run, wait_until
-from known_bugs import expect, known_bug
 from test_counted_copies import LEAVING
 from test_lost_record import put_back_records, run_to_end, start
 
@@ -33,14 +32,13 @@ def cluster(make_cluster):
     return cluster
 
 
-@known_bug("L3")
 def test_a_disk_that_goes_back_to_before_the_drain_stays_drained(cluster):
     leaver = cluster.nodes[3]
     in_service = leaver.copy_disk()
     cluster.ask("drain", leaver.name)
     switch_off(cluster, leaver)
     leaver.swap_disk(in_service)
-    expect(state_at_return(cluster, leaver) in LEAVING, "it is in service again")
+    assert state_at_return(cluster, leaver) in LEAVING, "it is in service again"
 
     cluster.ask("drain", leaver.name)
     switch_off(cluster, leaver)
@@ -48,7 +46,7 @@ def test_a_disk_that_goes_back_to_before_the_drain_stays_drained(cluster):
     assert state_at_return(cluster, leaver) not in LEAVING
 
 
-@pytest.mark.parametrize("is_marked", [True, pytest.param(False, marks=known_bug("L3"))])
+@pytest.mark.parametrize("is_marked", [True, False])
 def test_a_node_that_takes_the_name_of_a_retired_one_stays_in_service(cluster, is_marked):
     successor, leaver = cluster.nodes[2:]
     if not is_marked:
@@ -57,7 +55,7 @@ def test_a_node_that_takes_the_name_of_a_retired_one_stays_in_service(cluster, i
     switch_off(cluster, leaver)
     switch_off(cluster, successor)
     successor.name = leaver.name
-    expect(state_at_return(cluster, successor) not in LEAVING, "it is drained unasked")
+    assert state_at_return(cluster, successor) not in LEAVING, "it is drained unasked"
 
 
 def test_a_local_run_that_shrinks_and_grows_after_a_drain_uses_all_its_nodes(tmp_path):
@@ -73,14 +71,13 @@ def test_a_local_run_that_shrinks_and_grows_after_a_drain_uses_all_its_nodes(tmp
     assert not list(folder.glob("nodes/*/drained"))
 
 
-@known_bug("L3")
 def test_a_drain_that_left_no_mark_outlives_a_change_of_address(cluster):
     leaver = cluster.nodes[3]
     (leaver.data / "drained.replacing").mkdir()
     cluster.ask("drain", leaver.name)
     switch_off(cluster, leaver)
     leaver.name = leaver.address = f"{leaver.host}:{PORT + 1}"  # as it is named by default
-    expect(state_at_return(cluster, leaver) in LEAVING, "it is in service again")
+    assert state_at_return(cluster, leaver) in LEAVING, "it is in service again"
 
 
 @pytest.mark.long

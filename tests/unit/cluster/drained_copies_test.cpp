@@ -185,5 +185,123 @@ TEST_F(UnmarkedDrain, ADiskThatNeverTookAWriteIsNotTakenForWiped) {
   EXPECT_EQ(state_after_restart(), NodeStatus::DRAINED);
 }
 
+/// What ends a drain, and what does not, when disks and names change. The parameter is whether the disk takes
+/// writes during the drain.
+class LastingDrain : public DrainedCopies, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    DrainedCopies::SetUp();
+    leaver = &holder(0);
+    in_service = leaver->drive().durable();
+  }
+
+  void drain_and_switch_off() {
+    if (!GetParam()) leaver->faults.disk_fails = [](const std::string&) { return true; };
+    ASSERT_FALSE(drain(*leaver).refusal);
+    leaver->cut_power();
+    leaver->faults = {};
+    cluster.world.run_for(30s);
+  }
+
+  NodeStatus::State state_with(sim::Machine& machine, const sim::Drive::Image& disk,
+                               const std::string& name = "") {
+    machine.cut_power();
+    machine.drive().restore(disk);
+    cluster.options.name = name;
+    machine.start();
+    cluster.world.run_for(1min);
+    cluster.options.name = "";
+    const ClusterStatus status = cluster.status();
+    const auto found = std::ranges::find(status.nodes(), machine.address(), &NodeStatus::address);
+    if (found == status.nodes().end()) throw std::runtime_error("the node has not joined");
+    return found->state();
+  }
+
+  static sim::Drive::Image without_mark(sim::Machine& machine) {
+    sim::Drive::Image disk = machine.drive().durable();
+    disk.erase(std::string(drain_mark_path));
+    return disk;
+  }
+
+  sim::Machine* leaver = nullptr;
+  sim::Drive::Image in_service;
+};
+
+TEST_P(LastingDrain, OutlivesADiskThatGoesBackAndEndsWhenTheMarkIsRemoved) {
+  for (int round = 0; round < 2; ++round) {
+    in_service = leaver->drive().durable();
+    drain_and_switch_off();
+    for (int again = 0; again < 2; ++again) EXPECT_EQ(state_with(*leaver, in_service), NodeStatus::DRAINED);
+    EXPECT_EQ(state_with(*leaver, without_mark(*leaver)), NodeStatus::IDLE);
+    EXPECT_EQ(state_with(*leaver, leaver->drive().durable()), NodeStatus::IDLE);
+  }
+}
+
+TEST_P(LastingDrain, OutlivesAChangeOfName) {
+  drain_and_switch_off();
+  EXPECT_EQ(state_with(*leaver, leaver->drive().durable(), "renamed"), NodeStatus::DRAINED);
+  EXPECT_EQ(state_with(*leaver, in_service), NodeStatus::DRAINED);
+}
+
+TEST_P(LastingDrain, OutlivesAStartBeforeTheDiskWasMounted) {
+  drain_and_switch_off();
+  const sim::Drive::Image drained = leaver->drive().durable();
+  EXPECT_EQ(state_with(*leaver, {}), NodeStatus::IDLE);
+  EXPECT_EQ(state_with(*leaver, drained), NodeStatus::DRAINED);
+}
+
+TEST_P(LastingDrain, DoesNotPassToANodeThatTakesTheName) {
+  drain_and_switch_off();
+  const sim::Drive::Image drained = leaver->drive().durable();
+  EXPECT_EQ(state_with(holder(1), holder(1).drive().durable(), leaver->address()), NodeStatus::IDLE);
+  EXPECT_EQ(state_with(*leaver, drained, "renamed"), NodeStatus::DRAINED);
+}
+
+TEST_P(LastingDrain, DoesNotPassToAMachineFromTheSameImage) {
+  sim::Machine& clone = cluster.add_node();
+  ASSERT_EQ(state_with(clone, in_service), NodeStatus::IDLE);
+  drain_and_switch_off();
+  EXPECT_EQ(state_with(clone, clone.drive().durable()), NodeStatus::IDLE);
+  EXPECT_EQ(state_with(*leaver, leaver->drive().durable()), NodeStatus::DRAINED);
+  EXPECT_EQ(state_with(cluster.add_node(), in_service), NodeStatus::IDLE);
+}
+
+TEST_P(LastingDrain, OutlivesDamageToEveryFile) {
+  drain_and_switch_off();
+  for (const auto& [path, file] : leaver->drive().durable())
+    ASSERT_FALSE(leaver->drive().replace(path, bytes_of("rot")));
+  EXPECT_EQ(state_with(*leaver, leaver->drive().durable()), NodeStatus::DRAINED);
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutMark, LastingDrain, testing::Bool());
+
+/// The node is cut off as it begins to leave, so only its next process can tell of the drain.
+TEST_F(DrainedCopies, ADrainThatARestartInterruptedOutlivesADiskThatGoesBack) {
+  sim::Machine& leaver = *cluster.followers()[0];
+  const sim::Drive::Image in_service = leaver.drive().durable();
+  bool has_returned = false;
+  cluster.client().drain(leaver.address(), [&](const auto& answer) { has_returned = !answer.refusal; });
+  leaver.faults.disk_fails = [&](const std::string& path) {
+    if (path == drain_mark_path) cluster.world.partition({&leaver});
+    return false;
+  };
+  cluster.await([&] { return leaver.drive().durable().contains(std::string(drain_mark_path)); });
+  cluster.world.run_for(1s);
+  ASSERT_FALSE(has_returned);
+  leaver.cut_power();
+  leaver.faults = {};
+  cluster.world.heal();
+  leaver.start();
+  cluster.world.run_for(30s);
+  ASSERT_FALSE(drain(leaver).refusal);
+
+  leaver.cut_power();
+  leaver.drive().restore(in_service);
+  leaver.start();
+  cluster.world.run_for(1min);
+  const ClusterStatus status = cluster.status();
+  EXPECT_EQ(std::ranges::count(status.nodes(), NodeStatus::DRAINED, &NodeStatus::state), 1);
+}
+
 }  // namespace
 }  // namespace halo
