@@ -87,17 +87,39 @@ The author of the fixes above noted the first of these, and an independent teste
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
-| A drained node with an older disk was in service again | That looked like a folder from which the operator had removed the file | **Open.** A fix was undone: see below |
+| A drained node with an older disk was in service again | That looked like a folder from which the operator had removed the file | [An id for each folder](#an-id-for-each-folder), after a first fix was undone |
 | After `recover` had rebuilt the record, wiping a drained node made the cluster wait | Any node that answered could stand in as a witness | A drained node says so, and stands in only if no other answers |
 | systemd restarted a drained node whose folder was removed, which put it into service | The node ended, but the unit restarts every end | It ends with code 3, which the unit exempts |
 
 **The attempt that was undone** (fba0ccb) listed every drain. The node synced a receipt beside its mark, and a drain ended when it came back with the receipt and no mark, or wiped.
 That held against old disks, but an independent tester broke it three times in plain use. A local run that shrank and grew after a drain kept a node drained for good, and saved one copy for two.
 A folder that was emptied under a running node no longer ended its drain. And a node that took a retired node's name was drained unasked, even as one of the last two. These were worse than the bug,
-which needs an old disk. The first and the last are now tests. The last remains for the name of a node whose drain left no mark. A sound fix needs an identity for each disk, and not a name.
+which needs an old disk. The first and the last are now tests.
 
 That tester also saw a run with `--nodes 4`, stopped with `--now` before its first save, wait for four nodes after one was drained. This breaks no promise: the option waits for that many before the first step,
 and with no saved step that is the next. `watch` says "waiting for 4 nodes". The run holds no result, so it can be stopped and submitted with `--nodes 3`. The same file tests that.
+
+## An id for each folder
+
+Three faults were left, which the author of the list and an independent tester of the operator's tools had found. A drained node was in service again with an older disk, and so was one without its mark under
+another name. A node that took such a node's name was drained unasked. The cause was that a drain was known by a name, or by a file that the operator may remove.
+
+A folder now has a random id from its first start. A drain syncs the mark and then gives the folder a new id, and the cluster lists the old one as retired (`node/drain_mark.hpp`). Nothing has to
+find out that a drain has ended, which is where fba0ccb went wrong: a wiped folder and one whose mark was removed simply have other ids. The mark holds the old id, so a restart in mid-drain does not lose it.
+
+Machines that are made from one image share an id. So an id is retired under one name, and holds under any name only while its folder lacks the mark, and only if no other member had it.
+The list by names stays for that case, for folders with no sound id, and for earlier records.
+
+`LastingDrain`, `DrainedCopies.ADrainThatARestartInterrupted*` and three tests in `test_lasting_drains.py` failed before. The simulation's operator now also removes a mark that a node has written because of an old disk.
+
+It costs one small write at a folder's first start, and for each drain another, a commit, and 8 bytes for ever in the record and in each node's list of entries. An unmarked drain whose folder never
+returns stays open, at some 30 bytes. A node that was put back into service leaves it again if its disk goes back to before the drain. The heartbeat and the list have new fields.
+
+| Option that lost | |
+| --- | --- |
+| Retire an id under every name | After one drain, every machine from the same image would come up drained |
+| Write the first id through the disk's queue | On a slow disk it held up the first entry (`Entries.AreOnEveryNodeWhenAStepIsAnnounced`). So it is written before the node is made |
+| End a drain when its name is in service again | A machine that is started before its disk is mounted would end it |
 
 ## Damage that passes from copy to copy
 
@@ -137,8 +159,8 @@ Under the timing of a draft, seed 10600000027 waited for ever for its import, si
 ## What remains
 
 - A machine that is replaced faster than its silence is noticed, which takes 5 to 15 s, is counted until then, as any dead machine is.
-- The operator ends a drain by removing the file. A disk that goes back to a time before the file looks the same, and so ends the drain too.
-- A node without its mark that restarts under another name is in service, which a test that is expected to fail shows. Mending that needs an identity of the disk, written before it fails, in the list and in the keepers' protocol. That was not tried.
+- A disk that goes back to before its drain is in service under another name, since it is then the same, byte for byte, as a new machine from that image. So is one that goes back to before it had an id.
+- The keepers do not know the ids. So a disk that has gone back can have a seat until its node reaches the coordinator.
 - While the witnesses are down to one machine, a drained node without its mark may get a seat, and no copies. Barring it lost: see above. If it is then wiped, the cluster waits for `recover`. `DrainWithoutMark` has a test of the seat that is expected to fail.
 - An unmarked drain is known as a run is: not while the record is stale and every node with a newer entry is away. The keepers know it by address, so a node that restarts at another can have a seat until it reaches the coordinator. That too has such a test.
 - Two copies are not put together if their damage changes sides more than 15 times within one kibibyte, which a test that is expected to fail shows. In an entry without window sums, and in an index, the bound is 5 to 15 times in all. The files stay, and the run waits as if their machines were away. An entry that gives `EIO` in every copy is lost.

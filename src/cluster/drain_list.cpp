@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/checksum.hpp"
 #include "cluster/id_set.hpp"
 
 namespace halo {
@@ -17,10 +18,18 @@ void drop_ended(DrainList& list) {
   open.erase(std::remove_if(open.begin(), open.end(), has_ended), open.end());
 }
 
+uint64_t hash_of(uint64_t folder_id, std::string_view name) { return folder_id ^ checksum(view_of(name)); }
+
+void tidy_retired(DrainList& list) {
+  auto& retired = *list.mutable_retired();
+  std::sort(retired.begin(), retired.end());
+  retired.erase(std::unique(retired.begin(), retired.end()), retired.end());
+}
+
 }  // namespace
 
 bool covers(const DrainList& list, const DrainList& other) {
-  return contains(list.ended(), other.ended()) &&
+  return contains(list.ended(), other.ended()) && std::ranges::includes(list.retired(), other.retired()) &&
          std::ranges::all_of(other.open(), [&](const UnmarkedDrain& drain) { return has(list, drain.id()); });
 }
 
@@ -30,6 +39,17 @@ void merge(DrainList& list, const DrainList& other) {
   }
   insert(*list.mutable_ended(), other.ended());
   drop_ended(list);
+  list.mutable_retired()->MergeFrom(other.retired());
+  tidy_retired(list);
+}
+
+void retire(DrainList& list, uint64_t folder_id, std::string_view name) {
+  list.add_retired(hash_of(folder_id, name));
+  tidy_retired(list);
+}
+
+bool is_retired(const DrainList& list, uint64_t folder_id, std::string_view name) {
+  return std::ranges::binary_search(list.retired(), hash_of(folder_id, name));
 }
 
 void open_drain(DrainList& list, UnmarkedDrain drain, uint64_t random_bits) {

@@ -1,7 +1,8 @@
-// The list of the drained nodes whose folders do not say so. See coordinator/upkeep/unmarked_drains.hpp.
+// The list of the drained nodes, whose folders may not say so. See coordinator/upkeep/unmarked_drains.hpp.
 //
-// Each drain has a random id, and is first open and then ended, for ever. So the lists of any two branches of
-// the record can be merged, and neither a stale record nor an old entry undoes a drain or its end.
+// What is retired stays so. An unmarked drain has a random id, and is first open and then ended, for ever. So
+// the lists of any two branches of the record can be merged, and neither a stale record nor an old entry
+// undoes a drain or its end.
 #pragma once
 
 #include <string>
@@ -14,6 +15,10 @@ namespace halo {
 /// Whether `list` has every drain of `other`, and has ended those that have ended there.
 bool covers(const DrainList& list, const DrainList& other);
 void merge(DrainList& list, const DrainList& other);
+
+/// A folder's id is retired under one name. The list has a hash of the two.
+void retire(DrainList& list, uint64_t folder_id, std::string_view name);
+bool is_retired(const DrainList& list, uint64_t folder_id, std::string_view name);
 
 /// The drain's id is made from `random_bits`.
 void open_drain(DrainList& list, UnmarkedDrain drain, uint64_t random_bits);

@@ -67,8 +67,9 @@ class Cluster {
   Findings& findings_;
   RuleTap rule_tap_{truth_.model, world, findings_};
   ClusterFile file_;
-  uint64_t founded_ = 0;            ///< the lineage of the first record that was secured
-  std::vector<const Node*> nodes_;  ///< by machine; valid while it is running
+  uint64_t founded_ = 0;                 ///< the lineage of the first record that was secured
+  std::vector<const Node*> nodes_;       ///< by machine; valid while it is running
+  std::set<std::string> ids_that_left_;  ///< of folders
 };
 
 }  // namespace halo::simulation

@@ -17,9 +17,9 @@
 #include "cli/local/missing_entries.hpp"
 #include "cli/local/private_files.hpp"
 #include "cli/local/rule_watchdog.hpp"
-#include "cluster/node/drain_mark.hpp"
 #include "cluster/node/node.hpp"
 #include "keeper/keepers.hpp"
+#include "platform/real/files.hpp"
 #include "platform/real/real_disk.hpp"
 #include "platform/real/tcp_network.hpp"
 #include "platform/real/work_thread.hpp"
@@ -80,6 +80,29 @@ std::string host_to_bind(const Options& options, const Address& address) {
   });
 }
 
+/// A disk that fails to read or write these files does not keep the node from starting.
+FolderFiles open_folder_files(const std::filesystem::path& data_folder, uint64_t random_bits) {
+  const auto read = [&](const std::string& name) -> std::optional<Bytes> {
+    if (!is_there(data_folder / name)) return std::nullopt;
+    try {
+      return read_if_there(data_folder / name);
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("{}", error.what());
+      return Bytes();
+    }
+  };
+  const auto write = [&](const std::string& name, const Bytes& bytes) {
+    try {
+      replace_file(data_folder / name, bytes, only_owner);
+      return true;
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("{}", error.what());
+      return false;
+    }
+  };
+  return FolderFiles::open(read, write, random_bits);
+}
+
 /// These go into the records on the disks, which could not be read back otherwise.
 void require_utf8(const std::string& name, const char* option) {
   if (!is_utf8(name))
@@ -106,7 +129,7 @@ void require_utf8(const std::string& name, const char* option) {
   NodeOptions node_options = with_defaults(options.node);
   RuleWatchdog watchdog(options.data_folder, node_options);
   node_options.last_death = watchdog.last_death();
-  node_options.is_drained = is_there(std::filesystem::path(options.data_folder) / drain_mark_path);
+  node_options.folder = open_folder_files(lock.pinned(), node_options.incarnation);
   // A drained node that is wiped is about to be switched off, and must not be given copies again.
   std::atomic<bool> ends_with_folder = options.ends_with_folder;
   node_options.on_leaving = [&] { ends_with_folder = true; };

@@ -10,6 +10,7 @@
 #include <string>
 
 #include "checkpoint/vault.hpp"
+#include "cluster/node/drain_mark.hpp"
 #include "cluster/services.hpp"
 #include "keeper/keeper.hpp"
 #include "platform/disk.hpp"
@@ -52,7 +53,7 @@ struct NodeOptions {
   std::function<void(const ModelWork&)> model_work;  ///< is told before the model is called, if given
   std::optional<Death> last_death;                   ///< of the process before this one
   std::function<void()> on_leaving;                  ///< may be empty
-  bool is_drained = false;                           ///< the data folder has the file of drain_mark.hpp
+  FolderFiles folder = {};
 };
 
 class Node {

@@ -185,6 +185,18 @@ TEST_F(UnmarkedDrain, ADiskThatNeverTookAWriteIsNotTakenForWiped) {
   EXPECT_EQ(state_after_restart(), NodeStatus::DRAINED);
 }
 
+TEST_F(UnmarkedDrain, NorIsOneThatCouldNotEvenWriteItsId) {
+  sim::Machine& machine = cluster.add_node();
+  machine.cut_power();
+  machine.drive().restore({});
+  machine.faults.disk_fails = [](const std::string&) { return true; };
+  machine.start();
+  cluster.world.run_for(10s);
+  drain_and_switch_off(machine);
+  ASSERT_TRUE(machine.drive().durable().empty());
+  EXPECT_EQ(state_after_restart(), NodeStatus::DRAINED);
+}
+
 /// What ends a drain, and what does not, when disks and names change. The parameter is whether the disk takes
 /// writes during the drain.
 class LastingDrain : public DrainedCopies, public testing::WithParamInterface<bool> {

@@ -1,6 +1,6 @@
 #include "small_cluster.hpp"
 
-#include "cluster/node/drain_mark.hpp"
+#include "folder_files.hpp"
 #include "model/load.hpp"
 #include "reference/reference.hpp"
 
@@ -52,8 +52,8 @@ sim::Machine& SmallCluster::add_node() {
   sim::Machine& machine = world.add_machine(fmt::format("m{}:1", machines_.size()));
   machines_.push_back(&machine);
   machine.install([this](sim::Process& process) {
-    options.is_drained = process.machine().drive().find(std::string(drain_mark_path)) != nullptr;
     options.incarnation = world.random().bits();
+    options.folder = open_folder_files(process.machine(), options.incarnation);
     Keeper& keeper = make_keeper(process);
     nodes_[process.machine().address()] =
         &process.emplace<Node>(process.loop(), process.network(), process.disk(), keeper, options);

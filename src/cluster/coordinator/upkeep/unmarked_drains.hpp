@@ -1,10 +1,15 @@
-// Keeps a node drained whose disk has not taken the mark of node/drain_mark.hpp.
+// Keeps a node drained whose disk has not taken the mark of node/drain_mark.hpp, or has lost it again.
 //
-// The record lists such a node before its drain returns, and it is asked to leave whenever it joins. It is
-// taken off the list once it has the mark after all, or comes back wiped.
+// Before a drain returns, the record lists the folder's id with the node's name as *retired*, for good. A
+// node that joins with both is asked to leave. The name counts since machines that were made from one image
+// have one id, and draining one of them must not drain the others.
 //
-// The list (drain_list.hpp) is also in an entry, which outlives the record, and the keepers are given its
-// addresses with every anchor, so that such a node gets no seat before it has reached the coordinator.
+// While the folder lacks the mark, the record also has an *open* drain. That holds under any name, or by the
+// name alone where there is no id to go by.
+//
+// The list (drain_list.hpp) is also in an entry, which outlives the record, and the keepers are given the
+// open drains' addresses with every anchor, so that those get no seat before they have reached the
+// coordinator.
 #pragma once
 
 #include <random>
@@ -14,7 +19,7 @@
 
 namespace halo {
 
-/// Whether a leaving member would leave again after a restart.
+/// Whether a leaving member would leave again after a restart, even with an older disk.
 bool stays_drained(const Record& record, const Member& member);
 
 /// Call it after every change, before members are given anything. Only while the record has all that
