@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <map>
+#include <memory>
 
 #include "base/checksum.hpp"
 #include "base/utf8.hpp"
@@ -47,7 +48,10 @@ Record decode_record(const std::string& value) { return parse_record(expand_reco
 
 std::string compress_record(const std::string& plain) {
   std::string value(1 + ZSTD_compressBound(plain.size()), format_version);
-  const size_t size = ZSTD_compress(value.data() + 1, value.size() - 1, plain.data(), plain.size(), 3);
+  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), &ZSTD_freeCCtx);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
+  const size_t size =
+      ZSTD_compress2(context.get(), value.data() + 1, value.size() - 1, plain.data(), plain.size());
   HALO_CHECK(!ZSTD_isError(size));
   value.resize(1 + size);
   return value;

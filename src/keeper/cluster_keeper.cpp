@@ -38,6 +38,7 @@ class ClusterKeeper final : public Keeper {
   void check_generation(uint64_t generation, std::function<void(bool)> done) override {
     protocol_->check_generation(generation, std::move(done));
   }
+  void discard_store(uint64_t generation) override { protocol_->discard_store(generation); }
   void list_nodes(const std::function<void(std::optional<NodeList>)>& done) override {
     protocol_->list_nodes(done);
   }

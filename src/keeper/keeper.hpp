@@ -61,6 +61,9 @@ class Keeper {
   /// coordinator needs this to prove its office, since its whole store may have been replaced.
   virtual void check_generation(uint64_t generation, std::function<void(bool is_latest)> done) = 0;
 
+  /// The store of `generation` holds damaged data, so the next is to be founded. The request may be lost.
+  virtual void discard_store(uint64_t /*generation*/) {}
+
   /// As a quorum has it now. Always answers: with nothing if too few can be reached.
   virtual void list_nodes(const std::function<void(std::optional<NodeList>)>& done) { done(NodeList()); }
 

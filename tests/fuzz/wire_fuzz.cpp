@@ -5,8 +5,8 @@ using namespace halo;
 
 namespace {
 
-std::vector<Bytes> messages_in(ByteView stream, size_t bytes_per_read) {
-  Reassembler inbox;
+std::vector<Bytes> messages_in(ByteView stream, Lane lane, size_t bytes_per_read) {
+  Reassembler inbox(lane);
   std::vector<Bytes> messages;
   while (!stream.empty()) {
     size_t count = 0;
@@ -31,10 +31,12 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       HALO_CHECK(decode_greeting(encode(greeting)).address == greeting.address);
   } catch (const Corrupt&) {
   }
-  try {
-    const std::vector<Bytes> messages = messages_in(input, SIZE_MAX);
-    HALO_CHECK(messages == messages_in(input, 1 + size % 7));
-  } catch (const Corrupt&) {
+  for (const Lane lane : {Lane::halo, Lane::control}) {
+    try {
+      const std::vector<Bytes> messages = messages_in(input, lane, SIZE_MAX);
+      HALO_CHECK(messages == messages_in(input, lane, 1 + size % 7));
+    } catch (const Corrupt&) {
+    }
   }
   return 0;
 }

@@ -46,6 +46,8 @@ class AgreedKeeper final : public Keeper {
     follower_->check_generation(generation, std::move(done));
   }
 
+  void discard_store(uint64_t generation) override { follower_->discard_store(generation); }
+
   void list_nodes(const std::function<void(std::optional<NodeList>)>& done) override {
     follower_->list_nodes(done);
   }

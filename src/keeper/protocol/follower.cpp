@@ -180,6 +180,13 @@ void Follower::check_generation(uint64_t generation, std::function<void(bool)> d
   request(std::move(body), [done = std::move(done)](const Secured& reply) { done(reply.secured()); });
 }
 
+void Follower::discard_store(uint64_t generation) {
+  Secure body;
+  body.mutable_check()->set_generation(generation);
+  body.mutable_check()->set_discards(true);
+  request(std::move(body), [](const Secured&) {});
+}
+
 void Follower::list_nodes(std::function<void(std::optional<NodeList>)> done) {
   Secure body;
   body.mutable_check()->set_generation(generation_);

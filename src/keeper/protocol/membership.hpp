@@ -21,6 +21,8 @@ class Membership {
   /// Brings `record` up to date, and perhaps begins a change in etcd. Call it only on a record that
   /// has been agreed. True if the record was changed, and must be written.
   bool plan(Record& record);
+  /// Ends the generation, and begins the next if any node can run etcd. Otherwise it is as `plan`.
+  bool found(Record& record);
 
  private:
   enum class Learner : uint8_t { ignored, counted };
@@ -39,7 +41,6 @@ class Membership {
   bool has_majority(const Record& record, Learner learner) const;
   std::vector<Member> volunteers(const Record& record);
 
-  bool found(Record& record);
   bool tidy(Record& record);
   bool is_listed(const Record& record, const Member& member) const;
   bool reconfigure(Record& record);

@@ -118,6 +118,7 @@ bool Steward::take_requests() {
       changed = true;
     }
     changed |= body.check().with_write();
+    if (body.check().discards()) changed |= membership_.found(record_);
     directory_.note_declaration(record_, body.check().declared());
     if (body.has_leaver()) changed |= directory_.note_release(record_, body.origin());
     writing_.push_back(std::move(request));

@@ -192,13 +192,13 @@ void Connection::open(bool in_clear) {
       on_loop<Bytes>([this](Bytes message) { owner_.received(*this, std::move(message)); }),
       on_loop<size_t>([this](size_t bytes) { owner_.wrote(lane_, bytes); }),
       on_loop<std::string>([this](const std::string& misdeed) { fail(misdeed); })};
-  stream_ = std::make_shared<MessageStream>(std::move(*socket), std::move(records),
+  stream_ = std::make_shared<MessageStream>(std::move(*socket), lane_, std::move(records),
                                             std::exchange(outbox_, {}), std::move(listener));
   on_stream([](MessageStream& stream) { stream.start(); });
 }
 
 void Connection::send(Bytes message) {
-  if (!stream_) return outbox_.push(std::move(message));
+  if (!stream_) return outbox_.push(std::move(message), lane_);
   on_stream(
       [message = std::move(message)](MessageStream& stream) mutable { stream.send(std::move(message)); });
 }

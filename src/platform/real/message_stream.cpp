@@ -7,9 +7,10 @@ constexpr size_t max_gathered_buffers = 64;
 
 }  // namespace
 
-MessageStream::MessageStream(Tcp::socket socket, std::unique_ptr<TlsRecords> records, SendQueue outbox,
-                             Listener listener)
+MessageStream::MessageStream(Tcp::socket socket, Lane lane, std::unique_ptr<TlsRecords> records,
+                             SendQueue outbox, Listener listener)
     : socket_(std::move(socket)),
+      lane_(lane),
       records_(std::move(records)),
       outbox_(std::move(outbox)),
       listener_(std::move(listener)),
@@ -71,7 +72,7 @@ std::vector<Bytes> MessageStream::messages_in(size_t count) {
 }
 
 void MessageStream::send(Bytes message) {
-  outbox_.push(std::move(message));
+  outbox_.push(std::move(message), lane_);
   write();
 }
 

@@ -21,7 +21,8 @@ class MessageStream : public std::enable_shared_from_this<MessageStream> {
   };
 
   /// `records` is null in the clear.
-  MessageStream(Tcp::socket socket, std::unique_ptr<TlsRecords> records, SendQueue outbox, Listener listener);
+  MessageStream(Tcp::socket socket, Lane lane, std::unique_ptr<TlsRecords> records, SendQueue outbox,
+                Listener listener);
 
   void start();
   void send(Bytes message);
@@ -39,9 +40,10 @@ class MessageStream : public std::enable_shared_from_this<MessageStream> {
   void count_queued();
 
   Tcp::socket socket_;
+  Lane lane_;
   std::unique_ptr<TlsRecords> records_;
   SendQueue outbox_;
-  Reassembler inbox_;
+  Reassembler inbox_{lane_};
   Listener listener_;
   std::atomic<size_t> queued_bytes_;
   std::atomic<size_t> arriving_bytes_ = 0;  ///< since the last read that ended a message

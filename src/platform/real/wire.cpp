@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/checksum.hpp"
+
 namespace halo {
 namespace {
 
@@ -42,10 +44,12 @@ Greeting decode_greeting(ByteView bytes) {
   return greeting;
 }
 
-void SendQueue::push(Bytes message) {
+void SendQueue::push(Bytes message, Lane lane) {
   HALO_CHECK(message.size() <= max_message_bytes);
+  const auto length = static_cast<uint32_t>(message.size());
+  if (has_checksums(lane)) put(message, checksum(message));
   bytes_ += sizeof(Item::length) + message.size();
-  items_.push_back({static_cast<uint32_t>(message.size()), std::move(message)});
+  items_.push_back({length, std::move(message)});
 }
 
 std::vector<ByteView> SendQueue::front(size_t max_views) const {
@@ -66,8 +70,8 @@ std::vector<ByteView> SendQueue::front(size_t max_views) const {
 void SendQueue::taken(size_t count) {
   bytes_ -= count;
   front_taken_ += count;
-  while (!items_.empty() && front_taken_ >= sizeof(Item::length) + items_.front().length) {
-    front_taken_ -= sizeof(Item::length) + items_.front().length;
+  while (!items_.empty() && front_taken_ >= sizeof(Item::length) + items_.front().message.size()) {
+    front_taken_ -= sizeof(Item::length) + items_.front().message.size();
     items_.pop_front();
   }
 }
@@ -85,17 +89,28 @@ std::vector<Bytes> Reassembler::filled(size_t count) {
   while (true) {
     if (message_) {
       if (message_filled_ < message_->size()) break;
-      whole.push_back(*std::exchange(message_, std::nullopt));
+      whole.push_back(take_message());
     }
     if (staged.left() < sizeof(uint32_t)) break;
-    const size_t length = staged.get<uint32_t>();
+    size_t length = staged.get<uint32_t>();
     if (length > max_message_bytes) throw Corrupt("it announced a message that is too long");
+    if (has_checksums(lane_)) length += sizeof(uint64_t);
     message_filled_ = std::min(length, staged.left());
     std::ranges::copy(staged.take(message_filled_), message_.emplace(length).begin());
   }
   staged_ = staged.left();
   std::memmove(staging_.data(), staged.take(staged_).data(), staged_);
   return whole;
+}
+
+Bytes Reassembler::take_message() {
+  Bytes message = *std::exchange(message_, std::nullopt);
+  if (!has_checksums(lane_)) return message;
+  const size_t length = message.size() - sizeof(uint64_t);
+  if (Reader(ByteView(message).subspan(length)).get<uint64_t>() != checksum(ByteView(message).first(length)))
+    throw Corrupt("it sent a message whose checksum is wrong; check the memory of both machines");
+  message.resize(length);
+  return message;
 }
 
 }  // namespace halo

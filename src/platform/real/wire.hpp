@@ -1,4 +1,5 @@
 // What travels on a connection, with no I/O: one greeting each way, then messages, each after its length.
+// On some lanes a message is followed by its checksum, which the length does not count.
 #pragma once
 
 #include <array>
@@ -29,10 +30,13 @@ Bytes encode(const Greeting& greeting);
 /// Throws Corrupt. Of another version, only the version is read.
 Greeting decode_greeting(ByteView bytes);
 
-/// Messages waiting to be written. They are never copied.
+/// TLS cannot see damage that is done before it, as by bad memory. The other lanes' messages have their own.
+constexpr bool has_checksums(Lane lane) { return lane == Lane::control || lane == Lane::keeper; }
+
+/// Messages waiting to be written. Those without a checksum are never copied.
 class SendQueue {
  public:
-  void push(Bytes message);
+  void push(Bytes message, Lane lane);
   size_t bytes() const { return bytes_; }
 
   /// What to write next. The views stay valid until `taken`, whatever is pushed meanwhile.
@@ -52,6 +56,8 @@ class SendQueue {
 /// Cuts a stream into messages. Past its first few KiB, a message is read straight into its own memory.
 class Reassembler {
  public:
+  explicit Reassembler(Lane lane) : lane_(lane) {}
+
   /// Where the next bytes belong: first the one, then the other. The first may be empty.
   std::array<std::span<std::byte>, 2> space();
 
@@ -59,7 +65,10 @@ class Reassembler {
   std::vector<Bytes> filled(size_t count);
 
  private:
-  std::optional<Bytes> message_;
+  Bytes take_message();
+
+  Lane lane_;
+  std::optional<Bytes> message_;  ///< with its checksum
   size_t message_filled_ = 0;
   std::array<std::byte, 4096> staging_;
   size_t staged_ = 0;  ///< between calls, only part of a length

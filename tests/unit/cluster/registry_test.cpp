@@ -98,6 +98,20 @@ TEST(Registry, TheFirstUploadIsInheritedOnlyIfItsStoreHasBeenLeft) {
   }
 }
 
+TEST(RecordLog, NoDamagedBitGivesAnotherRecord) {
+  Record record;
+  record.add_runs()->mutable_definition()->set_steps(123'456'789);
+  const std::string plain = canonical_bytes(record);
+  for (size_t bit = 0; bit < 8 * compress_record(plain).size(); ++bit) {
+    std::string value = compress_record(plain);
+    value[bit / 8] = static_cast<char>(value[bit / 8] ^ 1 << bit % 8);
+    try {
+      EXPECT_EQ(expand_record(value), plain) << bit;
+    } catch (const Corrupt&) {
+    }
+  }
+}
+
 TEST(RecordLog, ALargeRecordChangesBySmallWritesAndIsReadBackAtAnyTime) {
   sim::World world(1);
   StoreState& store = world.newest_store().state();

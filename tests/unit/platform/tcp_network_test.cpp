@@ -324,6 +324,27 @@ TEST_F(TcpNetworkTest, RefusesAnOversizedMessage) {
   EXPECT_EQ(at_node.broken, std::vector<Address>{"x:1"});
 }
 
+TEST_F(TcpNetworkTest, RefusesWhatWasDamagedBeforeItWasEncrypted) {
+  for (const Lane lane : {Lane::control, Lane::keeper}) {
+    std::optional<Recorder> at_keeper;
+    Recorder& heard = lane == Lane::control ? at_node : at_keeper.emplace(node, lane);
+    call(keys, [&](RawCaller& caller) {
+      caller.greet({.lane = lane, .address = "x:1"});
+      asio::write(caller.socket, asio::buffer("", 1));
+      SendQueue queue;
+      queue.push(bytes_of("record"), lane);
+      std::string words;
+      for (const ByteView part : queue.front(2)) words += text_of(part);
+      words[words.find("record")] ^= 1;
+      asio::write(caller.tls, asio::buffer(words));
+      caller.await_close();
+    });
+    EXPECT_TRUE(heard.texts.empty());
+    EXPECT_EQ(heard.broken, std::vector<Address>{"x:1"});
+  }
+  EXPECT_THAT(log.str(), HasSubstr("checksum is wrong"));
+}
+
 TEST_F(TcpNetworkTest, RefusesWhatDoesNotDecrypt) {
   call(keys, [](RawCaller& caller) {
     caller.greet({.address = "x:1"});

@@ -7,6 +7,9 @@
 namespace halo {
 namespace {
 
+/// From the first failure. An attempt takes 10 s, so this allows three.
+constexpr Duration longest_unsecured = 15s;
+
 /// Why the next coordinator would not get the record from this value. Empty if it would.
 std::string why_unreadable(const std::string& value) {
   if (value.size() > max_stored_record_bytes) return "it is too large for the store";
@@ -37,6 +40,7 @@ const RunRecord* Registry::active_run() const {
 void Registry::leave_store() {
   lifetime_.cancel();
   has_read_ = false;
+  unsecured_since_.reset();
 }
 
 void Registry::note_refusal() {
@@ -54,8 +58,8 @@ void Registry::move_to(Office office) {
 void Registry::read() {
   office_->store.list(record_key, lifetime_.guard([this](std::optional<Store::Listing> listing) {
     if (!listing) return retry(&Registry::read);
+    if (!take_log(*listing)) return;
     try {
-      log_ = RecordLog(*listing);
       go_on_from(parse_record(log_.empty() ? expand_record(office_->carried) : log_.plain()));
     } catch (const Corrupt& error) {
       give_up(error);
@@ -156,13 +160,21 @@ void Registry::commit() {
 void Registry::find_out() {
   office_->store.list(record_key, lifetime_.guard([this](std::optional<Store::Listing> listing) {
     if (!listing) return retry(&Registry::find_out);
-    try {
-      log_ = RecordLog(*listing);
-    } catch (const Corrupt& error) {
-      return give_up(error);
-    }
+    if (!take_log(*listing)) return;
     log_.plain() == change_->plain ? secure() : note_refusal();
   }));
+}
+
+/// The keepers' copy has all that was ever told to anyone, and a new store begins from that.
+bool Registry::take_log(const Store::Listing& listing) {
+  try {
+    log_ = RecordLog(listing);
+    return true;
+  } catch (const Corrupt& error) {
+    office_->keeper.discard_store(generation());
+    give_up(error);
+    return false;
+  }
 }
 
 void Registry::give_up(const Corrupt& error) {
@@ -177,8 +189,25 @@ Anchor Registry::anchor() const {
 
 void Registry::secure() {
   office_->keeper.secure(anchor(), lifetime_.guard([this](bool secured) {
-    if (!secured) return retry(&Registry::secure);
+    if (!secured) {
+      note_unsecured();
+      return retry(&Registry::secure);
+    }
+    unsecured_since_.reset();
     replicate_(change_->record, lifetime_.guard([this] { show_change(); }));
+  }));
+}
+
+/// If the keepers grant small requests but never this one, the fault is with this node or its links.
+void Registry::note_unsecured() {
+  office_->keeper.check_generation(generation(), lifetime_.guard([this, version = change_->record.version()](
+                                                                     bool is_latest) {
+    if (!is_latest || !change_ || change_->record.version() != version) return unsecured_since_.reset();
+    const Duration now = services_.loop.now();
+    if (!unsecured_since_) unsecured_since_ = now;
+    if (now - *unsecured_since_ < longest_unsecured) return;
+    give_up(Corrupt(
+        "the keepers answer, but the record does not reach them whole; check this machine and its links"));
   }));
 }
 

@@ -89,9 +89,11 @@ class Registry {
   void note_refusal();
   void commit();
   void find_out();
+  bool take_log(const Store::Listing& listing);
   void give_up(const Corrupt& error);
   Anchor anchor() const;
   void secure();
+  void note_unsecured();
   void show_change();
   void look_at_office();
   void retry(void (Registry::*attempt)());
@@ -107,6 +109,7 @@ class Registry {
   Record record_;
   RecordLog log_;
   std::optional<Change> change_;
+  std::optional<Duration> unsecured_since_;  ///< while the keepers have answered all else
   bool ready_ = false;
   bool deposed_ = false;
   uint64_t looks_wanted_ = 0;
