@@ -17,7 +17,7 @@ import pytest
 
 from cluster import Cluster, Node
 from harness import PATIENCE_S, Process, halo, wait_until
-from known_bugs import expect, known_bug
+from known_bugs import expect
 from networks import Loopback
 
 PORT, ETCD_PORT, ETCD_PEER_PORT = 7400, 7410, 7411
@@ -192,8 +192,6 @@ def test_a_flood_that_repeats_a_clients_first_bytes_keeps_no_client_out(run_dir)
     expect(answer.code == 0, answer.errors)
 
 
-@pytest.mark.long
-@known_bug("S2")
 def test_calls_that_were_overheard_before_a_node_started_keep_no_client_out(run_dir):
     with Cluster(run_dir, 1, Loopback()) as cluster, contextlib.ExitStack() as held:
         (node,) = cluster.nodes

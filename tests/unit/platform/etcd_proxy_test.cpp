@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "platform/real/https_connection.hpp"
 #include "platform/real/pass.hpp"
 #include "rigs.hpp"
 
@@ -150,6 +151,31 @@ TEST_F(EtcdProxyTest, AFloodUsesUpOnlyTheRationOfThoseWithoutThePass) {
   flood(member.peer_port);
   asio::ssl::stream<Local::socket> peer(other.call("127.0.0.1:" + std::to_string(member.peer_port)), tls);
   EXPECT_NO_THROW(peer.handshake(TlsStream::client));
+}
+
+TEST_F(EtcdProxyTest, OverheardCallsKeepOutNeitherClientsNorPeers) {
+  asio::ssl::context tls = make_tls_context(keys);
+  std::deque<Tcp::socket> flood;
+  for (int calls = 0; calls < 200; ++calls) {
+    for (const uint16_t port : {member.client_port, member.peer_port}) {
+      flood.emplace_back(member.context).connect({asio::ip::address_v4::loopback(), port});
+      asio::write(flood.back(), asio::buffer(pass_for(tls)));
+    }
+  }
+  HttpsConnection client(loop().context(), tls, "127.0.0.1:" + std::to_string(member.client_port));
+  std::optional<bool> connected;
+  client.connect([&](bool succeeded) { connected = succeeded; });
+  run_until([&] { return connected.has_value(); });
+  EXPECT_EQ(connected, true);
+
+  Member other(*this, "other");
+  const auto peer_gets_through = [&] {
+    asio::ssl::stream<Local::socket> peer(other.call("127.0.0.1:" + std::to_string(member.peer_port)), tls);
+    SocketError error;
+    peer.handshake(TlsStream::client, error);
+    return !error;
+  };
+  EXPECT_TRUE(peer_gets_through() || peer_gets_through());
 }
 
 TEST_F(EtcdProxyTest, ACallToAFrozenPeerEndsAndAFormerPeersSocketGoes) {

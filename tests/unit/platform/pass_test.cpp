@@ -5,61 +5,65 @@
 namespace halo {
 namespace {
 
-Tcp::endpoint at(const char* host, uint16_t port) { return {asio::ip::make_address(host), port}; }
+using Pass = PassChecker::Pass;
 
 struct PassTest : testing::Test, RealRig {
-  bool counts(const std::string& words) { return checker.check(words, here).counts; }
+  bool is_fresh(const std::string& words) { return checker.check(words, host).pass == Pass::fresh; }
+  std::string new_pass() { return pass_for(tls, ticket_in(checker.refusal_for(host))); }
 
   asio::ssl::context tls = make_tls_context(keys);
   PassChecker checker{tls};
-  const Tcp::endpoint here = at("127.0.0.1", 7400);
+  const asio::ip::address host = asio::ip::make_address("127.0.0.1");
 };
 
-TEST_F(PassTest, CountsOnceWhereverItStands) {
-  const std::string pass = pass_for(tls, here);
-  EXPECT_TRUE(counts("before" + pass + "after"));
-  EXPECT_FALSE(counts(pass));
-  EXPECT_TRUE(counts(pass_for(tls, here)));
+TEST_F(PassTest, IsFreshOnceWhereverItStands) {
+  const std::string pass = new_pass();
+  EXPECT_TRUE(is_fresh("before" + pass + "after"));
+  EXPECT_FALSE(is_fresh(pass));
+  EXPECT_EQ(checker.check(pass, host).bytes_before_tls, pass.size());
+  EXPECT_TRUE(is_fresh(new_pass()));
 }
 
 TEST_F(PassTest, CannotBeAlteredCutOrMadeWithAnotherKey) {
-  const std::string pass = pass_for(tls, here);
+  const std::string pass = new_pass();
   for (size_t index = 0; index < pass.size(); ++index) {
     std::string altered = pass;
     altered[index] = altered[index] == '0' ? '1' : '0';
-    EXPECT_FALSE(counts(altered)) << index;
-    EXPECT_FALSE(counts(pass.substr(0, index))) << index;
+    EXPECT_EQ(checker.check(altered, host).pass, Pass::none) << index;
+    EXPECT_EQ(checker.check(pass.substr(0, index), host).pass, Pass::none) << index;
   }
   asio::ssl::context other = make_tls_context(generate_keys(folder / "other"));
-  EXPECT_FALSE(counts(pass_for(other, here)));
-  EXPECT_TRUE(counts(pass));
+  EXPECT_EQ(checker.check(pass_for(other, ticket_in(checker.refusal_for(host))), host).pass, Pass::none);
+  EXPECT_TRUE(is_fresh(pass));
 }
 
-TEST_F(PassTest, CountsOnlyAtTheAddressCalled) {
-  EXPECT_FALSE(counts(pass_for(tls, at("127.0.0.2", 7400))));
-  EXPECT_FALSE(counts(pass_for(tls, at("127.0.0.1", 7401))));
-  EXPECT_TRUE(checker.check(pass_for(tls, here), at("::ffff:127.0.0.1", 7400)).counts);
+TEST_F(PassTest, IsStaleWithoutATicketAtAnotherPortAndAfterARestart) {
+  EXPECT_EQ(checker.check(pass_for(tls), host).pass, Pass::stale);
+  EXPECT_EQ(PassChecker(tls).check(new_pass(), host).pass, Pass::stale);
 }
 
-TEST_F(PassTest, AnAddressThatIsTranslatedCountsOnceACallerHasProvedTheKeyThroughIt) {
-  const Tcp::endpoint outer = at("127.0.0.2", 1);
-  const std::string first = pass_for(tls, outer);
-  const PassChecker::Verdict verdict = checker.check(first, here);
-  EXPECT_EQ(verdict.bytes_before_tls, first.size());
-  checker.confirm(verdict);
-  EXPECT_TRUE(counts(pass_for(tls, outer)));
+TEST_F(PassTest, ACopyThatComesFirstFromAnotherHostGainsNothingAndTakesNothing) {
+  const std::string pass = new_pass();
+  EXPECT_EQ(checker.check(pass, asio::ip::make_address("127.0.0.2")).pass, Pass::stale);
+  EXPECT_TRUE(is_fresh(pass));
 }
 
-TEST_F(PassTest, RemembersABoundedNumberWhichCallsToOthersDoNotUseUp) {
-  const std::string old = pass_for(tls, here);
-  EXPECT_TRUE(counts(old));
+TEST_F(PassTest, IsNeverFreshAgainAndOnlyFreshOnesUseUpTheMemory) {
+  const std::string old = new_pass(), late = new_pass(), too_late = new_pass();
+  EXPECT_TRUE(is_fresh(old));
   for (size_t call = 0; call < PassChecker::remembered; ++call) {
-    ASSERT_TRUE(counts(pass_for(tls, here)));
-    ASSERT_FALSE(counts(pass_for(tls, at("127.0.0.2", 7400))));
+    ASSERT_TRUE(is_fresh(new_pass()));
+    ASSERT_FALSE(is_fresh(pass_for(tls)));
   }
-  EXPECT_FALSE(counts(old));
-  for (size_t call = 0; call < PassChecker::remembered; ++call) ASSERT_TRUE(counts(pass_for(tls, here)));
-  EXPECT_TRUE(counts(old));
+  EXPECT_FALSE(is_fresh(old));
+  EXPECT_TRUE(is_fresh(late));
+  for (size_t call = 0; call < PassChecker::remembered; ++call) ASSERT_TRUE(is_fresh(new_pass()));
+  for (const std::string& pass : {old, late, too_late}) EXPECT_FALSE(is_fresh(pass));
+}
+
+TEST_F(PassTest, NothingElseThatAPortSaysIsATicket) {
+  for (const char* answer : {"", "halo-", "halo-0123456", "halo-012345678", "halo-0123456\n", "01234567"})
+    EXPECT_EQ(ticket_in(answer), "") << answer;
 }
 
 }  // namespace

@@ -43,6 +43,27 @@ struct RawCaller {
   TlsStream tls{socket, tls_context};
 };
 
+/// Crowds the node's port with stale passes until it gives this host a ticket, and leaves it again.
+std::string fetch_ticket(RealRig& rig, const Network& node) {
+  asio::ssl::context tls = make_tls_context(rig.keys);
+  asio::io_context never_run;
+  std::deque<Tcp::socket> crowd;
+  while (crowd.size() < 33) {
+    crowd.emplace_back(never_run).connect(endpoint_of(node));
+    asio::write(crowd.back(), asio::buffer(pass_for(tls)));
+  }
+  std::string answer;
+  rig.run_until([&] {
+    for (Tcp::socket& socket : crowd) {
+      SocketError ended;
+      if (socket.available() > 0) asio::read(socket, asio::dynamic_buffer(answer), ended);
+      if (!answer.empty()) return true;
+    }
+    return false;
+  });
+  return ticket_in(answer);
+}
+
 struct TcpNetworkTest : testing::Test, RealRig {
   TcpNetworkTest() {
     spdlog::default_logger()->sinks().push_back(std::make_shared<spdlog::sinks::ostream_sink_mt>(log));
@@ -125,18 +146,18 @@ TEST_F(TcpNetworkTest, APeerDoesNotWaitBehindAFloodFromManyHosts) {
 
 TEST_F(TcpNetworkTest, APeerDoesNotWaitBehindOneHostThatHasCopiedThePass) {
   asio::ssl::context tls = make_tls_context(keys);
-  expect_service_behind_flood(1, pass_for(tls, endpoint_of(node)));
+  expect_service_behind_flood(1, pass_for(tls, fetch_ticket(*this, node)));
 }
 
 TEST_F(TcpNetworkTest, APeerDoesNotWaitBehindManyHostsThatHaveCopiedThePass) {
   asio::ssl::context tls = make_tls_context(keys);
-  expect_service_behind_flood(250, pass_for(tls, endpoint_of(node)));
+  expect_service_behind_flood(250, pass_for(tls, fetch_ticket(*this, node)));
 }
 
 TEST_F(TcpNetworkTest, ACallerWithThePassOutlastsAFloodFromItsOwnHost) {
   call(keys, [](RawCaller& caller) {
     const auto began = std::chrono::steady_clock::now();
-    asio::write(caller.socket, asio::buffer(pass_for(caller.tls_context, caller.socket.remote_endpoint())));
+    asio::write(caller.socket, asio::buffer(pass_for(caller.tls_context)));
     std::deque<Tcp::socket> flood;
     while (flood.size() < 200) {
       flood.emplace_back(caller.context).connect(caller.socket.remote_endpoint());
@@ -163,6 +184,22 @@ TEST_F(TcpNetworkTest, APeerDoesNotWaitBehindManyHostsThatRepeatACall) {
   std::string words(call.available(), ' ');
   asio::read(call, asio::buffer(words));
   expect_service_behind_flood(250, words);
+}
+
+TEST_F(TcpNetworkTest, ACallIsServedThoughManyHostsRepeatItBeforeItArrives) {
+  asio::ssl::context tls = make_tls_context(keys);
+  const std::string pass = pass_for(tls, fetch_ticket(*this, node));
+  asio::io_context never_run;
+  std::deque<Tcp::socket> flood;
+  for (uint32_t copy = 1; copy <= 250; ++copy) {
+    const asio::ip::address_v4 host(asio::ip::make_address_v4("127.0.99.0").to_uint() + copy);
+    flood.emplace_back(never_run, Tcp::endpoint(host, 0)).connect(endpoint_of(node));
+    asio::write(flood.back(), asio::buffer(pass));
+  }
+  call(keys, [&](RawCaller& caller) {
+    asio::write(caller.socket, asio::buffer(pass));
+    EXPECT_NO_THROW(caller.greet({.address = "x:1"}));
+  });
 }
 
 /// More true callers than a port has places. They have a loop of their own, so either side can be late.
@@ -223,11 +260,12 @@ TEST_F(CrowdTest, AllAreServedThoughTheirFirstBytesAreLate) {
 }
 
 // These do not call again, as a TcpNetwork would and etcd may not in time.
-TEST_F(CrowdTest, NoneWithThePassIsClosedToMakeRoom) {
+TEST_F(CrowdTest, NoneWithAFreshPassIsClosedToMakeRoom) {
+  const std::string ticket = fetch_ticket(*this, node);
   std::deque<RawCaller> raw;
   while (raw.size() < count) {
     RawCaller& caller = raw.emplace_back(keys, node.address());
-    asio::write(caller.socket, asio::buffer(pass_for(caller.tls_context, endpoint_of(node))));
+    asio::write(caller.socket, asio::buffer(pass_for(caller.tls_context, ticket)));
   }
   run_for(4s);
   auto greeted = std::async(std::launch::async, [&] {
