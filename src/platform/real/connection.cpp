@@ -43,7 +43,7 @@ auto Connection::then(Next next) {
     if (closed_) return;
     if (error) {
       const std::string misdeed = misdeed_of(error);
-      return is_calling_ && misdeed.empty() ? dial_again() : fail(misdeed);
+      return is_calling_ && misdeed.empty() ? dial_again(redial_delay) : fail(misdeed);
     }
     if constexpr (std::is_invocable_v<Next, size_t>) {
       next(count);
@@ -113,9 +113,9 @@ void Connection::dial() {
                  }));
 }
 
-void Connection::dial_again() {
+void Connection::dial_again(Duration delay) {
   is_calling_ = awaits_answer_ = false;
-  redial_.expires_after(redial_delay);
+  redial_.expires_after(delay);
   redial_.async_wait(then([this] { dial(); }));
 }
 
@@ -123,8 +123,12 @@ void Connection::shake_hands(TlsStream::handshake_type role, void (Connection::*
   set_deadline(open_by_);
   tune_socket(socket_, timeouts_.link);
   TlsStream& tls = tls_.emplace(socket_, tls_context_);
-  if (role == TlsStream::client) show_pass(tls);
-  tls.async_handshake(role, then([this, next] { (this->*next)(); }));
+  if (role == TlsStream::client) show_pass(tls, ticket_);
+  tls.async_handshake(role, [this, go_on = then([this, next] { (this->*next)(); })](SocketError error) {
+    const std::string ticket = error && is_calling_ && !closed_ ? ticket_in(*tls_) : "";
+    if (ticket.empty()) return go_on(error);
+    dial_again(std::exchange(ticket_, ticket).empty() ? Duration{} : redial_delay);
+  });
 }
 
 void Connection::write_greeting(const Greeting& greeting, std::function<void()> next) {
@@ -176,7 +180,7 @@ void Connection::on_answer(const Greeting& answer) {
     owner_.met_other_version(peer_);
     return fail(version_mismatch(answer.version));
   }
-  if (answer.declined) return dial_again();
+  if (answer.declined) return dial_again(redial_delay);
   agreed_ = answer;
   asio::async_write(socket_, asio::buffer(greeting_.data(), 1), then([this] { open(agreed_->in_clear); }));
 }

@@ -74,7 +74,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// Replaces the last one.
   void set_deadline(Clock::time_point time);
   void dial();
-  void dial_again();
+  void dial_again(Duration delay);
   void shake_hands(TlsStream::handshake_type role, void (Connection::*next)());
   void write_greeting(const Greeting& greeting, std::function<void()> next);
   void read_greeting(void (Connection::*next)(const Greeting&));
@@ -96,6 +96,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   asio::steady_timer redial_;
   Address peer_;
   Lane lane_ = Lane::control;
+  std::string ticket_;  ///< with which the peer's port has last turned this call away
   Bytes greeting_;
   std::optional<Greeting> agreed_;
   SendQueue outbox_;            ///< until stage 4

@@ -34,8 +34,7 @@ struct Relay : std::enable_shared_from_this<Relay> {
 
   Relay(Tcp::socket outer, Local::socket inner) : outside(std::move(outer)), member(std::move(inner)) {}
 
-  /// `stream` is `outside`, or `tls` on it.
-  void join(auto& stream) {
+  void join(TlsStream& stream) {
     pump(stream, member, inward);
     pump(member, stream, outward);
   }
@@ -150,16 +149,31 @@ class Exit {
     close_on_exec(member.native_handle());
     const auto relay = std::make_shared<Relay>(Tcp::socket(acceptor_.get_executor()), std::move(member));
     relay->close_if_silent(longest_silence_);
-    connect_socket(relay->outside, peer_, [relay, &tls = tls_](SocketError refusal) {
+    connect_socket(relay->outside, peer_, [relay, &tls = tls_, ticket = ticket_](SocketError refusal) {
       if (refusal) return relay->close();
       tune_socket(relay->outside, client_timeout);
-      SocketError ignored;  // the write will meet it
-      const std::string pass = pass_for(tls, relay->outside.remote_endpoint(ignored));
+      const std::string pass = pass_for(tls, *ticket);
       std::ranges::copy(pass, relay->outward.begin());
-      asio::async_write(
-          relay->outside, asio::buffer(relay->outward, pass.size()),
-          [relay](SocketError error, size_t) { error ? relay->close() : relay->join(relay->outside); });
+      asio::async_write(relay->outside, asio::buffer(relay->outward, pass.size()),
+                        [relay, ticket](SocketError error, size_t) {
+                          if (error) return relay->close();
+                          relay->pump(relay->member, relay->outside, relay->outward);
+                          relay->outside.async_wait(Tcp::socket::wait_read, [relay, ticket](SocketError) {
+                            hear_answer(*relay, *ticket);
+                          });
+                        });
     });
+  }
+
+  /// If a crowded port turns the call away, the member soon makes another, and that has the ticket.
+  static void hear_answer(Relay& relay, std::string& ticket) {
+    std::array<char, 64> first{};
+    const ssize_t count =
+        ::recv(relay.outside.native_handle(), first.data(), first.size(), MSG_PEEK | MSG_DONTWAIT);
+    const std::string given = count > 0 ? ticket_in({first.data(), static_cast<size_t>(count)}) : "";
+    if (given.empty()) return relay.pump(relay.outside, relay.member, relay.inward);
+    ticket = given;
+    relay.close();
   }
 
   const std::string path_;
@@ -168,6 +182,7 @@ class Exit {
   const Address peer_;
   asio::ssl::context& tls_;
   const Duration longest_silence_;
+  const std::shared_ptr<std::string> ticket_ = std::make_shared<std::string>();  ///< calls may outlive this
   Lifetime lifetime_;
 };
 

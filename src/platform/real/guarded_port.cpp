@@ -2,6 +2,7 @@
 
 #include <netinet/tcp.h>
 
+#include <algorithm>
 #include <array>
 
 namespace halo {
@@ -14,7 +15,7 @@ constexpr size_t most_strangers = 128;  ///< each may hold 200 KB of a handshake
 /// caller to itself.
 constexpr std::chrono::seconds time_for_stranger = 3s;
 constexpr size_t strangers_of_a_calm_host = 16;
-constexpr size_t handshakes_without_pass_per_s = 128;
+constexpr size_t ration_per_s = 128;
 constexpr size_t accepts_in_a_row = 32;  ///< fewer than are held, so that each has its turn to be heard
 constexpr Duration wait_for_room = 5ms;
 constexpr Duration wait_after_error = 100ms;
@@ -36,9 +37,7 @@ GuardedPort::GuardedPort(Tcp::acceptor acceptor, asio::ssl::context& tls, Durati
 
 void GuardedPort::admit(Place place) {
   const auto stranger = strangers_.extract(place);
-  if (!stranger) return;
-  known_hosts_.insert(stranger.mapped().host);
-  passes_.confirm(stranger.mapped().pass);
+  if (stranger) known_hosts_.insert(stranger.mapped().host);
 }
 
 void GuardedPort::pause(Duration duration) {
@@ -88,22 +87,39 @@ void GuardedPort::listen_to(Place place) {
                                       lifetime_.guard([this, place](SocketError) { listen_to(place); }));
   }
   if (count <= 0) return release(place);
-  SocketError ignored;
-  stranger.pass =
-      passes_.check({first.data(), static_cast<size_t>(count)}, stranger.socket.local_endpoint(ignored));
-  if (!stranger.pass.counts && !take_ration()) return release(place);
-  if (stranger.pass.bytes_before_tls > 0)
-    ::recv(stranger.socket.native_handle(), first.data(), stranger.pass.bytes_before_tls, MSG_DONTWAIT);
+  const auto [pass, bytes_before_tls] =
+      passes_.check({first.data(), static_cast<size_t>(count)}, stranger.host);
+  if (pass == Pass::none && !without_pass_.take()) return release(place);
+  if (pass == Pass::stale && !takes_stale_pass()) return turn_away(place);
+  stranger.pass = pass;
+  if (bytes_before_tls > 0)
+    ::recv(stranger.socket.native_handle(), first.data(), bytes_before_tls, MSG_DONTWAIT);
   stranger.break_off = answer_(std::move(stranger.socket), place);
 }
 
-bool GuardedPort::take_ration() {
-  if (Clock::now() >= ration_ends_) {
-    ration_ends_ = Clock::now() + 1s;
-    ration_ = handshakes_without_pass_per_s;
+bool GuardedPort::takes_stale_pass() {
+  const size_t held =
+      std::ranges::count_if(strangers_, [](const auto& entry) { return entry.second.pass == Pass::stale; });
+  return 4 * held < room_ && with_stale_pass_.take();
+}
+
+void GuardedPort::turn_away(Place place) {
+  Stranger& stranger = strangers_.at(place);
+  // To close a socket with unread bytes resets it, and a refusal that was lost would not be sent again.
+  std::array<char, 4096> unread{};
+  ::recv(stranger.socket.native_handle(), unread.data(), unread.size(), MSG_DONTWAIT);
+  const std::string refusal = passes_.refusal_for(stranger.host);
+  ::send(stranger.socket.native_handle(), refusal.data(), refusal.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  release(place);
+}
+
+bool GuardedPort::Ration::take() {
+  if (Clock::now() >= ends) {
+    ends = Clock::now() + 1s;
+    left = ration_per_s;
   }
-  if (ration_ == 0) return false;
-  --ration_;
+  if (left == 0) return false;
+  --left;
   return true;
 }
 
@@ -112,7 +128,7 @@ std::optional<GuardedPort::Place> GuardedPort::least_welcome() const {
   std::map<asio::ip::address, size_t> counts;
   size_t unwelcome = 0;
   for (const auto& [place, stranger] : strangers_) {
-    if (stranger.pass.counts) continue;
+    if (stranger.pass != Pass::none) continue;
     if (now - stranger.since >= time_for_stranger) return place;
     ++counts[stranger.host];
     ++unwelcome;
@@ -121,7 +137,7 @@ std::optional<GuardedPort::Place> GuardedPort::least_welcome() const {
   if (2 * unwelcome <= room_) return std::nullopt;
   std::optional<std::tuple<bool, bool, Place>> least;
   for (const auto& [place, stranger] : strangers_) {
-    if (stranger.pass.counts) continue;
+    if (stranger.pass != Pass::none) continue;
     const bool is_calm = counts[stranger.host] <= strangers_of_a_calm_host;
     const std::tuple claim{is_calm, known_hosts_.contains(stranger.host), place};
     if (!least || claim < *least) least = claim;

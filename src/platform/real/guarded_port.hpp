@@ -1,9 +1,10 @@
 // A listening port on which callers without the key can neither take much nor keep the others out.
 //
 // A *stranger* is a caller that has not yet proved that it has the key. Only a few are held at a time.
-// One whose pass counts (pass.hpp) is never closed to make room: if there are many such, the rest wait in the
-// kernel's queue. All others are, so that queue keeps moving, and only a few of them in each second get the
-// work of a handshake.
+// One with a pass (pass.hpp) is never closed to make room: if many have a fresh one, the rest wait in the
+// kernel's queue. Stale passes get a quarter of the places, and beyond that a ticket to call again with.
+// Strangers with no pass are closed, so that the queue keeps moving. Without a fresh pass, only a few in each
+// second get the work of a handshake.
 #pragma once
 
 #include <map>
@@ -30,20 +31,28 @@ class GuardedPort {
 
  private:
   using Clock = std::chrono::steady_clock;
+  using Pass = PassChecker::Pass;
   struct Stranger {
     Tcp::socket socket;  ///< until it is answered
     asio::steady_timer deadline;
     asio::ip::address host;
     Clock::time_point since;
-    PassChecker::Verdict pass;
+    Pass pass = Pass::none;
     Loop::Task break_off;
+  };
+  /// Of handshakes, in each second.
+  struct Ration {
+    bool take();
+    Clock::time_point ends;
+    size_t left = 0;
   };
 
   void pause(Duration duration);
   void accept_some();
   void take_in(Tcp::socket socket, const asio::ip::address& host);
   void listen_to(Place place);
-  bool take_ration();
+  bool takes_stale_pass();
+  void turn_away(Place place);
   /// Who must go to make room, if anyone.
   std::optional<Place> least_welcome() const;
   void evict(Place place);
@@ -57,8 +66,7 @@ class GuardedPort {
   std::map<Place, Stranger> strangers_;  ///< the oldest first
   Place next_place_ = 0;
   std::set<asio::ip::address> known_hosts_;  ///< from which a caller has proved the key
-  Clock::time_point ration_ends_;
-  size_t ration_ = 0;
+  Ration without_pass_, with_stale_pass_;
   Lifetime lifetime_;
 };
 

@@ -20,7 +20,7 @@ constexpr size_t read_bytes = 16 << 10;
 
 struct HttpsConnection::State : std::enable_shared_from_this<State> {
   State(asio::io_context& context, asio::ssl::context& keys, Address address)
-      : endpoint(std::move(address)), socket(context), tls(socket, keys) {
+      : endpoint(std::move(address)), keys(keys), socket(context) {
     buffer.reserve(read_bytes);
   }
 
@@ -31,27 +31,42 @@ struct HttpsConnection::State : std::enable_shared_from_this<State> {
     };
   }
 
+  /// Calls once more if a crowded port turns it away.
+  void connect(const std::string& ticket, const std::function<void(bool)>& done) {
+    connect_socket(socket, endpoint, then([this, ticket, done](bool connected) {
+                     if (!connected) return done(false);
+                     tune_socket(socket, link_timeout);
+                     show_pass(tls.emplace(socket, keys), ticket);
+                     tls->async_handshake(
+                         TlsStream::client, then([this, is_first = ticket.empty(), done](bool succeeded) {
+                           const std::string given = !succeeded && is_first ? ticket_in(*tls) : "";
+                           given.empty() ? done(succeeded) : connect(given, done);
+                         }));
+                   }));
+  }
+
   void write(const Request& wanted, uint64_t body_limit, std::function<void(bool)> next) {
     request = {http::verb::post, wanted.path, 11, wanted.body};
     request.set(http::field::host, endpoint);
     for (const auto& [name, value] : wanted.headers) request.set(name, value);
     request.prepare_payload();
     reply.emplace().body_limit(body_limit);
-    http::async_write(tls, request, then(std::move(next)));
+    http::async_write(*tls, request, then(std::move(next)));
   }
 
   void stream(const Receiver& receiver) {
-    http::async_read_some(tls, buffer, *reply, then([this, receiver](bool succeeded) {
-                            if (!succeeded || reply->is_done()) return receiver(std::nullopt);
-                            std::string part = std::exchange(reply->get().body(), {});
-                            if (!part.empty()) receiver(std::move(part));
-                            if (!abandoned) stream(receiver);
-                          }));
+    http::async_read_some(*tls, buffer, *reply, then([this, receiver](bool succeeded) {
+      if (!succeeded || reply->is_done()) return receiver(std::nullopt);
+      std::string part = std::exchange(reply->get().body(), {});
+      if (!part.empty()) receiver(std::move(part));
+      if (!abandoned) stream(receiver);
+    }));
   }
 
   Address endpoint;
+  asio::ssl::context& keys;
   Tcp::socket socket;
-  TlsStream tls;
+  std::optional<TlsStream> tls;
   boost::beast::flat_buffer buffer;
   http::request<http::string_body> request;
   std::optional<http::response_parser<http::string_body>> reply;
@@ -67,19 +82,12 @@ HttpsConnection::~HttpsConnection() {
   state_->socket.close(ignored);
 }
 
-void HttpsConnection::connect(std::function<void(bool)> done) {
-  connect_socket(state_->socket, endpoint(), state_->then([&state = *state_, done](bool connected) {
-    if (!connected) return done(false);
-    tune_socket(state.socket, link_timeout);
-    show_pass(state.tls);
-    state.tls.async_handshake(TlsStream::client, state.then(done));
-  }));
-}
+void HttpsConnection::connect(const std::function<void(bool)>& done) { state_->connect({}, done); }
 
 void HttpsConnection::post(const Request& request, Receiver receiver) {
   state_->write(request, max_reply_bytes, [&state = *state_, receiver](bool written) {
     if (!written) return receiver(std::nullopt);
-    http::async_read(state.tls, state.buffer, *state.reply, state.then([&state, receiver](bool read) {
+    http::async_read(*state.tls, state.buffer, *state.reply, state.then([&state, receiver](bool read) {
       receiver(read ? std::optional(std::move(state.reply->get().body())) : std::nullopt);
     }));
   });

@@ -20,7 +20,7 @@ class HttpsConnection {
   HttpsConnection(asio::io_context& context, asio::ssl::context& tls, Address endpoint);
   ~HttpsConnection();
 
-  void connect(std::function<void(bool connected)> done);
+  void connect(const std::function<void(bool connected)>& done);
   /// Gives the whole body of the reply, whatever its status.
   void post(const Request& request, Receiver receiver);
   /// Gives each part of the body as it comes.

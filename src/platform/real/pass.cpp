@@ -16,9 +16,11 @@ namespace {
 using Secret = std::array<unsigned char, 128>;
 
 constexpr std::string_view mark = "halo-";
-constexpr size_t address_digits = 8, number_digits = 16, hash_digits = 32;
-constexpr size_t hashed_bytes = mark.size() + address_digits + number_digits;
+constexpr size_t ticket_digits = 8, number_digits = 16, hash_digits = 32;
+constexpr size_t hashed_bytes = mark.size() + ticket_digits + number_digits;
 constexpr size_t pass_bytes = hashed_bytes + hash_digits;
+/// A record of TLS that ends a handshake.
+constexpr std::string_view alert("\x15\x03\x03\x00\x02\x02\x50", 7);
 
 Secret secret_of(const SSL_CTX* tls) {
   Secret secret{};
@@ -36,20 +38,15 @@ std::string keyed_hash(const Secret& secret, std::string_view text) {
   return fmt::format("{:02x}", fmt::join(digest.begin(), digest.begin() + hash_digits / 2, ""));
 }
 
-/// A port on "::" sees its IPv4 address in the form of IPv6.
-std::string hashed_address(const Secret& secret, const Tcp::endpoint& endpoint) {
-  const asio::ip::address host = endpoint.address();
-  const auto wide =
-      host.is_v6() ? host.to_v6() : asio::ip::make_address_v6(asio::ip::v4_mapped, host.to_v4());
-  const std::string text = fmt::format("{:02x}:{}", fmt::join(wide.to_bytes(), ""), endpoint.port());
-  return keyed_hash(secret, text).substr(0, address_digits);
-}
-
-std::string make_pass(const SSL_CTX* tls, const Tcp::endpoint& called) {
+uint64_t random_number() {
   uint64_t number = 0;
   HALO_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(&number), sizeof number) == 1);
+  return number;
+}
+
+std::string make_pass(const SSL_CTX* tls, std::string_view ticket) {
   Secret secret = secret_of(tls);
-  std::string pass = fmt::format("{}{}{:016x}", mark, hashed_address(secret, called), number);
+  std::string pass = fmt::format("{}{:0>{}}{:016x}", mark, ticket, ticket_digits, random_number());
   pass += keyed_hash(secret, pass);
   OPENSSL_cleanse(secret.data(), secret.size());
   return pass;
@@ -57,44 +54,62 @@ std::string make_pass(const SSL_CTX* tls, const Tcp::endpoint& called) {
 
 }  // namespace
 
-std::string pass_for(asio::ssl::context& tls, const Tcp::endpoint& called) {
-  return make_pass(tls.native_handle(), called);
+std::string pass_for(asio::ssl::context& tls, std::string_view ticket) {
+  return make_pass(tls.native_handle(), ticket);
 }
 
 /// It goes as the server's name, which TLS sends first and in the clear.
-void show_pass(TlsStream& tls) {
-  SocketError ignored;  // the handshake will meet it
-  std::string pass =
-      make_pass(SSL_get_SSL_CTX(tls.native_handle()), tls.next_layer().remote_endpoint(ignored));
+void show_pass(TlsStream& tls, std::string_view ticket) {
+  std::string pass = make_pass(SSL_get_SSL_CTX(tls.native_handle()), ticket);
   SSL_ctrl(tls.native_handle(), SSL_CTRL_SET_TLSEXT_HOSTNAME, TLSEXT_NAMETYPE_host_name, pass.data());
 }
 
+std::string ticket_in(std::string_view answer) {
+  const size_t start = answer.find(mark);
+  if (start == std::string_view::npos) return {};
+  const std::string_view ticket = answer.substr(start + mark.size());
+  const bool is_sound = ticket.size() == ticket_digits &&
+                        ticket.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+  return is_sound ? std::string(ticket) : "";
+}
+
+/// TLS has read no further than the alert.
+std::string ticket_in(TlsStream& tls) {
+  std::array<char, 64> rest{};
+  size_t count = 0;
+  BIO_read_ex(SSL_get_rbio(tls.native_handle()), rest.data(), rest.size(), &count);
+  return ticket_in({rest.data(), count});
+}
+
+PassChecker::Period::Period() : salt(random_number()) {}
+
 PassChecker::PassChecker(asio::ssl::context& tls) : secret_(secret_of(tls.native_handle())) {}
 
-PassChecker::Verdict PassChecker::check(std::string_view first_bytes, const Tcp::endpoint& local) {
+PassChecker::Verdict PassChecker::check(std::string_view first_bytes, const asio::ip::address& host) {
   const size_t start = first_bytes.find(mark);
   if (start == std::string_view::npos || first_bytes.size() - start < pass_bytes) return {};
   const std::string_view pass = first_bytes.substr(start, pass_bytes);
   const std::string hash = keyed_hash(secret_, pass.substr(0, hashed_bytes));
   if (CRYPTO_memcmp(hash.data(), &pass[hashed_bytes], hash_digits) != 0) return {};
 
-  Verdict verdict{.bytes_before_tls = start == 0 ? pass_bytes : 0,
-                  .called = std::string(pass.substr(mark.size(), address_digits))};
+  const std::string_view ticket = pass.substr(mark.size(), ticket_digits);
   uint64_t number = 0;
   std::from_chars(&pass[hashed_bytes - number_digits], &pass[hashed_bytes], number, 16);
-  const bool is_for_here =
-      own_addresses_.contains(verdict.called) || verdict.called == hashed_address(secret_, local);
-  verdict.counts = is_for_here && is_new(number);
-  return verdict;
+  const bool has_ticket = ticket == ticket_for(host, latest_) || ticket == ticket_for(host, earlier_);
+  return {has_ticket && is_new(number) ? Pass::fresh : Pass::stale, start == 0 ? pass_bytes : 0};
 }
 
-void PassChecker::confirm(const Verdict& verdict) {
-  if (!verdict.called.empty()) own_addresses_.insert(verdict.called);
+std::string PassChecker::refusal_for(const asio::ip::address& host) const {
+  return fmt::format("{}{}{}", alert, mark, ticket_for(host, latest_));
+}
+
+std::string PassChecker::ticket_for(const asio::ip::address& host, const Period& period) const {
+  return keyed_hash(secret_, fmt::format("{} {}", period.salt, host.to_string())).substr(0, ticket_digits);
 }
 
 bool PassChecker::is_new(uint64_t number) {
-  if (earlier_.contains(number) || !latest_.insert(number).second) return false;
-  if (latest_.size() == remembered) earlier_ = std::exchange(latest_, {});
+  if (earlier_.numbers.contains(number) || !latest_.numbers.insert(number).second) return false;
+  if (latest_.numbers.size() == remembered) earlier_ = std::exchange(latest_, Period());
   return true;
 }
 

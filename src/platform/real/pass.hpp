@@ -1,13 +1,17 @@
 // The *pass*: a word in a caller's first bytes, by which a port knows a holder of the key before any
-// handshake. It opens nothing, and it travels in the clear. So each call has a new one, which counts only
-// once and only at the address that was called. No clock is involved.
+// handshake. It opens nothing, and it travels in the clear.
 //
-//     "halo-"   the address called, hashed   a random number   a keyed hash of all that
-//                  8 hexadecimal digits            16                    32
+//     "halo-"   a ticket               a random number   a keyed hash of all that
+//               8 hexadecimal digits         16                    32
+//
+// A pass is *fresh* if the port has not seen its number, and gave its *ticket* to the caller's host. A ticket
+// lasts only as long as the port remembers the numbers that came with it. So an overheard pass is of no use
+// later, nor from another host, and no clock is involved.
+//
+// A first call has no ticket. A port that is crowded turns it away with one, and keeps nothing of it.
 #pragma once
 
 #include <array>
-#include <set>
 #include <unordered_set>
 
 #include "platform/real/asio.hpp"
@@ -15,36 +19,51 @@
 namespace halo {
 
 /// A caller may write it before the first byte of TLS.
-std::string pass_for(asio::ssl::context& tls, const Tcp::endpoint& called);
-/// Or call this between connecting and the handshake, which any server of TLS then accepts.
-void show_pass(TlsStream& tls);
+std::string pass_for(asio::ssl::context& tls, std::string_view ticket = {});
+/// Or call this before the handshake, which any server of TLS then accepts.
+void show_pass(TlsStream& tls, std::string_view ticket = {});
+
+/// The ticket for the next call, if these first bytes from a port turn the caller away. Otherwise empty.
+std::string ticket_in(std::string_view answer);
+/// The same, once a handshake has failed.
+std::string ticket_in(TlsStream& tls);
 
 /// One port's memory of the passes that it has been shown.
 class PassChecker {
  public:
-  /// So many of the latest are remembered, and at most as many before them.
+  /// So many of the latest fresh ones are remembered, and at most as many before them.
   static constexpr size_t remembered = 32'768;
 
+  enum class Pass : uint8_t {
+    none,
+    stale,  ///< made with the key, but perhaps overheard
+    fresh,
+  };
   struct Verdict {
-    bool counts = false;
+    Pass pass = Pass::none;
     size_t bytes_before_tls = 0;
-    std::string called;  ///< the hashed address; empty unless the pass was made with the key
   };
 
   explicit PassChecker(asio::ssl::context& tls);
 
-  /// Uses up the pass, if there is one. `local` is this end of the connection.
-  Verdict check(std::string_view first_bytes, const Tcp::endpoint& local);
-  /// A caller with that verdict has proved the key. So the address that it called leads here, as one does
-  /// through NAT, and passes for it count from now on.
-  void confirm(const Verdict& verdict);
+  /// Uses up the pass, if it is fresh.
+  Verdict check(std::string_view first_bytes, const asio::ip::address& host);
+  /// What turns a caller from `host` away, and gives it a ticket.
+  std::string refusal_for(const asio::ip::address& host) const;
 
  private:
+  /// The time during which one set of tickets is given out.
+  struct Period {
+    Period();
+    uint64_t salt;
+    std::unordered_set<uint64_t> numbers;
+  };
+
+  std::string ticket_for(const asio::ip::address& host, const Period& period) const;
   bool is_new(uint64_t number);
 
   const std::array<unsigned char, 128> secret_;
-  std::set<std::string> own_addresses_;
-  std::unordered_set<uint64_t> latest_, earlier_;
+  Period latest_, earlier_;
 };
 
 }  // namespace halo
