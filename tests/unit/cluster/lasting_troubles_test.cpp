@@ -120,7 +120,6 @@ TEST(LastingTroubles, SoAreAnyTwoThatDamageWhatTheySend) {
   }
 }
 
-/// Expected to fail: see H2 in the README's known issues.
 TEST(LastingTroubles, ARunThatNeedsSuchNodesForItsCopiesEnds) {
   SmallCluster cluster(4);
   cluster.world.conditions().compute = {50ms, 150ms};
@@ -128,15 +127,19 @@ TEST(LastingTroubles, ARunThatNeedsSuchNodesForItsCopiesEnds) {
   definition.set_save_every(40);
   definition.set_copies(3);
   const Transcript& told = cluster.run_until_saved(definition, 40);
+  size_t garbled = SIZE_MAX;
   const Ticker damage = every(cluster, 2s, [&] {
-    for (const size_t node : {2, 3}) cluster.machine(node).faults.messages_to_garble = SIZE_MAX;
+    for (const size_t node : {2, 3}) cluster.machine(node).faults.messages_to_garble = garbled;
   });
   cluster.world.run_for(30min);
-  const size_t rollbacks = told.rollbacks.size();
-  cluster.world.run_for(10min);
-  if (!told.ending && told.saved.back().step() == 40 && told.rollbacks.size() > rollbacks)
-    GTEST_SKIP() << "H2: it is still trying, after " << told.rollbacks.size() << " rollbacks";
-  ADD_FAILURE() << "this part of H2 no longer shows: take the skip off";
+  ASSERT_TRUE(told.ending) << "it is still trying, after " << told.rollbacks.size() << " rollbacks";
+  EXPECT_EQ(told.ending->phase(), RUN_FAILED);
+  EXPECT_THAT(told.ending->reason(), HasSubstr("checksum is wrong"));
+
+  garbled = 0;
+  cluster.world.run_for(2s);
+  cluster.ask<RunStatus>([&](Client& client, auto done) { client.resume(told.ending->run(), 0, done); });
+  cluster.expect_right_ending(cluster.watch());
 }
 
 TEST(LastingTroubles, OneThatComesBackOnAllNodesFailsTheRunWhichCanBeResumed) {
