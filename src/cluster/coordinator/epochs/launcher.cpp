@@ -127,6 +127,7 @@ void Launcher::note_progress(const Enrolments& nodes) {
   failed_saves_ = faults_without_loss_ = 0;
   doubtful_faults_.clear();
   damaging_nodes_.clear();
+  needs_damaging_nodes_ = false;
   earlier_rollbacks_ = 0;
   unexplained_epoch_.reset();
   passes_role_on_ = false;
@@ -244,6 +245,9 @@ Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* wa
   for (const auto& [name, member] : roster_.members())
     damaged_messages_[name] = member.latest.damaged_messages();
   relay_.reset();
+  needs_damaging_nodes_ = std::ranges::any_of(chosen.nodes, [this](const Member* member) {
+    return damaging_nodes_.contains(member->name()) && chooser_.elimination().suspects(member->name());
+  });
   chooser_.note_launch(chosen);
   return verdict;
 }
@@ -294,7 +298,8 @@ void Launcher::search_for_cause(const Fault& fault, const std::string& peer) {
   const bool is_unsaved = kind == Trouble::NOT_SAVED && std::ranges::none_of(roster_.members(), refuses);
   // Otherwise a restore or a save has failed for a link, a disk or a few nodes, which are avoided or mended.
   const bool is_damaged = (fault.trouble.in_restore() || is_unsaved) && note_damaged_messages();
-  const bool is_spoilt = is_damaged && 2 * damaging_nodes_.size() > roster_.members().size();
+  const bool is_spoilt =
+      is_damaged && (needs_damaging_nodes_ || 2 * damaging_nodes_.size() > roster_.members().size());
   const bool is_unexplained = kind == Trouble::UNEXPLAINED || is_spoilt;
   const bool is_of_anyone = is_unexplained || kind == Trouble::NOT_RESTORED;
   if (is_unexplained) unexplained_epoch_ = registry_.record().epoch();

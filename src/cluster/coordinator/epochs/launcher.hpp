@@ -9,7 +9,7 @@
 // refuse pieces become last resorts. For any other trouble the nodes are left out in turn (elimination.hpp).
 // After a round of faults that the coordinator may have caused, it passes its role on. A trouble that
 // outlasts a second round fails the run. A few nodes that are seen to damage their messages are left out
-// at once, and neither coordinate nor are restored from.
+// at once, and neither coordinate nor are restored from. If the run needs them, their faults count too.
 #pragma once
 
 #include <optional>
@@ -136,6 +136,7 @@ class Launcher {
   std::optional<uint64_t> unexplained_epoch_;         ///< the latest that has ended by such a fault
   std::map<std::string, uint64_t> damaged_messages_;  ///< each member's count at the last launch
   std::set<std::string> damaging_nodes_;              ///< that have sent any of those since the last save
+  bool needs_damaging_nodes_ = false;                 ///< the last launch could not do without them
   /// Those since the last save that this coordinator may have caused, each with the nodes that were lost.
   std::vector<std::vector<std::string>> doubtful_faults_;
   int64_t earlier_rollbacks_ = 0;  ///< since the last save, under other coordinators
