@@ -5,7 +5,7 @@ import subprocess
 from dataclasses import replace
 
 from harness import Process, Scenario, halo, reference, run, wait_until
-from known_bugs import expect, known_bug
+from known_bugs import expect
 from small_model import write_model
 
 EXEMPT = 'extern "C" [[gnu::visibility("default")]] void halo_outside_calls_change_no_result() {}\n'
@@ -103,7 +103,6 @@ def test_the_next_run_does_not_wait_for_a_setup_that_was_stopped(make_cluster, t
     assert not cluster.logged("the model's setup")
 
 
-@known_bug("H12", race=True)  # the node might be the coordinator, and resign
 def test_a_drain_does_not_wait_for_a_setup_that_blocks(make_cluster, tmp_path):
     cluster, blocked, _ = blocked_on_one_node(make_cluster, tmp_path)
     with cluster.command("drain", blocked.name) as drain:
@@ -113,6 +112,14 @@ def test_a_drain_does_not_wait_for_a_setup_that_blocks(make_cluster, tmp_path):
         drain.finish()
     cluster.watch().finish()
     assert not cluster.logged("the model's setup")
+
+
+def test_the_drain_of_another_node_keeps_its_timeout_and_names_the_setup(make_cluster, tmp_path):
+    cluster, blocked, _ = blocked_on_one_node(make_cluster, tmp_path)
+    other = next(node for node in cluster.nodes if node not in (blocked, cluster.role("coordinator")))
+    with cluster.command("drain", other.name, timeout_s=15) as drain:
+        drain.popen.wait(60)
+        assert f"node {blocked.name} is still in the model's setup" in drain.finish(code=1).errors
 
 
 def test_a_local_run_that_is_interrupted_twice_in_setup_can_be_resumed(run_dir, tmp_path):

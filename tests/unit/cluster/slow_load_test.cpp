@@ -44,6 +44,33 @@ TEST_F(SlowLoad, GoesOnThroughTheLossOfTheCoordinator) {
   EXPECT_EQ(loads, 4);
 }
 
+/// Once with a coordinator that has taken over a run which was stepping.
+TEST(BlockedLoad, HoldsUpNeitherTheDrainOfItsNodeNorThenTheRun) {
+  for (const bool was_stepping : {false, true}) {
+    for (size_t node = 0; node < 4; ++node) {
+      SCOPED_TRACE(fmt::format("node {}, was stepping: {}", node, was_stepping));
+      SmallCluster cluster(4);
+      if (was_stepping) cluster.run_until_saved(gossips(200), 20);
+      sim::Machine& blocked = cluster.machine(node);
+      cluster.options.run_load = [&](Loop::Task work, Loop::Task done) {
+        if (&cluster.world.current()->machine() == &blocked) return;
+        cluster.world.current()->loop().after(1s, [work = std::move(work), done = std::move(done)] {
+          work();
+          done();
+        });
+      };
+      for (size_t other = 0; other < 4; ++other) cluster.machine(other).restart();
+      if (!was_stepping) cluster.submit(gossips(200));
+      const Transcript& told = cluster.watch();
+      cluster.world.run_for(30s);
+      const auto drain = [&](Client& client, auto done) { client.drain(blocked.address(), done); };
+      EXPECT_FALSE(cluster.ask<ClusterStatus>(drain).refusal);
+      cluster.expect_right_ending(told);
+      EXPECT_EQ(told.rollbacks.size(), was_stepping ? 1 : 0);
+    }
+  }
+}
+
 TEST(ModelCache, ALoadThatEndsLateDoesNotReplaceTheChosenModel) {
   const ModelPtr model = load_model(HALO_BUILD_DIR "/lib/halo/test_models/gossips.so", {});
   Loop::Task finish;
