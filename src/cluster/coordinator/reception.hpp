@@ -59,6 +59,7 @@ class Reception {
   Outcome tell(const RunRecord& run, wire::Response& response);
   Outcome tell_of_cluster(wire::Response& response);
   RunStatus live_status(const RunRecord& committed);
+  std::string node_in_setup();
   bool is_spare(const Member& member);
   bool is_drained(const Member& member);
 

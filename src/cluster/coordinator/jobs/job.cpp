@@ -1,6 +1,12 @@
 #include "cluster/coordinator/jobs/job.hpp"
 
 namespace halo {
+namespace {
+
+/// A leaver that does load its model hands its space over in the usual way, which allows for the memory.
+constexpr Duration time_for_leavers_to_load = 5s;
+
+}  // namespace
 
 Job::Job(const JobContext& context)
     : services_(context.services),
@@ -22,6 +28,29 @@ void Job::note_fault(const Epoch& epoch, const std::string& reporter, const wire
   }
   if (trouble.kind() == wire::Trouble::NOT_SAVED) launcher_.note_failed_save(epoch.save_bytes());
   launcher_.note_fault(control_.nodes(), reporter, trouble);
+}
+
+std::vector<const Member*> Job::nodes_in_setup() {
+  if (!epoch() || epoch()->reached_step()) return {};
+  std::vector<const Member*> nodes;
+  for (const auto& [name, enrolment] : control_.nodes()) {
+    const Member* member = roster_.find(name);
+    if (member && member->latest.loaded_run() != run().id()) nodes.push_back(member);
+  }
+  return nodes;
+}
+
+bool Job::end_if_held_up_by_leavers(const Epoch& epoch) {
+  const std::vector<const Member*> awaited = nodes_in_setup();
+  const Duration now = services_.loop.now();
+  const bool waits = !awaited.empty() && std::ranges::all_of(awaited, &Member::leaving);
+  awaits_leavers_since_ = waits ? std::optional(awaits_leavers_since_.value_or(now)) : std::nullopt;
+  if (now - awaits_leavers_since_.value_or(now) < time_for_leavers_to_load) return false;
+  awaits_leavers_since_.reset();
+  if (!launcher_.crew(run()).lack.empty()) return false;
+  services_.log("epoch {} ends, since it waits only for the setup of nodes that are leaving", epoch.number());
+  control_.end_epoch();
+  return true;
 }
 
 bool Job::end_if_halted(Epoch& epoch, uint64_t step) {

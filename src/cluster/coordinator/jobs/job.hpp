@@ -60,7 +60,7 @@ class Job {
   virtual const RunRecord& run() = 0;
 
   /// Called also while the record is being changed. No node of the epoch has been lost.
-  virtual void watch_members(Epoch& /*epoch*/) {}
+  virtual void watch_members(Epoch& epoch) { end_if_held_up_by_leavers(epoch); }
   virtual void steer(Epoch& /*epoch*/) {}
   /// The job must release or end the epoch, now or later.
   virtual void take(Epoch& epoch, StoredState state) = 0;
@@ -77,6 +77,8 @@ class Job {
   virtual void start_afresh() = 0;
 
   const Launcher& launcher() const { return launcher_; }
+  /// Those whose load of the model keeps the job's epoch from its first step.
+  std::vector<const Member*> nodes_in_setup();
 
  protected:
   explicit Job(const JobContext& context);
@@ -87,6 +89,8 @@ class Job {
   /// The epoch has stored that step, which is dealt with. Ends the epoch if it halts there, and returns
   /// whether.
   bool end_if_halted(Epoch& epoch, uint64_t step);
+  /// Ends an epoch that has long waited only for the `setup` of leaving nodes, and returns whether.
+  bool end_if_held_up_by_leavers(const Epoch& epoch);
 
   const Services& services_;
   Registry& registry_;
@@ -100,6 +104,7 @@ class Job {
   Launcher launcher_;
   std::optional<StoredState> waypoint_;  ///< a stored state that the record does not list, to go on from
   std::string fatal_;                    ///< why another epoch would be of no use
+  std::optional<Duration> awaits_leavers_since_;
 };
 
 }  // namespace halo

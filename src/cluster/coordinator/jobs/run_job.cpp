@@ -133,6 +133,10 @@ bool RunJob::gives_way_to_history() {
 }
 
 void RunJob::watch_members(Epoch& epoch) {
+  if (end_if_held_up_by_leavers(epoch)) {
+    orderly_ = true;
+    return;
+  }
   const RunRecord& run = this->run();
   if (is_leaving() && epoch.reached_step() >= last_saved_step(run) && epoch.reached_step()) {
     const Duration now = services_.loop.now();
@@ -397,9 +401,14 @@ Repairer::Pace RunJob::pace_of_repairs() const {
   return starting ? Repairer::Pace::paused : Repairer::Pace::hurried;
 }
 
+bool RunJob::is_in_own_setup() const {
+  const RunRecord* run = registry_.active_run();
+  return run && services_.models.loading_run() == run->id();
+}
+
 bool RunJob::is_at_rest() const {
   const RunRecord* run = registry_.active_run();
-  return registry_.idle() && !epoch() && (!run || !run->stepping());
+  return registry_.idle() && !epoch() && (!run || !run->stepping() || is_in_own_setup());
 }
 
 }  // namespace halo

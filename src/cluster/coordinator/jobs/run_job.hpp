@@ -34,6 +34,8 @@ class RunJob final : public Job {
   /// Whether leaving nodes keep their regions, because the others lack the memory.
   bool lacks_room_for_leavers() const { return epoch() && epoch()->lacks_room_to_vacate(); }
   Repairer::Pace pace_of_repairs() const;
+  /// Whether the run waits for the coordinator to load its model.
+  bool is_in_own_setup() const;
   /// Whether another coordinator could take over with no work lost.
   bool is_at_rest() const;
 
