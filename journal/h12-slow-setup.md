@@ -36,10 +36,12 @@ lasted until the watchdog acted, 300 s by default. The next load waited behind t
 **The fix, for the next run.** At each tick the node tells the watchdog whether the chosen run's load waits behind another. After 10 s of that, the process starts again
 and blames no model. No message has changed.
 
-**The drain is open.** We ended the `setup` of a leaving node in the same way. But while the node started again, `halo drain` failed with "no node n3 is in the cluster",
-which would have hit a sound slow `setup` too. That half was taken out. Not tried: the coordinator could begin the epoch again without a leaver that has not loaded.
+**The fix, for the drain.** If an epoch has waited 5 s for the loads of leaving nodes alone, the coordinator begins it again without them, which is no recovery. A leaving coordinator that is still loading resigns.
+While any node's load holds an epoch up, a drain names that node, and the time counts towards its `--timeout`. No message has changed. If the others lack the memory for the run, it then waits for machines.
 
-**Tests.** The two `*_does_not_wait_for_a_setup_*` in `test_slow_setup.py`. That of the drain is expected to fail.
+**An attempt that failed.** At first we ended the `setup` of a leaving node by starting its process again. Meanwhile `halo drain` failed with "no node n3 is in the cluster", which would have hit a sound slow `setup` too.
+
+**Tests.** The two `*_does_not_wait_for_a_setup_*` and `test_the_drain_of_another_node_*` in `test_slow_setup.py`, and `BlockedLoad`.
 
 **Cost.** A stopped run's sound `setup` is ended too, if it keeps the next run waiting for 10 s. The nodes in it then start again, which can cost that run a recovery.
 `--timeout` does not count those 10 s, and nothing says what is awaited. A run that is still wanted waits for a blocked `setup` as before.

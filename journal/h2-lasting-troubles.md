@@ -84,11 +84,35 @@ All 62 runs on 4 to 6 nodes are now done, within 7 minutes. The six on 3 nodes f
 **Test.** `LastingTroubles.SoAreAnyTwoThatDamageWhatTheySend`.
 
 **Cost.** A saved step whose copies are sound, on disks that cannot be read from, may be recomputed. A node that has damaged a message by chance during a failed restore can be left out for 20 s or more.
-If the run needs those nodes, for its copies or its memory, it keeps trying with them, and each rollback names one.
 
-**Still open.** That last case never ends. With three copies on four machines, two of which damage every message, a run had gone back 64 times after 40 simulated minutes, and had neither saved nor failed.
-`LastingTroubles.ARunThatNeedsSuchNodesForItsCopiesEnds` is expected to fail. No fix has been tried.
+## A run that needs such nodes
 
-**A coordinator that damages only its larger messages** stalled a run in five of six tries by an independent tester, who changed bits before they were encrypted. By reading, it tries for ever to secure the next epoch,
-so no fault is counted. Two such nodes of four once failed a run, since a damaged frame names no sender, and copying from such nodes was given up only after 130 to 155 s. No fix has been tried.
-The keepers' messages have no checksum beside that of TLS, so such damage might also enter the record; that has not been seen. `test_damaging_coordinator.py` is expected to fail.
+**How it showed.** In the trials of that fix, with three copies on four machines, two of which damage every message, a run had gone back 64 times after 40 simulated minutes, and had neither saved nor failed.
+
+**The cause.** A spoilt restore counted only if most nodes had sent damaged messages. Fewer were to be left out, but were taken back when the rest were too few.
+
+**The fix.** It also counts if the epoch had to take a node that was to be left out for damaging its messages. At the eleventh fault the run fails, names a node, and can be resumed.
+
+**Test.** `LastingTroubles.ARunThatNeedsSuchNodesForItsCopiesEnds`.
+
+**Cost.** Such a run no longer outlasts a trouble that passes after some minutes.
+
+## Messages without a checksum
+
+**How it showed.** An independent tester changed a bit in a coordinator's larger messages before they were encrypted. The run stood still in five of six tries, and gave no reason. A developer then aimed the same fault
+at the record. The witnesses synced a damaged record and confirmed it, so a power cut would have left none that could be read. A record that was damaged on its way to etcd stopped every later coordinator.
+
+**The cause.** Only frames and pieces had checksums. Control messages, the keepers' messages and the record relied on TLS, which cannot see damage that is done before it. The tests of large messages passed, since the
+bit fell in their padding, while the keepers refused each request to secure the record, which was repeated for ever.
+
+**The fix.**
+- Each message of the control and keeper lanes is followed by its checksum (`platform/real/wire.hpp`). A wrong one breaks the connection, and is logged with its sender. Such a node is then one whose link drops large messages, for which there were rules already.
+- A coordinator resigns if the keepers grant its small requests, but three times in a row fail to secure its record.
+- The record and the entries are compressed with zstd's checksum, which earlier versions read too. A coordinator that finds the record in etcd damaged has etcd founded anew, from the witnesses' record. That has all that was ever told to anyone.
+
+**Tests.** The three in `test_damaging_coordinator.py` failed before. `TcpNetworkTest.RefusesWhatWasDamagedBeforeItWasEncrypted` and `RecordLog.NoDamagedBitGivesAnotherRecord` test the parts.
+
+**Cost.** Eight bytes and a hash for each such message, four bytes for a record, a new field in the keepers' request, and a new version of the protocol.
+
+**What is left.** Damage that is done before a checksum is computed cannot be seen. etcd's own messages, and the keys, leases and revisions that nodes exchange with it, have no checksum of ours. A damaged frame names no sender, so
+two such nodes of four once failed a run, which can be resumed.

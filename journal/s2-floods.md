@@ -70,11 +70,27 @@ A pass that changed with time would make calls depend on clocks. One that answer
 
 **Cost.** The protocol's version is 6. A caller through NAT or a tunnel names an address that the port does not know as its own. It has no protection from a flood until one call by that address has proved the key.
 
+## Tickets
+
+**How it showed.** An independent attack on that fix recorded 800 calls to a node that was away, and repeated them when it was back. A port forgot its passes when its node restarted, and the oldest as new ones came,
+so each was good for one place for 10 s, and `halo status` got no answer. And a copy that arrived before its call used up the pass.
+
+**The cause.** Nothing in a pass came from the port, so only the port's memory could tell an old one from a new one.
+
+**The fix.** A *ticket* takes the place of the address called: a keyed hash of the caller's host, as the port sees it, and of a random salt. The port draws a salt when it starts, and whenever it begins a new set of numbers,
+and it accepts tickets only for the two sets that it still has. So a pass that is forgotten is *stale*, and so is a copy from another host, which uses nothing up.
+
+A first call has no ticket, and is stale too. Stale passes get a quarter of the places and 128 handshakes a second, so a calm port answers as before. Beyond that it sends an alert of TLS with a ticket, and hangs up.
+It holds nobody for that round trip, which was the objection to a challenge. Nodes and clients call again at once. A member of etcd sees one call fail, and the proxy has the ticket for its next.
+
+**Tests.** `test_calls_that_were_overheard_before_a_node_started_keep_no_client_out` failed before. `PassTest`, `TcpNetworkTest.ACallIsServedThoughManyHostsRepeatItBeforeItArrives` and
+`EtcdProxyTest.OverheardCallsKeepOutNeitherClientsNorPeers` need tickets, so they could not be run before. The test that no caller with a pass is closed to make room now gives its 300 callers a ticket: without one they are just what a recording is.
+
+**Cost.** When over 32 call a port at once, or over 128 in a second, the others need a second connection. Callers through NAT are now protected from their first call, unless each connection comes from another address.
+
 ## What is not mended
 
 - **A flood that is faster than the machine** fills the kernel's queue or the link before any byte of a caller can be seen, and the kernel then drops calls at random. The last row above is near that. A TCP signature (`TCP_MD5SIG`) would move the check into
   the kernel, and was not tried: it fails behind NAT, hashes every byte of every save, and makes a wrong key look like a dead node. It would not help a full link either.
-- **A port forgets** its passes when the node restarts, and the oldest as new ones come. Calls that were made to its address while it was away it has never seen. Each of those is good for one place for 10 s,
-  so whoever has recorded hundreds keeps new connections out for 10 s with every 128, and with over 32,768 can begin again. To close such callers sooner would [close true ones too](h11-crowds-of-true-callers.md).
-  `test_calls_that_were_overheard_before_a_node_started_keep_no_client_out` shows it, and is expected to fail.
-- **A copy that arrives before the call itself** uses up its pass. That takes a faster way to the node than the caller has, for every call. The call is then one without a pass. This is a known limit, and has no test with a flood.
+- **A copy from the caller's own address** that arrives before the call itself uses up its pass. The call is then turned away with a ticket, like any stale one in a crowd, and tries again. To do that to every call,
+  a stranger must share the caller's address, as behind one NAT, or forge it and see the answers, and could then as well reset the connection. Both calls have the same bytes and host, so only holding each for a round trip could tell them apart.
