@@ -5,6 +5,8 @@ import subprocess
 import time
 from pathlib import Path
 
+import pytest
+
 from harness import wait_until
 
 RECORD_HEAD = b"\x01\x28\xb5\x2f\xfd"  # its version, and the mark of zstd
@@ -55,13 +57,18 @@ def test_the_witnesses_keep_no_record_that_was_damaged_on_its_way(make_cluster):
     wait_until(goes_on_saving, "further saves")
 
 
-def test_a_record_that_was_damaged_on_its_way_to_etcd_is_replaced_by_that_of_the_witnesses(make_cluster):
+@pytest.mark.parametrize(
+    ("letter", "complaint"),
+    [(5, "the cluster's record is damaged"), (6, "do not take the record")],
+    ids=["etcd takes it", "etcd refuses it"],
+)
+def test_a_record_that_is_damaged_on_its_way_to_etcd_stops_no_run(make_cluster, letter, complaint):
     cluster = begin(make_cluster)
     coordinator = cluster.role("coordinator")
-    damage(coordinator, base64.b64encode(RECORD_HEAD)[:6])
+    damage(coordinator, base64.b64encode(RECORD_HEAD)[:letter])
     wait_until(lambda: cluster.logged("the text is damaged"), "the record to be written whole")
     cluster.goes_on()
     coordinator.kill()
     assert_saves_go_on(cluster)
-    assert cluster.logged("the cluster's record is damaged")
+    assert cluster.logged(complaint)
     cluster.finish()
