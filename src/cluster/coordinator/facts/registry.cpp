@@ -7,7 +7,7 @@
 namespace halo {
 namespace {
 
-/// From the first failure. An attempt takes 10 s, so this allows three.
+/// From the first failure. An attempt to secure takes 10 s, so this allows three.
 constexpr Duration longest_unsecured = 15s;
 
 /// Why the next coordinator would not get the record from this value. Empty if it would.
@@ -149,7 +149,11 @@ bool Registry::grow(const Edit& edit, std::function<void()> done, size_t spare_b
 void Registry::commit() {
   if (!has_read_) return;
   office_->store.commit(change_->transaction, lifetime_.guard([this](std::optional<Store::Outcome> outcome) {
-    if (!outcome) return retry(&Registry::commit);
+    if (!outcome) {
+      note_unsecured();
+      return retry(&Registry::commit);
+    }
+    unsecured_since_.reset();
     if (!outcome->applied) return find_out();
     log_.applied(change_->transaction, change_->plain, outcome->revision);
     secure();
@@ -198,17 +202,21 @@ void Registry::secure() {
   }));
 }
 
-/// If the keepers grant small requests but never this one, the fault is with this node or its links.
+/// If the store and the keepers grant small requests but never this change, the fault is with this node or
+/// its links.
 void Registry::note_unsecured() {
-  office_->keeper.check_generation(generation(), lifetime_.guard([this, version = change_->record.version()](
-                                                                     bool is_latest) {
-    if (!is_latest || !change_ || change_->record.version() != version) return unsecured_since_.reset();
+  const auto judge = [this, version = change_->record.version()](bool is_granted) {
+    if (!is_granted || !change_ || change_->record.version() != version) return unsecured_since_.reset();
     const Duration now = services_.loop.now();
     if (!unsecured_since_) unsecured_since_ = now;
     if (now - *unsecured_since_ < longest_unsecured) return;
-    give_up(Corrupt(
-        "the keepers answer, but the record does not reach them whole; check this machine and its links"));
-  }));
+    give_up(
+        Corrupt("etcd and the keepers answer, but do not take the record; check this machine and its links"));
+  };
+  office_->store.list(
+      coordinator_key, lifetime_.guard([this, judge](const std::optional<Store::Listing>& listing) {
+        listing ? office_->keeper.check_generation(generation(), lifetime_.guard(judge)) : judge(false);
+      }));
 }
 
 void Registry::show_change() {
