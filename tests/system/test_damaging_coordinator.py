@@ -59,7 +59,7 @@ def test_the_witnesses_keep_no_record_that_was_damaged_on_its_way(make_cluster):
 
 @pytest.mark.parametrize(
     ("letter", "complaint"),
-    [(5, "the cluster's record is damaged"), (6, "do not take the record")],
+    [(5, "cannot coordinate: the cluster's record"), (6, "do not take the record")],
     ids=["etcd takes it", "etcd refuses it"],
 )
 def test_a_record_that_is_damaged_on_its_way_to_etcd_stops_no_run(make_cluster, letter, complaint):
