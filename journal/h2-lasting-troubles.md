@@ -108,6 +108,7 @@ bit fell in their padding, while the keepers refused each request to secure the 
 **The fix.**
 - Each message of the control and keeper lanes is followed by its checksum (`platform/real/wire.hpp`). A wrong one breaks the connection, and is logged with its sender. Such a node is then one whose link drops large messages, for which there were rules already.
 - A coordinator resigns if etcd and the keepers grant its small requests, but go on failing a change of the record for 15 s. At first that held only for the keepers, and a new test stood still at etcd.
+- After an answer of etcd that cannot be read, the next call goes to another member, since a member's answers pass through its node.
 - The record and the entries are compressed with zstd's checksum, which earlier versions read too. A coordinator that finds the record in etcd damaged has etcd founded anew, from the witnesses' record. That has all that was ever told to anyone.
 
 **Tests.** Those in `test_damaging_coordinator.py` failed before. `TcpNetworkTest.RefusesWhatWasDamagedBeforeItWasEncrypted` and `RecordLog.NoDamagedBitGivesAnotherRecord` test the parts.

@@ -31,6 +31,8 @@ class Client {
   std::unique_ptr<HttpsConnection> connect(std::function<void(bool verified)> done);
 
   void set_endpoints(std::vector<Address> endpoints);
+  /// The next call goes to another member first.
+  void change_favourite() { ++favourite_; }
   bool has_endpoints() const { return !options_.endpoints.empty(); }
   bool is_favourite(const Address& endpoint) const;
   uint64_t cluster_id() const { return options_.cluster_id; }

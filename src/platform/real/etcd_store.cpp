@@ -75,13 +75,14 @@ class EtcdWatch final : public Store::Watch {
 };
 
 template <class T>
-Store::Reply<Json> reading(T (*read)(const Json&), Store::Reply<T> reply) {
-  return [read, reply = std::move(reply)](const std::optional<Json>& answer) {
+Store::Reply<Json> reading(etcd::Client& client, T (*read)(const Json&), Store::Reply<T> reply) {
+  return [&client, read, reply = std::move(reply)](const std::optional<Json>& answer) {
     std::optional<T> value;
     try {
       if (answer) value = read(*answer);
     } catch (const Corrupt& error) {
       spdlog::warn("{}", error.what());
+      client.change_favourite();  // Its node may damage every such answer.
     }
     reply(std::move(value));
   };
@@ -101,29 +102,29 @@ EtcdStore::~EtcdStore() = default;
 
 void EtcdStore::list(const std::string& prefix, Reply<Listing> reply) {
   state_->client->call("/v3/kv/range", etcd::range_of(prefix), Kind::repeatable,
-                       reading(etcd::read_listing, std::move(reply)));
+                       reading(*state_->client, etcd::read_listing, std::move(reply)));
 }
 
 void EtcdStore::commit(Transaction transaction, Reply<Outcome> reply) {
   state_->client->call("/v3/kv/txn", etcd::request_of(transaction), Kind::once,
-                       reading(etcd::read_outcome, std::move(reply)));
+                       reading(*state_->client, etcd::read_outcome, std::move(reply)));
 }
 
 void EtcdStore::grant(Duration time_to_live, Reply<LeaseId> reply) {
   // Repeating it can only leave an unused lease, which expires.
   state_->client->call("/v3/lease/grant",
                        {{"TTL", std::chrono::ceil<std::chrono::seconds>(time_to_live).count()}},
-                       Kind::repeatable, reading(etcd::read_granted, std::move(reply)));
+                       Kind::repeatable, reading(*state_->client, etcd::read_granted, std::move(reply)));
 }
 
 void EtcdStore::renew(LeaseId lease, Reply<bool> reply) {
   state_->client->call("/v3/lease/keepalive", {{"ID", std::to_string(lease)}}, Kind::repeatable,
-                       reading(etcd::read_renewed, std::move(reply)));
+                       reading(*state_->client, etcd::read_renewed, std::move(reply)));
 }
 
 void EtcdStore::revoke(LeaseId lease, Reply<bool> reply) {
   state_->client->call("/v3/lease/revoke", {{"ID", std::to_string(lease)}}, Kind::once,
-                       reading(etcd::read_revoked, std::move(reply)));
+                       reading(*state_->client, etcd::read_revoked, std::move(reply)));
 }
 
 std::unique_ptr<Store::Watch> EtcdStore::watch(const std::string& prefix, std::function<void()> changed) {
