@@ -434,18 +434,61 @@ TEST(RecordMerge, ARunStaysForgottenThatAnEarlierVersionNoLongerLists) {
   EXPECT_EQ(latest_run(record).id(), kept);
 }
 
-/// Expected to fail: see U1 in the README's known issues.
-TEST(RecordMerge, NorDoesAFormerWitnessOfAnEarlierVersionBringItBack) {
-  Line line;
-  line.submit();
+/// Two records of 1c83617. Between them the active run was forgotten, and then 32 more.
+class ForgottenBeforeAnUpgrade : public testing::Test {
+ protected:
+  ForgottenBeforeAnUpgrade() {
+    stale.set_version(7);
+    stale.set_epoch(2);
+    add_run(stale, kept, RUN_DONE);
+    add_run(stale, forgotten, RUN_ACTIVE);
+    upgraded.record.Clear();
+    upgraded.record.set_version(200);
+    upgraded.record.set_epoch(40);
+    add_run(upgraded.record, kept, RUN_DONE);
+    for (uint64_t id = 100; id < 132; ++id) upgraded.record.add_lately_forgotten(id);
+    upgraded = upgraded.fork();
+  }
+
+  static void add_run(Record& record, uint64_t id, RunPhase phase) {
+    RunRecord& run = *record.add_runs();
+    run.set_id(id);
+    run.set_phase(phase);
+    RunFiles{.model = {blob_name({id}, view_of("model"))}}.write_to(run);
+  }
+
+  static void merge(Line& line, const std::vector<Entry>& entries) {
+    merge_entries(
+        line.record, entries, [](const Manifest&) { return true; }, chance());
+  }
+
+  /// As when the former witness's record has won.
+  Line gone_back() const {
+    Line line;
+    line.record = stale;
+    return line.fork();
+  }
+
+  static constexpr uint64_t kept = 1, forgotten = 2;
   Record stale;
-  stale.set_version(7);
-  *stale.add_runs() = latest_run(line.record);
-  Record record;
-  record.set_version(100);
-  merge_entries(
-      record, entries_never_written(stale, 1), [](const Manifest&) { return true; }, chance());
-  if (!record.runs().empty()) GTEST_SKIP() << "U1: the forgotten run has returned";
+  Line upgraded;
+};
+
+TEST_F(ForgottenBeforeAnUpgrade, ARunDoesNotReturnToARecordThatIsRebuilt) {
+  forget_run(upgraded.record, kept);
+  std::vector<Entry> entries = entries_never_written(stale, 1);
+  entries.push_back(entry_of_forgotten(upgraded.record, 1));
+  Line rebuilt;
+  merge(rebuilt, entries);
+  EXPECT_TRUE(rebuilt.record.runs().empty());
+  EXPECT_FALSE(contains(rebuilt.record.forgotten(), forgotten)) << "that would delete files";
+}
+
+/// Expected to fail: see U1 in the README's known issues.
+TEST_F(ForgottenBeforeAnUpgrade, NorDoesItStayInARecordThatHasGoneBack) {
+  Line line = gone_back();
+  line.repair_from(upgraded);
+  if (find_run(line.record, forgotten)) GTEST_SKIP() << "U1: the forgotten run is listed";
   ADD_FAILURE() << "this part of U1 no longer shows: take the skip off";
 }
 
