@@ -276,6 +276,38 @@ TEST(Entries, OfAFormerWitnessBringBackNoRunThatWasForgottenBeforeTheUpgrade) {
   }
 }
 
+TEST(Entries, NorOnceTheUpgradedRecordIsLost) {
+  SmallCluster cluster(4);
+  cluster.expect_right_ending(cluster.run_until_saved(gossips(10), 10));
+  Record record = stored_record(cluster);
+  const uint64_t kept = latest_run(record).id();
+  record.set_version(1000);
+  record.clear_branch();
+  for (int id = 1; id <= 32; ++id) record.add_lately_forgotten(id);
+  std::mt19937_64 random(1);
+  begin_branch(record, random);
+  put_back(cluster, 4, record);
+  for (size_t node = 0; node < 3; ++node) cluster.machine(node).start();
+  cluster.world.run_for(30s);
+
+  Record other;
+  other.set_version(7);
+  RunRecord& run = *other.add_runs();
+  run.set_id(99);
+  run.set_phase(RUN_ACTIVE);
+  RunFiles{.model = {blob_name({run.id()}, view_of("model"))}}.write_to(run);
+  const uint64_t lineage = decode_entry(*cluster.machine(3).drive().durable(entry_path(kept))).lineage();
+  Record empty;
+  empty.set_version(1);
+  put_back(cluster, 4, empty);
+  cluster.machine(3).drive().replace(entry_path(99), encode_entry(entries_never_written(other, lineage)[0]));
+  for (size_t node = 0; node < 4; ++node) cluster.machine(node).start();
+  cluster.world.run_for(30s);
+  ASSERT_EQ(cluster.status().runs_size(), 1);
+  EXPECT_EQ(cluster.status().runs(0).run(), kept);
+  EXPECT_EQ(stored_record(cluster).earlier_epoch(), record.epoch()) << "its files would need an operator";
+}
+
 TEST(Entries, AClientThatIsAheadOfAStaleRecordSeesNoStepTwiceAndMissesNoRow) {
   SmallCluster cluster(3);
   RunDefinition definition = gossips(400);

@@ -484,6 +484,47 @@ TEST_F(ForgottenBeforeAnUpgrade, ARunDoesNotReturnToARecordThatIsRebuilt) {
   EXPECT_FALSE(contains(rebuilt.record.forgotten(), forgotten)) << "that would delete files";
 }
 
+TEST_F(ForgottenBeforeAnUpgrade, ARunThatWasKeptReturnsEvenIfOnlyItsOldEntryIsLeft) {
+  Line rebuilt;
+  merge(rebuilt, {entry_of_forgotten(upgraded.record, 1)});
+  merge(rebuilt, entries_never_written(stale, 1));
+  ASSERT_EQ(rebuilt.record.runs_size(), 1);
+  EXPECT_EQ(latest_run(rebuilt.record).id(), kept);
+}
+
+TEST_F(ForgottenBeforeAnUpgrade, TheNewerListCountsInWhateverOrderTheyCome) {
+  for (uint64_t id = 50; id < 82; ++id) stale.add_lately_forgotten(id);
+  const Entry older = entries_never_written(stale, 1).front(), newer = entry_of_forgotten(upgraded.record, 1);
+  for (const std::vector<Entry>& lists : {std::vector{older, newer}, std::vector{newer, older}}) {
+    Line rebuilt;
+    for (const Entry& list : lists) merge(rebuilt, {list});
+    for (const Entry& list : lists)
+      EXPECT_TRUE(covers(entry_of_forgotten(rebuilt.record, 1).head(), list.head()));
+    merge(rebuilt, entries_never_written(stale, 1));
+    EXPECT_EQ(find_run(rebuilt.record, forgotten), nullptr);
+  }
+}
+
+TEST_F(ForgottenBeforeAnUpgrade, ARunThatHasGoneOnFromTheOldRecordIsStoppedAndKeepsItsStep) {
+  forget_run(upgraded.record, kept);
+  const uint64_t latest = upgraded.submit();
+  upgraded.end(RUN_DONE);
+  Line line = gone_back();
+  line.save(10);
+  line.repair_from(upgraded);
+  EXPECT_EQ(latest_run(line.record).id(), latest);
+  EXPECT_EQ(line.status(forgotten).phase(), RUN_STOPPED);
+  EXPECT_THAT(line.status(forgotten).kept_steps(), ElementsAre(10));
+}
+
+TEST_F(ForgottenBeforeAnUpgrade, ButNotOneThatAUserHasResumed) {
+  Line line = gone_back();
+  line.resume(100);
+  line.repair_from(upgraded);
+  EXPECT_EQ(latest_run(line.record).id(), forgotten);
+  EXPECT_EQ(latest_run(line.record).phase(), RUN_ACTIVE);
+}
+
 /// Expected to fail: see U1 in the README's known issues.
 TEST_F(ForgottenBeforeAnUpgrade, NorDoesItStayInARecordThatHasGoneBack) {
   Line line = gone_back();
@@ -492,7 +533,6 @@ TEST_F(ForgottenBeforeAnUpgrade, NorDoesItStayInARecordThatHasGoneBack) {
   ADD_FAILURE() << "this part of U1 no longer shows: take the skip off";
 }
 
-/// Expected to fail: see U4 in the README's known issues. With the fix, demand it and drop the skip.
 TEST(RecordMerge, ARunThatWasForgottenBeforeAnUpgradeDisplacesNoRunThatWasBegunAfterIt) {
   Line before, after;
   before.submit();
@@ -511,8 +551,8 @@ TEST(RecordMerge, ARunThatWasForgottenBeforeAnUpgradeDisplacesNoRunThatWasBegunA
   Record record = after.fork().record;  // as it is rebuilt from the later run's entry
   merge_entries(
       record, entries_never_written(stale, 1), [](const Manifest&) { return true; }, chance());
-  if (find_run(record, latest)->phase() != RUN_ACTIVE) GTEST_SKIP() << "U4: the user's run has been stopped";
-  ADD_FAILURE() << "U4 no longer shows: take the skip off";
+  EXPECT_EQ(latest_run(record).id(), latest);
+  EXPECT_EQ(latest_run(record).phase(), RUN_ACTIVE);
 }
 
 TEST(Entry, AnyDamageIsNoticed) {
