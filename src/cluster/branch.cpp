@@ -15,11 +15,8 @@ constexpr uint64_t longest_leap = uint64_t{1} << 40;
 constexpr int most_listed_epochs = 64;
 constexpr int most_lately_forgotten = 32;
 
-}  // namespace
-
 /// Those programs' records form one line, on which their version tells the newer.
-void count_earlier_changes(Record& record) {
-  if (record.branch() != 0 && record.counted_version() >= record.version()) return;
+void count_all_as_changed(Record& record) {
   const bool has_dropped_ids = record.lately_forgotten_size() >= most_lately_forgotten;
   if (has_dropped_ids) record.set_earlier_version(record.version());
   if (has_dropped_ids || record.branch() == 0) record.set_earlier_epoch(record.epoch());
@@ -41,8 +38,24 @@ void count_earlier_changes(Record& record) {
   }
 }
 
+}  // namespace
+
+void count_earlier_changes(Record& record) {
+  if (record.branch() == 0 || record.counted_version() < record.version()) count_all_as_changed(record);
+  if (record.earlier_version() == 0) return;
+  // Also for a record that was upgraded before there was such a list.
+  for (const RunRecord& run : record.runs()) {
+    if (earlier_version_of(run.versions()) >= record.earlier_version())
+      insert(*record.mutable_earlier_runs(), run.id());
+  }
+}
+
 uint64_t earlier_version_of(const VersionVector& versions) {
-  return versions.changes().size() == 1 && versions.changes().contains(0) ? versions.changes().at(0) : 0;
+  return versions.changes().contains(0) ? versions.changes().at(0) : 0;
+}
+
+bool is_unchanged_since_upgrade(const VersionVector& versions) {
+  return versions.changes().size() == 1 && versions.changes().contains(0);
 }
 
 void note_counted(Record& record) {

@@ -17,8 +17,9 @@ namespace halo {
 /// one may also have written a record that has a branch, if an upgrade was undone. This counts all runs of
 /// such a record as changed, on branch 0, and gives it what else it lacks.
 void count_earlier_changes(Record& record);
-/// The version of the earlier program's record that a run is taken from, or 0 if it has changed since.
+/// The version of the earlier program's record that a run is taken from, or 0 if none has had the run.
 uint64_t earlier_version_of(const VersionVector& versions);
+bool is_unchanged_since_upgrade(const VersionVector& versions);
 /// Call it for each commit, so that `count_earlier_changes` can tell what such a program has done since.
 void note_counted(Record& record);
 

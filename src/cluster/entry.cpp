@@ -38,6 +38,11 @@ Entry entry_of_forgotten(const Record& record, uint64_t lineage) {
   Entry entry;
   *entry.mutable_head()->mutable_forgotten() = record.forgotten();
   if (record.has_drains()) *entry.mutable_head()->mutable_drains() = record.drains();
+  if (record.earlier_version() != 0) {
+    entry.mutable_head()->set_earlier_version(record.earlier_version());
+    entry.mutable_head()->set_earlier_epoch(record.earlier_epoch());
+    *entry.mutable_head()->mutable_earlier_runs() = record.earlier_runs();
+  }
   entry.set_lineage(lineage);
   return entry;
 }
@@ -64,8 +69,21 @@ RunRecord run_in(const Entry& entry) {
 }
 
 bool covers(const EntryHead& head, const EntryHead& other) {
+  const bool covers_upgrade = head.earlier_version() == other.earlier_version()
+                                  ? contains(head.earlier_runs(), other.earlier_runs())
+                                  : head.earlier_version() > other.earlier_version();
   return covers(head.versions(), other.versions()) && contains(head.forgotten(), other.forgotten()) &&
-         covers(head.drains(), other.drains());
+         covers(head.drains(), other.drains()) && covers_upgrade &&
+         head.earlier_epoch() >= other.earlier_epoch();
+}
+
+bool is_outlived(uint64_t run, const VersionVector& versions, const EntryHead& list) {
+  const uint64_t version = earlier_version_of(versions);
+  return version != 0 && version < list.earlier_version() && !contains(list.earlier_runs(), run);
+}
+
+bool is_passed_over(const EntryHead& head, const EntryHead& list) {
+  return is_unchanged_since_upgrade(head.versions()) && is_outlived(head.run(), head.versions(), list);
 }
 
 /// The folder of a local run has lineage 0 while it has one node, and 1 while it has more.

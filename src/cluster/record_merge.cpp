@@ -127,14 +127,14 @@ void merge_run(Record& record, RunRecord run, const Circumstances& known) {
 
 /// Activations in two records of an earlier program cannot be compared. A run that only the older one lists
 /// has probably been forgotten, and must neither go on nor take another's place.
-void demote_outlived_runs(Record& record) {
+void demote_outlived_runs(Record& record, const EntryHead& list) {
   uint64_t newest = 0;
-  for (const RunRecord& run : record.runs()) {
-    if (run.versions().changes().contains(0)) newest = std::max(newest, run.versions().changes().at(0));
-  }
+  for (const RunRecord& run : record.runs()) newest = std::max(newest, earlier_version_of(run.versions()));
   for (RunRecord& run : *record.mutable_runs()) {
-    const uint64_t version = earlier_version_of(run.versions());
-    if (version == 0 || version == newest) continue;
+    const bool is_behind =
+        is_unchanged_since_upgrade(run.versions()) && earlier_version_of(run.versions()) < newest;
+    if (!is_behind && !is_outlived(run.id(), run.versions(), list)) continue;
+    if (run.activated_on() != 0 || run.activation() == 0) continue;  // by a user since, or demoted already
     run.set_activation(0);
     if (run.phase() == RUN_ACTIVE) {
       run.set_phase(RUN_STOPPED);
@@ -146,16 +146,22 @@ void demote_outlived_runs(Record& record) {
 }
 
 /// What users have begun on `present_branch` is later than all that returns, whatever the numbers say. Such a
-/// run is renumbered, so that this also holds at the next repair.
+/// run is renumbered, so that this also holds at the next repair. And a run that was begun after an upgrade
+/// is later than those that nobody has resumed since.
 void sort_by_activation(Record& record, uint64_t present_branch) {
+  const bool has_new_run = std::ranges::any_of(
+      record.runs(), [](const RunRecord& run) { return earlier_version_of(run.versions()) == 0; });
+  const auto is_of_present_branch = [&](const RunRecord& run) {
+    return present_branch != 0 && run.activated_on() == present_branch;
+  };
   const auto key_of = [&](const RunRecord& run) {
-    return std::pair(present_branch != 0 && run.activated_on() == present_branch, run.activation());
+    return std::tuple(is_of_present_branch(run), has_new_run && run.activated_on() != 0, run.activation());
   };
   std::vector<RunRecord> runs(record.runs().begin(), record.runs().end());
   std::ranges::stable_sort(runs, {}, key_of);
   uint64_t latest = 0;
   for (RunRecord& run : runs) {
-    if (key_of(run).first) {
+    if (is_of_present_branch(run)) {
       run.set_activation(std::max(run.activation(), latest + 1));
       run.set_activated_on(record.branch());
       count_change(record, run);
@@ -182,23 +188,34 @@ void leave_one_active(Record& record) {
   }
 }
 
+void merge_list(Record& record, const EntryHead& list) {
+  insert(*record.mutable_forgotten(), list.forgotten());
+  if (list.has_drains()) merge(*record.mutable_drains(), list.drains());
+  record.set_earlier_epoch(std::max(record.earlier_epoch(), list.earlier_epoch()));
+  if (list.earlier_version() == 0 || list.earlier_version() < record.earlier_version()) return;
+  if (list.earlier_version() > record.earlier_version()) record.clear_earlier_runs();
+  record.set_earlier_version(list.earlier_version());
+  insert(*record.mutable_earlier_runs(), list.earlier_runs());
+}
+
 }  // namespace
 
 void merge_entries(Record& record, std::span<const Entry> entries, const IsReadable& is_readable,
                    std::mt19937_64& random) {
   const uint64_t present_branch = record.branch();
-  for (const Entry& entry : entries) {
-    record.set_epoch(std::max(record.epoch(), entry.epoch()));
-    insert(*record.mutable_forgotten(), entry.head().forgotten());
-    if (entry.head().has_drains()) merge(*record.mutable_drains(), entry.head().drains());
-  }
+  for (const Entry& entry : entries) record.set_epoch(std::max(record.epoch(), entry.epoch()));
   // Even a run that has had no epoch may have had one on the branch that was lost.
   record.set_epoch(std::max<uint64_t>(record.epoch(), 1));
   begin_branch(record, random);
+  for (const Entry& entry : entries) merge_list(record, entry.head());
+  const EntryHead list = entry_of_forgotten(record, 0).head();
   for (const Entry& entry : entries) {
-    if (entry.head().run() != forgotten_list) merge_run(record, run_in(entry), {present_branch, is_readable});
+    const uint64_t id = entry.head().run();
+    if (id == forgotten_list || (is_passed_over(entry.head(), list) && find_run(record, id) == nullptr))
+      continue;
+    merge_run(record, run_in(entry), {present_branch, is_readable});
   }
-  demote_outlived_runs(record);
+  demote_outlived_runs(record, list);
   auto& runs = *record.mutable_runs();
   const auto is_forgotten = [&](const RunRecord& run) { return contains(record.forgotten(), run.id()); };
   runs.erase(std::remove_if(runs.begin(), runs.end(), is_forgotten), runs.end());

@@ -306,6 +306,17 @@ TEST(Entries, NorOnceTheUpgradedRecordIsLost) {
   ASSERT_EQ(cluster.status().runs_size(), 1);
   EXPECT_EQ(cluster.status().runs(0).run(), kept);
   EXPECT_EQ(stored_record(cluster).earlier_epoch(), record.epoch()) << "its files would need an operator";
+
+  // A client's word shows that the run was lost, and not forgotten.
+  sim::Process& process = cluster.world.add_client("told").restart();
+  std::optional<int> runs;
+  const auto recall = [&] { return KnownCluster{.founded = lineage, .runs = {99}}; };
+  process
+      .emplace<Client>(process.loop(), process.network(),
+                       ClientOptions{.nodes = {cluster.machine(0).address()}, .recall = recall})
+      .status([&](const Answer<ClusterStatus>& answer) { runs = answer.value.runs_size(); });
+  cluster.world.run_for(1min);
+  EXPECT_EQ(runs, 2);
 }
 
 TEST(Entries, AClientThatIsAheadOfAStaleRecordSeesNoStepTwiceAndMissesNoRow) {

@@ -48,7 +48,6 @@ void EntryReplicator::replicate(const Record& record, std::function<void()> done
   std::map<uint64_t, Target> earlier = std::exchange(targets_, {});
   // A new branch may bring back steps that clients have heard of.
   const bool is_new_branch = std::exchange(branch_, record.branch()) != record.branch();
-  earlier_version_ = record.earlier_version();
   for (const RunRecord& run : record.runs()) {
     Target& target = targets_[run.id()] = std::move(earlier[run.id()]);
     if (!covers(target.entry.head().versions(), run.versions())) {
@@ -139,12 +138,9 @@ void EntryReplicator::chase_laggards() {
 bool EntryReplicator::is_news(const EntryHead& head) const {
   if (const auto target = targets_.find(head.run()); target != targets_.end())
     return !covers(target->second.entry.head(), head);
-  // An earlier program forgot the run, and then ceased to list it. That is only inferred: nothing is deleted.
-  if (const uint64_t version = earlier_version_of(head.versions());
-      version != 0 && version < earlier_version_)
-    return false;
-  const auto forgotten = targets_.find(forgotten_list);
-  return forgotten == targets_.end() || !contains(forgotten->second.entry.head().forgotten(), head.run());
+  if (!targets_.contains(forgotten_list)) return true;
+  const EntryHead& list = targets_.at(forgotten_list).entry.head();
+  return !contains(list.forgotten(), head.run()) && !is_passed_over(head, list);
 }
 
 /// A local run has one machine, and counts nodes.

@@ -88,7 +88,6 @@ class EntryReplicator {
   std::map<std::string, Lag> lagging_;  ///< the members that have not synced them all
   std::set<std::string> awaited_;       ///< those of them that a commit waits for
   uint64_t branch_ = 0;                 ///< of the latest secured record
-  uint64_t earlier_version_ = 0;        ///< the same
   Duration chase_at_{};
   std::function<void()> done_;
   bool has_waited_ = false;  ///< for the members, in some commit

@@ -19,6 +19,7 @@ uint64_t size_of(const IdSet& set) {
 uint64_t changes_in(const EntryHead& head) {
   uint64_t sum = 0;
   for (const auto& [branch, changes] : head.versions().changes()) sum += changes;
+  sum += head.earlier_version();
   return sum + size_of(head.forgotten()) + head.drains().open_size() + 2 * size_of(head.drains().ended());
 }
 

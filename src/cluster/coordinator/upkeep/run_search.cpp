@@ -76,7 +76,9 @@ void RunSearch::note(const Member& member) {
   latest_enrolment_ = member.enrolment;
   const auto note_file = [this](const std::string& name) {
     const SaveId id = id_in_name(name).value_or(SaveId{});
-    if (id.epoch > registry_.record().earlier_epoch()) return note_confirmed(id.run);
+    const Record& record = registry_.record();
+    if (id.epoch > record.earlier_epoch() || contains(record.earlier_runs(), id.run))
+      return note_confirmed(id.run);
     if (is_stray(id.run) && stray_.insert(id.run).second) heard_.clear();
   };
   std::ranges::for_each(member.inventory.copies(), note_file, &wire::Heartbeat::Copy::name);
@@ -233,7 +235,11 @@ void RunSearch::advance() {
     for (const auto& entry : missing) {
       if (is_settled(entry)) noted.erase(entry.first);
     }
-    for (const uint64_t run : told_) noted[run] = declaration;
+    for (const uint64_t run : told_) {
+      noted[run] = declaration;
+      // So its entry is not passed over.
+      if (record.earlier_version() != 0) insert(*record.mutable_earlier_runs(), run);
+    }
     // Files alone are those of an upload whose fate another branch has decided.
     for (const uint64_t run : ended)
       insert(noted.erase(run) != 0 ? *record.mutable_lost_runs() : *record.mutable_inherited_uploads(), run);
