@@ -390,7 +390,6 @@ TEST_P(TwoSides, NorAStepThatIsLostWhenTheDisksGoBack) {
   EXPECT_EQ(step_told_after_losing_step_20(), std::nullopt);
 }
 
-/// Expected to fail: see L4 in the README's known issues.
 TEST_P(TwoSides, NotEvenIfALaterStepWasGivenUpBeforeItWasSaved) {
   resume(stranger, most, 30);
   bool has_ended = false;
@@ -400,8 +399,37 @@ TEST_P(TwoSides, NotEvenIfALaterStepWasGivenUpBeforeItWasSaved) {
   ASSERT_EQ(runs_told(traveller, few), std::nullopt);
   recover(few, most);
   ASSERT_TRUE(runs_told(traveller, few));
-  if (step_told_after_losing_step_20() == 10) GTEST_SKIP() << "L4: step 20 is denied";
-  ADD_FAILURE() << "this part of L4 no longer shows: take the skip off";
+  EXPECT_EQ(step_told_after_losing_step_20(), std::nullopt);
+}
+
+TEST_P(TwoSides, OneWordGivesAStepUpForAllThatKnewOfItAndTheirFilesThenNoteEarlierOnes) {
+  resume(stranger, most, 30);
+  bool has_ended = false;
+  command(traveller, most).watch({.ended = [&](const auto&) { has_ended = true; }});
+  cluster.await([&] { return has_ended; });
+  KnownState& noted = traveller.known.states.begin()->second;
+  noted.order = 0;
+  Terminal earlier{cluster.world.add_client("earlier"), traveller.known};
+  earlier.known.states.begin()->second.progress = 21;
+  ASSERT_EQ(runs_told(traveller, few), std::nullopt);
+  recover(few, most);
+  for (Terminal* terminal : {&traveller, &earlier, &traveller, &earlier}) {
+    EXPECT_TRUE(runs_told(*terminal, few));
+    EXPECT_EQ(terminal->known.states.begin()->second.progress, 11);
+  }
+
+  // A record that is rebuilt from the entries knows of no step that was given up.
+  for (const size_t node : few) {
+    cluster.machine(node).cut_power();
+    remove_folder(node, "keeper/");
+    cluster.machine(node).start();
+  }
+  recover(few, most);
+  for (Terminal* terminal : {&traveller, &earlier}) terminal->known.generation = 0;
+  resume(earlier, few, 20);
+  cluster.world.run_for(1min);
+  EXPECT_TRUE(runs_told(traveller, few));
+  EXPECT_EQ(noted.progress, 21);
 }
 
 TEST_P(TwoSides, AWatchNotesEachStepBeforeItTellsOfItAndNoCoordinatorLacksIt) {
