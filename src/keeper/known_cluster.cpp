@@ -26,8 +26,9 @@ std::string to_toml(const std::string& identity, const KnownCluster& known) {
   std::vector<std::string> states;
   states.reserve(known.states.size());
   for (const auto& [run, state] : known.states) {
-    states.push_back(fmt::format(R"({{run = {}, progress = {}, order = "{:016x}", earlier_orders = {}}})",
-                                 run, state.progress, state.order, state.earlier_orders));
+    states.push_back(
+        fmt::format(R"({{run = {}, progress = {}, order = "{:016x}", earlier_orders = {}, losses = {}}})",
+                    run, state.progress, state.order, state.earlier_orders, state.losses));
   }
   return fmt::format(
       "# Nodes and clients keep this up to date. Copy it along with the keys.\n"
@@ -64,7 +65,10 @@ void KnownCluster::update(const KnownCluster& news) {
     KnownState& own = states[run];
     if (std::ranges::count(news.lost_orders, own.order) > 0) own = told;
     if (told.order != 0 && (own.order == 0 || told.earlier_orders > own.earlier_orders)) own = told;
-    own.progress = std::max(own.progress, told.progress);
+    if (std::pair(told.losses, told.progress) > std::pair(own.losses, own.progress)) {
+      own.losses = told.losses;
+      own.progress = told.progress;
+    }
   }
   std::erase_if(states, [this](const auto& state) { return std::ranges::count(runs, state.first) == 0; });
 }
@@ -91,7 +95,7 @@ KnownCluster read_known_cluster(const fs::path& keys, const std::string& identit
       for (const toml::node& node : *states) {
         const Value state(node);
         known.states[count_in(state["run"])] = {count_in(state["progress"]), id_in(state["order"]),
-                                                count_in(state["earlier_orders"])};
+                                                count_in(state["earlier_orders"]), count_in(state["losses"])};
       }
     }
     return known;

@@ -20,6 +20,7 @@ struct KnownState {
   uint64_t progress = 0;  ///< its last saved step plus one, or 0
   uint64_t order = 0;     ///< the id of its latest stop or resume, or 0
   uint64_t earlier_orders = 0;
+  uint64_t losses = 0;  ///< rises when an operator gives a step up, after which `progress` may be lower
 
   bool operator==(const KnownState&) const = default;
 };

@@ -39,7 +39,7 @@ class Reception {
 
   bool may_answer(Held& held);
   std::string why_stale(const Held& held);
-  void describe_record(wire::Response& response) const;
+  void describe_record(const wire::Request& request, wire::Response& response) const;
   Outcome attempt(Held& held, wire::Response& response);
   Outcome attempt_on_run(Held& held, const RunRecord& run, wire::Response& response);
   Outcome attempt_on_unknown_run(const wire::Request& request, wire::Response& response);

@@ -52,6 +52,8 @@ TEST(KnownCluster, KeepsTheLatestStateOfEachRunThatItLists) {
   EXPECT_EQ(after(5, {31, 9, 1}), (States{{5, {31, 9, 1}}}));
   EXPECT_EQ(after(5, {11, UINT64_MAX, 0}), (States{{5, {31, 9, 1}}}));
   EXPECT_EQ(after(6, {11, 3, 0}), (States{{5, {31, 9, 1}}}));
+  EXPECT_EQ(after(5, {21, 9, 1, 1}), (States{{5, {21, 9, 1, 1}}}));
+  EXPECT_EQ(after(5, {31, 9, 1, 0}), (States{{5, {21, 9, 1, 1}}}));
 }
 
 TEST(KnownCluster, AWatchThatWritesWithoutAPauseUndoesNobodysNews) {

@@ -16,7 +16,7 @@ constexpr size_t most_named_nodes = 20;
 
 bool implies(const ToldState& one, const ToldState& other) {
   return one.run() == other.run() && one.order().id() == other.order().id() &&
-         one.progress() >= other.progress();
+         one.progress() >= other.progress() && one.losses() >= other.losses();
 }
 
 std::string words_for(const ToldState& told) {
@@ -91,6 +91,7 @@ void RunSearch::hear(const wire::Request& request) {
     ToldState step = told, order = told;
     step.clear_order();
     order.clear_progress();
+    order.clear_losses();
     // The steps that followed a missing order return with it, or are given up with it.
     note_confirmed(told.order().id() != 0 && lacks(order) ? order : step);
   }
@@ -123,7 +124,12 @@ std::vector<MissingState> RunSearch::states_to_note(bool all_are_heard) const {
     *states.emplace_back().mutable_told() = told;
     states.back().set_declaration(list_ ? list_->declaration : 0);
   }
-  std::erase_if(states, [this](const MissingState& state) { return !lacks(state.told()); });
+  // A step that was given up stays, since answers count those.
+  std::erase_if(states, [this](const MissingState& state) {
+    const ToldState& told = state.told();
+    return state.is_lost() && !told.has_order() ? find_run(registry_.record(), told.run()) == nullptr
+                                                : !lacks(told);
+  });
   for (MissingState& state : states) {
     if (all_are_heard && !awaits_word_after(state.declaration())) state.set_is_lost(true);
   }

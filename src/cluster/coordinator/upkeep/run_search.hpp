@@ -11,7 +11,8 @@
 // The search ends when every node that the keepers list has joined since the latest sign, or is drained or
 // declared gone. But the last two signs show that confirmed work is missing. A node that was declared gone
 // may be at work, and a stale record does not list every node, so that work is given up only after a further
-// `halo cluster recover`.
+// `halo cluster recover`. A step that is given up excuses only the words of clients that heard before then,
+// which have no more `losses` than it has.
 //
 // The record notes the end of each search, so that a node which is lost later does not start it again.
 #pragma once
