@@ -10,7 +10,6 @@ import pytest
 
 from cluster import PORT, Cluster
 from harness import wait_until
-from known_bugs import expect, known_bug
 from networks import Loopback
 from test_lost_record import run_to_end, runs, start
 
@@ -59,11 +58,10 @@ def test_recover_waits_until_a_named_machine_with_an_earlier_release_is_switched
 
 
 @pytest.mark.long
-@known_bug("U1")
 def test_recover_also_waits_for_an_earlier_release_that_only_the_nodes_reach(run_dir):
     with Cluster(run_dir, 3, Loopback()) as cluster:
         start(cluster.nodes)
-        run_to_end(cluster, "first", "--nodes=3")
+        run_id = run_to_end(cluster, "first", "--nodes=3")
         cluster.cut_all_power()
         updated, *others = cluster.nodes
         with earlier_release_at(others[0], answers_clients=False) as answered:
@@ -72,4 +70,7 @@ def test_recover_also_waits_for_an_earlier_release_that_only_the_nodes_reach(run
             words = ["cluster", "recover", "--gone", *(node.address for node in others)]
             with cluster.command(*words, timeout_s=90) as client:
                 outcome = client.finish(code=None)
-        expect(outcome.code != 0, "it went on beside a machine that answers")
+        assert outcome.code != 0, "it went on beside a machine that answers"
+        assert "runs another release" in outcome.errors
+        cluster.ask(*words)
+        assert run_id in runs(cluster)
