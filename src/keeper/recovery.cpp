@@ -145,6 +145,7 @@ void Recovery::heard(const Address& from, ByteView message) {
   has_new_steward_ |= answer.was_without_steward && !view.steward().empty();
   const State state = state_in(view);
   if (std::exchange(answer.state, state) != state) answer.since = loop_.now();
+  for (const Address& node : view.other_versions()) note_other_version(node);
   // Both obstacles below are also met for a moment while a cluster gets going.
   const bool has_lasted = loop_.now() - answer.since >= time_to_notice;
   if (state != State::works) {

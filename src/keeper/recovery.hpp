@@ -6,8 +6,8 @@
 //
 // If the only cluster that works is one of the machines that were named, and other nodes wait, going on would
 // make a second. The word is then held back until those machines fall silent, or the others reach them.
-// A named machine that answers in another version of the protocol may be in such a cluster, and counts as
-// one.
+// A named machine that answers the command or a node in another version of the protocol may be in such a
+// cluster, and counts as one.
 #pragma once
 
 #include <functional>

@@ -131,17 +131,21 @@ void require_utf8(const std::string& name, const char* option) {
       loop.post(std::move(done));
     });
   };
+  Keeper* started_keeper = nullptr;
+  const auto met_other_version = [&](const Address& peer) { started_keeper->heard_of_other_version(peer); };
   TcpNetwork network(loop, {.keys = keys_in(cluster.keys),
                             .listen = host + port,
                             .advertise = port == ":0" ? "" : address,
                             .encrypt_bulk = cluster.encrypt_bulk,
-                            .bulk_threads = bulk_threads(options.node)});
+                            .bulk_threads = bulk_threads(options.node),
+                            .on_other_version = met_other_version});
   RealDisk disk(loop, lock.pinned());
   const std::unique_ptr<Keeper> keeper =
       options.solo ? make_solo_keeper(loop, disk)
                    : make_cluster_keeper(
                          loop, network, cluster,
                          {options.data_folder, options.etcd, host, node_options.machine, lock.pinned()});
+  started_keeper = keeper.get();
   Node node(loop, network, disk, *keeper, std::move(node_options));
   watchdog.start([&](const Death& death) { loop.post([&node, death] { node.note_crash(death); }); });
   const std::jthread lookout = leave_when_displaced(lock, watchdog, ends_with_folder);
