@@ -146,15 +146,30 @@ until the step is computed again.
 
 **Cause.** A client's word does not say whether it heard of its step before or after the operator gave one up. `RunSearch::note_confirmed` takes every step up to the lost one for the old news.
 
-**Not mended.** To excuse only the very step that was given up would take a few lines, and was not built. Each client that had heard of another step on the lost side would then need a `recover` of its own.
-And it would miss that step itself when it is saved anew, and every client whose file still has it. A whole fix must count the losses in the record, in answers and in `known.toml`.
+**Fix.** A run's state, in answers and in `known.toml`, has a count of `losses`. An answer's count is above that of every step which was given up, and such a step excuses only words with no higher count than its own.
+A client takes a step with a higher count in place of its own, so its file also notes the steps that are saved anew. A record that is rebuilt has lost the count, so an answer never has a lower one than the request.
+
+**Tests.** `NotEvenIfALaterStepWasGivenUpBeforeItWasSaved` and `OneWordGivesAStepUpForAllThatKnewOfItAndTheirFilesThenNoteEarlierOnes` in `TwoSides`, and `KnownCluster.KeepsTheLatestStateOfEachRunThatItLists`.
+
+**Cost.** One field, and one key in `known.toml`, which counts as 0 in older files. The record keeps a step that was given up until its run is forgotten.
+A client that hears of the step again from the other side, after it has heard that the step was given up, holds commands up once more.
+
+| Option that lost | Why |
+| --- | --- |
+| Excuse only the very step that was given up | Each client that had heard of another step on the lost side would need a `recover` of its own. And that step itself would not be missed when it is saved anew |
+| Keep the highest step and the highest count apart | An old answer, or an old copy of the file, would bring the lost step back under the new count |
 
 ## Still open
 
-Each has a test in `TwoSides` that is expected to fail.
+A run is denied while its entry and all its saved steps are on absent nodes that this side never listed, even if its upload's files are here. `TwoSides.NorOneOfWhichOnlyTheUploadHasReturned` is expected to fail.
+No fix is possible, for two reasons.
 
-- A step that is lost after a later one was given up is not missed: see above.
-- A run is denied while its entry and all its saved steps are on absent nodes that this side never listed, even if its upload's files are here.
+- **Without the upload's files** nothing here tells of the run or of those nodes. Every message and every disk is as if the other side had taken no run and no newcomer. All machines are then back, and the cluster must answer (P38).
+  Whatever more we wrote down would be on the absent nodes, or among what the returning ones have lost or were cut off from.
+- **With them** it is as if there had been no newcomer, and the power had failed just before the upload was handed in, which ended the client too. Again all machines are back, and nothing was confirmed.
+  To wait there was [tried](#a-run-whose-entry-is-on-a-newcomer): it breaks P38 after a much likelier fault, and leaves the first case as it is.
+
+A client that was told of the run is not answered without it in either case, nor is any other after that.
 
 **An order that no disk has.** Seed 10801000031 then failed. Three of four disks went back to before a resume that had been confirmed while the fourth node was paused. The cluster rightly waits, where it used to answer
 as if the resume had never been given, and the simulation had no operator for that. Its operator now gives `recover` if, and only if, a strike has taken from every disk an order that clients were told of.

@@ -30,11 +30,14 @@ answered no client, or a forgotten run returned.
 
 **More than 32 forgotten runs.** That fix left a gap, which its author noted: 1c83617 lists only the last 32 runs that it has forgotten, so earlier ones returned from their entries, without files.
 Each commit now also lists its runs in `counted_runs`, which 1c83617 keeps. That version removes a run only to forget it, so one that is listed there and missing is forgotten. It costs up to ten bytes for each run.
-`RecordMerge.ARunStaysForgottenThatAnEarlierVersionNoLongerLists` shows it. Before the first upgrade there is no such list, and [U4's fix](u3-u4-forgotten-before-an-upgrade.md) needs the upgraded record. Without that, U1's case stays open, with a test that is expected to fail.
+`RecordMerge.ARunStaysForgottenThatAnEarlierVersionNoLongerLists` shows it. Before the first upgrade there is no such list, and U4's fix must infer what was forgotten. [One case remains](u3-u4-forgotten-before-an-upgrade.md#what-remains).
 
 ## `recover` beside machines with the earlier version
 
 The same tester saw `recover` go on although the named machines answered, in an older protocol. They might have been at work, which made a second cluster. A refused greeting had looked like silence.
 The network now tells the command of it, which holds its word back and says why (`test_other_releases.py`, with a stand-in for that version's greeting).
-It costs availability: a named machine that runs another release must be updated or switched off, even if it is idle. One that only the nodes reach, and not the command, is still taken for silent,
-which a test in the same file shows. It is expected to fail.
+It costs availability: a named machine that runs another release must be updated or switched off, even if it is idle.
+
+**One that only the nodes reach** was still taken for silent, as the author of that fix noted. A node's network now tells its keeper of such answers, and the keeper names those of the last 5 s
+in each answer to the command, which treats them as its own. The nodes call the named machines throughout their 18 s of listening. The second test in that file shows it.
+It costs one field, and the command waits up to 10 s after such a machine has been switched off. To let each candidate wait by itself lost as an option: one that does not reach the machine would go on.

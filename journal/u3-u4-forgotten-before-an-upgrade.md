@@ -10,7 +10,7 @@
 
 **The fix.** The upgrade notes the record's epoch in `earlier_epoch`. A file of no later epoch is a stray: every node is heard, and then the cluster goes on. `test_old_saves.py` shows it.
 
-**What it costs.** One field. The files stay on that node's disk. Entries do not carry the field, so if the record is lost as well, such files need the operator's `recover`.
+**What it costs.** One field. The files stay on that node's disk.
 
 ## U4: its entry stopped the user's run
 
@@ -27,8 +27,46 @@
 
 Listing the run as forgotten lost as an option, since that deletes files on the strength of an inference.
 
-**What it costs.** One field. After `recover` or the loss of the record, the run can be listed again, and must be forgotten again. A run that 1c83617 had itself lost, by going on from a stale record
+**What it costs.** One field. A run that 1c83617 had itself lost, by going on from a stale record
 with 32 forgotten runs until it had the higher version, is not brought back by the upgrade.
 
-**What remains.** Another tester lost the record after an upgrade at which no run was listed. The forgotten run was then the newest of its kind, so it was not put back, and it stopped the user's run.
-It could be put back whenever any run has been begun since the upgrade, or entries could carry `earlier_version`. Neither has been tried. A test in `RecordMerge` is expected to fail.
+## U4 again: the record is lost after the upgrade
+
+**How it showed.** An independent tester of that fix lost the record after an upgrade at which no run was listed. The forgotten run returned as active, and stopped the user's run.
+
+**The cause.** Only the record had `earlier_version`. And the run was put back only if another run came from a newer record of 1c83617.
+
+**The fix.** The entry that lists the forgotten runs carries what the upgraded record knew: its version, its epoch, and the runs that it still had (`earlier_runs`). Of two such lists the higher version counts.
+
+| A run that only an older record of 1c83617 lists | What happens |
+| --- | --- |
+| Is in `earlier_runs` | It was not forgotten. Any entry of it is taken, and its saved steps make the cluster wait for one |
+| Is not in the record | Its entry is passed over, also by a record that is rebuilt, and its files need no operator. If a client knows of the run, it is taken after all |
+| Is in the record | It is stopped and put first, even if it has stepped since, unless a user has resumed it |
+
+Without the list, a run that was begun after the upgrade still counts as later than all that nobody has resumed since.
+
+**Tests.** `ForgottenBeforeAnUpgrade`, `Entries.NorOnceTheUpgradedRecordIsLost`, and `RecordMerge.ARunThatWasForgottenBeforeAnUpgradeDisplacesNoRunThatWasBegunAfterIt`.
+The first replaces a test that could not be met: its record had never forgotten a run, so it demanded that a lost run stay lost.
+
+**What it costs.** One field in the record and three in that entry, with some 12 bytes for each run that was listed at the upgrade, for ever. The entry is sent to every node whenever a run is forgotten.
+A run that 1c83617 had itself lost, as above, no longer returns by the loss of the record either, unless a client knows of it. Its files and entry stay.
+
+| Option that lost | Why |
+| --- | --- |
+| Carry only the version | If a kept run's newer entry were damaged, its old one would be passed over, and a confirmed run lost |
+| Stop every old run once a run has been begun since the upgrade | In U1's case the run that was truly at work would return stopped |
+| Carry the highest id of 1c83617 | A stale record gives the same serial numbers out again, so it proves no more than the version |
+
+## What remains
+
+A run that a record already lists is never taken from it on this inference. So if the former witness's record wins, or its entries come before any newer list, the forgotten run stays, stopped, until it is forgotten again.
+`ForgottenBeforeAnUpgrade.NorDoesItStayInARecordThatHasGoneBack` shows that, and is expected to fail.
+
+No safe fix is possible. Take record B, which lists run X, and record A, which has a higher version and 32 forgotten runs, and knows nothing of X.
+
+1. A descends from B. X was forgotten, and then 32 more.
+2. The machines of B went on from a stale record, as 1c83617 could, and confirmed X. Those of A had given its serial number to another run, forgotten that, and then 32 more.
+
+1c83617 keeps no ancestry of its records, so both leave the same two records, and in both X's files are on the machines of B only. To remove X is right in the first case, and loses a confirmed run in the second,
+which the cluster may have listed a moment before.
