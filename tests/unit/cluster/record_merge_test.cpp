@@ -259,6 +259,70 @@ TEST(RecordMerge, ALostResumeUndoesTheStopThatItSaw) {
   EXPECT_EQ(stale.status(id).phase(), RUN_ACTIVE);
 }
 
+TEST(RecordMerge, ALostResumeExtendsARunThatIsDoneOnAFurtherHistory) {
+  for (const RunPhase phase : {RUN_ACTIVE, RUN_STOPPED}) {
+    for (const bool is_own : {false, true}) {
+      Line line;
+      const uint64_t id = line.submit();
+      Line stale = line.fork();
+      line.save(10);
+      line.end(RUN_STOPPED);
+      line.resume(200);
+      if (phase == RUN_STOPPED) line.end(phase);
+      stale.save(100);
+      stale.end(RUN_DONE);
+      Line& own = is_own ? line : stale;
+      own.repair_from(is_own ? stale : line);
+      EXPECT_EQ(own.status(id).phase(), phase);
+      EXPECT_EQ(own.status(id).definition().steps(), 200);
+      EXPECT_EQ(own.status(id).saved_step(), 100);
+      EXPECT_TRUE(keeps(own.status(id).definition(), 100));
+    }
+  }
+}
+
+TEST(RecordMerge, ButDoesNotPassTheModelsEnding) {
+  Line line;
+  const uint64_t id = line.submit();
+  Line stale = line.fork();
+  line.resume(200);
+  stale.save(50);
+  stale.commit([](RunRecord& run) { end_at(*run.mutable_definition(), 50); });
+  stale.end(RUN_DONE);
+  stale.repair_from(line);
+  EXPECT_EQ(stale.status(id).phase(), RUN_DONE);
+  EXPECT_EQ(stale.status(id).definition().steps(), 50);
+}
+
+TEST(RecordMerge, ALostStopBringsTheStepsOfTheResumeBeforeIt) {
+  Line line;
+  const uint64_t id = line.submit();
+  Line stale = line.fork();
+  line.resume(200);
+  line.end(RUN_STOPPED);
+  stale.save(40);
+  stale.repair_from(line);
+  EXPECT_EQ(stale.status(id).phase(), RUN_STOPPED);
+  EXPECT_EQ(stale.status(id).definition().steps(), 200);
+}
+
+TEST(RecordMerge, ALostResumeMakesARunTheLatestThatIsDoneOnAFurtherHistory) {
+  Line line;
+  const uint64_t id = line.submit();
+  Line stale = line.fork();
+  line.end(RUN_STOPPED);
+  line.submit();
+  line.end(RUN_DONE);
+  const Record before = line.record;
+  activate_run(line.record, *find_run(before, id));
+  count_changes(before, line.record);
+  stale.save(100);
+  stale.end(RUN_DONE);
+  stale.repair_from(line);
+  EXPECT_EQ(stale.status(0).run(), id);
+  EXPECT_EQ(stale.status(0).phase(), RUN_DONE);
+}
+
 TEST(RecordMerge, TheResultsOfThreeHistoriesAreAllKept) {
   Line common;
   const uint64_t id = common.submit();

@@ -460,6 +460,31 @@ TEST_P(TwoSides, ANewWatchIsNotGivenAnEarlierRunForTheLatest) {
   EXPECT_FALSE(cluster.world.run_until([&] { return has_ended; }, 1min));
 }
 
+TEST_P(TwoSides, ARunThatWasBegunAfterTheOperatorsWordGoesOnAlsoIfTheNodesHaveRestartedSince) {
+  const auto begin_a_run = [&](Terminal& terminal, const Side& side, uint64_t steps) {
+    std::optional<Answer<RunStatus>> answer;
+    command(terminal, side).submit({gossips(steps), bytes_of("gossips")}, [&](auto given) {
+      answer = given;
+    });
+    cluster.await([&] { return answer.has_value(); });
+    return answer.value().value.run();
+  };
+  for (const size_t node : all) cluster.machine(node).faults.compute_slowdown = 100;
+  resume(stranger, most, 11);
+  cluster.world.run_for(2min);
+  const uint64_t earlier = begin_a_run(stranger, most, 100000);
+  for (const size_t node : most) cluster.machine(node).cut_power();
+  const uint64_t later = begin_a_run(traveller, few, 200000);
+  for (const size_t node : few) cluster.machine(node).restart();
+  cluster.world.run_for(1min);
+  cluster.world.heal();
+  for (const size_t node : most) cluster.machine(node).start();
+  cluster.world.run_for(1min);
+  const std::vector<uint64_t> runs = runs_told(traveller, all).value();
+  EXPECT_THAT(runs, Contains(earlier));
+  EXPECT_EQ(runs.back(), later);
+}
+
 TEST_P(TwoSides, ARunThatIsSoughtCanBeForgotten) {
   const uint64_t run = finish_a_run(traveller, most);
   std::optional<Answer<ClusterStatus>> answer;
