@@ -60,29 +60,36 @@ bool has_later_command(const RunRecord& run, const RunRecord& other, uint64_t pr
   return rank(run) > rank(other);
 }
 
-/// The other history may have had the later stop or resume. A resume undoes no ending that it never saw, and
-/// the step of a stop that it never saw is kept.
+/// The other history may have had the later stop or resume, and with it another last step. A resume undoes no
+/// failure and no ending by the model that it never saw, and a result that it never saw is kept.
 void take_command(RunRecord& winner, const RunRecord& loser, uint64_t present_branch) {
-  const bool is_paused = winner.phase() == RUN_STOPPED || winner.phase() == RUN_ACTIVE;
-  if (!is_paused || !has_later_command(loser, winner, present_branch)) return;
-  winner.set_activation(std::max(winner.activation(), loser.activation()));
-  winner.set_activated_on(loser.activated_on());
+  if (!has_later_command(loser, winner, present_branch)) return;
   RunDefinition& definition = *winner.mutable_definition();
-  if (loser.phase() == RUN_STOPPED && ended_as_asked(loser)) {
-    winner.set_phase(RUN_STOPPED);
-    winner.set_stepping(false);
-  } else if (loser.phase() == RUN_ACTIVE && !definition.has_asked_steps() &&
-             loser.definition().steps() >= progress_of(winner)) {
-    const std::optional<uint64_t> step = last_saved_step(winner);
-    const bool is_unseen_result = ended_as_asked(winner) && !covers(loser.versions(), winner.commanded_at());
-    if (is_unseen_result && step && !keeps(definition, *step)) definition.add_keep_steps(*step);
-    definition.set_steps(loser.definition().steps());
-    winner.set_phase(RUN_ACTIVE);
-    winner.clear_reason();
-  } else {
-    return;
-  }
+  const uint64_t steps = asked_steps_of(loser.definition());
+  const bool has_seen_command = covers(loser.versions(), winner.commanded_at());
+  const bool is_done = winner.phase() == RUN_DONE;
+  const bool takes_steps = !definition.has_asked_steps() && steps >= progress_of(winner) &&
+                           (loser.phase() == RUN_ACTIVE || has_seen_command || steps > definition.steps());
+  if (takes_steps) definition.set_steps(steps);
+  if (winner.phase() == RUN_FAILED || (is_done && !takes_steps)) return;
+  const bool resumes = loser.phase() == RUN_ACTIVE && takes_steps;
+  const bool stops = !resumes && (is_done || (loser.phase() == RUN_STOPPED && ended_as_asked(loser)));
+  if (!resumes && !stops) return;
+  const std::optional<uint64_t> step = last_saved_step(winner);
+  const bool is_unseen_result = is_done || (resumes && ended_as_asked(winner) && !has_seen_command);
+  if (is_unseen_result && step && !keeps(definition, *step)) definition.add_keep_steps(*step);
+  winner.set_phase(resumes ? RUN_ACTIVE : RUN_STOPPED);
+  resumes ? winner.clear_reason() : winner.set_stepping(false);
   *winner.mutable_commanded_at() = loser.commanded_at();
+}
+
+/// Whichever history last made the run the latest has done so for both.
+void take_activation(RunRecord& winner, const RunRecord& loser, uint64_t present_branch) {
+  const auto rank = [&](const RunRecord& run) {
+    return std::pair(present_branch != 0 && run.activated_on() == present_branch, run.activation());
+  };
+  if (rank(loser) > rank(winner)) winner.set_activated_on(loser.activated_on());
+  winner.set_activation(std::max(winner.activation(), loser.activation()));
 }
 
 /// What a merge needs to know beside the record and the entries.
@@ -95,6 +102,7 @@ void join_histories(const Record& record, RunRecord& own, RunRecord other, const
   if (rank_of(other) > rank_of(own)) own.Swap(&other);
   take_saves(own, other, known.is_readable);
   take_command(own, other, known.present_branch);
+  take_activation(own, other, known.present_branch);
   for (const auto& [branch, changes] : other.versions().changes()) {
     uint64_t& joined = (*own.mutable_versions()->mutable_changes())[branch];
     joined = std::max(joined, changes);
