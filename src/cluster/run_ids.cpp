@@ -11,6 +11,7 @@ namespace {
 
 constexpr uint64_t least_id = 100'000'000'000;
 constexpr int most_uploads = 64;
+constexpr uint64_t activations_per_generation = uint64_t{1} << 20;
 
 void remove_id(Record& record, uint64_t id) {
   if (const auto run = std::ranges::find(record.runs(), id, &RunRecord::id); run != record.runs().end())
@@ -50,9 +51,11 @@ void withdraw_upload(Record& record, uint64_t id) {
   abandon_upload(record, id);
 }
 
-void make_latest(Record& record, RunRecord run) {
+void make_latest(Record& record, RunRecord run, uint64_t generation) {
   remove_id(record, run.id());
-  uint64_t latest = run.activation();
+  // A record that has gone back has an earlier generation than clients have met.
+  generation = std::max(generation, record.later_generation() + 1);
+  uint64_t latest = std::max(run.activation(), generation * activations_per_generation);
   for (const RunRecord& other : record.runs()) latest = std::max(latest, other.activation());
   run.set_activation(latest + 1);
   run.set_activated_on(record.branch());
@@ -60,11 +63,11 @@ void make_latest(Record& record, RunRecord run) {
   *record.add_runs() = std::move(run);
 }
 
-void activate_run(Record& record, RunRecord run) {
+void activate_run(Record& record, RunRecord run, uint64_t generation) {
   run.set_phase(RUN_ACTIVE);
   run.clear_reason();
   note_command(record, run);
-  make_latest(record, std::move(run));
+  make_latest(record, std::move(run), generation);
 }
 
 void forget_run(Record& record, uint64_t id) {

@@ -203,7 +203,7 @@ Response::Outcome Admission::submit(const Address& client, const Request::Submit
   files.write_to(run);
   const auto admit = [&](Record& record) {
     while (request.forget_earlier_runs() && !record.runs().empty()) forget_run(record, record.runs(0).id());
-    activate_run(record, run);
+    activate_run(record, run, registry_.generation());
     while (!record.uploads().empty()) abandon_upload(record, record.uploads(0));
   };
   const auto make_room_and_admit = [&](Record& record) {
