@@ -7,6 +7,33 @@ namespace {
 
 class RoundTrip : public testing::TestWithParam<medley::Case> {};
 
+/// A repair of the record keeps a step that the history which it takes has passed unsaved.
+TEST_P(RoundTrip, AnArchiveOfAStepThatWasNotAnnouncedHasItsRows) {
+  const medley::Case& one = GetParam();
+  const auto step = static_cast<uint64_t>(one.steps);
+  const ScratchFolder scratch;
+  Reference original(one.load(), 3);
+  run_case(original, one);
+  RunRecord record = archived(scratch / "first", one, original.state()).record();
+  uint64_t next_row = 0;
+  for (const uint64_t announced : {step + 2, step + 4}) {
+    SavedStep& saved = *record.mutable_history()->add_recent()->mutable_saved();
+    saved.set_step(announced);
+    while (next_row <= announced) saved.add_ledger()->set_step(next_row++);
+  }
+  SavedRun run = SavedRun::in_folders({scratch / "first"}, record);
+  write_archive(run, run.state(), scratch / "second");
+
+  std::vector<SavedStep> told;
+  open_archive(scratch / "second").for_each_saved_step([&](const SavedStep& saved) {
+    told.push_back(saved);
+  });
+  ASSERT_EQ(told.size(), 1U);
+  EXPECT_EQ(told[0].step(), step);
+  EXPECT_EQ(told[0].digest(), original.digest().hex());
+  EXPECT_EQ(told[0].ledger_size(), one.steps + 1);
+}
+
 TEST_P(RoundTrip, KeepsEveryBit) {
   const medley::Case& one = GetParam();
   const ScratchFolder scratch;
