@@ -42,14 +42,23 @@ class PieceWriter {
   uint64_t bytes_ = 0;
 };
 
-/// The history up to `step`, as one chapter for each few megabytes.
-void copy_history(SavedRun& run, uint64_t step, ArchiveWriter& writer, History& history) {
+/// The history up to `state`, as one chapter for each few megabytes.
+void copy_history(SavedRun& run, const Manifest& state, ArchiveWriter& writer, History& history) {
   constexpr size_t chapter_bytes = size_t{4} << 20;
   Announcements chapter;
   size_t bytes = 0;
   uint64_t count = 0;
-  run.for_each_saved_step([&](const SavedStep& saved) {
-    if (saved.step() > step) return;
+  const uint64_t step = state.id.step;
+  run.for_each_saved_step([&](SavedStep saved) {
+    if (saved.step() > step) {
+      // A step that a repair of the record has kept may have its rows in the announcement of a later one.
+      while (!saved.ledger().empty() && saved.ledger().rbegin()->step() > step)
+        saved.mutable_ledger()->RemoveLast();
+      if (saved.ledger().empty()) return;
+      saved.set_step(step);
+      saved.set_agents(state.agents);
+      saved.set_digest(state.digest.hex());
+    }
     *chapter.add_entries()->mutable_saved() = saved;
     ++count;
     bytes += saved.ByteSizeLong();
@@ -97,7 +106,7 @@ void write_archive(SavedRun& run, const Manifest& state, const fs::path& folder)
   record.mutable_last_saved()->set_agents(state.agents);
   record.mutable_last_saved()->set_digest(state.digest.hex());
   files.write_to(record);
-  copy_history(run, state.id.step, writer, *record.mutable_history());
+  copy_history(run, state, writer, *record.mutable_history());
   writer.finish(record);
 }
 
