@@ -119,4 +119,3 @@ With the wait for holders and the new coordinator's, 4,100 further new schedules
 - If the only newer entry is away for good, the run goes on from the stale step, and nobody can know.
 - A holder that is lost or fails between a piece and the entry has a copy without an entry, until it is mended.
 - A cluster that has been cut down to one machine shows a step whose entry may never have been on two, with a warning.
-- A `halo resume` on one history does not revive a run that is done on a further one. Give it again.
