@@ -299,7 +299,9 @@ TEST(Entries, NorOnceTheUpgradedRecordIsLost) {
   const uint64_t lineage = decode_entry(*cluster.machine(3).drive().durable(entry_path(kept))).lineage();
   Record empty;
   empty.set_version(1);
+  empty.set_first_epoch(1);  // so that all nodes join before the repair
   put_back(cluster, 4, empty);
+  cluster.machine(3).drive().replace(piece_name({99, 5, record.epoch()}, 0, 0), bytes_of("a saved step"));
   cluster.machine(3).drive().replace(entry_path(99), encode_entry(entries_never_written(other, lineage)[0]));
   for (size_t node = 0; node < 4; ++node) cluster.machine(node).start();
   cluster.world.run_for(30s);
