@@ -46,6 +46,8 @@ with 32 forgotten runs until it had the higher version, is not brought back by t
 
 Without the list, a run that was begun after the upgrade still counts as later than all that nobody has resumed since.
 
+The first attempt judged a node's files as it joined, before the list had been merged, and so took them for proof of a confirmed run. The tester's script showed that. They are now judged after the repair.
+
 **Tests.** `ForgottenBeforeAnUpgrade`, `Entries.NorOnceTheUpgradedRecordIsLost`, and `RecordMerge.ARunThatWasForgottenBeforeAnUpgradeDisplacesNoRunThatWasBegunAfterIt`.
 The first replaces a test that could not be met: its record had never forgotten a run, so it demanded that a lost run stay lost.
 

@@ -69,23 +69,33 @@ void RunSearch::note_confirmed(const ToldState& told) {
   heard_.clear();
 }
 
-/// Files of another branch come only with a node that joins. A run has no epoch before it is confirmed.
-/// But a run from before an upgrade may have been forgotten without a trace in the record.
+/// Files of another branch come only with a node that joins.
 void RunSearch::note(const Member& member) {
   if (member.enrolment <= latest_enrolment_) return;
   latest_enrolment_ = member.enrolment;
   const auto note_file = [this](const std::string& name) {
     const SaveId id = id_in_name(name).value_or(SaveId{});
-    const Record& record = registry_.record();
-    if (id.epoch > record.earlier_epoch() || contains(record.earlier_runs(), id.run))
-      return note_confirmed(id.run);
-    if (is_stray(id.run) && stray_.insert(id.run).second) heard_.clear();
+    if (is_missing(id.run)) unjudged_[id.run] = std::max(unjudged_[id.run], id.epoch);
   };
   std::ranges::for_each(member.inventory.copies(), note_file, &wire::Heartbeat::Copy::name);
   std::ranges::for_each(member.inventory.unreadable(), note_file);
 }
 
+/// A run has no epoch before it is confirmed. But one from before an upgrade may have been forgotten without
+/// a trace in the record, and only a record that has been repaired knows of that upgrade.
+void RunSearch::judge_files() {
+  const Record& record = registry_.record();
+  for (const auto& [run, epoch] : std::exchange(unjudged_, {})) {
+    if (epoch > record.earlier_epoch() || contains(record.earlier_runs(), run)) {
+      note_confirmed(run);
+    } else if (is_stray(run) && stray_.insert(run).second) {
+      heard_.clear();
+    }
+  }
+}
+
 void RunSearch::hear(const wire::Request& request) {
+  judge_files();
   for (const uint64_t run : request.known_runs()) note_confirmed(run);
   for (const ToldState& told : request.states()) {
     ToldState step = told, order = told;
@@ -204,6 +214,7 @@ void RunSearch::ask_keepers() {
 }
 
 void RunSearch::advance() {
+  judge_files();
   const auto& missing = registry_.record().missing_runs();
   std::erase_if(told_, [&](uint64_t run) { return !is_missing(run) || missing.contains(run); });
   std::erase_if(stray_, [&](uint64_t run) { return !is_stray(run); });

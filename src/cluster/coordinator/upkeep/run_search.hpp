@@ -17,6 +17,7 @@
 // The record notes the end of each search, so that a node which is lost later does not start it again.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "cluster/coordinator/facts/registry.hpp"
@@ -53,6 +54,7 @@ class RunSearch {
   void note_confirmed(const ToldState& told);
   std::vector<MissingState> states_to_note(bool all_are_heard) const;
   std::vector<Address> absent_nodes(bool departed_too) const;
+  void judge_files();
   void ask_keepers();
 
   const Services& services_;
@@ -61,9 +63,10 @@ class RunSearch {
   Keeper& keeper_;
   std::function<void()> changed_;
 
-  std::set<uint64_t> told_;             ///< by clients or saved steps, and not yet noted in the record
-  std::vector<ToldState> told_states_;  ///< the same
-  std::set<uint64_t> stray_;            ///< known from the files of their uploads
+  std::map<uint64_t, uint64_t> unjudged_;  ///< the highest epoch among the files of each run that was missing
+  std::set<uint64_t> told_;                ///< by clients or saved steps, and not yet noted in the record
+  std::vector<ToldState> told_states_;     ///< the same
+  std::set<uint64_t> stray_;               ///< known from the files of their uploads
   std::set<Address> heard_;  ///< have been members since the latest sign, and the record has their entries
   uint64_t later_generation_ = 0;  ///< as in Record, where it may not be noted yet
   uint64_t latest_enrolment_ = 0;
