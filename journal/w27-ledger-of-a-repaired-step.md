@@ -6,6 +6,6 @@
 
 **The fix.** That announcement is cut back to the archived step.
 
-**The test.** `tests/unit/output/archived_history_test.cpp`.
+**The test.** `tests/unit/output/archived_history_test.cpp`, and `RoundTrip.AnArchiveOfAStepThatWasNotAnnouncedHasItsRows`.
 
 **What it cost.** Nothing.

@@ -1,6 +1,6 @@
-# W35 to W37: wrong answers after a repair of the record
+# W35 and W36: wrong answers after a repair of the record
 
-An independent tester of the operator's tools found all three on real processes. Two of four machines were down while the others took orders. Then those were down, `recover` was given, and they returned. No saved step was lost.
+An independent tester of the operator's tools found both on real processes. Two of four machines were down while the others took orders. Then those were down, `recover` was given, and they returned. No saved step was lost.
 
 ## W35: a confirmed resume was dropped
 
@@ -25,11 +25,3 @@ The higher activation is always taken (`take_command` and `take_activation` in `
 
 **What it costs.** A few bytes for each run, and no new field. It is no clock: if two sides take runs at the same time, or all disks go back and no client tells of the later generation, the run that goes on may be the earlier.
 The other is stopped, and says why.
-
-## W37: the archive of a step that a repair had kept lacked its rows
-
-**How it showed.** A run was stopped at step 36, and the stale side went on to its end. The archive of step 36 had no ledger and no observables, and gave no warning.
-
-**The cause.** The history that was taken had never announced step 36, so its rows were in the announcement of a later step, which the archive left out whole.
-
-**The fix.** That announcement is cut at the step. `RoundTrip.AnArchiveOfAStepThatWasNotAnnouncedHasItsRows` shows it. It costs nothing, but such an archive must be written again.
