@@ -54,7 +54,6 @@ TEST(PreviousSave, OutlivesTheEndOfARunOnFourMachinesAndLaterRunsToo) {
   EXPECT_THAT(steps_on(all), ElementsAre(5, 20, 30));
 }
 
-/// Expected to fail: see N2 in the README's known issues.
 TEST(PreviousSave, OutlivesTheReplacementOfMachines) {
   SmallCluster cluster(4);
   std::vector all{&cluster.machine(0), &cluster.machine(1), &cluster.machine(2), &cluster.machine(3)};
@@ -78,8 +77,31 @@ TEST(PreviousSave, OutlivesTheReplacementOfMachines) {
     cluster.world.run_for(1min);
   }
   ASSERT_EQ(pieces_of(30), 4);
-  if (pieces_of(20) < 4) GTEST_SKIP() << "N2: " << pieces_of(20) << " of its 4 pieces are left";
-  ADD_FAILURE() << "this part of N2 no longer shows: take the skip off";
+  EXPECT_EQ(pieces_of(20), 4);
+
+  const std::vector<sim::Machine*> four = all;
+  for (size_t one = 0; one < four.size(); ++one) {
+    for (size_t other = 0; other < one; ++other) {
+      all = {four[one], four[other]};
+      EXPECT_TRUE(pieces_of(30) == 4 || pieces_of(20) == 4) << "with only " << one << " and " << other;
+    }
+  }
+}
+
+TEST(PreviousSave, HoldsUpNoDrainIfItCannotBeMoved) {
+  SmallCluster cluster(5);
+  cluster.expect_right_ending(cluster.run_until_saved(gossips(30), 30));
+  for (size_t node = 0; node < 5; ++node) {
+    cluster.machine(node).faults.read_fails = [](const std::string& path) {
+      const std::optional<SaveId> id = id_in_name(path);
+      return id && id->step == 20 ? make_error_code(std::errc::too_many_files_open) : std::error_code();
+    };
+  }
+  const Address leaver = cluster.followers()[0]->address();
+  const Duration began = cluster.world.now();
+  const auto drain = [&](Client& client, auto done) { client.drain(leaver, done); };
+  EXPECT_FALSE(cluster.ask<ClusterStatus>(drain).refusal);
+  EXPECT_LT(cluster.world.now() - began, 1min);
 }
 
 /// Returns the rollbacks of a run whose first save needs the room of an earlier run's previous one.
