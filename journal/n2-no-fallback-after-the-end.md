@@ -44,7 +44,15 @@ and is no longer under way.
 
 **Cost.** All earlier runs give way at once, and P18 does not hold for them. `halo drain --timeout` can end while a later try is about to succeed; the node goes on leaving.
 
-## Still open
+## Replaced machines
 
-A drain moves what must be kept, and not the save before the last. That was found by reading, and then forced: after three of four machines were replaced in turn, a finished run had two of that save's four pieces.
-So P18 lapses for a run at rest, until it saves again. Its last save has all its copies. `PreviousSave.OutlivesTheReplacementOfMachines` is expected to fail. No fix has been tried.
+**How it showed.** The author of the last fix found it by reading, and then forced it: after three of four machines were replaced in turn, a finished run had two of that save's four pieces. So P18 lapsed for a run at rest.
+
+**Cause.** A drain moved only what must be kept.
+
+**Fix.** The repairer also copies a leaver's pieces of the save before the last, after all else, and to other pairs of machines than the last save's. The drain waits for one try of each piece.
+A failure holds nothing up, and takes no room from other runs.
+
+**Tests.** `PreviousSave.OutlivesTheReplacementOfMachines`, which now also tries every pair of machines, and `HoldsUpNoDrainIfItCannotBeMoved`.
+
+**Cost.** A drain moves up to twice the bytes. These copies are not read back, as those of the last save are. Copies of that save that are lost with a machine are still not made again.

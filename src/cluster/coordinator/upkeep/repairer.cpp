@@ -79,6 +79,40 @@ std::string Repairer::failure_for(const Member& member) {
   return "";
 }
 
+bool Repairer::moves_previous_save_of(const Member& leaver) {
+  const auto is_on_leaver = [&](const Piece& piece) {
+    return std::ranges::count(piece.holders, leaver.name()) > 0;
+  };
+  return std::ranges::any_of(registry_.record().runs(), [&](const RunRecord& run) {
+    return std::ranges::any_of(previous_save_on_leavers(run).pieces, is_on_leaver);
+  });
+}
+
+Repairer::Shortfall Repairer::previous_save_on_leavers(const RunRecord& run) {
+  Shortfall shortfall{.needed = {0}, .is_of_previous = true};
+  const auto is_leaving = [](const auto& member) { return member.second.leaving; };
+  if (run.previous_save().empty() || run.saves().empty() ||
+      std::ranges::none_of(roster_.members(), is_leaving))
+    return shortfall;
+  const CopyCount most = custodian_.room();
+  shortfall.redundancy = redundancy_of(run.definition(), most.copies);
+  Manifest previous = Manifest::parse(view_of(run.previous_save()));
+  if (!most.meets(shortfall.redundancy) || !custodian_.locate(previous)) return shortfall;
+  for (const Piece& piece : previous.pieces) {
+    const auto awaits_try = [&](const std::string& holder) {
+      const Member& member = *roster_.find(holder);
+      return member.leaving && !tried_[member.enrolment].contains(Custodian::key_of(piece));
+    };
+    if (!custodian_.count(piece).meets(shortfall.redundancy) &&
+        std::ranges::any_of(piece.holders, awaits_try))
+      shortfall.pieces.push_back(piece);
+  }
+  if (shortfall.pieces.empty()) return shortfall;
+  Manifest last = Manifest::parse(view_of(*run.saves().rbegin()));
+  if (custodian_.locate(last)) shortfall.other_save = std::move(last.pieces);
+  return shortfall;
+}
+
 /// The pieces of an import that lie on disks which take no entries, and the most such copies of one. Those
 /// count for nothing: the run may not begin on them, and would not come back with them.
 std::pair<std::vector<Piece*>, unsigned> Repairer::without_entries(RunFiles& files) const {
@@ -125,11 +159,17 @@ std::optional<Repairer::Shortfall> Repairer::find_shortfall() {
         if (!count.meets(shortfall.needed)) failures_.insert(had_failed.extract(Custodian::key_of(*piece)));
       }
       if (shortfall.pieces.empty()) continue;
-      if (files.previous && custodian_.locate(*files.previous)) shortfall.previous = files.previous->pieces;
+      if (files.previous && custodian_.locate(*files.previous)) shortfall.other_save = files.previous->pieces;
       shortfalls.push_back(std::move(shortfall));
     }
   }
   if (!salvage.pieces.empty()) return salvage;
+  if (std::ranges::none_of(roster_.members(), [](const auto& member) { return member.second.leaving; }))
+    tried_.clear();
+  for (const RunRecord& run : runs) {
+    if (Shortfall previous = previous_save_on_leavers(run); !previous.pieces.empty())
+      shortfalls.push_back(std::move(previous));
+  }
   if (shortfalls.empty()) return std::nullopt;
   return std::move(shortfalls[failed_repairs_ % shortfalls.size()]);
 }
@@ -163,8 +203,8 @@ void Repairer::repair(Shortfall shortfall) {
   }
   services_.log("copying {} pieces that have fewer than {} copies", shortfall.pieces.size(),
                 shortfall.redundancy.copies);
-  if (!shortfall.previous.empty())
-    shortfall.redundancy.used_pairs = std::make_shared<HolderPairs>(pairs_in(shortfall.previous, *places));
+  if (!shortfall.other_save.empty())
+    shortfall.redundancy.used_pairs = std::make_shared<HolderPairs>(pairs_in(shortfall.other_save, *places));
   repair_ = services_.vault.repair(shortfall.pieces, places, shortfall.redundancy, done);
 }
 
@@ -184,6 +224,10 @@ void Repairer::take(const Shortfall& shortfall, RepairResult result) {
     const std::string key = Custodian::key_of(piece);
     failures_.erase(key);
     custodian_.locate(piece);
+    for (const std::string& holder : piece.holders) {
+      const Member& member = *roster_.find(holder);
+      if (shortfall.is_of_previous && member.leaving) tried_[member.enrolment].insert(key);
+    }
     if (result.failure.empty() || custodian_.count(piece).meets(shortfall.needed)) continue;
     if (!shortfall.is_salvage) failures_[key] = result.failure;
     if (custodian_.lacks_room_for_copy(piece, shortfall.needed)) make_room();

@@ -22,17 +22,22 @@ class Repairer {
   void make_room() { lacks_room_ = true; }
   /// Why the latest try has failed to give some piece of this member the copies that its run asks for, or "".
   std::string failure_for(const Member& member);
+  /// Whether the member has a piece of some run's previous save that is yet to be moved. Each gets one try,
+  /// since no drain should wait for ever for what is only good to have.
+  bool moves_previous_save_of(const Member& leaver);
 
  private:
   struct Shortfall {
     std::vector<Piece> pieces;
     Redundancy redundancy;
-    Redundancy needed{1};         ///< without the copies that are only good to have
-    std::vector<Piece> previous;  ///< the run's previous save, whose holders are to be avoided
-    bool is_salvage = false;      ///< the pieces' holders have only damaged copies
+    Redundancy needed{1};           ///< without the copies that are only good to have
+    std::vector<Piece> other_save;  ///< of the run's last two, whose pairs of holders are to be avoided
+    bool is_salvage = false;        ///< the pieces' holders have only damaged copies
+    bool is_of_previous = false;    ///< the pieces are of the previous save, and on leavers
   };
 
   std::pair<std::vector<Piece*>, unsigned> without_entries(RunFiles& files) const;
+  Shortfall previous_save_on_leavers(const RunRecord& run);
   std::optional<Shortfall> find_shortfall();
   void repair(Shortfall shortfall);
   HoldersPtr places_for(const std::vector<Piece>& pieces) const;
@@ -52,6 +57,8 @@ class Repairer {
   /// The nodes that repairs have given each piece, by Custodian::key_of, while the record lists it.
   std::map<std::string, std::set<std::string>> given_to_;
   std::map<std::string, std::string> failures_;  ///< by the same key, while the piece lacks needed copies
+  /// The pieces of previous saves, by the same key, that have had their try, by the leaver's enrolment.
+  std::map<uint64_t, std::set<std::string>> tried_;
   bool lacks_room_ = false;
   Vault::JobPtr repair_;
   Duration repairing_since_{};
