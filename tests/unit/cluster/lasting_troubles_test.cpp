@@ -142,22 +142,35 @@ TEST(LastingTroubles, ARunThatNeedsSuchNodesForItsCopiesEnds) {
   cluster.expect_right_ending(cluster.watch());
 }
 
+bool another_coordinates(SmallCluster& cluster, const sim::Machine& first) {
+  for (size_t node = 0; node < 4; ++node) {
+    sim::Machine& machine = cluster.machine(node);
+    if (&machine != &first && cluster.node(machine).is_coordinator()) return true;
+  }
+  return false;
+}
+
 TEST(LastingTroubles, OneThatComesBackOnAllNodesFailsTheRunWhichCanBeResumed) {
   SmallCluster cluster(4);
   const Transcript& told = begin_slow_run(cluster, 80);
   const sim::Machine& first_coordinator = cluster.coordinator();
+  bool was_handed_on = false;  // It may come back.
+  const auto has_ended = [&] {
+    was_handed_on |= another_coordinates(cluster, first_coordinator);
+    return told.ending.has_value();
+  };
   size_t damaged_epochs = 0;
-  while (!told.ending) {
-    cluster.await([&] { return told.ending || told.progress > 45; });
+  while (!has_ended()) {
+    cluster.await([&] { return has_ended() || told.progress > 45; });
     for (size_t node = 0; node < 4; ++node) cluster.machine(node).faults.messages_to_garble = 1;
     ASSERT_LT(++damaged_epochs, 20);
     cluster.world.run_for(1s);
     for (size_t node = 0; node < 4; ++node) cluster.machine(node).faults = {};
-    cluster.await([&] { return told.ending || told.progress <= 45; });
+    cluster.await([&] { return has_ended() || told.progress <= 45; });
   }
   EXPECT_EQ(told.ending->phase(), RUN_FAILED);
   EXPECT_THAT(told.ending->reason(), HasSubstr("checksum is wrong"));
-  EXPECT_NE(&cluster.coordinator(), &first_coordinator);
+  EXPECT_TRUE(was_handed_on);
 
   cluster.ask<RunStatus>([&](Client& client, auto done) { client.resume(told.ending->run(), 0, done); });
   cluster.expect_right_ending(cluster.watch());
@@ -175,10 +188,7 @@ TEST(LastingTroubles, SoDoesOneThatAlsoSpoilsTheRestores) {
   });
   bool was_handed_on = false;  // It may come back.
   cluster.await([&] {
-    for (size_t node = 0; node < 4; ++node) {
-      sim::Machine& machine = cluster.machine(node);
-      was_handed_on |= &machine != &first_coordinator && cluster.node(machine).is_coordinator();
-    }
+    was_handed_on |= another_coordinates(cluster, first_coordinator);
     return told.ending.has_value();
   });
   EXPECT_EQ(told.ending->phase(), RUN_FAILED);
