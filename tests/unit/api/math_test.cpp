@@ -185,8 +185,9 @@ std::vector<double> mixed_arguments(uint64_t seed) {
   return all;
 }
 
-/// Where SLEEF's finite results lose digits. The two tests above judge those that take their place.
+/// Where SLEEF's finite results lose digits. What takes their place must be nearly `precise`.
 bool is_replaced(std::string_view name, double x, double result) {
+  if (!std::isfinite(result)) return false;
   return (name == "tgamma" && x < -170) || (name == "lgamma" && x < -2 && std::abs(result) < 0.0625);
 }
 
@@ -197,9 +198,15 @@ void expect_same_bits(const char* name, auto ours, auto plain, auto precise) {
   std::vector<double> expected(xs.size()), results(xs.size());
   for (size_t i = 0; i < xs.size(); ++i) {
     expected[i] = plain(xs[i], ys[i]);
-    if ((std::isinf(expected[i]) && std::abs(precise(xs[i], ys[i])) <= DBL_MAX) ||
-        is_replaced(name, xs[i], expected[i]))
+    if (std::isinf(expected[i]) && std::abs(precise(xs[i], ys[i])) <= DBL_MAX) {
       expected[i] = ours(xs[i], ys[i]);
+    } else if (is_replaced(name, xs[i], expected[i])) {
+      expected[i] = ours(xs[i], ys[i]);
+      const long double right = precise(xs[i], ys[i]);
+      ASSERT_LE(std::abs(expected[i] - right), 0x1p-51 * std::max<long double>(std::abs(right), DBL_MIN))
+          << name << " " << xs[i];
+      ASSERT_EQ(std::signbit(expected[i]), std::signbit(right)) << name << " " << xs[i];
+    }
   }
   const auto agrees = [&](size_t i, double result) {
     return std::isnan(result) ? std::isnan(expected[i])
