@@ -55,11 +55,12 @@ def test_the_witnesses_keep_no_record_that_was_damaged_on_its_way(make_cluster):
         return len(cluster.heard()) > saves + 2
 
     wait_until(goes_on_saving, "further saves")
+    assert cluster.logged("the text is damaged")
 
 
 @pytest.mark.parametrize(
     ("letter", "complaint"),
-    [(5, "cannot coordinate: the cluster's record"), (6, "do not take the record")],
+    [(5, "cannot coordinate: the cluster's record has no sound size"), (6, "do not take the record")],
     ids=["etcd takes it", "etcd refuses it"],
 )
 def test_a_record_that_is_damaged_on_its_way_to_etcd_stops_no_run(make_cluster, letter, complaint):
