@@ -109,7 +109,7 @@ CompressedParcel compress_parcel(const World& world, const ParcelView& parcel) {
   out.reserve(result.plain_bytes);
   for (size_t kind = 0; kind < parcel.kinds.size(); ++kind) {
     if (parcel.kinds[kind].count == 0 || world.kinds[kind].bytes <= widest_coded_bytes) continue;
-    append_lz4_or_plain(pack(world, parcel), out);
+    out = pack(world, parcel, std::move(out));
     out.trim();
     return result;
   }
