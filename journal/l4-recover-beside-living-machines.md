@@ -167,7 +167,8 @@ No fix is possible, for two reasons.
 - **Without the upload's files** nothing here tells of the run or of those nodes. Every message and every disk is as if the other side had taken no run and no newcomer. All machines are then back, and the cluster must answer (P38).
   Whatever more we wrote down would be on the absent nodes, or among what the returning ones have lost or were cut off from.
 - **With them** it is as if there had been no newcomer, and the power had failed just before the upload was handed in, which ended the client too. Again all machines are back, and nothing was confirmed.
-  To wait there was [tried](#a-run-whose-entry-is-on-a-newcomer): it breaks P38 after a much likelier fault, and leaves the first case as it is.
+  To wait there was [tried](#a-run-whose-entry-is-on-a-newcomer), and tried again for only the ids that the record has never heard of. Of 120 schedules that lose the record, 3 then never came together again
+  (800090048, 850090019 and 850090020), and none without it. So it breaks P38 after a much likelier fault, and leaves the first case as it is.
 
 A client that was told of the run is not answered without it in either case, nor is any other after that.
 
