@@ -26,7 +26,7 @@ They also go if the record would otherwise refuse a submission or a save. So a r
 **Tests.** `PreviousSave.OutlivesTheEnd*`, `OfAnEarlierRunMakesWay*`, `ThoseOfEarlierRuns*`, and `test_losing_both_holders_of_an_earlier_runs_piece_goes_back_one_save`, which is `long`.
 The first of them had required the save to go with the next submission, which was the bug.
 
-**Cost.** On roomy disks every finished run takes the room of two saves. A first save that comes within a moment of the first state may begin before the room is made, which costs a rollback of those few steps.
+**Cost.** On roomy disks every finished run takes the room of two saves. A first save [waits for that room](n5-first-save-and-room.md).
 Where the disks are short, all earlier runs give way at once, and P18 does not hold for them.
 
 ## Room for drains and repairs
@@ -44,7 +44,15 @@ and is no longer under way.
 
 **Cost.** All earlier runs give way at once, and P18 does not hold for them. `halo drain --timeout` can end while a later try is about to succeed; the node goes on leaving.
 
-## Still open
+## Replaced machines
 
-A drain moves what must be kept, and not the save before the last. That was found by reading, and then forced: after three of four machines were replaced in turn, a finished run had two of that save's four pieces.
-So P18 lapses for a run at rest, until it saves again. Its last save has all its copies. `PreviousSave.OutlivesTheReplacementOfMachines` is expected to fail. No fix has been tried.
+**How it showed.** The author of the last fix found it by reading, and then forced it: after three of four machines were replaced in turn, a finished run had two of that save's four pieces. So P18 lapsed for a run at rest.
+
+**Cause.** A drain moved only what must be kept.
+
+**Fix.** The repairer also copies a leaver's pieces of the save before the last, after all else, and to other pairs of machines than the last save's. The drain waits for one try of each piece.
+A failure holds nothing up, and takes no room from other runs.
+
+**Tests.** `PreviousSave.OutlivesTheReplacementOfMachines`, which now also tries every pair of machines, and `HoldsUpNoDrainIfItCannotBeMoved`.
+
+**Cost.** A drain moves up to twice the bytes. These copies are not read back, as those of the last save are. Copies of that save that are lost with a machine are still not made again.

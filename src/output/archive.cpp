@@ -42,23 +42,24 @@ class PieceWriter {
   uint64_t bytes_ = 0;
 };
 
+/// A repair of the record can keep a step that this history has not announced. Its rows are then with the
+/// next step that it has, which is `later`.
+SavedStep cut_back(SavedStep later, const Manifest& state) {
+  later.set_step(state.id.step);
+  later.set_agents(state.agents);
+  later.set_digest(state.digest.hex());
+  while (later.ledger_size() > 0 && later.ledger().rbegin()->step() > state.id.step)
+    later.mutable_ledger()->RemoveLast();
+  return later;
+}
+
 /// The history up to `state`, as one chapter for each few megabytes.
 void copy_history(SavedRun& run, const Manifest& state, ArchiveWriter& writer, History& history) {
   constexpr size_t chapter_bytes = size_t{4} << 20;
   Announcements chapter;
   size_t bytes = 0;
   uint64_t count = 0;
-  const uint64_t step = state.id.step;
-  run.for_each_saved_step([&](SavedStep saved) {
-    if (saved.step() > step) {
-      // A step that a repair of the record has kept may have its rows in the announcement of a later one.
-      while (!saved.ledger().empty() && saved.ledger().rbegin()->step() > step)
-        saved.mutable_ledger()->RemoveLast();
-      if (saved.ledger().empty()) return;
-      saved.set_step(step);
-      saved.set_agents(state.agents);
-      saved.set_digest(state.digest.hex());
-    }
+  const auto add = [&](const SavedStep& saved) {
     *chapter.add_entries()->mutable_saved() = saved;
     ++count;
     bytes += saved.ByteSizeLong();
@@ -69,6 +70,10 @@ void copy_history(SavedRun& run, const Manifest& state, ArchiveWriter& writer, H
     entry.set_latest_step(saved.step());
     chapter.Clear();
     bytes = 0;
+  };
+  run.for_each_saved_step([&](const SavedStep& saved) {
+    if (saved.step() <= state.id.step) return add(saved);
+    if (saved.ledger_size() > 0 && saved.ledger(0).step() <= state.id.step) add(cut_back(saved, state));
   });
   *history.mutable_recent() = chapter.entries();
 }

@@ -1,4 +1,6 @@
 // The save before the last, which a run falls back on.
+#include <spdlog/sinks/ringbuffer_sink.h>
+
 #include <set>
 
 #include "small_cluster.hpp"
@@ -54,7 +56,6 @@ TEST(PreviousSave, OutlivesTheEndOfARunOnFourMachinesAndLaterRunsToo) {
   EXPECT_THAT(steps_on(all), ElementsAre(5, 20, 30));
 }
 
-/// Expected to fail: see N2 in the README's known issues.
 TEST(PreviousSave, OutlivesTheReplacementOfMachines) {
   SmallCluster cluster(4);
   std::vector all{&cluster.machine(0), &cluster.machine(1), &cluster.machine(2), &cluster.machine(3)};
@@ -78,8 +79,31 @@ TEST(PreviousSave, OutlivesTheReplacementOfMachines) {
     cluster.world.run_for(1min);
   }
   ASSERT_EQ(pieces_of(30), 4);
-  if (pieces_of(20) < 4) GTEST_SKIP() << "N2: " << pieces_of(20) << " of its 4 pieces are left";
-  ADD_FAILURE() << "this part of N2 no longer shows: take the skip off";
+  EXPECT_EQ(pieces_of(20), 4);
+
+  const std::vector<sim::Machine*> four = all;
+  for (size_t one = 0; one < four.size(); ++one) {
+    for (size_t other = 0; other < one; ++other) {
+      all = {four[one], four[other]};
+      EXPECT_TRUE(pieces_of(30) == 4 || pieces_of(20) == 4) << "with only " << one << " and " << other;
+    }
+  }
+}
+
+TEST(PreviousSave, HoldsUpNoDrainIfItCannotBeMoved) {
+  SmallCluster cluster(5);
+  cluster.expect_right_ending(cluster.run_until_saved(gossips(30), 30));
+  for (size_t node = 0; node < 5; ++node) {
+    cluster.machine(node).faults.read_fails = [](const std::string& path) {
+      const std::optional<SaveId> id = id_in_name(path);
+      return id && id->step == 20 ? make_error_code(std::errc::too_many_files_open) : std::error_code();
+    };
+  }
+  const Address leaver = cluster.followers()[0]->address();
+  const Duration began = cluster.world.now();
+  const auto drain = [&](Client& client, auto done) { client.drain(leaver, done); };
+  EXPECT_FALSE(cluster.ask<ClusterStatus>(drain).refusal);
+  EXPECT_LT(cluster.world.now() - began, 1min);
 }
 
 /// Returns the rollbacks of a run whose first save needs the room of an earlier run's previous one.
@@ -107,10 +131,13 @@ TEST(PreviousSave, OfAnEarlierRunMakesWayForAFirstSaveThatWouldNotFit) {
   EXPECT_THAT(rollbacks_of_a_larger_run("4000"), IsEmpty());
 }
 
-/// Expected to fail: see N5 in the README's known issues.
 TEST(PreviousSave, AndTheFirstSaveWaitsUntilItIsGone) {
-  if (!rollbacks_of_a_larger_run("5000").empty()) GTEST_SKIP() << "N5: the save began before the deletion";
-  ADD_FAILURE() << "N5 no longer shows: take the skip off";
+  for (const char* agents : {"4400", "4900"}) EXPECT_THAT(rollbacks_of_a_larger_run(agents), IsEmpty());
+}
+
+/// Two of its pieces are more than one of the disks has room for, even after the deletion.
+TEST(PreviousSave, AFirstSaveThatStillDoesNotFitEveryDiskIsMadeInTheEnd) {
+  rollbacks_of_a_larger_run("5000");
 }
 
 TEST(PreviousSave, ThoseOfEarlierRunsTakeNoMoreRoomThanIsLeft) {
@@ -256,14 +283,20 @@ TEST(PreviousSave, NorDoTheStatesThatAreStoredForJoinsAndTheLatestIsRestored) {
   }
   all[3]->cut_power();  // The later ones may still be waiting for work.
   // A rollback names the last saved step, also if the run goes on from a later state.
-  uint64_t lowest_beyond_save = told.progress;
-  cluster.await([&] {
-    if (told.progress > 300) lowest_beyond_save = std::min(lowest_beyond_save, told.progress);
-    return told.ending.has_value();
-  });
+  const auto log = std::make_shared<spdlog::sinks::ringbuffer_sink_st>(10'000);
+  const auto usual_logger = spdlog::default_logger();
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("", log));
   cluster.expect_right_ending(told);
+  spdlog::set_default_logger(usual_logger);
   EXPECT_EQ(told.rollbacks.size(), 1);
-  EXPECT_GE(lowest_beyond_save, before_last_join);
+  constexpr std::string_view begins = "begins at step ";
+  std::vector<uint64_t> restored;
+  for (const std::string& line : log->last_formatted()) {
+    if (const size_t at = line.find(begins); at != line.npos)
+      restored.push_back(std::stoull(line.substr(at + begins.size())));
+  }
+  ASSERT_GT(before_last_join, 300);
+  EXPECT_THAT(restored, ElementsAre(testing::Ge(before_last_join)));
 }
 
 TEST(PreviousSave, IsKeptUntilTheRunIsDoneIfThereIsRoom) {

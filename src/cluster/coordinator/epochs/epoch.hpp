@@ -50,6 +50,8 @@ class Epoch {
   /// Set if the epoch is halting for lack of memory.
   const std::optional<Shortage>& shortage() const { return shortage_; }
   uint64_t first_step() const { return first_step_; }
+  /// Of the state that it has reached, on all nodes.
+  double memory_bytes() const { return memory_bytes_; }
   /// Of a mapping epoch, once every node has reported. Otherwise null.
   const Loads* map() const { return unmapped_nodes_ == 0U ? &map_ : nullptr; }
 
@@ -57,6 +59,9 @@ class Epoch {
   std::optional<StoredState> take_stored();
   /// The next save avoids the members that have become last resorts.
   void release(const Roster& roster);
+  /// Until `has_room` it plans no save, but for one of its first state.
+  bool awaits_room() const { return awaits_room_; }
+  void has_room();
 
   /// Saves as soon as it can, and goes no further.
   void halt();
@@ -125,6 +130,7 @@ class Epoch {
   HoldersPtr holders_;        ///< those of membership_, with the latest news of last resorts
   wire::Begin begin_;         ///< what is the same for every node that joins
   double memory_budget_ = 0;  ///< of all nodes
+  double memory_bytes_ = 0;
   std::function<void()> changed_;
 
   StepMerger merger_;
@@ -157,6 +163,7 @@ class Epoch {
   std::optional<uint64_t> waypoint_from_;  ///< newcomers are waiting for a save of this step or a later one
   bool halting_ = false;
   const uint64_t pause_step_;
+  bool awaits_room_;
   std::optional<Shortage> shortage_;
   std::optional<uint32_t> unmapped_nodes_;  ///< if it only maps
   Loads map_;

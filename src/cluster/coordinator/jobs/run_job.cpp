@@ -45,21 +45,34 @@ bool RunJob::prepare() {
 bool RunJob::makes_room() {
   if (!custodian_.previous_saves_are_in_the_way(run())) return false;
   services_.log("the save before the last is deleted, to make room for the next");
-  registry_.change([](Record& record) { drop_previous_saves(record); });
+  give_up_previous_saves();
   return true;
 }
 
 /// The same while the epoch runs, which forecasts the size of its next save, even of a run's first.
-bool RunJob::makes_room(const Epoch& epoch) {
+/// An epoch that may need the room saves nothing until that has been judged, and the room is there.
+bool RunJob::makes_room(Epoch& epoch) {
   const Duration now = services_.loop.now();
   if (now < next_look_at_room_ || !epoch.reached_step()) return false;
-  next_look_at_room_ = now + room_period;
+  next_look_at_room_ = now + (epoch.awaits_room() ? tick_period / 2 : room_period);
   const Redundancy redundancy = epoch.redundancy();
-  if (!custodian_.earlier_runs_are_in_the_way(epoch.save_bytes() / redundancy.copies, redundancy))
-    return false;
-  services_.log("earlier runs give up the save before their last, to make room");
-  registry_.change([this](Record& record) { drop_previous_saves(record, /*except_run=*/run().id()); });
-  return true;
+  if (custodian_.earlier_runs_are_in_the_way(epoch.save_bytes() / redundancy.copies, redundancy)) {
+    services_.log("earlier runs give up the save before their last, to make room");
+    give_up_previous_saves(/*except_run=*/run().id());
+    return true;
+  }
+  if (now >= making_way_until_ || !custodian_.awaits_deletions(making_way_)) making_way_.clear();
+  if (epoch.awaits_room() && making_way_.empty()) epoch.has_room();
+  return false;
+}
+
+void RunJob::give_up_previous_saves(uint64_t except_run) {
+  for (const RunRecord& run : registry_.record().runs()) {
+    if (run.id() != except_run && !run.previous_save().empty())
+      making_way_.insert(Manifest::parse(view_of(run.previous_save())).id);
+  }
+  making_way_until_ = services_.loop.now() + time_for_deletions;
+  registry_.change([except_run](Record& record) { drop_previous_saves(record, except_run); });
 }
 
 Launcher::Verdict RunJob::consider_launch() {
@@ -76,12 +89,20 @@ Launcher::Verdict RunJob::consider_launch() {
   if (roster_.roll_answered()) waiting_ = verdict.waiting;
   if (verdict.done) {
     finish(RUN_DONE, "");
+  } else if (!verdict.fatal.empty() && orderly_ && is_leaving() && !run.stepping()) {
+    // It was halted only to be handed on. It is judged again as one that steps, which waits for machines.
+    registry_.change([](Record& record) { latest_run(record).set_stepping(true); });
   } else if (!verdict.fatal.empty()) {
     finish(RUN_FAILED, verdict.fatal);
   }
   if (!registry_.idle() || !verdict.launch || (is_leaving() && !run.stepping())) return {};
 
   if (waypoint_ && waypoint_->manifest.id.step != verdict.launch->opening.step) set_waypoint(std::nullopt);
+  const auto could_make_way = [&](const RunRecord& other) {
+    return other.id() != run.id() && !other.previous_save().empty();
+  };
+  verdict.launch->awaits_room =
+      !making_way_.empty() || std::ranges::any_of(registry_.record().runs(), could_make_way);
   verdict.launch->may_end_after = verdict.launch->opening.announced_step;
   if (!verdict.rollback.empty()) {
     recovering_ = true;
@@ -133,12 +154,18 @@ bool RunJob::gives_way_to_history() {
 }
 
 void RunJob::watch_members(Epoch& epoch) {
+  if (end_if_held_up_by_leavers(epoch)) {
+    orderly_ = true;
+    return;
+  }
   const RunRecord& run = this->run();
   if (is_leaving() && epoch.reached_step() >= last_saved_step(run) && epoch.reached_step()) {
     const Duration now = services_.loop.now();
     if (now < next_look_at_role_) return;
     next_look_at_role_ = now + role_period;
-    if (launcher_.crew(run).lack.empty() && roster_.settled()) return epoch.halt();
+    const bool can_be_spared = !control_.nodes().contains(services_.name) ||
+                               epoch.memory_bytes() <= comfortable_fill * room_bytes_of(roster_);
+    if (can_be_spared && launcher_.crew(run).lack.empty() && roster_.settled()) return epoch.halt();
   }
   if (!resizer_) resizer_.emplace(services_, roster_, launcher_);
   members_changed_ |= resizer_->advance(run, epoch, control_.nodes());
@@ -397,9 +424,15 @@ Repairer::Pace RunJob::pace_of_repairs() const {
   return starting ? Repairer::Pace::paused : Repairer::Pace::hurried;
 }
 
+bool RunJob::is_in_own_setup() const {
+  const RunRecord* run = registry_.active_run();
+  return run && services_.models.loading_run() == run->id();
+}
+
 bool RunJob::is_at_rest() const {
   const RunRecord* run = registry_.active_run();
-  return registry_.idle() && !epoch() && (!run || !run->stepping());
+  return registry_.idle() && !epoch() &&
+         (!run || !run->stepping() || launcher_.lacks_nodes() || is_in_own_setup());
 }
 
 }  // namespace halo

@@ -34,6 +34,8 @@ class RunJob final : public Job {
   /// Whether leaving nodes keep their regions, because the others lack the memory.
   bool lacks_room_for_leavers() const { return epoch() && epoch()->lacks_room_to_vacate(); }
   Repairer::Pace pace_of_repairs() const;
+  /// Whether the run waits for the coordinator to load its model.
+  bool is_in_own_setup() const;
   /// Whether another coordinator could take over with no work lost.
   bool is_at_rest() const;
 
@@ -58,7 +60,8 @@ class RunJob final : public Job {
 
   void judge_deaths();
   bool makes_room();
-  bool makes_room(const Epoch& epoch);
+  bool makes_room(Epoch& epoch);
+  void give_up_previous_saves(uint64_t except_run = 0);
   bool gives_way_to_history();
   void replace_save(const StoredState& state);
   void commit_announcement(Epoch& epoch);
@@ -82,6 +85,8 @@ class RunJob final : public Job {
   Duration next_look_at_room_{};
   std::optional<Announcer> announcer_;
   std::optional<DeletionWait> deletion_wait_;
+  std::set<SaveId> making_way_;  ///< previous saves that were given up, and may still be on the disks
+  Duration making_way_until_{};
   int failed_waypoint_restores_ = 0;
   std::set<uint64_t> stop_orders_;
   bool orderly_ = false;
