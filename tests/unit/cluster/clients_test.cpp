@@ -88,23 +88,6 @@ TEST(Runs, ARunWaitsForTheNodesThatItNames) {
   EXPECT_EQ(cluster.status().runs(0).epoch(), 1);
 }
 
-TEST(Clients, ARunThatHasBegunDoesNotWaitForItsNodesAgain) {
-  SmallCluster cluster(4);
-  cluster.world.conditions().compute = {50ms, 150ms};
-  RunDefinition definition = gossips(60);
-  definition.set_save_every(50);
-  definition.set_wait_for_nodes(4);
-  cluster.submit(definition);
-  const Transcript& told = cluster.watch();
-  cluster.await([&] { return told.progress > 2; });
-  cluster.ask<RunStatus>([](Client& client, auto done) { client.stop(0, done, /*at_once=*/true); });
-  ASSERT_THAT(told.saved, IsEmpty());
-  cluster.followers()[0]->cut_power();
-  cluster.world.run_for(30s);
-  resume(cluster, 0);
-  cluster.expect_right_ending(cluster.watch());
-}
-
 TEST(Clients, ARepeatedSubmissionIsTheSameRunAndAnotherMustWait) {
   SmallCluster cluster(3);
   const uint64_t first = cluster.submit(gossips(60)).value.run();

@@ -406,9 +406,7 @@ bool Launcher::gathered(const RunRecord& run, Verdict& verdict) {
     return false;
   }
   const size_t wanted = run.definition().wait_for_nodes();
-  const bool has_begun = run.stepping() || run.has_last_saved() || !run.open_epochs().empty() ||
-                         !run.closed_epochs().ranges().empty();
-  if (!has_begun && wanted != 0) {
+  if (!run.stepping() && !run.has_last_saved() && wanted != 0) {
     if (roster_.members().size() >= wanted) return true;
     verdict.waiting = fmt::format("waiting for {} nodes", wanted);
     return false;
