@@ -202,6 +202,33 @@ TEST_F(TcpNetworkTest, ACallIsServedThoughManyHostsRepeatItBeforeItArrives) {
   });
 }
 
+/// Expected to fail: see S2 in the README's known issues.
+TEST_F(TcpNetworkTest, WhoeverListensAtAnotherAddressCannotHavePassesMadeForThisPort) {
+  asio::ssl::context tls = make_tls_context(keys);
+  PassChecker victim(tls);
+  const asio::ip::address host = asio::ip::address_v4::loopback();
+  asio::io_context never_run;
+  Tcp::acceptor stranger(never_run, {host, 0});
+  stranger.non_blocking(true);
+  const auto next_call = [&] {
+    Tcp::socket socket(never_run);
+    SocketError none_yet;
+    EXPECT_TRUE(run_until([&] {
+      if (!socket.is_open()) stranger.accept(socket, none_yet);
+      return socket.is_open() && socket.available() > 0;
+    }));
+    std::string words(socket.available(), '\0');
+    asio::read(socket, asio::buffer(words));
+    asio::write(socket, asio::buffer(victim.refusal_for(host)));
+    return victim.check(words, host).pass;
+  };
+  TcpNetwork peer(loop(), {keys});
+  peer.send("127.0.0.1:" + std::to_string(stranger.local_endpoint().port()), Lane::control, bytes_of("call"));
+  ASSERT_EQ(next_call(), PassChecker::Pass::stale);
+  if (next_call() == PassChecker::Pass::fresh) GTEST_SKIP() << "S2: the caller signed another port's ticket";
+  ADD_FAILURE() << "this part of S2 no longer shows: take the skip off";
+}
+
 /// More true callers than a port has places. They have a loop of their own, so either side can be late.
 struct CrowdTest : testing::Test, RealRig {
   static constexpr size_t count = 300;

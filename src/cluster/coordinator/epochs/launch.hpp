@@ -86,7 +86,7 @@ struct Launch {
   bool only_maps = false;  ///< this and the next: see shortages.hpp
   std::optional<uint64_t> pause_step;
   bool awaits_room = false;  ///< see Epoch::awaits_room
-  std::string lack;  ///< why the state does not fit, if it does not
+  std::string lack;          ///< why the state does not fit, if it does not
 };
 
 Launch prepare_launch(const Model& model, const RunRecord& run, const Crew& crew, Source source,
