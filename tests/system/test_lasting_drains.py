@@ -117,3 +117,13 @@ def test_a_run_that_is_resumed_before_its_first_save_says_that_it_waits_for_its_
     cluster.ask("stop", "--now")
     cluster.ask(*words, "--nodes=3")
     cluster.ask("stop")
+
+
+def test_a_drain_does_not_found_a_cluster_that_has_no_run(make_cluster):
+    cluster = make_cluster(4)
+    start(cluster.nodes)
+    wait_until(lambda: len(cluster.status()["nodes"]) == 4, "all to join")
+    cluster.ask("drain", cluster.nodes[3].name)
+    cluster.status()
+    known = cluster.folder / "keys" / "known.toml"
+    assert not known.exists() or not re.search(r'founded = "0*[^0"]', known.read_text())
