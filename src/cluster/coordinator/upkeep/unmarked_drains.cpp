@@ -27,8 +27,10 @@ bool has_open_drain(const DrainList& list, const Member& member) {
   return std::ranges::any_of(list.open(), [&](const UnmarkedDrain& drain) { return is_of(drain, member); });
 }
 
-bool awaits_retirement(const DrainList& list, const Member& member) {
-  return folder_of(member) != 0 && !is_retired(list, folder_of(member), member.name());
+/// A cluster is founded by its first submission, and not by this.
+bool awaits_retirement(const Record& record, const Member& member) {
+  return record.version() != 0 && folder_of(member) != 0 &&
+         !is_retired(record.drains(), folder_of(member), member.name());
 }
 
 /// The drain as the members show it now, or nothing if it need not be open any more.
@@ -61,8 +63,7 @@ UnmarkedDrain drain_of(const Member& leaver, const Roster& roster) {
 }  // namespace
 
 bool stays_drained(const Record& record, const Member& member) {
-  return !awaits_retirement(record.drains(), member) &&
-         (has_mark(member) || has_open_drain(record.drains(), member));
+  return !awaits_retirement(record, member) && (has_mark(member) || has_open_drain(record.drains(), member));
 }
 
 void renew_drains(const Record& record, Roster& roster) {
@@ -87,7 +88,7 @@ void list_unmarked_drains(Registry& registry, const Roster& roster, std::mt19937
   }
   for (const auto& [name, member] : roster.members()) {
     if (!member.latest.released() && !has_mark(member)) continue;
-    if (awaits_retirement(list, member)) retire(edited(), folder_of(member), name);
+    if (awaits_retirement(registry.record(), member)) retire(edited(), folder_of(member), name);
     if (!has_mark(member) && !has_open_drain(list, member))
       open_drain(edited(), drain_of(member, roster), random());
   }
