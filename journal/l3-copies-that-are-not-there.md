@@ -121,6 +121,9 @@ returns stays open, at some 30 bytes. A node that was put back into service leav
 | Write the first id through the disk's queue | On a slow disk it held up the first entry (`Entries.AreOnEveryNodeWhenAStepIsAnnounced`). So it is written before the node is made |
 | End a drain when its name is in service again | A machine that is started before its disk is mounted would end it |
 
+An independent attack found that this made any drain found a cluster that had no run, so that re-imaged keepers could split off for good. Nothing is retired now until the first submission:
+`test_a_drain_does_not_found_a_cluster_that_has_no_run`.
+
 ## Damage that passes from copy to copy
 
 An entry has one checksum, so `n` stretches take 2^n checksums of all of it, and six to twelve were tried. Now:
