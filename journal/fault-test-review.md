@@ -335,3 +335,26 @@ The changes in the last column, and that one, have had no reviewer.
 
 **Three later replacements** were judged by someone who had written none of them. Two unit checks had sampled one moment, and are as strict as they were. The simulation's operator for an order that no disk has was at first
 too ready: it would also have come for an order that had never been synced. It now comes only for one that was on a disk before the strike.
+
+## A review of the changes after 227b633
+
+By someone who had written none of them. **Two replacements each let a defect pass.** Both defects now have tests that are expected to fail.
+
+| Change | Was the old test wrong, and is the new one as strict? | Now |
+| --- | --- | --- |
+| 5c62e17: a first save of 5,000 agents became 4,400 and 4,900 | It was wrong to allow no rollback at 5,000, where one disk is too small. Both new sizes fail with the wait taken out. But the test that kept 5,000 allowed any number of rollbacks, and there are three: **milder, and it hid [the rest of N5](n5-first-save-and-room.md)** | It allows one, and is expected to fail |
+| 7bf9295: `PassTest` is rewritten for tickets | Stricter on restarts, other hosts and forgotten passes. But `CountsOnlyAtTheAddressCalled` went, and with it the property: a stranger at another address can have fresh passes made. **Milder, and it hid a part of S2**, which an attack found | c12818e shows it |
+| 7bf9295: the 300 callers of `CrowdTest.NoneWithAFreshPass…` get a ticket | Milder, and it has to be: a first call cannot be told from a recording. The three tests of 300 real callers are unchanged. Nothing tests such a crowd at etcd's port | Kept |
+| c671b6a: the test of equal bits takes halo's own `tgamma` and `lgamma` where SLEEF loses digits | The old one demanded W22. The new one was a little milder: it excused every `tgamma` below -170, NaN too, and digits were checked only down to -210 | Each replaced result is checked against `long double`, with its sign |
+| 9ad0445, 63603d5, 53ce3ba: a damaging coordinator | The old case is stricter. The words first expected were wrong, but the new ones also matched other errors. The witnesses' case would have passed if no damage had struck | The exact words, and the damage, are demanded |
+| f2afb89: the simulation's operator also removes a mark that an old disk made a node write | Yes to both, since such a disk now stays drained. It still comes only when machines are short | Kept |
+| 2356f38: U1's forgotten run | Yes to both. The old record had never forgotten a run, so the run was a lost one. What stays open is still expected to fail | Kept |
+| 527b4d5: the former witness has the run's files too | Stricter. It also makes all nodes join before the repair, and passes without that. If the former witness is heard first the run returns, which is the open part of U1 | Kept |
+| 2e888f5, and the marks taken off `test_floods.py` and others | As strict, or stricter | Kept |
+| dd711a1: a new test goes with its fix | It contradicted an older test and the documents | Kept |
+| 8f1dc5f, df2233a, 1f2f018, 69a49c0, 0da1522 | Yes. Three nodes for one, a side that the model accepts, a larger burst, a further case, and a piece in the folder where nodes keep it | Kept |
+| `LastingTroubles.OneThatComesBackOnAllNodes…` compared the first coordinator with the last | It was wrong, since the role may come back | It looks throughout, as its sibling does |
+| The check's `hung_disk_and_loss` waits until the hang is noticed | The old one was wrong: until then two witnesses of four are away, and P31 promises nothing. The new one adds the limit of 40 s, and fails on 8f2c6a8. It no longer asks for saves before the loss, which the episode `hung_disk` does | Kept |
+| The check's `epochs_again` allows 30 s more if a step is recomputed | The old one was wrong by P17. The new one allows 75 s, and fails on 1c83617, which takes 159 s | Kept |
+
+The changes in the last column have had no reviewer.
