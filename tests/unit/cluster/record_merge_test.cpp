@@ -318,6 +318,46 @@ TEST(RecordMerge, ARecomputedSaveIsTakenBeforeItsHoldersHaveJoined) {
   }
 }
 
+Line line_with_import() {
+  Line line;
+  line.submit();
+  line.commit([](RunRecord& run) { run.set_imported(string_of(Manifest{{run.id()}}.serialise())); });
+  return line;
+}
+
+/// Nothing can be read at the merge. Any of the saves may be the one whose holders then join.
+TEST(RecordMerge, AShorterHistorysSavesAreKeptWhileTheRunCouldNotBeRecomputed) {
+  for (const bool has_import : {false, true}) {
+    Line line = line_with_import();
+    Line shorter = line.fork();
+    line.save(50);
+    shorter.save(30);
+    const std::string previous = latest_run(shorter.record).saves(0);
+    shorter.save(40);
+    shorter.commit([&](RunRecord& run) { run.set_previous_save(previous); });
+    line.repair_from(shorter, [&](const Manifest& state) { return has_import && state.id.step == 0; });
+    std::vector<uint64_t> steps;
+    for (const Manifest& save : RunFiles::of(latest_run(line.record)).saves) steps.push_back(save.id.step);
+    const std::vector<uint64_t> all{30, 40, 50}, last{50};
+    EXPECT_EQ(steps, has_import ? last : all);
+  }
+}
+
+/// Expected to fail: see L16 in the README's known issues. With the fix, demand it and drop the skip.
+TEST(RecordMerge, SoAreBothSavesOfOneStep) {
+  Line line = line_with_import();
+  Line other = line.fork();
+  line.save(50);
+  other.save(50);
+  const std::set both{latest_run(line.record).saves(0), latest_run(other.record).saves(0)};
+  line.repair_from(other, [](const Manifest&) { return false; });
+  const RunRecord& run = latest_run(line.record);
+  std::set listed{run.previous_save()};
+  listed.insert(run.saves().begin(), run.saves().end());
+  if (!std::ranges::includes(listed, both)) GTEST_SKIP() << "L16: one of the two has been given up";
+  ADD_FAILURE() << "L16 no longer shows: take the skip off";
+}
+
 TEST(RecordMerge, OfTwoActiveRunsTheOneThatAUserBeganLastGoesOn) {
   Line line;
   const uint64_t first = line.submit();
