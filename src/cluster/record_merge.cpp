@@ -25,14 +25,20 @@ bool ended_as_asked(const RunRecord& run) { return run.phase() != RUN_ACTIVE && 
 /// Gives `winner` the saves of `loser` that it would otherwise have to recompute, or would lack.
 void take_saves(RunRecord& winner, const RunRecord& loser, const IsReadable& is_readable) {
   RunFiles files = RunFiles::of(winner);
-  const std::vector<Manifest> offered = RunFiles::of(loser).saves;
+  const RunFiles others = RunFiles::of(loser);
+  std::vector<Manifest> offered = others.saves;
+  // Then any save may prove to be the only state that is left, also one whose holders have yet to join.
+  const bool is_stranded = files.imported && !is_readable(*files.imported) && !files.saves.empty() &&
+                           !is_readable(files.saves.back());
+  if (is_stranded && others.previous && !offered.empty()) offered.insert(offered.end() - 1, *others.previous);
   for (const Manifest& save : offered) {
     const auto own = std::ranges::lower_bound(files.saves, save.id.step, {},
                                               [](const Manifest& one) { return one.id.step; });
     if (own == files.saves.end()) break;
     if (own->id.step != save.id.step) {
       // Any but the last was kept by an earlier merge.
-      if (&save != &offered.back() || ended_as_asked(loser) || keeps(loser.definition(), save.id.step))
+      if (is_stranded || &save != &offered.back() || ended_as_asked(loser) ||
+          keeps(loser.definition(), save.id.step))
         files.saves.insert(own, save);
     } else if (own->digest == save.digest && !is_readable(*own) &&
                (is_readable(save) || save.id.epoch > own->id.epoch)) {
