@@ -1,10 +1,12 @@
 """A folder's owner may plant links in it. No command that root runs there may write through one."""
 
 import os
+import shutil
+import subprocess
 
 import pytest
 
-from harness import ROOT, Process, Scenario, free_port, halo, run, wait_until
+from harness import HALO, ROOT, Process, Scenario, free_port, halo, run, wait_until
 
 SMALL = Scenario("spheres", 2, "side=6")
 OTHER_USER = 65534
@@ -53,6 +55,40 @@ def test_root_writes_no_result_through_another_users_link(finished, secret, tmp_
     }.items():
         plant(tmp_path / name, secret)
         assert "another user" in halo(*command, "--out", tmp_path / name, code=2).errors
+
+
+@as_root
+def test_nor_if_its_own_link_leads_to_that_one(finished, secret, tmp_path):
+    plant(tmp_path / "planted", secret)
+    (tmp_path / "own").symlink_to("planted")
+    assert (
+        "another user" in halo("export", finished, "--format=csv", "--out", tmp_path / "own", code=2).errors
+    )
+
+
+@pytest.mark.parametrize("kind", ["csv", "hdf5", "vtkhdf"])
+def test_an_export_through_ones_own_link_replaces_the_file_whole_or_not_at_all(kind, finished, tmp_path):
+    damaged = shutil.copytree(finished, tmp_path / "damaged", ignore=shutil.ignore_patterns("keeper", "*:*"))
+    pieces = list(damaged.rglob("2-*.piece"))
+    assert pieces
+    for piece in pieces:
+        piece.write_bytes(bytes(piece.stat().st_size))
+    (target := tmp_path / "store/result").parent.mkdir()
+    target.write_text("earlier")
+    (link := tmp_path / "out").symlink_to("store/result")
+    halo("export", damaged, "--format", kind, "--out", link, code=1)
+    assert target.read_bytes() == b"earlier"
+    halo("export", finished, "--format", kind, "--out", link)
+    assert link.is_symlink()
+    assert target.stat().st_size > 1000
+    assert list(target.parent.iterdir()) == [target]
+
+
+def test_standard_output_is_written_in_place_though_it_is_a_file(finished, tmp_path):
+    with (tmp_path / "out").open("w+") as out:
+        command = [HALO, "export", finished, "--format=observables", "--out=/dev/stdout"]
+        subprocess.run(command, stdout=out, check=True, timeout=120)
+        assert out.read().startswith("step,")
 
 
 @pytest.mark.parametrize("command", [["cluster", "init", "a", "--out"], ["new"]], ids=["init", "new"])
