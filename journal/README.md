@@ -139,6 +139,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [l7-job-discards-results.md](l7-job-discards-results.md) | The Slurm job discarded results |
 | [l10-job-without-quorum.md](l10-job-without-quorum.md) | A Slurm job without a quorum archived nothing |
 | [l8-users-files.md](l8-users-files.md) | A user's own files were deleted |
+| [l17-export-through-a-link.md](l17-export-through-a-link.md) | A failed export through a link destroys the earlier file |
 | [l9-written-and-synced.md](l9-written-and-synced.md) | Success was reported for what was not written |
 | [l16-saves-of-late-holders.md](l16-saves-of-late-holders.md) | A repair of the record gives up a save whose holders have yet to join |
 | [u1-u2-upgrades.md](u1-u2-upgrades.md) | Upgrades lost a run, or gave stale answers |

@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include <cstring>
 #include <random>
@@ -16,6 +18,28 @@
 namespace halo {
 
 namespace fs = std::filesystem;
+
+namespace {
+
+/// Where a chain of links ends. It stops at a link that only the kernel may follow: another user's in a
+/// folder such as /tmp, or one in /proc, which stands for an open file.
+fs::path end_of_links(fs::path path) {
+  constexpr int most_links = 40;
+  struct stat link {};
+  for (int links = 0; links < most_links && lstat(path.c_str(), &link) == 0 && S_ISLNK(link.st_mode);
+       ++links) {
+    const fs::path folder = fs::absolute(path).parent_path();
+    if (struct statfs system{}; statfs(folder.c_str(), &system) != 0 || system.f_type == PROC_SUPER_MAGIC)
+      break;
+    refuse_root_if_foreign(path);
+    const bool is_sticky = (fs::status(folder).permissions() & fs::perms::sticky_bit) != fs::perms::none;
+    if (link.st_uid != geteuid() && (is_sticky || geteuid() == 0)) break;
+    path = path.parent_path() / fs::read_symlink(path);
+  }
+  return path;
+}
+
+}  // namespace
 
 void make_folder_for(const fs::path& path) {
   try {
@@ -56,15 +80,17 @@ PendingPath::PendingPath(fs::path path) : path_(std::move(path)), temporary_(pat
   if (fs::is_directory(path_, error) || !path_.has_filename()) {
     throw BadInput(fmt::format("{} is a folder; name a file", path_.string()));
   }
-  const fs::file_status status = fs::symlink_status(path_, error);
+  make_folder_for(path_);
+  const fs::path target = end_of_links(path_);
+  const fs::file_status status = fs::symlink_status(target, error);
   if (!fs::exists(status) || fs::is_regular_file(status)) {
+    temporary_ = path_ = target;
     std::random_device random;
     temporary_.replace_filename(
         fmt::format("{}.{:08x}{:08x}.partial", path_.filename().string().substr(0, 200), random(), random()));
   } else {
     refuse_root_if_foreign(path_);
   }
-  make_folder_for(path_);
 }
 
 PendingPath::~PendingPath() {

@@ -28,7 +28,8 @@ class OutputLock {
 };
 
 /// A name of its own to write under, which `commit` renames to the real one. Otherwise the file is removed.
-/// A path that is a device, a pipe or a link is written directly, though not by root if it is another user's.
+/// A link stays, and the file that it leads to is replaced. A device or a pipe is written directly. Root
+/// writes through no link or pipe of another user.
 class PendingPath {
  public:
   /// Makes the folders above it. Throws BadInput.
