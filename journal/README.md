@@ -193,6 +193,8 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [h19-resume-keeps-too-much.md](h19-resume-keeps-too-much.md) | `resume --steps` passed the limit on kept steps |
 | [h21-etcd-on-a-hung-disk.md](h21-etcd-on-a-hung-disk.md) | A node that ran etcd hung with its disk |
 | [h22-keys-shared-by-a-group.md](h22-keys-shared-by-a-group.md) | One user's command locked another out of shared keys |
+| [h32-readers-and-drains.md](h32-readers-and-drains.md) | A reader fails if its holders are drained and switched off |
+| [h33-lost-step-on-a-busy-cluster.md](h33-lost-step-on-a-busy-cluster.md) | A kept step that has lost every copy is not recomputed while a run is active |
 | [h29-imports-with-many-letters.md](h29-imports-with-many-letters.md) | An export with many letters could not be imported |
 | [h30-draining-the-coordinator.md](h30-draining-the-coordinator.md) | Draining the coordinator failed the run, or never ended |
 | [h31-very-wide-agents.md](h31-very-wide-agents.md) | Saving very wide agents took a node past its memory |

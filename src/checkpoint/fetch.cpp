@@ -343,6 +343,12 @@ void Fetch::note(const CopyFault& fault) {
 }
 
 void Fetch::fail(const Batch& batch) {
+  if (relocate_) {
+    const size_t known = batch.from->piece->holders.size();
+    relocate_(order_.pieces, order_.holders);
+    awaiting_since_.reset();
+    if (batch.from->piece->holders.size() > known) return ask(batch);
+  }
   const Piece& piece = *batch.from->piece;
   result_.lost = true;
   for (const std::string& name : piece.holders) {

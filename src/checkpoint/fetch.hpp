@@ -40,6 +40,11 @@ class Fetch : public VaultJob {
 
   Fetch(Calls& calls, Order order, Vault::Done<Result> done);
 
+  /// May add holders to the pieces, and to the list.
+  using Relocate = std::function<void(std::span<Piece> pieces, HoldersPtr& holders)>;
+  /// Is called before a piece is given up, since its copies may have moved. Only for a client: it may block.
+  void set_relocate(Relocate relocate) { relocate_ = std::move(relocate); }
+
  private:
   /// A piece whose index has been asked for.
   struct Open {
@@ -88,6 +93,7 @@ class Fetch : public VaultJob {
 
   Order order_;
   Vault::Done<Result> done_;
+  Relocate relocate_;
   const Holder* self_;  ///< null in a client
   Result result_;
   size_t next_piece_ = 0;

@@ -133,6 +133,11 @@ OpenedRun::OpenedRun(const SourceOptions& options, bool with_history) {
   } else {
     on_cluster_ = true;
     saved_ = open_on_cluster(options, with_history);
+    saved_->set_remedy(
+        ". Try again. If a kept step has lost its copies, the cluster recomputes it, but only while no run "
+        "is "
+        "active: `halo stop` the one that is, wait until `halo status` shows copies of the step's run again, "
+        "and `halo resume`");
   }
   if (options.run != 0 && saved_->record().id() != options.run)
     throw BadInput(fmt::format("{} holds run {}, and not run {}", path, saved_->record().id(), options.run));

@@ -17,6 +17,15 @@ constexpr const char* record_name = "archive.record";
 constexpr uint64_t piece_bytes = uint64_t{1} << 30;
 constexpr size_t piece_entries = 100'000;
 
+/// Removes what has been written unless it has become an archive, so that the command can be repeated.
+struct UnfinishedArchive {
+  const fs::path& folder;
+  ~UnfinishedArchive() {
+    std::error_code error;
+    if (!fs::exists(folder / record_name, error) && !error) fs::remove_all(folder / vault_folder, error);
+  }
+};
+
 class PieceWriter {
  public:
   PieceWriter(const fs::path& folder, std::string name) : name_(std::move(name)), file_(folder / name_) {}
@@ -80,6 +89,7 @@ SavedRun open_archive(const fs::path& folder) {
 void write_archive(SavedRun& run, const Manifest& state, const fs::path& folder) {
   const Bytes model = run.blob(run.files().model);
   ArchiveWriter writer(folder, run.record().id());
+  const UnfinishedArchive unfinished{folder};
   RunFiles files{.model = writer.add_blob(model)};
   const World& world = run.model()->world;
   ParcelStream parcels(run, state.pieces);

@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <map>
 #include <set>
 
+#include "checkpoint/fetch.hpp"
 #include "model/files.hpp"
 #include "model/load.hpp"
 #include "output/local_vaults.hpp"
@@ -14,6 +16,19 @@ namespace {
 
 [[noreturn]] void throw_other_history() {
   throw std::runtime_error("the run's history has been repaired while it was read: try again");
+}
+
+/// Adds to each of `pieces` the holders that `files` has for it.
+void add_holders(const std::vector<Piece*>& pieces, RunFiles& files) {
+  std::map<std::string_view, const Piece*> listed;
+  for (const Piece* piece : files.pieces()) listed[piece->name] = piece;
+  for (Piece* piece : pieces) {
+    const auto same = listed.find(piece->name);
+    if (same == listed.end() || same->second->seal != piece->seal) continue;
+    for (const std::string& holder : same->second->holders) {
+      if (std::ranges::count(piece->holders, holder) == 0) piece->holders.push_back(holder);
+    }
+  }
 }
 
 }  // namespace
@@ -71,6 +86,7 @@ Bytes SavedRun::blob(const Piece& piece) {
         content = std::move(bytes);
         access_.loop->stop();
       });
+  follow_copies(*job);
   while (!content) access_.loop->run();
   return std::move(*content);
 }
@@ -144,6 +160,33 @@ CheckResult SavedRun::verify(const std::vector<Piece>& pieces) {
   return std::move(*check);
 }
 
+void SavedRun::follow_copies(Vault::Job& fetch) {
+  dynamic_cast<Fetch&>(fetch).set_relocate([this](std::span<Piece> pieces, HoldersPtr& holders) {
+    learn_holders();
+    std::vector<Piece*> wanted;
+    for (Piece& piece : pieces) wanted.push_back(&piece);
+    add_holders(wanted, files_);
+    holders = access_.holders;
+  });
+}
+
+/// Forgets no holder, since one that is away may return.
+void SavedRun::learn_holders() {
+  std::shared_ptr<SavedRun> later;
+  try {
+    if (reopen_) later = reopen_();
+  } catch (const std::runtime_error&) {
+    return;  // The reader's own failure says more.
+  }
+  if (!later) return;
+  Holders all = later->holders();
+  for (const Holder& holder : holders()) {
+    if (find_holder(all, holder.name) == nullptr) all.push_back(holder);
+  }
+  access_.holders = std::make_shared<const Holders>(std::move(all));
+  add_holders(files_.pieces(), later->files_);
+}
+
 void SavedRun::take(const RestoreResult& result) {
   faults_.insert(faults_.end(), result.faults.begin(), result.faults.end());
   if (!result.failure.empty()) throw std::runtime_error(result.failure);
@@ -156,13 +199,17 @@ ParcelStream::ParcelStream(SavedRun& run, std::vector<Piece> pieces, std::vector
     arrived_.emplace_back(std::move(parcel), std::move(freed));
     run_.access_.loop->stop();
   };
+  const auto is_of_pieces = [&](const Manifest& save) { return save.id == id_in_name(pieces[0].name); };
+  const bool is_save = !pieces.empty() && std::ranges::any_of(run.files_.saves, is_of_pieces);
   job_ = run.access_.vault->restore(
       {std::move(pieces), std::move(region), run.access_.holders, deliver, std::move(thinning)},
-      [this](const RestoreResult& result) {
+      [this, is_save](RestoreResult result) {
+        if (is_save && !result.failure.empty()) result.failure += run_.remedy_;
         run_.take(result);
         ended_ = true;
         run_.access_.loop->stop();
       });
+  run.follow_copies(*job_);
 }
 
 Bytes ParcelStream::next() {

@@ -37,8 +37,12 @@ class SavedRun {
   /// A plug-in that is read if no copy of the run's own can be, provided that it has the same hash.
   void set_spare_model(std::filesystem::path plugin) { spare_model_ = std::move(plugin); }
   /// How to open the same run as it is by then. A run that goes on merges short chapters of its history, and
-  /// deletes them. They are then read from the chapter that has replaced them.
+  /// deletes them. They are then read from the chapter that has replaced them. Likewise a piece is read from
+  /// the nodes to which its copies have moved.
   void set_reopen(std::function<std::shared_ptr<SavedRun>()> reopen) { reopen_ = std::move(reopen); }
+  /// What to tell a user, after a failure to read a save.
+  void set_remedy(std::string remedy) { remedy_ = std::move(remedy); }
+  const std::string& remedy() const { return remedy_; }
   /// The run as it is now, if it no longer lists one of `chapters`. Otherwise null.
   std::shared_ptr<SavedRun> reopen_without(std::span<const Piece> chapters) const;
   /// Loaded from the run's own plug-in, with its settings.
@@ -61,6 +65,8 @@ class SavedRun {
 
  private:
   friend class ParcelStream;
+  void follow_copies(Vault::Job& fetch);
+  void learn_holders();
   void take(const RestoreResult& result);
   Announcements read_chapter(const Piece& piece);
 
@@ -70,6 +76,7 @@ class SavedRun {
   ModelPtr model_;
   std::filesystem::path spare_model_;
   std::function<std::shared_ptr<SavedRun>()> reopen_;
+  std::string remedy_;
   std::vector<CopyFault> faults_;
 };
 

@@ -66,7 +66,7 @@ void verify(const VerifyOptions& options) {
   }
   if (states.empty()) fmt::print(stderr, "No step has been saved yet.\n");
 
-  if (!intact) throw std::runtime_error("some of what was saved cannot be read from any copy");
+  if (!intact) throw std::runtime_error("some of what was saved cannot be read from any copy" + run.remedy());
   if (!sound) {
     throw std::runtime_error(
         "some copies are damaged or missing, though all can still be read from others. A running cluster "
