@@ -53,8 +53,10 @@ def test_a_reader_follows_the_copies_of_machines_that_are_replaced(command, make
     if command == ["archive"]:
         halo("verify", out / "step")
     else:
-        ids = [line.partition(",")[0] for line in (out / "step").read_text().splitlines()[1:]]
-        assert len(ids) == len(set(ids)) == 72**3
+        cluster.ask(*command, "--out", out / "undisturbed")
+        rows, wanted = (sorted((out / name).read_text().splitlines()) for name in ("step", "undisturbed"))
+        are_same = rows == wanted  # too long for pytest to explain
+        assert are_same and len(rows) > 72**3
 
 
 @pytest.mark.long
