@@ -38,12 +38,14 @@ class ClusterKeeper final : public Keeper {
   void check_generation(uint64_t generation, std::function<void(bool)> done) override {
     protocol_->check_generation(generation, std::move(done));
   }
+  void discard_store(uint64_t generation) override { protocol_->discard_store(generation); }
   void list_nodes(const std::function<void(std::optional<NodeList>)>& done) override {
     protocol_->list_nodes(done);
   }
   uint64_t lineage() const override { return protocol_->lineage(); }
   void heard_of_founding(uint64_t lineage) override { protocol_->heard_of_founding(lineage); }
   void heard_of_silent_disk(int seconds) override { protocol_->heard_of_silent_disk(seconds); }
+  void heard_of_other_version(const Address& peer) override { protocol_->heard_of_other_version(peer); }
   void leave(const std::function<void()>& released) override { protocol_->leave(released); }
 
  private:

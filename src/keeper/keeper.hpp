@@ -61,6 +61,9 @@ class Keeper {
   /// coordinator needs this to prove its office, since its whole store may have been replaced.
   virtual void check_generation(uint64_t generation, std::function<void(bool is_latest)> done) = 0;
 
+  /// The store of `generation` holds damaged data, so the next is to be founded. The request may be lost.
+  virtual void discard_store(uint64_t /*generation*/) {}
+
   /// As a quorum has it now. Always answers: with nothing if too few can be reached.
   virtual void list_nodes(const std::function<void(std::optional<NodeList>)>& done) { done(NodeList()); }
 
@@ -71,6 +74,8 @@ class Keeper {
   /// The rest of the node has been waiting so long for the disk, as a HangWatch counts. Call it at every
   /// tick, so that the node is no witness any more when it finds that its disk hangs.
   virtual void heard_of_silent_disk(int /*seconds*/) {}
+  /// A call of this node was answered in another version of the protocol. This does not use the network.
+  virtual void heard_of_other_version(const Address& /*peer*/) {}
 
   /// Hands this node's duties to others, until it restarts. Calls `released` once it is agreed that the
   /// node neither holds the anchor nor runs etcd, so that it and its disk may vanish. Call it once.

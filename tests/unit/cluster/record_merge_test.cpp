@@ -259,6 +259,70 @@ TEST(RecordMerge, ALostResumeUndoesTheStopThatItSaw) {
   EXPECT_EQ(stale.status(id).phase(), RUN_ACTIVE);
 }
 
+TEST(RecordMerge, ALostResumeExtendsARunThatIsDoneOnAFurtherHistory) {
+  for (const RunPhase phase : {RUN_ACTIVE, RUN_STOPPED}) {
+    for (const bool is_own : {false, true}) {
+      Line line;
+      const uint64_t id = line.submit();
+      Line stale = line.fork();
+      line.save(10);
+      line.end(RUN_STOPPED);
+      line.resume(200);
+      if (phase == RUN_STOPPED) line.end(phase);
+      stale.save(100);
+      stale.end(RUN_DONE);
+      Line& own = is_own ? line : stale;
+      own.repair_from(is_own ? stale : line);
+      EXPECT_EQ(own.status(id).phase(), phase);
+      EXPECT_EQ(own.status(id).definition().steps(), 200);
+      EXPECT_EQ(own.status(id).saved_step(), 100);
+      EXPECT_TRUE(keeps(own.status(id).definition(), 100));
+    }
+  }
+}
+
+TEST(RecordMerge, ButDoesNotPassTheModelsEnding) {
+  Line line;
+  const uint64_t id = line.submit();
+  Line stale = line.fork();
+  line.resume(200);
+  stale.save(50);
+  stale.commit([](RunRecord& run) { end_at(*run.mutable_definition(), 50); });
+  stale.end(RUN_DONE);
+  stale.repair_from(line);
+  EXPECT_EQ(stale.status(id).phase(), RUN_DONE);
+  EXPECT_EQ(stale.status(id).definition().steps(), 50);
+}
+
+TEST(RecordMerge, ALostStopBringsTheStepsOfTheResumeBeforeIt) {
+  Line line;
+  const uint64_t id = line.submit();
+  Line stale = line.fork();
+  line.resume(200);
+  line.end(RUN_STOPPED);
+  stale.save(40);
+  stale.repair_from(line);
+  EXPECT_EQ(stale.status(id).phase(), RUN_STOPPED);
+  EXPECT_EQ(stale.status(id).definition().steps(), 200);
+}
+
+TEST(RecordMerge, ALostResumeMakesARunTheLatestThatIsDoneOnAFurtherHistory) {
+  Line line;
+  const uint64_t id = line.submit();
+  Line stale = line.fork();
+  line.end(RUN_STOPPED);
+  line.submit();
+  line.end(RUN_DONE);
+  const Record before = line.record;
+  activate_run(line.record, *find_run(before, id));
+  count_changes(before, line.record);
+  stale.save(100);
+  stale.end(RUN_DONE);
+  stale.repair_from(line);
+  EXPECT_EQ(stale.status(0).run(), id);
+  EXPECT_EQ(stale.status(0).phase(), RUN_DONE);
+}
+
 TEST(RecordMerge, TheResultsOfThreeHistoriesAreAllKept) {
   Line common;
   const uint64_t id = common.submit();
@@ -474,22 +538,105 @@ TEST(RecordMerge, ARunStaysForgottenThatAnEarlierVersionNoLongerLists) {
   EXPECT_EQ(latest_run(record).id(), kept);
 }
 
-/// Expected to fail: see U1 in the README's known issues.
-TEST(RecordMerge, NorDoesAFormerWitnessOfAnEarlierVersionBringItBack) {
-  Line line;
-  line.submit();
+/// Two records of 1c83617. Between them the active run was forgotten, and then 32 more.
+class ForgottenBeforeAnUpgrade : public testing::Test {
+ protected:
+  ForgottenBeforeAnUpgrade() {
+    stale.set_version(7);
+    stale.set_epoch(2);
+    add_run(stale, kept, RUN_DONE);
+    add_run(stale, forgotten, RUN_ACTIVE);
+    upgraded.record.Clear();
+    upgraded.record.set_version(200);
+    upgraded.record.set_epoch(40);
+    add_run(upgraded.record, kept, RUN_DONE);
+    for (uint64_t id = 100; id < 132; ++id) upgraded.record.add_lately_forgotten(id);
+    upgraded = upgraded.fork();
+  }
+
+  static void add_run(Record& record, uint64_t id, RunPhase phase) {
+    RunRecord& run = *record.add_runs();
+    run.set_id(id);
+    run.set_phase(phase);
+    RunFiles{.model = {blob_name({id}, view_of("model"))}}.write_to(run);
+  }
+
+  static void merge(Line& line, const std::vector<Entry>& entries) {
+    merge_entries(
+        line.record, entries, [](const Manifest&) { return true; }, chance());
+  }
+
+  /// As when the former witness's record has won.
+  Line gone_back() const {
+    Line line;
+    line.record = stale;
+    return line.fork();
+  }
+
+  static constexpr uint64_t kept = 1, forgotten = 2;
   Record stale;
-  stale.set_version(7);
-  *stale.add_runs() = latest_run(line.record);
-  Record record;
-  record.set_version(100);
-  merge_entries(
-      record, entries_never_written(stale, 1), [](const Manifest&) { return true; }, chance());
-  if (!record.runs().empty()) GTEST_SKIP() << "U1: the forgotten run has returned";
+  Line upgraded;
+};
+
+TEST_F(ForgottenBeforeAnUpgrade, ARunDoesNotReturnToARecordThatIsRebuilt) {
+  forget_run(upgraded.record, kept);
+  std::vector<Entry> entries = entries_never_written(stale, 1);
+  entries.push_back(entry_of_forgotten(upgraded.record, 1));
+  Line rebuilt;
+  merge(rebuilt, entries);
+  EXPECT_TRUE(rebuilt.record.runs().empty());
+  EXPECT_FALSE(contains(rebuilt.record.forgotten(), forgotten)) << "that would delete files";
+}
+
+TEST_F(ForgottenBeforeAnUpgrade, ARunThatWasKeptReturnsEvenIfOnlyItsOldEntryIsLeft) {
+  Line rebuilt;
+  merge(rebuilt, {entry_of_forgotten(upgraded.record, 1)});
+  merge(rebuilt, entries_never_written(stale, 1));
+  ASSERT_EQ(rebuilt.record.runs_size(), 1);
+  EXPECT_EQ(latest_run(rebuilt.record).id(), kept);
+}
+
+TEST_F(ForgottenBeforeAnUpgrade, TheNewerListCountsInWhateverOrderTheyCome) {
+  for (uint64_t id = 50; id < 82; ++id) stale.add_lately_forgotten(id);
+  const Entry older = entries_never_written(stale, 1).front(), newer = entry_of_forgotten(upgraded.record, 1);
+  for (const std::vector<Entry>& lists : {std::vector{older, newer}, std::vector{newer, older}}) {
+    Line rebuilt;
+    for (const Entry& list : lists) merge(rebuilt, {list});
+    for (const Entry& list : lists)
+      EXPECT_TRUE(covers(entry_of_forgotten(rebuilt.record, 1).head(), list.head()));
+    merge(rebuilt, entries_never_written(stale, 1));
+    EXPECT_EQ(find_run(rebuilt.record, forgotten), nullptr);
+  }
+}
+
+TEST_F(ForgottenBeforeAnUpgrade, ARunThatHasGoneOnFromTheOldRecordIsStoppedAndKeepsItsStep) {
+  forget_run(upgraded.record, kept);
+  const uint64_t latest = upgraded.submit();
+  upgraded.end(RUN_DONE);
+  Line line = gone_back();
+  line.save(10);
+  line.repair_from(upgraded);
+  EXPECT_EQ(latest_run(line.record).id(), latest);
+  EXPECT_EQ(line.status(forgotten).phase(), RUN_STOPPED);
+  EXPECT_THAT(line.status(forgotten).kept_steps(), ElementsAre(10));
+}
+
+TEST_F(ForgottenBeforeAnUpgrade, ButNotOneThatAUserHasResumed) {
+  Line line = gone_back();
+  line.resume(100);
+  line.repair_from(upgraded);
+  EXPECT_EQ(latest_run(line.record).id(), forgotten);
+  EXPECT_EQ(latest_run(line.record).phase(), RUN_ACTIVE);
+}
+
+/// Expected to fail: see U1 in the README's known issues.
+TEST_F(ForgottenBeforeAnUpgrade, NorDoesItStayInARecordThatHasGoneBack) {
+  Line line = gone_back();
+  line.repair_from(upgraded);
+  if (find_run(line.record, forgotten)) GTEST_SKIP() << "U1: the forgotten run is listed";
   ADD_FAILURE() << "this part of U1 no longer shows: take the skip off";
 }
 
-/// Expected to fail: see U4 in the README's known issues. With the fix, demand it and drop the skip.
 TEST(RecordMerge, ARunThatWasForgottenBeforeAnUpgradeDisplacesNoRunThatWasBegunAfterIt) {
   Line before, after;
   before.submit();
@@ -508,8 +655,8 @@ TEST(RecordMerge, ARunThatWasForgottenBeforeAnUpgradeDisplacesNoRunThatWasBegunA
   Record record = after.fork().record;  // as it is rebuilt from the later run's entry
   merge_entries(
       record, entries_never_written(stale, 1), [](const Manifest&) { return true; }, chance());
-  if (find_run(record, latest)->phase() != RUN_ACTIVE) GTEST_SKIP() << "U4: the user's run has been stopped";
-  ADD_FAILURE() << "U4 no longer shows: take the skip off";
+  EXPECT_EQ(latest_run(record).id(), latest);
+  EXPECT_EQ(latest_run(record).phase(), RUN_ACTIVE);
 }
 
 TEST(Entry, AnyDamageIsNoticed) {

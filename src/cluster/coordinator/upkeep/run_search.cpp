@@ -16,7 +16,7 @@ constexpr size_t most_named_nodes = 20;
 
 bool implies(const ToldState& one, const ToldState& other) {
   return one.run() == other.run() && one.order().id() == other.order().id() &&
-         one.progress() >= other.progress();
+         one.progress() >= other.progress() && one.losses() >= other.losses();
 }
 
 std::string words_for(const ToldState& told) {
@@ -69,26 +69,39 @@ void RunSearch::note_confirmed(const ToldState& told) {
   heard_.clear();
 }
 
-/// Files of another branch come only with a node that joins. A run has no epoch before it is confirmed.
-/// But a run from before an upgrade may have been forgotten without a trace in the record.
+/// Files of another branch come only with a node that joins.
 void RunSearch::note(const Member& member) {
   if (member.enrolment <= latest_enrolment_) return;
   latest_enrolment_ = member.enrolment;
   const auto note_file = [this](const std::string& name) {
     const SaveId id = id_in_name(name).value_or(SaveId{});
-    if (id.epoch > registry_.record().earlier_epoch()) return note_confirmed(id.run);
-    if (is_stray(id.run) && stray_.insert(id.run).second) heard_.clear();
+    if (is_missing(id.run)) unjudged_[id.run] = std::max(unjudged_[id.run], id.epoch);
   };
   std::ranges::for_each(member.inventory.copies(), note_file, &wire::Heartbeat::Copy::name);
   std::ranges::for_each(member.inventory.unreadable(), note_file);
 }
 
+/// A run has no epoch before it is confirmed. But one from before an upgrade may have been forgotten without
+/// a trace in the record, and only a record that has been repaired knows of that upgrade.
+void RunSearch::judge_files() {
+  const Record& record = registry_.record();
+  for (const auto& [run, epoch] : std::exchange(unjudged_, {})) {
+    if (epoch > record.earlier_epoch() || contains(record.earlier_runs(), run)) {
+      note_confirmed(run);
+    } else if (is_stray(run) && stray_.insert(run).second) {
+      heard_.clear();
+    }
+  }
+}
+
 void RunSearch::hear(const wire::Request& request) {
+  judge_files();
   for (const uint64_t run : request.known_runs()) note_confirmed(run);
   for (const ToldState& told : request.states()) {
     ToldState step = told, order = told;
     step.clear_order();
     order.clear_progress();
+    order.clear_losses();
     // The steps that followed a missing order return with it, or are given up with it.
     note_confirmed(told.order().id() != 0 && lacks(order) ? order : step);
   }
@@ -121,7 +134,12 @@ std::vector<MissingState> RunSearch::states_to_note(bool all_are_heard) const {
     *states.emplace_back().mutable_told() = told;
     states.back().set_declaration(list_ ? list_->declaration : 0);
   }
-  std::erase_if(states, [this](const MissingState& state) { return !lacks(state.told()); });
+  // A step that was given up stays, since answers count those.
+  std::erase_if(states, [this](const MissingState& state) {
+    const ToldState& told = state.told();
+    return state.is_lost() && !told.has_order() ? find_run(registry_.record(), told.run()) == nullptr
+                                                : !lacks(told);
+  });
   for (MissingState& state : states) {
     if (all_are_heard && !awaits_word_after(state.declaration())) state.set_is_lost(true);
   }
@@ -196,6 +214,7 @@ void RunSearch::ask_keepers() {
 }
 
 void RunSearch::advance() {
+  judge_files();
   const auto& missing = registry_.record().missing_runs();
   std::erase_if(told_, [&](uint64_t run) { return !is_missing(run) || missing.contains(run); });
   std::erase_if(stray_, [&](uint64_t run) { return !is_stray(run); });
@@ -233,7 +252,11 @@ void RunSearch::advance() {
     for (const auto& entry : missing) {
       if (is_settled(entry)) noted.erase(entry.first);
     }
-    for (const uint64_t run : told_) noted[run] = declaration;
+    for (const uint64_t run : told_) {
+      noted[run] = declaration;
+      // So its entry is not passed over.
+      if (record.earlier_version() != 0) insert(*record.mutable_earlier_runs(), run);
+    }
     // Files alone are those of an upload whose fate another branch has decided.
     for (const uint64_t run : ended)
       insert(noted.erase(run) != 0 ? *record.mutable_lost_runs() : *record.mutable_inherited_uploads(), run);
