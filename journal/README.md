@@ -139,7 +139,9 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [l7-job-discards-results.md](l7-job-discards-results.md) | The Slurm job discarded results |
 | [l10-job-without-quorum.md](l10-job-without-quorum.md) | A Slurm job without a quorum archived nothing |
 | [l8-users-files.md](l8-users-files.md) | A user's own files were deleted |
+| [l17-export-through-a-link.md](l17-export-through-a-link.md) | A failed export through a link destroys the earlier file |
 | [l9-written-and-synced.md](l9-written-and-synced.md) | Success was reported for what was not written |
+| [l16-saves-of-late-holders.md](l16-saves-of-late-holders.md) | A repair of the record gives up a save whose holders have yet to join |
 | [u1-u2-upgrades.md](u1-u2-upgrades.md) | Upgrades lost a run, or gave stale answers |
 | [l11-refused-overwrite.md](l11-refused-overwrite.md) | A refused `--overwrite` had deleted the run |
 | [l12-refused-restart.md](l12-refused-restart.md) | A job's node lost its data if a later start was refused |
@@ -199,6 +201,8 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [h19-resume-keeps-too-much.md](h19-resume-keeps-too-much.md) | `resume --steps` passed the limit on kept steps |
 | [h21-etcd-on-a-hung-disk.md](h21-etcd-on-a-hung-disk.md) | A node that ran etcd hung with its disk |
 | [h22-keys-shared-by-a-group.md](h22-keys-shared-by-a-group.md) | One user's command locked another out of shared keys |
+| [h32-readers-and-drains.md](h32-readers-and-drains.md) | A reader fails if its holders are drained and switched off |
+| [h33-lost-step-on-a-busy-cluster.md](h33-lost-step-on-a-busy-cluster.md) | A kept step that has lost every copy is not recomputed while a run is active |
 | [h29-imports-with-many-letters.md](h29-imports-with-many-letters.md) | An export with many letters could not be imported |
 | [h30-draining-the-coordinator.md](h30-draining-the-coordinator.md) | Draining the coordinator failed the run, or never ended |
 | [h31-very-wide-agents.md](h31-very-wide-agents.md) | Saving very wide agents took a node past its memory |
