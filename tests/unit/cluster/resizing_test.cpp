@@ -317,6 +317,49 @@ TEST_F(Resizing, TheCoordinatorCanBeDrainedWhileTheRunWaitsForMachines) {
   cluster->expect_right_ending(*told);
 }
 
+TEST_F(Resizing, ARunThatIsBeingHandedOnWaitsForALostMachine) {
+  begin(4, tissue(100), {.memory_limit_bytes = 8 << 20});
+  sim::Machine &leaver = cluster->coordinator(), &lost = *cluster->followers()[0];
+  start_draining({&leaver});
+  cluster->await([&] { return !cluster->node(leaver).is_coordinator(); });
+  lost.cut_power();
+  cluster->world.run_for(60s);
+  ASSERT_FALSE(told->ending) << told->ending->reason();
+  lost.start();
+  cluster->expect_right_ending(*told);
+}
+
+TEST_F(Resizing, SoDoesOneThatHasLostANodeInItsSetupToADrain) {
+  cluster.emplace(3, NodeOptions{.memory_limit_bytes = 8 << 20});
+  sim::Machine& blocked = *cluster->followers()[0];
+  cluster->options.run_load = [](const Loop::Task&, const Loop::Task&) {};
+  blocked.restart();
+  cluster->options.run_load = {};
+  cluster->world.run_for(10s);
+  cluster->submit(tissue(100));
+  told = &cluster->watch();
+  cluster->world.run_for(10s);
+  drain({&blocked});
+  cluster->world.run_for(60s);
+  ASSERT_FALSE(told->ending) << told->ending->reason();
+  cluster->add_node();
+  cluster->expect_right_ending(*told);
+}
+
+/// Expected to fail: see H34 in the README's known issues.
+TEST_F(Resizing, ADrainThatWaitsForMemoryGoesOnWaitingAfterARollback) {
+  begin(3, tissue(400), {.memory_limit_bytes = 8 << 20});
+  const std::vector<sim::Machine*> followers = cluster->followers();
+  start_draining({followers[0]});
+  const uint64_t step = told->progress;
+  cluster->await([&] { return told->progress > step + 20; });
+  ASSERT_EQ(draining, 1);
+  followers[1]->restart();
+  cluster->await([&] { return draining == 0 || told->progress > step + 80; });
+  if (draining == 0) GTEST_SKIP() << "H34: the node was let go, although the run needs its memory";
+  ADD_FAILURE() << "H34 no longer shows: take the skip off";
+}
+
 TEST_F(Resizing, ANodeThatDiesWhileItLoadsTheModelCostsNothing) {
   begin(3, long_run(500));
   sim::Machine& newcomer = cluster->add_node();
