@@ -206,6 +206,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [h29-imports-with-many-letters.md](h29-imports-with-many-letters.md) | An export with many letters could not be imported |
 | [h30-draining-the-coordinator.md](h30-draining-the-coordinator.md) | Draining the coordinator failed the run, or never ended |
 | [h31-very-wide-agents.md](h31-very-wide-agents.md) | Saving very wide agents took a node past its memory |
+| [h34-drains-between-epochs.md](h34-drains-between-epochs.md) | Between two epochs a drain does not look at memory |
 | [h23-ipv6-hosts-without-a-port.md](h23-ipv6-hosts-without-a-port.md) | An IPv6 host without a port loses its brackets |
 | [h24-reuse-refuses-its-own-run.md](h24-reuse-refuses-its-own-run.md) | `--reuse` refuses the same run, or drops options in silence |
 | [h20-margins-for-meters.md](h20-margins-for-meters.md) | A metered substance in a periodic world took thousands of times its memory |

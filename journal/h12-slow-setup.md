@@ -38,6 +38,7 @@ and blames no model. No message has changed.
 
 **The fix, for the drain.** If an epoch has waited 5 s for the loads of leaving nodes alone, the coordinator begins it again without them, which is no recovery. A leaving coordinator that is still loading resigns.
 While any node's load holds an epoch up, a drain names that node, and the time counts towards its `--timeout`. No message has changed. If the others lack the memory for the run, it then waits for machines.
+An independent attack showed that a new run failed instead, since the record forgot the drained node's room before any state had been measured. It no longer does: `Resizing.SoDoesOneThatHasLostANodeInItsSetupToADrain`.
 
 **An attempt that failed.** At first we ended the `setup` of a leaving node by starting its process again. Meanwhile `halo drain` failed with "no node n3 is in the cluster", which would have hit a sound slow `setup` too.
 

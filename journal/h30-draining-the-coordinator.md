@@ -8,4 +8,7 @@
 
 **The test.** `Resizing.SoDoesThatOfTheCoordinator` and `Resizing.TheCoordinatorCanBeDrainedWhileTheRunWaitsForMachines`.
 
+**The attack.** An independent tester lost a second machine during the hand-over, and the successor still failed the run as a new one. The record already shows whether a run has had an epoch since it became active, and the launcher now goes by that:
+`Resizing.ARunThatIsBeingHandedOnWaitsForALostMachine`.
+
 **What it cost.** The drain of a coordinator now waits, as others do, while the state would fill more than nine tenths of the nodes that stay.

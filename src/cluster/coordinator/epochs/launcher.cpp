@@ -224,7 +224,8 @@ Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* wa
   if (!launch.lack.empty() && chooser_.widen()) return consider(run, waypoint, orderly);
   note_lack_of_nodes(!launch.lack.empty() || chooser_.has_broken_link(chosen));
   if (!launch.lack.empty()) {
-    if (!run.stepping()) {
+    // One that a leaving coordinator has halted is not stepping, but has had its room.
+    if (!run.stepping() && run.most_room_bytes() == 0) {
       verdict.fatal = "the cluster is too small: " + launch.lack;
     } else if (shortage_.empty()) {
       verdict.waiting = "waiting for machines: " + launch.lack;

@@ -89,9 +89,6 @@ Launcher::Verdict RunJob::consider_launch() {
   if (roster_.roll_answered()) waiting_ = verdict.waiting;
   if (verdict.done) {
     finish(RUN_DONE, "");
-  } else if (!verdict.fatal.empty() && orderly_ && is_leaving() && !run.stepping()) {
-    // It was halted only to be handed on. It is judged again as one that steps, which waits for machines.
-    registry_.change([](Record& record) { latest_run(record).set_stepping(true); });
   } else if (!verdict.fatal.empty()) {
     finish(RUN_FAILED, verdict.fatal);
   }
@@ -123,7 +120,8 @@ void RunJob::record_launch(Record& record, uint64_t step, const std::string& rol
   run.set_stepping(true);
   run.set_unexplained_faults(suspicions_.unexplained_faults);
   *run.mutable_vanishings() = suspicions_.vanishings;
-  note_room(run);
+  // Until a state has been measured, nothing shows that the run can do without a machine that it once had.
+  if (!run.ownership().nodes().empty() || room_bytes_of(roster_) > run.most_room_bytes()) note_room(run);
   if (rollback.empty()) return;
   // Clients know of no waypoint, so they are told the step that is safe.
   const uint64_t safe_step = last_saved_step(run).value_or(run.definition().first_step());
