@@ -334,8 +334,8 @@ TEST_F(Resizing, SoDoesOneThatHasLostANodeInItsSetupToADrain) {
   sim::Machine& blocked = *cluster->followers()[0];
   cluster->options.run_load = [](const Loop::Task&, const Loop::Task&) {};
   blocked.restart();
-  cluster->options.run_load = {};
   cluster->world.run_for(10s);
+  cluster->options.run_load = {};
   cluster->submit(tissue(100));
   told = &cluster->watch();
   cluster->world.run_for(10s);
