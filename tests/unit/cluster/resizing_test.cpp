@@ -330,7 +330,7 @@ TEST_F(Resizing, ARunThatIsBeingHandedOnWaitsForALostMachine) {
 }
 
 TEST_F(Resizing, SoDoesOneThatHasLostANodeInItsSetupToADrain) {
-  cluster.emplace(3, NodeOptions{.memory_limit_bytes = 8 << 20});
+  cluster.emplace(3, NodeOptions{.memory_limit_bytes = 6 << 20});
   sim::Machine& blocked = *cluster->followers()[0];
   cluster->options.run_load = [](const Loop::Task&, const Loop::Task&) {};
   blocked.restart();
