@@ -16,6 +16,7 @@ from harness import (
     start_run,
     wait_until,
 )
+from known_bugs import expect, known_bug
 from small_model import write_model
 
 SMALL = Scenario("epidemic", 30)
@@ -204,3 +205,15 @@ def test_a_dot_in_the_models_path_makes_no_other_run(tmp_path, run_dir):
     source = write_model(tmp_path / "model")
     run(Scenario(source, 2), run_dir)
     assert found_by(run(Scenario(f"{source.parent}/./{source.name}", 2), run_dir, "--reuse")) == "finished"
+
+
+@known_bug("H24")
+def test_a_run_that_goes_on_saves_as_often_as_the_command_asks(run_dir):
+    with start_run(ENDLESS, run_dir, "--save-every=50") as first:
+        first.wait_for("saved")
+        halo("stop", run_dir)
+        last = first.finish(code=1).events("saved")[-1]["step"]
+    with start_run(ENDLESS, run_dir, "--reuse", "--save-every=7") as second:
+        step = second.wait_for("saved", lambda event: event["step"] > last)["step"]
+        following = second.wait_for("saved", lambda event: event["step"] > step)["step"]
+    expect(following - step == 7, f"step {following} was saved next after {step}")
