@@ -43,7 +43,7 @@ bool Membership::plan(Record& record) {
   }
   healthy_at_ = std::move(healthy_at);
 
-  if (stalled(record)) return found(record);
+  if (stalled(record)) return found(record, /*has_stalled=*/true);
   if (!has_majority(record, Learner::ignored)) {
     // A learner that etcd has just promoted may complete the majority, and the store then still works.
     if (!majority_lost_at_) majority_lost_at_ = context_.loop.now();
@@ -116,7 +116,7 @@ std::vector<Member> Membership::volunteers(const Record& record) {
   return members;
 }
 
-bool Membership::found(Record& record) {
+bool Membership::found(Record& record, bool has_stalled) {
   std::vector<Member> members = volunteers(record);
   if (members.empty()) {
     const bool was_offered = record.store_id() != 0;
@@ -124,6 +124,12 @@ bool Membership::found(Record& record) {
     record.clear_members();
     return was_offered;
   }
+  // Members that run and commit nothing may not reach each other, so other nodes get their turn.
+  if (has_stalled)
+    std::stable_partition(members.begin(), members.end(), [&](const Member& member) {
+      return std::ranges::none_of(record.members(),
+                                  [&](const Member& last) { return last.seat() == member.seat(); });
+    });
   // The last members may have failed because they cannot reach each other. The steward reaches them all.
   if (failed_foundings_ > 0)
     std::stable_partition(members.begin(), members.end(),

@@ -22,7 +22,7 @@ class Membership {
   /// has been agreed. True if the record was changed, and must be written.
   bool plan(Record& record);
   /// Ends the generation, and begins the next if any node can run etcd. Otherwise it is as `plan`.
-  bool found(Record& record);
+  bool found(Record& record, bool has_stalled = false);
 
  private:
   enum class Learner : uint8_t { ignored, counted };
