@@ -117,3 +117,33 @@ bit fell in their padding, while the keepers refused each request to secure the 
 
 **What is left.** Damage that is done before a checksum is computed cannot be seen. etcd's own messages, and the keys, leases and revisions that nodes exchange with it, have no checksum of ours. A damaged frame names no sender, so
 two such nodes of four once failed a run, which can be resumed.
+
+## Two lasting faults at once
+
+A harsher campaign of the simulation, which gives a cluster two faults for good, found both of these.
+
+### etcd stayed on the troubled nodes
+
+**How it showed.** Of five nodes one restarted on an empty disk every 14 s, and of two others one could not reach the other. etcd was founded on those three over 60 times in 15 minutes.
+Each coordinator was deposed before it had learnt whom to leave out, and no step was saved.
+
+**The cause.** A founding took the keepers first, unless the one before had never served. Here each served, until the restart left two members that could not make a quorum.
+
+**The fix.** If etcd is founded anew because its members committed nothing, the nodes that still ran them come last. Only the order of the volunteers changes, and no quorum.
+
+**An attempt that failed.** At first the steward counted each node's ended members, and passed over those with two. But the node that restarted could be the steward, which forgot the count each time.
+The present rule needs only the record.
+
+**Test.** `TroubledKeepers.LeaveEtcdToSoundMachines`, whose first case failed before.
+
+**Cost.** After a stall, etcd may run on nodes that are not keepers although the keepers are sound. With only three nodes there is no other choice, and nothing changes.
+
+### A slow disk holds up every save
+
+**How it showed.** Of nine disks one hung for 44 s of every 46, and another was 500 times slower than the rest. Saves took up to five minutes, and one failed.
+
+**What we measured.** The slow disk is nearly all of it. Ten saves take about 1 s on sound disks, 530 s with the slow one, and 600 s with both. A holder that shows progress is waited for, and nothing
+remembers that it was slow. Above, such a run is called only late. But seven sound disks could do it, so it breaks P36.
+
+**This is open**, and no fix has been tried. It needs a measure of each disk against the others, which must not take a busy disk for a bad one.
+`TroubledDisks.SoDoesASlowOneWithOrWithoutThat` is expected to fail.

@@ -14,3 +14,6 @@ to go on with them, by `--from`. To refuse would have broken a notebook's cell t
 **The tests.** `test_equal_commands_at_once_...`, `test_a_dot_in_...` and `test_a_run_that_goes_on_names_...` in `test_reuse.py`.
 
 **What it cost.** The later command waits up to five seconds for the lock before it looks again. A run that an earlier version began as `./m.cpp` is not reused, though it can be resumed.
+
+**What is open.** A warning is no fix: the run still does not get the copies, the saves or the time limit that the command asks for. `test_a_run_that_goes_on_saves_as_often_as_the_command_asks`
+shows it for `--save-every`, and is expected to fail. No fix has been tried.

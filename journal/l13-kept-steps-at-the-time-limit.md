@@ -13,3 +13,5 @@ Either half alone is too little. A run can keep steps faster than one machine ar
 **The tests.** `test_kept_steps_that_a_job_had_no_time_...` and `test_kept_steps_are_archived_while_...` in `test_slurm_job.py`.
 
 **What it cost.** The first machine writes archives while it steps. After a job that fell behind, steps are computed twice, and its last step can get a second archive. A kept step that cannot be read holds `latest` back.
+
+Those are limits, and the README lists them: no step is lost or wrong, and a `latest` that moved on would lose the kept step for good.

@@ -159,8 +159,8 @@ Under the timing of a draft, seed 10600000027 waited for ever for its import, si
 ## What remains
 
 - A machine that is replaced faster than its silence is noticed, which takes 5 to 15 s, is counted until then, as any dead machine is.
-- A disk that goes back to before its drain is in service under another name, since it is then the same, byte for byte, as a new machine from that image. So is one that goes back to before it had an id.
-- The keepers do not know the ids. So a disk that has gone back can have a seat until its node reaches the coordinator.
+- A disk that goes back to before its drain is in service under another name, since it is then the same, byte for byte, as a new machine from that image. So is one that goes back to before it had an id. `test_lasting_drains.py` has a test of the first that is expected to fail.
+- The keepers do not know the ids. So a disk that has gone back can have a seat until its node reaches the coordinator. No test shows that.
 - While the witnesses are down to one machine, a drained node without its mark may get a seat, and no copies. Barring it lost: see above. If it is then wiped, the cluster waits for `recover`. `DrainWithoutMark` has a test of the seat that is expected to fail.
 - An unmarked drain is known as a run is: not while the record is stale and every node with a newer entry is away. The keepers know it by address, so a node that restarts at another can have a seat until it reaches the coordinator. That too has such a test.
 - Two copies are not put together if their damage changes sides more than 15 times within one kibibyte, which a test that is expected to fail shows. In an entry without window sums, and in an index, the bound is 5 to 15 times in all. The files stay, and the run waits as if their machines were away. An entry that gives `EIO` in every copy is lost.
