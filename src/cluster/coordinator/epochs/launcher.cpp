@@ -224,7 +224,8 @@ Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* wa
   if (!launch.lack.empty() && chooser_.widen()) return consider(run, waypoint, orderly);
   note_lack_of_nodes(!launch.lack.empty() || chooser_.has_broken_link(chosen));
   if (!launch.lack.empty()) {
-    if (!run.stepping()) {
+    // One that a leaving coordinator has halted is not stepping, but has had its room.
+    if (!run.stepping() && run.most_room_bytes() == 0) {
       verdict.fatal = "the cluster is too small: " + launch.lack;
     } else if (shortage_.empty()) {
       verdict.waiting = "waiting for machines: " + launch.lack;
@@ -406,9 +407,7 @@ bool Launcher::gathered(const RunRecord& run, Verdict& verdict) {
     return false;
   }
   const size_t wanted = run.definition().wait_for_nodes();
-  const bool has_begun = run.stepping() || run.has_last_saved() || !run.open_epochs().empty() ||
-                         !run.closed_epochs().ranges().empty();
-  if (!has_begun && wanted != 0) {
+  if (!run.stepping() && !run.has_last_saved() && wanted != 0) {
     if (roster_.members().size() >= wanted) return true;
     verdict.waiting = fmt::format("waiting for {} nodes", wanted);
     return false;
