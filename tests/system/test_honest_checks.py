@@ -112,6 +112,7 @@ def test_an_export_that_is_killed_among_its_trees_leaves_no_mixture(tmp_path, ru
     assert len(headers()) == trees or list((tmp_path / "trees").glob("*.partial"))
     halo(*words, "--step=20")
     assert [header.split()[-1] for header in headers()] == ["20"] * trees
+    assert not list((tmp_path / "trees").glob("*.partial"))
 
 
 def test_no_trees_are_put_among_those_of_another_export(tmp_path, run_dir):

@@ -1,5 +1,6 @@
 """`halo run` again: it reuses the same run, and deletes another only when asked."""
 
+import contextlib
 import shutil
 from pathlib import Path
 
@@ -187,6 +188,20 @@ def test_equal_commands_at_once_share_one_run(run_dir, place):
         outcomes = [each.finish() for each in (first, second, third)]
     assert {each.done["digest"] for each in outcomes} == {reference(SMALL).done["digest"]}
     assert [found_by(each) for each in outcomes].count("nothing") == 1
+
+
+def test_equal_commands_at_once_share_a_run_that_was_stopped(run_dir):
+    with start_run(ENDLESS, run_dir, "--save-every=50") as begun:
+        begun.wait_for("saved")
+        halo("stop", run_dir)
+        last = begun.finish(code=1).events("saved")[-1]["step"]
+    with contextlib.ExitStack() as stack:
+        commands = [stack.enter_context(start_run(ENDLESS, run_dir, "--reuse")) for _ in range(4)]
+        for command in commands:
+            command.wait_for("saved", lambda event: event["step"] > last)
+        halo("stop", run_dir)
+        for command in commands:
+            command.finish(code=1)
 
 
 def test_a_run_that_goes_on_names_the_options_that_it_cannot_take(run_dir):
