@@ -17,3 +17,6 @@ to go on with them, by `--from`. To refuse would have broken a notebook's cell t
 
 **What is open.** A warning is no fix: the run still does not get the copies, the saves or the time limit that the command asks for. `test_a_run_that_goes_on_saves_as_often_as_the_command_asks`
 shows it for `--save-every`, and is expected to fail. No fix has been tried.
+
+**A stopped run.** An independent attack gave four equal commands at once on a stopped run. Most saw it still stopped, and exited with 1, while the first resumed it. They now wait, for a minute at most, until the holder of the folder has resumed the run or let go:
+`test_equal_commands_at_once_share_a_run_that_was_stopped`.

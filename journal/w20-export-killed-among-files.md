@@ -11,4 +11,4 @@
 **What it cost.** For a moment there is no file of agents.
 
 **SWC.** The trees were still replaced one by one. Now all are written and synced, then the earlier ones are removed, and then the new ones are renamed. A kill leaves trees of one step, and any that are missing lie there as `.partial` files.
-`test_an_export_that_is_killed_among_its_trees_leaves_no_mixture` kills it in each of the three phases. It takes room for both exports at once, and the first syncs are made one after another.
+`test_an_export_that_is_killed_among_its_trees_leaves_no_mixture` kills it in each of the three phases. An independent attack found that those files then stayed for ever, so the next export removes them. It takes room for both exports at once, and the first syncs are made one after another.

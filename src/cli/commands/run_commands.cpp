@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <csignal>
+#include <thread>
 
 #include "agents/substance_rule.hpp"
 #include "cli/commands/commands.hpp"
@@ -225,11 +226,25 @@ bool take(std::optional<FolderLock>& lock, const std::filesystem::path& folder, 
   return lock.has_value();
 }
 
+/// Whoever has the folder of a stopped or failed run is about to resume it, or to let go.
+void await_holders_choice(const RunFolder& folder) {
+  constexpr std::chrono::milliseconds pause{50};
+  constexpr int most_pauses = 1200;
+  for (int pauses = 0; pauses < most_pauses && folder.in_use(); ++pauses) {
+    const RunPhase phase = folder.status_at_rest().phase();
+    if (phase != RUN_STOPPED && phase != RUN_FAILED) return;
+    std::this_thread::sleep_for(pause);
+  }
+}
+
 /// Does for the run in `folder` whatever is left to do, and tells all of it again, as if it were new.
 /// Returns false if another command has taken the folder first.
 bool reuse(const RunFolder& folder, const Submission& wanted, const RunOptions& options, bool may_wait,
            Reporter& reporter) {
-  const bool finished = folder.status_at_rest().phase() == RUN_DONE, going = folder.in_use();
+  const bool going = folder.in_use();
+  if (going && may_wait) await_holders_choice(folder);
+  if (going && may_wait && !folder.in_use()) return false;
+  const bool finished = folder.status_at_rest().phase() == RUN_DONE;
   std::optional<FolderLock> lock;
   if (!finished && !going && !take(lock, folder.path(), may_wait)) return false;
   reporter.folder(folder.path(), finished ? "finished" : going ? "going" : "unfinished");

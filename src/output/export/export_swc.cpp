@@ -12,6 +12,14 @@ namespace {
 
 constexpr int32_t soma_type = 1;
 
+bool is_hexadecimal(const std::string& text, size_t digits) {
+  return text.size() == digits && text.find_first_not_of("0123456789abcdef") == std::string::npos;
+}
+
+bool is_tree(const std::filesystem::path& file) {
+  return file.extension() == ".swc" && is_hexadecimal(file.stem(), 32);
+}
+
 /// Leaves no parent in the roots. A joint that never had one is a soma. One whose parent has died keeps its
 /// type, and can be told only if `joints` has every agent.
 void mark_roots(Array<Joint>& joints, bool has_every_agent) {
@@ -79,9 +87,11 @@ Written export_swc(SavedRun& run, const ExportOrder& order, Workers& workers) {
   std::set<std::string> names;
   for (const Joint* root : roots) names.insert(to_string(root->id));
   for (const std::filesystem::path& file : std::filesystem::directory_iterator(order.out)) {
-    const std::string name = file.stem();
-    const bool is_id = name.size() == 32 && name.find_first_not_of("0123456789abcdef") == std::string::npos;
-    if (file.extension() == ".swc" && is_id && !names.contains(name)) refuse_leftover(file);
+    if (is_tree(file) && !names.contains(file.stem())) refuse_leftover(file);
+    const std::filesystem::path draft = file.stem();  // of an export that was killed
+    if (file.extension() == ".partial" && is_tree(draft.stem()) &&
+        is_hexadecimal(draft.extension().string().substr(1), 16))
+      std::filesystem::remove(file);
   }
 
   std::vector<std::optional<OutputFile>> files(roots.size());
