@@ -147,3 +147,12 @@ remembers that it was slow. Above, such a run is called only late. But seven sou
 
 **This is open**, and no fix has been tried. It needs a measure of each disk against the others, which must not take a busy disk for a bad one.
 `TroubledDisks.SoDoesASlowOneWithOrWithoutThat` is expected to fail.
+
+## A coordinator with a very slow link
+
+**How it showed.** An independent tester of the last fixes let the coordinator send only 256 kbit/s, with a record of 50 kB. Nothing was saved for four minutes, and it dropped the sound nodes in turn. At 1 Mbit/s the role moves.
+227b633 does the same. In a harsher simulation, a coordinator whose messages to the keepers were each 3.7 s late took 800 s to begin an epoch.
+
+**The likely cause,** from reading. A coordinator resigns if small requests are granted while its change is not. Here the small ones wait behind the record, which is sent again every 500 ms, and fail too.
+
+**It is open,** and no fix has been tried. `test_slow_coordinator.py`, which is `long`, is expected to fail.
