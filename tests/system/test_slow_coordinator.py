@@ -12,7 +12,7 @@ from networks import needs_root
 
 @needs_root
 @pytest.mark.long
-@known_bug("H2")
+@known_bug("H2", race=True)
 def test_the_sound_machines_go_on(make_cluster):
     cluster = make_cluster(4)
     for node in cluster.nodes:
