@@ -39,13 +39,13 @@ struct Line {
     count_changes(before, record);
   }
 
-  uint64_t submit() {
+  uint64_t submit(uint64_t generation = 0) {
     const Record before = record;
     RunRecord run;
     run.set_id(reserve_run_id(record, chance()()));
     run.mutable_definition()->set_steps(100);
     RunFiles{.model = {blob_name({run.id()}, view_of("model"))}}.write_to(run);
-    activate_run(record, run);
+    activate_run(record, run, generation);
     count_changes(before, record);
     return run.id();
   }
@@ -595,6 +595,131 @@ TEST_F(ForgottenBeforeAnUpgrade, NorDoesItStayInARecordThatHasGoneBack) {
   line.repair_from(upgraded);
   if (find_run(line.record, forgotten)) GTEST_SKIP() << "U1: the forgotten run is listed";
   ADD_FAILURE() << "this part of U1 no longer shows: take the skip off";
+}
+
+TEST_F(ForgottenBeforeAnUpgrade, OfTwoRunsThatHaveBothGoneOnThatOfTheOlderRecordIsStopped) {
+  Line user;
+  user.record.Clear();
+  user.record.set_version(200);
+  add_run(user.record, 3, RUN_ACTIVE);
+  for (uint64_t id = 100; id < 132; ++id) user.record.add_lately_forgotten(id);
+  user = user.fork();
+  user.save(10);
+  Line line = gone_back();
+  line.save(10);
+  line.repair_from(user);
+  EXPECT_EQ(line.status(3).phase(), RUN_ACTIVE);
+  EXPECT_EQ(line.status(forgotten).phase(), RUN_STOPPED);
+}
+
+/// After a `recover` under 1c83617, the record that goes on may have a lower version than the one it left.
+class RecoveredBeforeAnUpgrade : public ForgottenBeforeAnUpgrade {
+ protected:
+  RecoveredBeforeAnUpgrade() {
+    left.set_version(300);
+    for (uint64_t id = 100; id < 132; ++id) left.add_lately_forgotten(id);
+    for (uint64_t id = 10; id < 15; ++id) add_run(left, id, RUN_DONE);
+  }
+
+  static Line recovered(int forgotten_runs, RunPhase last_phase) {
+    Line line;
+    line.record.Clear();
+    line.record.set_version(200);
+    for (int id = 100; id < 100 + forgotten_runs; ++id) line.record.add_lately_forgotten(id);
+    add_run(line.record, first, RUN_DONE);
+    add_run(line.record, last, last_phase);
+    return line.fork();
+  }
+
+  static constexpr uint64_t first = 20, last = 21;
+  Record left;
+};
+
+TEST_F(RecoveredBeforeAnUpgrade, TheRunAtWorkGoesOnWhenTheOtherMachinesReturn) {
+  for (const int forgotten_runs : {0, 32}) {
+    Line line = recovered(forgotten_runs, RUN_ACTIVE), rebuilt;
+    line.save(10);
+    merge(rebuilt, entries_never_written(left, 1));
+    merge(rebuilt, {entry_of_run(line.record, latest_run(line.record), 1)});  // before its record's list
+    merge(line, entries_never_written(left, 1));
+    for (const Line& repaired : {line, rebuilt}) {
+      EXPECT_EQ(repaired.status(0).run(), last);
+      EXPECT_EQ(repaired.status(0).phase(), RUN_ACTIVE);
+    }
+  }
+}
+
+TEST_F(RecoveredBeforeAnUpgrade, NoRunIsLostWithTheRecord) {
+  for (const int forgotten_runs : {0, 32}) {
+    const Line line = recovered(forgotten_runs, RUN_DONE);
+    Line other;
+    other.record = left;
+    other = other.fork();
+    EXPECT_FALSE(
+        covers(entry_of_forgotten(other.record, 1).head(), entry_of_forgotten(line.record, 1).head()));
+    other.repair_from(line);
+    Line rebuilt;
+    rebuilt.repair_from(other);
+    EXPECT_NE(find_run(rebuilt.record, first), nullptr);
+    EXPECT_NE(find_run(rebuilt.record, last), nullptr);
+  }
+}
+
+/// Expected to fail: see U1 in the README's known issues.
+TEST_F(RecoveredBeforeAnUpgrade, ARunThatHasNotSteppedSinceStaysTheLatest) {
+  Line line = recovered(32, RUN_DONE);
+  merge(line, entries_never_written(left, 1));
+  if (line.status(0).run() != last) GTEST_SKIP() << "U1: an earlier run is the latest";
+  ADD_FAILURE() << "this part of U1 no longer shows: take the skip off";
+}
+
+/// A record that is rebuilt counts its versions from 1 again.
+TEST_F(ForgottenBeforeAnUpgrade, ARunThatIsBegunWhileTheUpgradeOfARebuiltRecordIsUndoneStaysTheLatest) {
+  Line line;
+  line.repair_from(upgraded);
+  line.record.set_version(3);
+  note_counted(line.record);
+  add_run(line.record, 3, RUN_DONE);
+  line.record.set_version(9);
+  Line rebuilt;
+  rebuilt.repair_from(line.fork());
+  EXPECT_EQ(rebuilt.status(0).run(), 3);
+}
+
+TEST(RecordMerge, AnActiveRunThatReturnsDoesNotDisplaceALaterOneThatIsDone) {
+  for (const bool has_restarted : {false, true}) {
+    Line lost, line;
+    const uint64_t earlier = lost.submit();
+    lost.save(10);
+    const uint64_t later = line.submit(/*generation=*/1001);
+    line.end(RUN_DONE);
+    if (has_restarted) line = line.fork();
+    line.repair_from(lost);
+    EXPECT_EQ(line.status(0).run(), later);
+    EXPECT_EQ(line.status(earlier).phase(), RUN_STOPPED);
+    EXPECT_THAT(line.status(earlier).kept_steps(), ElementsAre(10));
+  }
+}
+
+TEST(RecordMerge, ButTheRunAtWorkIsNotStoppedForOneThatIsDone) {
+  Line lost, line;
+  lost.submit(/*generation=*/5);
+  lost.end(RUN_DONE);
+  const uint64_t at_work = line.submit();
+  line = line.fork();
+  line.repair_from(lost);
+  EXPECT_EQ(line.status(0).run(), at_work);
+  EXPECT_EQ(line.status(0).phase(), RUN_ACTIVE);
+}
+
+/// Expected to fail: see W36 in the README's known issues.
+TEST(RecordMerge, OfTwoSidesThatBothTakeRunsTheLaterRunGoesOn) {
+  Line recovered, other;
+  recovered.submit(/*generation=*/1001);
+  const uint64_t later = other.submit();
+  recovered.repair_from(other);
+  if (recovered.status(0).run() != later) GTEST_SKIP() << "W36: the earlier run goes on";
+  ADD_FAILURE() << "this part of W36 no longer shows: take the skip off";
 }
 
 TEST(RecordMerge, ARunThatWasForgottenBeforeAnUpgradeDisplacesNoRunThatWasBegunAfterIt) {
