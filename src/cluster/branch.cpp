@@ -15,10 +15,20 @@ constexpr uint64_t longest_leap = uint64_t{1} << 40;
 constexpr int most_listed_epochs = 64;
 constexpr int most_lately_forgotten = 32;
 
-/// Those programs' records form one line, on which their version tells the newer.
+/// Those programs' records form one line, on which their version tells the newer. But one that was rebuilt
+/// before an upgrade was undone has counted from 1 again.
+uint64_t version_on_earlier_line(const Record& record) {
+  uint64_t known = record.earlier_version();
+  for (const RunRecord& run : record.runs()) known = std::max(known, earlier_version_of(run.versions()));
+  const uint64_t uncounted =
+      std::max(record.version(), record.counted_version() + 1) - record.counted_version();
+  return std::max(record.version(), known + uncounted);
+}
+
 void count_all_as_changed(Record& record) {
   const bool has_dropped_ids = record.lately_forgotten_size() >= most_lately_forgotten;
-  if (has_dropped_ids) record.set_earlier_version(record.version());
+  const uint64_t version = version_on_earlier_line(record);
+  if (has_dropped_ids) record.set_earlier_version(version);
   if (has_dropped_ids || record.branch() == 0) record.set_earlier_epoch(record.epoch());
   // They remove a run only to forget it, and list only the last 32.
   for (const uint64_t id : record.counted_runs()) {
@@ -29,8 +39,7 @@ void count_all_as_changed(Record& record) {
   record.clear_lately_forgotten();
   uint64_t activation = 0;
   for (RunRecord& run : *record.mutable_runs()) {
-    uint64_t& changes = (*run.mutable_versions()->mutable_changes())[0];
-    changes = std::max(changes + 1, record.version());
+    (*run.mutable_versions()->mutable_changes())[0] = version;
     activation = std::max(activation + 1, run.activation());
     run.set_activation(activation);
     if (run.stepping() && std::ranges::count(run.open_epochs(), record.epoch()) == 0)
@@ -42,11 +51,9 @@ void count_all_as_changed(Record& record) {
 
 void count_earlier_changes(Record& record) {
   if (record.branch() == 0 || record.counted_version() < record.version()) count_all_as_changed(record);
-  if (record.earlier_version() == 0) return;
-  // Also for a record that was upgraded before there was such a list.
+  // Also for a record that was upgraded before there was such a list, or has been repaired since.
   for (const RunRecord& run : record.runs()) {
-    if (earlier_version_of(run.versions()) >= record.earlier_version())
-      insert(*record.mutable_earlier_runs(), run.id());
+    if (earlier_version_of(run.versions()) != 0) insert(*record.mutable_earlier_runs(), run.id());
   }
 }
 

@@ -39,11 +39,10 @@ RunRecord run_in(const Entry& entry);
 /// Whether an entry with `head` has all that one with `other` has. Both are of the same run.
 bool covers(const EntryHead& head, const EntryHead& other);
 
-/// Whether an earlier program seems to have forgotten the run, and then to have ceased to list it. `list` is
-/// the head of the `forgotten_list`. A run that such a program has lost looks the same, so this never deletes
-/// a file, nor takes a run from a record.
-bool is_outlived(uint64_t run, const VersionVector& versions, const EntryHead& list);
-/// Whether a record that lacks the entry's run is not to be given it.
+/// Whether a record that lacks the entry's run is not to be given it, as an earlier program seems to have
+/// forgotten the run, and then to have ceased to list it. `list` is the head of the `forgotten_list`. A run
+/// that such a program has lost looks the same, so this never deletes a file, nor holds for a run that any
+/// record has had since the upgrade.
 bool is_passed_over(const EntryHead& head, const EntryHead& list);
 
 bool is_of_cluster(const Entry& entry, uint64_t lineage);

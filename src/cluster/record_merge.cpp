@@ -134,14 +134,23 @@ void merge_run(Record& record, RunRecord run, const Circumstances& known) {
 }
 
 /// Activations in two records of an earlier program cannot be compared. A run that only the older one lists
-/// has probably been forgotten, and must neither go on nor take another's place.
-void demote_outlived_runs(Record& record, const EntryHead& list) {
-  uint64_t newest = 0;
-  for (const RunRecord& run : record.runs()) newest = std::max(newest, earlier_version_of(run.versions()));
+/// has probably been forgotten, and must neither go on nor take another's place. But after a `recover` the
+/// lower version may be the later, so a run that has gone on since the upgrade yields only to other such
+/// work.
+void demote_outlived_runs(Record& record) {
+  uint64_t newest = 0, newest_in_use = 0;
+  for (const RunRecord& run : record.runs()) {
+    const uint64_t version = earlier_version_of(run.versions());
+    newest = std::max(newest, version);
+    if (version == 0) newest_in_use = std::max(newest_in_use, record.earlier_version());
+    if (run.phase() == RUN_ACTIVE && !is_unchanged_since_upgrade(run.versions()))
+      newest_in_use = std::max(newest_in_use, version);
+  }
   for (RunRecord& run : *record.mutable_runs()) {
-    const bool is_behind =
-        is_unchanged_since_upgrade(run.versions()) && earlier_version_of(run.versions()) < newest;
-    if (!is_behind && !is_outlived(run.id(), run.versions(), list)) continue;
+    const uint64_t version = earlier_version_of(run.versions());
+    const bool is_behind = is_unchanged_since_upgrade(run.versions()) && version < newest;
+    const bool yields = run.phase() == RUN_ACTIVE && version != 0 && version < newest_in_use;
+    if (!is_behind && !yields) continue;
     if (run.activated_on() != 0 || run.activation() == 0) continue;  // by a user since, or demoted already
     run.set_activation(0);
     if (run.phase() == RUN_ACTIVE) {
@@ -200,10 +209,8 @@ void merge_list(Record& record, const EntryHead& list) {
   insert(*record.mutable_forgotten(), list.forgotten());
   if (list.has_drains()) merge(*record.mutable_drains(), list.drains());
   record.set_earlier_epoch(std::max(record.earlier_epoch(), list.earlier_epoch()));
-  if (list.earlier_version() == 0 || list.earlier_version() < record.earlier_version()) return;
-  if (list.earlier_version() > record.earlier_version()) record.clear_earlier_runs();
-  record.set_earlier_version(list.earlier_version());
-  insert(*record.mutable_earlier_runs(), list.earlier_runs());
+  record.set_earlier_version(std::max(record.earlier_version(), list.earlier_version()));
+  if (list.has_earlier_runs()) insert(*record.mutable_earlier_runs(), list.earlier_runs());
 }
 
 }  // namespace
@@ -223,10 +230,11 @@ void merge_entries(Record& record, std::span<const Entry> entries, const IsReada
       continue;
     merge_run(record, run_in(entry), {present_branch, is_readable});
   }
-  demote_outlived_runs(record, list);
+  demote_outlived_runs(record);
   auto& runs = *record.mutable_runs();
   const auto is_forgotten = [&](const RunRecord& run) { return contains(record.forgotten(), run.id()); };
   runs.erase(std::remove_if(runs.begin(), runs.end(), is_forgotten), runs.end());
+  count_earlier_changes(record);
   sort_by_activation(record, present_branch);
   leave_one_active(record);
 }

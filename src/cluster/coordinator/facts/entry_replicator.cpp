@@ -59,7 +59,7 @@ void EntryReplicator::replicate(const Record& record, std::function<void()> done
     if (is_new_branch) target.last_durable.reset();
     target.wanted = redundancy_of(run.definition(), 2);
   }
-  if (!record.forgotten().ranges().empty() || record.has_drains())
+  if (!record.forgotten().ranges().empty() || record.has_drains() || record.has_earlier_runs())
     targets_[forgotten_list] = {entry_of_forgotten(record, lineage_), Redundancy{.copies = 1}};
   for (auto& [name, lag] : lagging_) lag.send_at = {};
   for (const auto& [name, member] : roster_.members()) note(member);
