@@ -82,6 +82,15 @@ class TwoSides : public testing::TestWithParam<int> {
     return run;
   }
 
+  uint64_t begin_a_run(Terminal& terminal, const Side& side, uint64_t steps) {
+    std::optional<Answer<RunStatus>> answer;
+    command(terminal, side).submit({gossips(steps), bytes_of("gossips")}, [&](auto given) {
+      answer = given;
+    });
+    cluster.await([&] { return answer.has_value(); });
+    return answer.value().value.run();
+  }
+
   void resume(Terminal& terminal, const Side& side, uint64_t steps) {
     std::optional<Answer<RunStatus>> answer;
     command(terminal, side).resume(0, steps, [&](auto given) { answer = given; });
@@ -461,14 +470,6 @@ TEST_P(TwoSides, ANewWatchIsNotGivenAnEarlierRunForTheLatest) {
 }
 
 TEST_P(TwoSides, ARunThatWasBegunAfterTheOperatorsWordGoesOnAlsoIfTheNodesHaveRestartedSince) {
-  const auto begin_a_run = [&](Terminal& terminal, const Side& side, uint64_t steps) {
-    std::optional<Answer<RunStatus>> answer;
-    command(terminal, side).submit({gossips(steps), bytes_of("gossips")}, [&](auto given) {
-      answer = given;
-    });
-    cluster.await([&] { return answer.has_value(); });
-    return answer.value().value.run();
-  };
   for (const size_t node : all) cluster.machine(node).faults.compute_slowdown = 100;
   resume(stranger, most, 11);
   cluster.world.run_for(2min);
@@ -481,6 +482,35 @@ TEST_P(TwoSides, ARunThatWasBegunAfterTheOperatorsWordGoesOnAlsoIfTheNodesHaveRe
   for (const size_t node : most) cluster.machine(node).start();
   cluster.world.run_for(1min);
   const std::vector<uint64_t> runs = runs_told(traveller, all).value();
+  EXPECT_THAT(runs, Contains(earlier));
+  EXPECT_EQ(runs.back(), later);
+}
+
+TEST_P(TwoSides, AlsoIfTheDisksHaveGoneBackAndFoundedTheSameGenerationAgain) {
+  std::map<size_t, sim::Drive::Image> disks;
+  const auto restart_the_few = [&](const std::function<void(size_t)>& meanwhile) {
+    for (const size_t node : few) cluster.machine(node).cut_power();
+    cluster.world.run_for(1min);
+    for (const size_t node : few) {
+      meanwhile(node);
+      cluster.machine(node).start();
+    }
+    cluster.world.run_for(1min);
+  };
+  for (const size_t node : most) cluster.machine(node).cut_power();
+  restart_the_few([&](size_t node) { disks[node] = cluster.machine(node).drive().durable(); });
+  finish_a_run(traveller, few);
+  for (const size_t node : few) cluster.machine(node).faults.compute_slowdown = 100;
+  const uint64_t earlier = begin_a_run(traveller, few, 100000);
+  const Bytes entry{ByteView(*cluster.machine(few[0]).drive().durable(entry_path(earlier)))};
+  restart_the_few([&](size_t node) { cluster.machine(node).drive().restore(disks[node]); });
+  EXPECT_EQ(runs_told(traveller, few), std::nullopt);
+  recover(few, most);
+  const uint64_t later = begin_a_run(traveller, few, 200000);
+  restart_the_few([&](size_t node) {
+    cluster.machine(node).drive().replace(entry_path(earlier), Bytes(ByteView(entry)));
+  });
+  const std::vector<uint64_t> runs = runs_told(traveller, few).value();
   EXPECT_THAT(runs, Contains(earlier));
   EXPECT_EQ(runs.back(), later);
 }
