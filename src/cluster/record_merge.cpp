@@ -9,6 +9,7 @@
 #include "cluster/drain_list.hpp"
 #include "cluster/id_set.hpp"
 #include "cluster/orders.hpp"
+#include "cluster/run_ids.hpp"
 
 namespace halo {
 namespace {
@@ -188,18 +189,23 @@ void sort_by_activation(Record& record, uint64_t present_branch) {
   record.mutable_runs()->Assign(runs.begin(), runs.end());
 }
 
-/// The latest of the active runs goes on, and must be the record's last.
-void leave_one_active(Record& record) {
+/// The latest of the active runs goes on, and must be the record's last. None does if that one has only just
+/// returned, and a run that has ended is clearly later. `at_work` was active before the merge, or is 0.
+void leave_one_active(Record& record, uint64_t at_work) {
   auto& runs = *record.mutable_runs();
   const auto is_active = [](const RunRecord& run) { return run.phase() == RUN_ACTIVE; };
   const auto latest = std::find_if(runs.rbegin(), runs.rend(), is_active);
   if (latest == runs.rend()) return;
-  std::rotate(latest.base() - 1, latest.base(), runs.end());
+  const RunRecord& last = *runs.rbegin();
+  const bool is_superseded = latest->id() != at_work && (last.activated_on() == record.branch() ||
+                                                         generation_of(last) > generation_of(*latest));
+  if (!is_superseded) std::rotate(latest.base() - 1, latest.base(), runs.end());
+  const char* const why = is_active(*runs.rbegin()) ? "was active too" : "was the latest";
   for (RunRecord& run : runs) {
     if (!is_active(run) || &run == &*runs.rbegin()) continue;
     run.set_phase(RUN_STOPPED);
-    run.set_reason(fmt::format("run {} was active too when the record was repaired; `halo resume` goes on",
-                               runs.rbegin()->id()));
+    run.set_reason(fmt::format("run {} {} when the record was repaired; `halo resume` goes on",
+                               runs.rbegin()->id(), why));
     run.set_stepping(false);
     count_change(record, run);
   }
@@ -218,6 +224,8 @@ void merge_list(Record& record, const EntryHead& list) {
 void merge_entries(Record& record, std::span<const Entry> entries, const IsReadable& is_readable,
                    std::mt19937_64& random) {
   const uint64_t present_branch = record.branch();
+  const RunRecord* latest = find_run(record);
+  const uint64_t at_work = latest != nullptr && latest->phase() == RUN_ACTIVE ? latest->id() : 0;
   for (const Entry& entry : entries) record.set_epoch(std::max(record.epoch(), entry.epoch()));
   // Even a run that has had no epoch may have had one on the branch that was lost.
   record.set_epoch(std::max<uint64_t>(record.epoch(), 1));
@@ -236,7 +244,7 @@ void merge_entries(Record& record, std::span<const Entry> entries, const IsReada
   runs.erase(std::remove_if(runs.begin(), runs.end(), is_forgotten), runs.end());
   count_earlier_changes(record);
   sort_by_activation(record, present_branch);
-  leave_one_active(record);
+  leave_one_active(record, at_work);
 }
 
 }  // namespace halo

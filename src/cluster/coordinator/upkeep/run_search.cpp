@@ -243,9 +243,14 @@ void RunSearch::advance() {
       !std::ranges::equal(states, missing_states, {}, &MissingState::is_lost, &MissingState::is_lost) ||
       !ended.empty() || std::ranges::any_of(missing, is_settled) || (all_are_heard && seeks_generation());
   if (!has_news && !has_result) return;
+  const bool gives_up =
+      all_are_heard && (!ended.empty() || std::ranges::any_of(states, &MissingState::is_lost));
   if (has_news) services_.log("a client or a node knows of more than the record has");
   registry_.change([&, declaration = list_->declaration](Record& record) {
     record.set_later_generation(std::max(later_generation_, record.later_generation()));
+    // What is given up may be of a generation with this one's number, and must count as earlier if it
+    // returns.
+    if (gives_up) record.set_later_generation(std::max(registry_.generation(), record.later_generation()));
     if (all_are_heard) record.set_sought_generation(record.later_generation());
     record.mutable_missing_states()->Assign(states.begin(), states.end());
     auto& noted = *record.mutable_missing_runs();
