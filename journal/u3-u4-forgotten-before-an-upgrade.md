@@ -36,13 +36,13 @@ with 32 forgotten runs until it had the higher version, is not brought back by t
 
 **The cause.** Only the record had `earlier_version`. And the run was put back only if another run came from a newer record of 1c83617.
 
-**The fix.** The entry that lists the forgotten runs carries what the upgraded record knew: its version, its epoch, and the runs that it still had (`earlier_runs`). Of two such lists the higher version counts.
+**The fix.** The entry that lists the forgotten runs carries what the upgraded record knew: its version, its epoch, and the runs that it still had (`earlier_runs`).
 
 | A run that only an older record of 1c83617 lists | What happens |
 | --- | --- |
 | Is in `earlier_runs` | It was not forgotten. Any entry of it is taken, and its saved steps make the cluster wait for one |
 | Is not in the record | Its entry is passed over, also by a record that is rebuilt, and its files need no operator. If a client knows of the run, it is taken after all |
-| Is in the record | It is stopped and put first, even if it has stepped since, unless a user has resumed it |
+| Is in the record | It is stopped and put first, unless a user has resumed it. For one that has stepped since, see below |
 
 Without the list, a run that was begun after the upgrade still counts as later than all that nobody has resumed since.
 
@@ -60,9 +60,26 @@ A run that 1c83617 had itself lost, as above, no longer returns by the loss of t
 | Stop every old run once a run has been begun since the upgrade | In U1's case the run that was truly at work would return stopped |
 | Carry the highest id of 1c83617 | A stale record gives the same serial numbers out again, so it proves no more than the version |
 
+## That fix stopped and lost confirmed runs
+
+**How it showed.** An independent tester of it gave `recover` under 1c83617, and upgraded. When the named machines returned, the user's run was stopped.
+If the recovered machines had lost their record, runs that the upgraded cluster had listed vanished for good. And a run that 1c83617 took while the upgrade of a rebuilt record was undone did not stay the latest.
+
+**The cause.** Of two lists only the one with the higher version counted. But after a `recover` the record that goes on may have the lower one, and a rebuilt record counts from 1 again.
+
+**The fix.**
+
+- `earlier_runs` has every run of 1c83617 that any record has had since the upgrade, however many were forgotten, and lists are united. The list that is made from a witness's file names no run, as that file may be stale.
+- One part is undone. A run that has stepped since the upgrade is no longer stopped for its version alone, but only for a run that was begun since, or for one of a newer record that has stepped too.
+- When an upgrade is made again, the record's version counts on from the highest that it knows (`version_on_earlier_line`).
+
+**Tests.** `RecoveredBeforeAnUpgrade`, and `ForgottenBeforeAnUpgrade.ARunThatIsBegunWhileTheUpgradeOfARebuiltRecordIsUndoneStaysTheLatest`.
+
+**What it costs.** Every upgraded cluster has the list. A forgotten run that a former witness's record has brought back goes on if it has stepped, unless there is such other work.
+
 ## What remains
 
-A run that a record already lists is never taken from it on this inference. So if the former witness's record wins, or its entries come before any newer list, the forgotten run stays, stopped, until it is forgotten again.
+A run that a record already lists is never taken from it on this inference. So if the former witness's record wins, or its entries come before any newer list, the forgotten run stays until it is forgotten again.
 `ForgottenBeforeAnUpgrade.NorDoesItStayInARecordThatHasGoneBack` shows that, and is expected to fail.
 
 No safe fix is possible. Take record B, which lists run X, and record A, which has a higher version and 32 forgotten runs, and knows nothing of X.
@@ -72,3 +89,6 @@ No safe fix is possible. Take record B, which lists run X, and record A, which h
 
 1c83617 keeps no ancestry of its records, so both leave the same two records, and in both X's files are on the machines of B only. To remove X is right in the first case, and loses a confirmed run in the second,
 which the cluster may have listed a moment before.
+
+For the same reason the runs of B that have not stepped since the upgrade are put before those of A, and stopped, although after a `recover` they are the later.
+`RecoveredBeforeAnUpgrade.ARunThatHasNotSteppedSinceStaysTheLatest` shows that, and is expected to fail. The keepers' generation would tell, but entries do not carry it, and that has not been tried.

@@ -23,5 +23,21 @@ The higher activation is always taken (`take_command` and `take_activation` in `
 **The fix.** Activations begin at 2^20 times the store's generation, which `recover` raises by 1,000, or above a later generation that a client has told of (`make_latest` in `cluster/run_ids.hpp`).
 `TwoSides.ARunThatWasBegunAfterTheOperatorsWordGoesOnAlsoIfTheNodesHaveRestartedSince` shows it.
 
-**What it costs.** A few bytes for each run, and no new field. It is no clock: if two sides take runs at the same time, or all disks go back and no client tells of the later generation, the run that goes on may be the earlier.
-The other is stopped, and says why.
+**What it costs.** A few bytes for each run, and no new field.
+
+## W36 again
+
+**How it showed.** An independent tester of that fix put the witnesses back to a snapshot, so that they founded the lost generation's number again. `recover` founds none on a cluster that works, and the earlier run won.
+The fix's developer had noted another case: an earlier run that returned as active became the latest if the later one was done, since an active run must be the record's last.
+
+**The fix.** A record that gives up a run, a step or an order counts activations from the next generation (`RunSearch::advance`). A run that returns as active is stopped if one that has ended was begun on the present branch,
+or in a later generation (`leave_one_active`). The run that is at work is not stopped for one that has ended, since the generations can mislead.
+
+**Tests.** `TwoSides.AlsoIfTheDisksHaveGoneBackAndFoundedTheSameGenerationAgain` and `RecordMerge.AnActiveRunThatReturnsDoesNotDisplaceALaterOneThatIsDone`.
+
+**What it costs.** Such a run went on by itself, and now needs `halo resume --run N`.
+
+## What remains
+
+A generation is no clock. If two sides take runs at the same time, or all disks go back and no client tells of it, the latest run may be the earlier. The other, if it was active, is stopped and says why.
+Nothing passes between such sides, so only the machines' clocks could order their runs. `RecordMerge.OfTwoSidesThatBothTakeRunsTheLaterRunGoesOn` shows it, and is expected to fail.
