@@ -12,6 +12,9 @@
 
 **What it costs.** One field. The files stay on that node's disk.
 
+**What stays open.** An independent tester upgraded by way of 8f2c6a8, which notes no such epoch, and the cluster waited as before. To note it at the second upgrade would also excuse the files of a confirmed run
+that 8f2c6a8's record lacks, and a wait is the lesser harm. `Entries.TheFilesOfARunThatWasForgottenBeforeTwoUpgradesNeedNoOperator` shows it, and is expected to fail.
+
 ## U4: its entry stopped the user's run
 
 **How it showed.** An independent tester of [U1's fix](u1-u2-upgrades.md) found it. A witness went down during a run, which was forgotten, as were 33 more. At the upgrade that run returned as active, stopped the one that was going on, and became the latest.

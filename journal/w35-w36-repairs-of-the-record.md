@@ -28,7 +28,7 @@ The higher activation is always taken (`take_command` and `take_activation` in `
 ## W36 again
 
 **How it showed.** An independent tester of that fix put the witnesses back to a snapshot, so that they founded the lost generation's number again. `recover` founds none on a cluster that works, and the earlier run won.
-The fix's developer had noted another case: an earlier run that returned as active became the latest if the later one was done, since an active run must be the record's last.
+The fix's developer had noted another case: an earlier run that returned as active became the latest if the later one was done, since an active run must be the record's last. The tester reached that with a run that W35's fix had made active again.
 
 **The fix.** A record that gives up a run, a step or an order counts activations from the next generation (`RunSearch::advance`). A run that returns as active is stopped if one that has ended was begun on the present branch,
 or in a later generation (`leave_one_active`). The run that is at work is not stopped for one that has ended, since the generations can mislead.

@@ -321,6 +321,25 @@ TEST(Entries, NorOnceTheUpgradedRecordIsLost) {
   EXPECT_EQ(runs, 2);
 }
 
+/// Expected to fail: see U3 in the README's known issues.
+TEST(Entries, TheFilesOfARunThatWasForgottenBeforeTwoUpgradesNeedNoOperator) {
+  SmallCluster cluster(3, {}, SmallCluster::Keepers::agreed);
+  cluster.expect_right_ending(cluster.run_until_saved(gossips(10), 10));
+  // As 8f2c6a8 leaves it: with a branch, and with no note of the upgrade from 1c83617.
+  Record record = stored_record(cluster);
+  record.clear_counted_version();
+  record.clear_counted_runs();
+  record.clear_earlier_epoch();
+  record.set_version(record.version() + 1000);
+  put_back(cluster, 3, record);
+  cluster.machine(2).drive().replace(piece_name({99, 5, record.epoch()}, 0, 0), bytes_of("a saved step"));
+  for (size_t node = 0; node < 3; ++node) cluster.machine(node).start();
+  cluster.world.run_for(1min);
+  EXPECT_ANY_THROW(cluster.status()) << "this part of U3 no longer shows: take the skip off";
+  ASSERT_THAT(cluster.reasons_to_wait, testing::Contains(testing::HasSubstr("lacks run 99")));
+  GTEST_SKIP() << "U3: the cluster waits for an operator";
+}
+
 TEST(Entries, AClientThatIsAheadOfAStaleRecordSeesNoStepTwiceAndMissesNoRow) {
   SmallCluster cluster(3);
   RunDefinition definition = gossips(400);
