@@ -330,12 +330,12 @@ TEST_F(Resizing, ARunThatIsBeingHandedOnWaitsForALostMachine) {
 }
 
 TEST_F(Resizing, SoDoesOneThatHasLostANodeInItsSetupToADrain) {
-  cluster.emplace(3, NodeOptions{.memory_limit_bytes = 8 << 20});
+  cluster.emplace(3, NodeOptions{.memory_limit_bytes = 6 << 20});
   sim::Machine& blocked = *cluster->followers()[0];
   cluster->options.run_load = [](const Loop::Task&, const Loop::Task&) {};
   blocked.restart();
-  cluster->options.run_load = {};
   cluster->world.run_for(10s);
+  cluster->options.run_load = {};
   cluster->submit(tissue(100));
   told = &cluster->watch();
   cluster->world.run_for(10s);
