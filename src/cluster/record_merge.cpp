@@ -9,6 +9,7 @@
 #include "cluster/drain_list.hpp"
 #include "cluster/id_set.hpp"
 #include "cluster/orders.hpp"
+#include "cluster/run_ids.hpp"
 
 namespace halo {
 namespace {
@@ -140,14 +141,23 @@ void merge_run(Record& record, RunRecord run, const Circumstances& known) {
 }
 
 /// Activations in two records of an earlier program cannot be compared. A run that only the older one lists
-/// has probably been forgotten, and must neither go on nor take another's place.
-void demote_outlived_runs(Record& record, const EntryHead& list) {
-  uint64_t newest = 0;
-  for (const RunRecord& run : record.runs()) newest = std::max(newest, earlier_version_of(run.versions()));
+/// has probably been forgotten, and must neither go on nor take another's place. But after a `recover` the
+/// lower version may be the later, so a run that has gone on since the upgrade yields only to other such
+/// work.
+void demote_outlived_runs(Record& record) {
+  uint64_t newest = 0, newest_in_use = 0;
+  for (const RunRecord& run : record.runs()) {
+    const uint64_t version = earlier_version_of(run.versions());
+    newest = std::max(newest, version);
+    if (version == 0) newest_in_use = std::max(newest_in_use, record.earlier_version());
+    if (run.phase() == RUN_ACTIVE && !is_unchanged_since_upgrade(run.versions()))
+      newest_in_use = std::max(newest_in_use, version);
+  }
   for (RunRecord& run : *record.mutable_runs()) {
-    const bool is_behind =
-        is_unchanged_since_upgrade(run.versions()) && earlier_version_of(run.versions()) < newest;
-    if (!is_behind && !is_outlived(run.id(), run.versions(), list)) continue;
+    const uint64_t version = earlier_version_of(run.versions());
+    const bool is_behind = is_unchanged_since_upgrade(run.versions()) && version < newest;
+    const bool yields = run.phase() == RUN_ACTIVE && version != 0 && version < newest_in_use;
+    if (!is_behind && !yields) continue;
     if (run.activated_on() != 0 || run.activation() == 0) continue;  // by a user since, or demoted already
     run.set_activation(0);
     if (run.phase() == RUN_ACTIVE) {
@@ -185,18 +195,23 @@ void sort_by_activation(Record& record, uint64_t present_branch) {
   record.mutable_runs()->Assign(runs.begin(), runs.end());
 }
 
-/// The latest of the active runs goes on, and must be the record's last.
-void leave_one_active(Record& record) {
+/// The latest of the active runs goes on, and must be the record's last. None does if that one has only just
+/// returned, and a run that has ended is clearly later. `at_work` was active before the merge, or is 0.
+void leave_one_active(Record& record, uint64_t at_work) {
   auto& runs = *record.mutable_runs();
   const auto is_active = [](const RunRecord& run) { return run.phase() == RUN_ACTIVE; };
   const auto latest = std::find_if(runs.rbegin(), runs.rend(), is_active);
   if (latest == runs.rend()) return;
-  std::rotate(latest.base() - 1, latest.base(), runs.end());
+  const RunRecord& last = *runs.rbegin();
+  const bool is_superseded = latest->id() != at_work && (last.activated_on() == record.branch() ||
+                                                         generation_of(last) > generation_of(*latest));
+  if (!is_superseded) std::rotate(latest.base() - 1, latest.base(), runs.end());
+  const char* const why = is_active(*runs.rbegin()) ? "was active too" : "was the latest";
   for (RunRecord& run : runs) {
     if (!is_active(run) || &run == &*runs.rbegin()) continue;
     run.set_phase(RUN_STOPPED);
-    run.set_reason(fmt::format("run {} was active too when the record was repaired; `halo resume` goes on",
-                               runs.rbegin()->id()));
+    run.set_reason(fmt::format("run {} {} when the record was repaired; `halo resume` goes on",
+                               runs.rbegin()->id(), why));
     run.set_stepping(false);
     count_change(record, run);
   }
@@ -206,10 +221,8 @@ void merge_list(Record& record, const EntryHead& list) {
   insert(*record.mutable_forgotten(), list.forgotten());
   if (list.has_drains()) merge(*record.mutable_drains(), list.drains());
   record.set_earlier_epoch(std::max(record.earlier_epoch(), list.earlier_epoch()));
-  if (list.earlier_version() == 0 || list.earlier_version() < record.earlier_version()) return;
-  if (list.earlier_version() > record.earlier_version()) record.clear_earlier_runs();
-  record.set_earlier_version(list.earlier_version());
-  insert(*record.mutable_earlier_runs(), list.earlier_runs());
+  record.set_earlier_version(std::max(record.earlier_version(), list.earlier_version()));
+  if (list.has_earlier_runs()) insert(*record.mutable_earlier_runs(), list.earlier_runs());
 }
 
 }  // namespace
@@ -217,6 +230,8 @@ void merge_list(Record& record, const EntryHead& list) {
 void merge_entries(Record& record, std::span<const Entry> entries, const IsReadable& is_readable,
                    std::mt19937_64& random) {
   const uint64_t present_branch = record.branch();
+  const RunRecord* latest = find_run(record);
+  const uint64_t at_work = latest != nullptr && latest->phase() == RUN_ACTIVE ? latest->id() : 0;
   for (const Entry& entry : entries) record.set_epoch(std::max(record.epoch(), entry.epoch()));
   // Even a run that has had no epoch may have had one on the branch that was lost.
   record.set_epoch(std::max<uint64_t>(record.epoch(), 1));
@@ -229,12 +244,13 @@ void merge_entries(Record& record, std::span<const Entry> entries, const IsReada
       continue;
     merge_run(record, run_in(entry), {present_branch, is_readable});
   }
-  demote_outlived_runs(record, list);
+  demote_outlived_runs(record);
   auto& runs = *record.mutable_runs();
   const auto is_forgotten = [&](const RunRecord& run) { return contains(record.forgotten(), run.id()); };
   runs.erase(std::remove_if(runs.begin(), runs.end(), is_forgotten), runs.end());
+  count_earlier_changes(record);
   sort_by_activation(record, present_branch);
-  leave_one_active(record);
+  leave_one_active(record, at_work);
 }
 
 }  // namespace halo
