@@ -1,12 +1,14 @@
 """A folder's owner may plant links in it. No command that root runs there may write through one."""
 
 import os
+import re
 import shutil
 import subprocess
 
 import pytest
 
-from harness import HALO, ROOT, Process, Scenario, free_port, halo, run, wait_until
+from harness import BOUND_BY_MODES, HALO, ROOT, Process, Scenario, free_port, halo, run, wait_until
+from known_bugs import expect, known_bug
 
 SMALL = Scenario("spheres", 2, "side=6")
 OTHER_USER = 65534
@@ -82,6 +84,82 @@ def test_an_export_through_ones_own_link_replaces_the_file_whole_or_not_at_all(k
     assert link.is_symlink()
     assert target.stat().st_size > 1000
     assert list(target.parent.iterdir()) == [target]
+
+
+@pytest.mark.parametrize("kind", ["observables", "hdf5"])
+def test_a_link_leads_past_no_write_protection(kind, finished, tmp_path):
+    (target := tmp_path / "raw").write_text("precious")
+    target.chmod(0o444)
+    (link := tmp_path / "out").symlink_to("raw")
+    refused = halo("export", finished, "--format", kind, "--out", link, prefix=BOUND_BY_MODES, code=2)
+    assert "Permission denied" in refused.errors
+    assert target.read_text() == "precious"
+
+
+@pytest.mark.parametrize("kind", ["observables", "csv", "hdf5", "vtkhdf"])
+def test_the_file_behind_a_link_keeps_its_mode(kind, finished, tmp_path):
+    (target := tmp_path / "private").write_text("earlier")
+    target.chmod(0o620)
+    (link := tmp_path / "out").symlink_to("private")
+    halo("export", finished, "--format", kind, "--out", link)
+    assert target.read_bytes() != b"earlier"
+    assert target.stat().st_mode & 0o7777 == 0o620
+
+
+@as_root
+def test_roots_own_link_leads_into_no_pipe_of_another_user(finished, tmp_path):
+    os.mkfifo(pipe := tmp_path / "pipe")
+    os.chown(pipe, OTHER_USER, OTHER_USER)
+    (link := tmp_path / "own").symlink_to("pipe")
+    with open(os.open(pipe, os.O_RDONLY | os.O_NONBLOCK), "rb") as reader:
+        assert (
+            "another user" in halo("export", finished, "--format=observables", "--out", link, code=2).errors
+        )
+        assert not reader.read()
+
+
+@pytest.fixture(scope="module")
+def with_grids(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("with_grids") / "run"
+    run(Scenario("clustering", 2), folder, "--keep=1")
+    return folder
+
+
+@pytest.mark.parametrize("kind", ["csv", "vtkhdf"])
+def test_an_export_through_a_link_leaves_no_file_beside_those_of_another_step(kind, with_grids, tmp_path):
+    def export(step, out, code=0):
+        return halo("export", with_grids, "--step", step, "--format", kind, "--out", out, code=code)
+
+    def stored():
+        return {file.name: file.read_bytes() for file in store.iterdir()}
+
+    store = tmp_path / "store"
+    export(1, store / f"a.{kind}")
+    earlier = stored()
+    assert len(earlier) > 1
+    (link := tmp_path / f"latest.{kind}").symlink_to(f"store/a.{kind}")
+    assert "earlier export" in export(2, link, code=2).errors
+    assert stored() == earlier
+
+    for name in earlier.keys() - {f"a.{kind}"}:
+        (tmp_path / name.replace("a.", "latest.", 1)).symlink_to(f"store/{name}")
+    export(2, link)
+    assert stored().keys() == earlier.keys()
+    assert all(content != earlier[name] for name, content in stored().items())
+
+
+@known_bug("L17")
+@pytest.mark.parametrize("exported_through_it", [False, True])
+def test_the_import_of_a_link_is_that_of_its_file(exported_through_it, with_grids, tmp_path):
+    def digest(file):
+        done = halo("reference", *Scenario("clustering", 3).arguments(), "--import", file)
+        return re.search(r"digest (\w+)", done.output)[1]
+
+    (link := tmp_path / "latest.csv").symlink_to("a.csv")
+    if exported_through_it:
+        halo("export", with_grids, "--step=1", "--format=csv", "--out", link)
+    halo("export", with_grids, "--step=2", "--format=csv", "--out", tmp_path / "a.csv")
+    expect(digest(link) == digest(tmp_path / "a.csv"), "the agents of step 2 came without their grids")
 
 
 def test_standard_output_is_written_in_place_though_it_is_a_file(finished, tmp_path):
