@@ -90,6 +90,36 @@ TEST(PreviousSave, OutlivesTheReplacementOfMachines) {
   }
 }
 
+/// Expected to fail: see N2 in the README's known issues.
+TEST(PreviousSave, IsOnOtherPairsAgainOnceADrainedMachineOfFourIsReplaced) {
+  SmallCluster cluster(4);
+  std::vector all{&cluster.machine(0), &cluster.machine(1), &cluster.machine(2), &cluster.machine(3)};
+  const auto is_whole = [](uint64_t step, const std::vector<sim::Machine*>& machines) {
+    std::set<std::string> pieces;
+    for (sim::Machine* machine : machines) {
+      for (const Disk::Entry& file : machine->drive().list(std::string(vault_folder))) {
+        if (!is_blob(file.path) && id_in_name(file.path).value().step == step) pieces.insert(file.path);
+      }
+    }
+    return pieces.size() == 4;
+  };
+  cluster.expect_right_ending(cluster.run_until_saved(gossips(30), 30));
+  const auto drain = [&](Client& client, auto done) { client.drain(all[0]->address(), done); };
+  ASSERT_FALSE(cluster.ask<ClusterStatus>(drain).refusal);
+  all[0]->cut_power();
+  all[0] = &cluster.add_node();
+  cluster.world.run_for(5min);
+  ASSERT_TRUE(is_whole(30, all) && is_whole(20, all));
+
+  for (size_t one = 0; one < all.size(); ++one) {
+    for (size_t other = 0; other < one; ++other) {
+      const std::vector left{all[one], all[other]};
+      if (!is_whole(30, left) && !is_whole(20, left)) GTEST_SKIP() << "N2: both saves need one pair";
+    }
+  }
+  ADD_FAILURE() << "this part of N2 no longer shows: take the skip off";
+}
+
 TEST(PreviousSave, HoldsUpNoDrainIfItCannotBeMoved) {
   SmallCluster cluster(5);
   cluster.expect_right_ending(cluster.run_until_saved(gossips(30), 30));
