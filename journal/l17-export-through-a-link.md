@@ -10,4 +10,32 @@ Two kinds are still left to the kernel, and written in place: a link in `/proc`,
 
 **The test.** `test_an_export_through_ones_own_link_replaces_the_file_whole_or_not_at_all`, and its two neighbours in `test_planted_links.py`.
 
-**What it cost.** The file's folder must be writable, and the new file does not inherit the earlier one's mode, as without a link. `halo export` names the file that it wrote, and not the link.
+**What it cost.** The file's folder must be writable. `halo export` names the file that it wrote, and not the link.
+
+## Write protection and modes
+
+**How it showed.** An independent tester of the fix exported through a link to a file of mode 0444, which was replaced, where 227b633 had refused. A file of mode 0600 became 0644.
+Both came with the fix. And root, as before it, wrote into another user's pipe if a link of its own led there.
+
+**The cause.** Renaming needs only a writable folder, and brings the new file's mode. The owner of the first name was looked at, and not that of the pipe.
+
+**The fix.** A file behind a link is replaced only if the caller may write to it, and passes its mode on. Root looks at the end of the links.
+
+**The tests.** `test_a_link_leads_past_no_write_protection`, `test_the_file_behind_a_link_keeps_its_mode` and `test_roots_own_link_leads_into_no_pipe_of_another_user`.
+
+**What it cost.** Until it is whole, the temporary file has the mode that the umask gives. Owner, group and access lists are not passed on, and the owner may always read.
+
+## Files of two steps
+
+**How it showed.** The same tester exported step 5 to `a.csv`, and step 10 through a link to it. The grids and provenance beside `a.csv` stayed at step 5, and its import mixed the two without a warning. So it was in 227b633.
+
+**The cause.** An export's other files are named after `--out`, and not after the file that it leads to.
+
+**The fix.** A CSV or VTKHDF export is refused if its link leads to a file with such neighbours, unless links lead the export to those too. To name them after the target instead would have broken the import of the link.
+
+**The test.** `test_an_export_through_a_link_leaves_no_file_beside_those_of_another_step`.
+
+**What it cost.** Such an export needs the file's own name.
+
+**What remains.** The reverse, which the author of this fix found: export through a link, then to its target's own name, and import the link. The files beside the link are then of the earlier step, or missing if no export went through it.
+An export cannot see the links that lead to its file, so the import would have to notice. That has not been tried. `test_the_import_of_a_link_is_that_of_its_file` is expected to fail.

@@ -56,3 +56,13 @@ A failure holds nothing up, and takes no room from other runs.
 **Tests.** `PreviousSave.OutlivesTheReplacementOfMachines`, which now also tries every pair of machines, and `HoldsUpNoDrainIfItCannotBeMoved`.
 
 **Cost.** A drain moves up to twice the bytes. These copies are not read back, as those of the last save are. Copies of that save that are lost with a machine are still not made again.
+
+## What remains
+
+**How it showed.** An independent tester of the fix drained one of four machines, and then added its replacement. Both saves of a finished run then had a piece on the same pair, whose loss
+recomputed the run from step 0, with the right bits. So it was after shrinking seven or eight machines to four. Adding first and draining then left no such pair.
+
+**Cause.** If every place is a partner in the other save, `place_apart` takes any, and the surviving copy never moves. Nothing parts the pairs later, not even when a machine joins.
+
+**Not fixed.** The repairer would have to take a shared pair for a shortfall, and move both copies if need be. That has not been tried.
+`PreviousSave.IsOnOtherPairsAgainOnceADrainedMachineOfFourIsReplaced` is expected to fail.

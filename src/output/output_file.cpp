@@ -6,6 +6,7 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
+#include <unistd.h>
 
 #include <cstring>
 #include <random>
@@ -37,6 +38,18 @@ fs::path end_of_links(fs::path path) {
     path = path.parent_path() / fs::read_symlink(path);
   }
   return path;
+}
+
+/// Ends the temporary name of a file that replaces one behind a link.
+constexpr std::string_view linked_ending = "_linked.partial";
+
+/// Behind a link, the mode stays, as if the file had been written in place. Some file systems have no modes.
+void pass_on_mode(const fs::path& from, const fs::path& temporary) {
+  struct stat earlier {};
+  if (!temporary.native().ends_with(linked_ending)) return;
+  if (lstat(from.c_str(), &earlier) != 0 || !S_ISREG(earlier.st_mode)) return;
+  const Descriptor file(open(temporary.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  if (file.is_open()) fchmod(file.number(), (earlier.st_mode & ACCESSPERMS) | S_IRUSR);  // Syncing reads.
 }
 
 }  // namespace
@@ -84,12 +97,18 @@ PendingPath::PendingPath(fs::path path) : path_(std::move(path)), temporary_(pat
   const fs::path target = end_of_links(path_);
   const fs::file_status status = fs::symlink_status(target, error);
   if (!fs::exists(status) || fs::is_regular_file(status)) {
+    const bool is_linked = target != path_ && fs::exists(status);
+    // Renaming asks only the folder.
+    if (is_linked && faccessat(AT_FDCWD, target.c_str(), W_OK, AT_EACCESS) != 0) {
+      throw BadInput(fmt::format("cannot write {}, which {} leads to: {}", target.string(), path_.string(),
+                                 std::strerror(errno)));
+    }
     temporary_ = path_ = target;
     std::random_device random;
-    temporary_.replace_filename(
-        fmt::format("{}.{:08x}{:08x}.partial", path_.filename().string().substr(0, 200), random(), random()));
+    temporary_.replace_filename(fmt::format("{}.{:08x}{:08x}{}", path_.filename().string().substr(0, 200),
+                                            random(), random(), is_linked ? linked_ending : ".partial"));
   } else {
-    refuse_root_if_foreign(path_);
+    refuse_root_if_foreign(target);
   }
 }
 
@@ -100,6 +119,7 @@ PendingPath::~PendingPath() {
 
 const fs::path& PendingPath::commit() {
   try {
+    if (!is_direct()) pass_on_mode(path_, temporary_);
     if (fs::is_regular_file(temporary_)) sync_path(temporary_);
     if (!is_direct()) fs::rename(temporary_, path_);
     if (!is_direct()) sync_name(path_);
@@ -112,7 +132,9 @@ const fs::path& PendingPath::commit() {
 void PendingPath::make_way(std::span<PendingPath* const> files, std::span<PendingPath* const> replaced) {
   try {
     for (const PendingPath* file : files) {
-      if (!file->is_direct()) sync_path(file->temporary_);
+      if (file->is_direct()) continue;
+      pass_on_mode(file->path_, file->temporary_);
+      sync_path(file->temporary_);
     }
     const PendingPath* removed = nullptr;
     for (const PendingPath* file : replaced) {
