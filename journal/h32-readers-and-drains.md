@@ -14,3 +14,5 @@ We did not make drains wait for readers: a series of readers could starve a drai
 
 **What is open.** A step that the run has passed, and that stays only for its reader, is not in the record, so a drain does not move it. `test_so_does_one_whose_step_the_run_has_passed` shows that.
 The coordinator would have to keep the manifests of held steps, and learn them anew after a change of coordinator. And `halo verify` checks the copies that there were at its start, so it reports those of a machine that has left.
+
+**A fault of the fix.** A reader of folders asked again too, and then called holders that it had not opened. Two tests of `MergedChapters` showed it. Only the reader of a cluster asks now.

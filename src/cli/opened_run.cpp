@@ -96,7 +96,8 @@ std::shared_ptr<SavedRun> open_on_cluster(const SourceOptions& options, bool wit
     id = catalogue.run.id();
     const auto open = [&] {
       return std::make_shared<SavedRun>(
-          SavedRun::Access{link, &connection.loop(), &connection.client().vault(), catalogue.holders},
+          SavedRun::Access{link, &connection.loop(), &connection.client().vault(), catalogue.holders,
+                           /*reaches_new_holders=*/true},
           catalogue.run);
     };
     const RunFiles files = RunFiles::of(catalogue.run);
@@ -135,8 +136,8 @@ OpenedRun::OpenedRun(const SourceOptions& options, bool with_history) {
     saved_ = open_on_cluster(options, with_history);
     saved_->set_remedy(
         ". Try again. If a kept step has lost its copies, the cluster recomputes it, but only while no run "
-        "is "
-        "active: `halo stop` the one that is, wait until `halo status` shows copies of the step's run again, "
+        "is active: `halo stop` the one that is, wait until `halo status` shows copies of the step's run "
+        "again, "
         "and `halo resume`");
   }
   if (options.run != 0 && saved_->record().id() != options.run)

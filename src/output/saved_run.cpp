@@ -161,6 +161,7 @@ CheckResult SavedRun::verify(const std::vector<Piece>& pieces) {
 }
 
 void SavedRun::follow_copies(Vault::Job& fetch) {
+  if (!access_.reaches_new_holders) return;
   dynamic_cast<Fetch&>(fetch).set_relocate([this](std::span<Piece> pieces, HoldersPtr& holders) {
     learn_holders();
     std::vector<Piece*> wanted;

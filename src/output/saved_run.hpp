@@ -22,6 +22,7 @@ class SavedRun {
     RealLoop* loop = nullptr;
     Vault* vault = nullptr;
     HoldersPtr holders;
+    bool reaches_new_holders = false;  ///< a cluster's vault does, and that of some folders does not
   };
 
   /// The record's pieces must list their holders.
