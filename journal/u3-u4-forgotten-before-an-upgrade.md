@@ -78,6 +78,9 @@ If the recovered machines had lost their record, runs that the upgraded cluster 
 
 **Tests.** `RecoveredBeforeAnUpgrade`, and `ForgottenBeforeAnUpgrade.ARunThatIsBegunWhileTheUpgradeOfARebuiltRecordIsUndoneStaysTheLatest`.
 
+A further independent tester had the second rule stop the user's run where no run had been forgotten at all. It now needs a record that has dropped ids, as U4 does: `AlsoIfTheirRunHasSteppedAndFewRunsWereForgotten`.
+With 32 forgotten runs the two cases look alike, and the user's run can still be the one that is stopped.
+
 **What it costs.** Every upgraded cluster has the list. A forgotten run that a former witness's record has brought back goes on if it has stepped, unless there is such other work.
 
 ## What remains

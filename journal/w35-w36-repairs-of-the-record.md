@@ -30,8 +30,9 @@ The higher activation is always taken (`take_command` and `take_activation` in `
 **How it showed.** An independent tester of that fix put the witnesses back to a snapshot, so that they founded the lost generation's number again. `recover` founds none on a cluster that works, and the earlier run won.
 The fix's developer had noted another case: an earlier run that returned as active became the latest if the later one was done, since an active run must be the record's last. The tester reached that with a run that W35's fix had made active again.
 
-**The fix.** A record that gives up a run, a step or an order counts activations from the next generation (`RunSearch::advance`). A run that returns as active is stopped if one that has ended was begun on the present branch,
-or in a later generation (`leave_one_active`). The run that is at work is not stopped for one that has ended, since the generations can mislead.
+**The fix.** A record that gives up a run, a step or an order counts activations from the next generation (`RunSearch::advance`). A run that returns as active is stopped if one that has ended was begun on the present branch
+(`leave_one_active`). A later generation counted too at first. That was undone: another independent tester had it stop a run that was at work, for an earlier one that a recovered side had finished.
+`RecordMerge.NorIsItStoppedForAnEarlierOneOfARecoveredSide` shows that.
 
 **Tests.** `TwoSides.AlsoIfTheDisksHaveGoneBackAndFoundedTheSameGenerationAgain` and `RecordMerge.AnActiveRunThatReturnsDoesNotDisplaceALaterOneThatIsDone`.
 
@@ -41,3 +42,6 @@ or in a later generation (`leave_one_active`). The run that is at work is not st
 
 A generation is no clock. If two sides take runs at the same time, or all disks go back and no client tells of it, the latest run may be the earlier. The other, if it was active, is stopped and says why.
 Nothing passes between such sides, so only the machines' clocks could order their runs. `RecordMerge.OfTwoSidesThatBothTakeRunsTheLaterRunGoesOn` shows it, and is expected to fail.
+
+And if the cluster has restarted since its later run ended, an earlier one that returns as active goes on and is the latest. The records then look just as in the case that was undone. A command without `--run` could be refused there, as for a
+rival; that has not been tried. The second half of `AnActiveRunThatReturnsDoesNotDisplaceALaterOneThatIsDone` is expected to fail.

@@ -9,7 +9,6 @@
 #include "cluster/drain_list.hpp"
 #include "cluster/id_set.hpp"
 #include "cluster/orders.hpp"
-#include "cluster/run_ids.hpp"
 
 namespace halo {
 namespace {
@@ -156,7 +155,8 @@ void demote_outlived_runs(Record& record) {
   for (RunRecord& run : *record.mutable_runs()) {
     const uint64_t version = earlier_version_of(run.versions());
     const bool is_behind = is_unchanged_since_upgrade(run.versions()) && version < newest;
-    const bool yields = run.phase() == RUN_ACTIVE && version != 0 && version < newest_in_use;
+    const bool yields = run.phase() == RUN_ACTIVE && version != 0 &&
+                        version < std::min(newest_in_use, record.earlier_version());
     if (!is_behind && !yields) continue;
     if (run.activated_on() != 0 || run.activation() == 0) continue;  // by a user since, or demoted already
     run.set_activation(0);
@@ -196,15 +196,14 @@ void sort_by_activation(Record& record, uint64_t present_branch) {
 }
 
 /// The latest of the active runs goes on, and must be the record's last. None does if that one has only just
-/// returned, and a run that has ended is clearly later. `at_work` was active before the merge, or is 0.
+/// returned, and one begun on this branch has ended. `at_work` was active before the merge, or is 0.
 void leave_one_active(Record& record, uint64_t at_work) {
   auto& runs = *record.mutable_runs();
   const auto is_active = [](const RunRecord& run) { return run.phase() == RUN_ACTIVE; };
   const auto latest = std::find_if(runs.rbegin(), runs.rend(), is_active);
   if (latest == runs.rend()) return;
   const RunRecord& last = *runs.rbegin();
-  const bool is_superseded = latest->id() != at_work && (last.activated_on() == record.branch() ||
-                                                         generation_of(last) > generation_of(*latest));
+  const bool is_superseded = latest->id() != at_work && last.activated_on() == record.branch();
   if (!is_superseded) std::rotate(latest.base() - 1, latest.base(), runs.end());
   const char* const why = is_active(*runs.rbegin()) ? "was active too" : "was the latest";
   for (RunRecord& run : runs) {

@@ -63,8 +63,6 @@ void make_latest(Record& record, RunRecord run, uint64_t generation) {
   *record.add_runs() = std::move(run);
 }
 
-uint64_t generation_of(const RunRecord& run) { return run.activation() / activations_per_generation; }
-
 void activate_run(Record& record, RunRecord run, uint64_t generation) {
   run.set_phase(RUN_ACTIVE);
   run.clear_reason();

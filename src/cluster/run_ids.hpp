@@ -33,8 +33,6 @@ void withdraw_upload(Record& record, uint64_t id);
 void make_latest(Record& record, RunRecord run, uint64_t generation);
 /// Makes it active too.
 void activate_run(Record& record, RunRecord run, uint64_t generation = 0);
-/// In which the run counts as having been made the latest.
-uint64_t generation_of(const RunRecord& run);
 
 /// The record need not have the run.
 void forget_run(Record& record, uint64_t id);
