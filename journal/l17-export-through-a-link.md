@@ -37,5 +37,5 @@ Both came with the fix. And root, as before it, wrote into another user's pipe i
 
 **What it cost.** Such an export needs the file's own name.
 
-**What remains.** The reverse, which the author of this fix found: export through a link, then to its target's own name, and import the link. The files beside the link are then of the earlier step, or missing if no export went through it.
-An export cannot see the links that lead to its file, so the import would have to notice. That has not been tried. `test_the_import_of_a_link_is_that_of_its_file` is expected to fail.
+**The reverse,** which the author of this fix found: export through a link, then to its target's own name, and import the link. The files beside the link are then of the earlier step, or missing if no export went through it.
+An export cannot see the links that lead to its file, so the import notices. It reads the files beside the target if only that has a provenance, and refuses if the link has another. `test_the_import_of_a_link_is_that_of_its_file` failed before in both cases.

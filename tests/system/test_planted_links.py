@@ -8,7 +8,6 @@ import subprocess
 import pytest
 
 from harness import BOUND_BY_MODES, HALO, ROOT, Process, Scenario, free_port, halo, run, wait_until
-from known_bugs import expect, known_bug
 
 SMALL = Scenario("spheres", 2, "side=6")
 OTHER_USER = 65534
@@ -148,7 +147,6 @@ def test_an_export_through_a_link_leaves_no_file_beside_those_of_another_step(ki
     assert all(content != earlier[name] for name, content in stored().items())
 
 
-@known_bug("L17")
 @pytest.mark.parametrize("exported_through_it", [False, True])
 def test_the_import_of_a_link_is_that_of_its_file(exported_through_it, with_grids, tmp_path):
     def digest(file):
@@ -159,7 +157,11 @@ def test_the_import_of_a_link_is_that_of_its_file(exported_through_it, with_grid
     if exported_through_it:
         halo("export", with_grids, "--step=1", "--format=csv", "--out", link)
     halo("export", with_grids, "--step=2", "--format=csv", "--out", tmp_path / "a.csv")
-    expect(digest(link) == digest(tmp_path / "a.csv"), "the agents of step 2 came without their grids")
+    if exported_through_it:
+        refused = halo("reference", *Scenario("clustering", 3).arguments(), "--import", link, code=2)
+        assert "each has the files of an export" in refused.errors
+    else:
+        assert digest(link) == digest(tmp_path / "a.csv"), "the agents of step 2 came without their grids"
 
 
 def test_standard_output_is_written_in_place_though_it_is_a_file(finished, tmp_path):

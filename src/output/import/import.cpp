@@ -58,11 +58,25 @@ bool is_hdf5(const fs::path& path) {
   return start == "\x89HDF";
 }
 
+/// The name beside which a CSV file's other files lie: a link's own, or that of the file which it leads to.
+fs::path name_of_export(const fs::path& path) {
+  std::error_code unknown;
+  const fs::path target = fs::is_symlink(path, unknown) ? fs::canonical(path, unknown) : fs::path();
+  if (target.empty() || is_hdf5(path) || !fs::exists(provenance_beside(target), unknown)) return path;
+  const fs::path own = provenance_beside(path);
+  if (!fs::exists(own, unknown)) return target;
+  if (fs::equivalent(own, provenance_beside(target), unknown)) return path;
+  throw BadInput(
+      fmt::format("{} leads to {}, and each has the files of an export beside it: name the one that "
+                  "was written last, and remove the other's",
+                  path.string(), target.string()));
+}
+
 /// An HDF5 file, or a CSV file with those beside it.
 class InputFiles {
  public:
-  InputFiles(const ModelPtr& model, fs::path path)
-      : path_(std::move(path)), is_hdf5_(is_hdf5(path_)), tables_(model), hash_(current_hash()) {
+  InputFiles(const ModelPtr& model, const fs::path& path)
+      : path_(name_of_export(path)), is_hdf5_(is_hdf5(path_)), tables_(model), hash_(current_hash()) {
     if (is_hdf5_) {
       provenance_ = hdf5_provenance(path_);
     } else if (const fs::path file = provenance_beside(path_); fs::exists(file)) {
