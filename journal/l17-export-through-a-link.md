@@ -39,3 +39,7 @@ Both came with the fix. And root, as before it, wrote into another user's pipe i
 
 **The reverse,** which the author of this fix found: export through a link, then to its target's own name, and import the link. The files beside the link are then of the earlier step, or missing if no export went through it.
 An export cannot see the links that lead to its file, so the import notices. It reads the files beside the target if only that has a provenance, and refuses if the link has another. `test_the_import_of_a_link_is_that_of_its_file` failed before in both cases.
+
+**What remains.** An independent tester of that fix exported through a link and imported its target, and exported through two links to one file. Nothing beside the target tells of the link's files, so the import lacks them or mixes two steps.
+Since the fix, grids that a user has put beside a link to a whole export are ignored. Writing all files beside the target would end the first two, and has not been tried.
+`test_a_file_that_was_exported_through_a_link_is_imported_whole_by_its_own_name` is expected to fail.

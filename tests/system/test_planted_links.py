@@ -8,6 +8,7 @@ import subprocess
 import pytest
 
 from harness import BOUND_BY_MODES, HALO, ROOT, Process, Scenario, free_port, halo, run, wait_until
+from known_bugs import expect, known_bug
 
 SMALL = Scenario("spheres", 2, "side=6")
 OTHER_USER = 65534
@@ -198,3 +199,14 @@ def test_root_runs_nothing_in_another_users_run_folder_but_may_look_at_it(run_di
     assert "another user" in halo("resume", run_dir, "--steps=3", code=2).errors
     assert "another user" in halo("run", *SMALL.arguments(), "--dir", run_dir, "--overwrite", code=2).errors
     halo("status", run_dir)
+
+
+@known_bug("L17")
+def test_a_file_that_was_exported_through_a_link_is_imported_whole_by_its_own_name(with_grids, tmp_path):
+    def digest(file):
+        done = halo("reference", *Scenario("clustering", 3).arguments(), "--import", file)
+        return re.search(r"digest (\w+)", done.output)[1]
+
+    (link := tmp_path / "latest.csv").symlink_to("a.csv")
+    halo("export", with_grids, "--format=csv", "--out", link)
+    expect(digest(link) == digest(tmp_path / "a.csv"), "the agents came without their grids")

@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -202,6 +203,18 @@ def test_equal_commands_at_once_share_a_run_that_was_stopped(run_dir):
         halo("stop", run_dir)
         for command in commands:
             command.finish(code=1)
+
+
+def test_a_command_that_finds_its_run_going_follows_it_at_once_and_undoes_no_stop(run_dir):
+    with start_run(ENDLESS, run_dir, "--save-every=50") as first:
+        first.wait_for("saved")
+        began = time.monotonic()
+        with start_run(ENDLESS, run_dir, "--reuse") as second:
+            second.wait_for("saved")
+            assert time.monotonic() - began < 55
+            halo("stop", run_dir)
+            assert found_by(second.finish(code=1)) == "going"
+        first.finish(code=1)
 
 
 def test_a_run_that_goes_on_names_the_options_that_it_cannot_take(run_dir):
