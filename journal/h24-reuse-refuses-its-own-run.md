@@ -20,3 +20,5 @@ shows it for `--save-every`, and is expected to fail. No fix has been tried.
 
 **A stopped run.** An independent attack gave four equal commands at once on a stopped run. Most saw it still stopped, and exited with 1, while the first resumed it. They now wait, for a minute at most, until the holder of the folder has resumed the run or let go:
 `test_equal_commands_at_once_share_a_run_that_was_stopped`.
+That fix first took a running run for a stopped one, so the second command sat out the minute, and resumed a run that was stopped meanwhile. Another independent tester found it.
+`test_a_command_that_finds_its_run_going_follows_it_at_once_and_undoes_no_stop` shows it.

@@ -231,8 +231,8 @@ void await_holders_choice(const RunFolder& folder) {
   constexpr std::chrono::milliseconds pause{50};
   constexpr int most_pauses = 1200;
   for (int pauses = 0; pauses < most_pauses && folder.in_use(); ++pauses) {
-    const RunPhase phase = folder.status_at_rest().phase();
-    if (phase != RUN_STOPPED && phase != RUN_FAILED) return;
+    const std::optional<RunRecord> run = folder.record();  // `status_at_rest` calls an active one stopped
+    if (!run || (run->phase() != RUN_STOPPED && run->phase() != RUN_FAILED)) return;
     std::this_thread::sleep_for(pause);
   }
 }
