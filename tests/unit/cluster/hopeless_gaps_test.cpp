@@ -23,13 +23,13 @@ class HopelessGaps : public testing::Test {
     };
   }
 
-  /// Keeps every step, and returns the run's id.
+  /// Returns the run's id.
   uint64_t finish_imported_run(uint64_t steps, const std::string& bins = "1") {
     // The plug-in has other bytes than that of later runs, whose submission would otherwise supply it.
     Submission submission{gossips(steps), bytes_of("./gossips")};
     RunDefinition& definition = submission.definition;
     definition.set_name(std::to_string(++runs_));
-    definition.set_keep_every(1);
+    definition.set_keep_every(keep_every);
     definition.set_import_hash("the reference's first state");
     (*definition.mutable_settings())["bins"] = bins;
     submission.model = load_model(HALO_BUILD_DIR "/lib/halo/test_models/gossips.so", settings_of(definition));
@@ -85,6 +85,7 @@ class HopelessGaps : public testing::Test {
 
   /// Nodes that have restarted cannot load a model with this setting.
   std::string unloadable_bins;
+  uint64_t keep_every = 1;
   bool has_history = false;
   SmallCluster cluster{nodes};
 
@@ -224,6 +225,86 @@ TEST_F(HopelessGaps, ANodeThatJoinsEndsThePause) {
   unloadable_bins.clear();
   cluster.add_node();
   EXPECT_TRUE(cluster.world.run_until([&] { return has_history; }, 1min));
+}
+
+/// A finished run has lost its import and its last save, step 30. Another is active, so step 20 is not used
+/// yet, and is all that keeps the gap from being hopeless.
+class OnlySource : public HopelessGaps {
+ protected:
+  void SetUp() override {
+    keep_every = 0;
+    old_run = finish_imported_run(30);
+    cluster.world.conditions().compute = {100ms, 300ms};
+    cluster.run_until_saved(gossips(100'000), 10);
+    lose([&](const SaveId& id, bool is_blob) { return id.run == old_run && !is_blob && id.step != 20; });
+    cluster.world.run_for(60s);
+    ASSERT_EQ(holders_of_source().size(), nodes);
+  }
+
+  /// Of each piece of step 20, the running machines that have it.
+  std::map<std::string, std::vector<sim::Machine*>> holders_of_source() {
+    std::map<std::string, std::vector<sim::Machine*>> holders;
+    std::vector running = cluster.followers();
+    running.push_back(&cluster.coordinator());
+    for (sim::Machine* machine : running) {
+      for (const Disk::Entry& file : machine->drive().list(std::string(vault_folder))) {
+        const SaveId id = id_in_name(file.path).value();
+        if (id.run == old_run && id.step == 20 && !is_blob(file.path)) holders[file.path].push_back(machine);
+      }
+    }
+    return holders;
+  }
+
+  void expect_result_once_the_other_run_is_stopped() {
+    cluster.ask<RunStatus>([&](Client& client, auto done) { client.stop(0, done); });
+    EXPECT_TRUE(cluster.world.run_until([&] { return is_on_a_disk(old_run, 30); }, 5min));
+  }
+
+  uint64_t old_run = 0;
+};
+
+TEST_F(OnlySource, IsNotDeletedForRoom) {
+  const auto leave_room = [&](uint64_t bytes) {
+    for (size_t node = 0; node < nodes; ++node) {
+      sim::Drive& drive = cluster.machine(node).drive();
+      drive.capacity_bytes = VaultSettings().reserve_bytes + drive.used_bytes() + bytes;
+    }
+    cluster.world.run_for(30s);
+  };
+  leave_room(1000);
+  leave_room(1 << 30);
+  expect_result_once_the_other_run_is_stopped();
+}
+
+TEST_F(OnlySource, GetsBackTheCopiesOfALostMachine) {
+  cluster.followers()[0]->cut_power();
+  cluster.world.run_for(2min);
+  const auto holders = holders_of_source();
+  EXPECT_EQ(holders.size(), nodes);
+  for (const auto& [piece, machines] : holders) EXPECT_EQ(machines.size(), 2) << piece;
+  expect_result_once_the_other_run_is_stopped();
+}
+
+TEST_F(OnlySource, IsMovedByADrainAlsoWhileAPieceOfItIsAway) {
+  const auto holders = holders_of_source();
+  const auto& [away, its_holders] = *holders.begin();
+  for (sim::Machine* machine : its_holders) {
+    machine->cut_power();
+    machine->drive().remove(away);
+    machine->start();
+  }
+  cluster.world.run_for(60s);
+  sim::Machine* leaver = cluster.followers()[0];
+  const auto drain = [&](Client& client, auto done) { client.drain(leaver->address(), done); };
+  ASSERT_FALSE(cluster.ask<ClusterStatus>(drain).refusal);
+  leaver->cut_power();
+  const auto left = holders_of_source();
+  EXPECT_EQ(left.size(), nodes - 1);
+  for (const auto& [piece, machines] : left) EXPECT_GE(machines.size(), 2) << piece;
+}
+
+TEST_F(OnlySource, ItsRunIsNotSaidToBeLost) {
+  EXPECT_THAT(cluster.status().runs(0).warning(), testing::HasSubstr("recomputed from the one before it"));
 }
 
 }  // namespace
