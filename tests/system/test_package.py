@@ -154,6 +154,15 @@ def test_the_quick_folder_needs_only_glibc(tmp_path):
     assert outcome.done["digest"] == reference(SHIPPED[0]).done["digest"]
 
 
+def test_the_slurm_job_finds_its_node_script_from_the_command_that_pip_installs(dist, tmp_path):
+    subprocess.run([sys.executable, "-m", "venv", tmp_path], check=True)
+    subprocess.run([tmp_path / "bin/pip", "install", "--no-index", "--no-deps", wheel_in(dist)], check=True)
+    job = (ROOT / "share/halo/cluster/job.sbatch").read_text()
+    (search,) = re.findall(r"^examples=.*$", job, re.MULTILINE)
+    path = {"PATH": f"{tmp_path}/bin:/usr/bin:/bin"}
+    subprocess.run(["bash", "-c", f'{search}; [[ -x $examples/job-node ]]'], env=path, check=True)
+
+
 @needs_root
 def test_the_wheel_in_a_root_that_has_only_python(dist, run_dir):
     root = BareRoot(run_dir).with_only_python()

@@ -178,6 +178,15 @@ def test_kept_steps_are_archived_while_the_run_goes_on_and_do_not_hold_up_its_st
     assert queue.archives() == sorted(["step-3", "step-5", f"step-{step}"])
 
 
+@pytest.mark.parametrize("keep", ["--keep=3,500", "--keep-every=500"])
+def test_a_kept_step_is_archived_while_it_is_the_last_saved_one(queue, keep):
+    rule = "if (self.step() > 520) usleep(100'000); self.move_by(self.jitter(0.5));"
+    scenario = Scenario(write_model(queue.folder, head="#include <unistd.h>", rule=rule), 999)
+    with queue.start(scenario, "--save-every=0", keep):
+        wait_until(lambda: "step-500" in queue.archives(), "the archive of the last saved step")
+    assert queue.held_by("step-500") == result_of(dataclasses.replace(scenario, steps=500))
+
+
 @pytest.mark.parametrize("change", [{"seed": 2}, {"settings": "side=12 jump=4"}])
 def test_another_run_does_not_go_on_from_the_latest_of_the_first(queue, change):
     queue.run(SHORT)
