@@ -132,12 +132,13 @@ std::vector<Piece*> RunFiles::pieces() {
   if (imported) add(imported->pieces);
   add(chapters);
   for (Manifest& save : saves) add(save.pieces);
+  if (needs_previous) add(previous->pieces);
   return all;
 }
 
-void drop_previous_saves(Record& record, uint64_t except_run) {
+void drop_previous_saves(Record& record, const std::set<uint64_t>& runs) {
   for (RunRecord& run : *record.mutable_runs()) {
-    if (run.id() != except_run) run.clear_previous_save();
+    if (runs.contains(run.id())) run.clear_previous_save();
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -46,8 +47,9 @@ struct RunFiles {
   Piece model;
   std::optional<Manifest> imported;
   std::vector<Manifest> saves;  ///< by rising step
-  /// Only to fall back on. It is not repaired, and is not among `pieces`.
+  /// To fall back on. It is among `pieces`, and so repaired, only if `needs_previous`.
   std::optional<Manifest> previous;
+  bool needs_previous = false;
   std::vector<Piece> chapters;  ///< each holds Announcements; History::recent follows the last
 
   /// Throws Corrupt.
@@ -61,7 +63,7 @@ struct RunFiles {
 };
 
 /// An edit of the record: the runs give up the save before their last.
-void drop_previous_saves(Record& record, uint64_t except_run = 0);
+void drop_previous_saves(Record& record, const std::set<uint64_t>& runs);
 
 Seed seed_of(const RunDefinition& definition);
 Settings settings_of(const RunDefinition& definition);

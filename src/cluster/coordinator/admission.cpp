@@ -207,7 +207,7 @@ Response::Outcome Admission::submit(const Address& client, const Request::Submit
     while (!record.uploads().empty()) abandon_upload(record, record.uploads(0));
   };
   const auto make_room_and_admit = [&](Record& record) {
-    drop_previous_saves(record);
+    drop_previous_saves(record, custodian_.runs_with_spare_saves());
     admit(record);
   };
   const size_t nodes = crew.nodes.size();

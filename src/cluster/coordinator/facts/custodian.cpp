@@ -1,7 +1,5 @@
 #include "cluster/coordinator/facts/custodian.hpp"
 
-#include <set>
-
 namespace halo {
 namespace {
 
@@ -84,10 +82,29 @@ bool Custodian::locate(Manifest& manifest) {
   return whole;
 }
 
+bool Custodian::needs_previous_save(const RunRecord& run) {
+  if (run.previous_save().empty() || run.imported().empty() || run.saves().empty()) return false;
+  const auto is_whole = [this](const std::string& listing) {
+    Manifest manifest = Manifest::parse(view_of(listing));
+    return locate(manifest);
+  };
+  return !is_whole(*run.saves().rbegin()) && !is_whole(run.imported());
+}
+
 RunFiles Custodian::files_of(const RunRecord& run) {
   RunFiles files = RunFiles::of(run);
+  files.needs_previous = needs_previous_save(run);
   for (Piece* piece : files.pieces()) locate(*piece);
   return files;
+}
+
+std::set<uint64_t> Custodian::runs_with_spare_saves(uint64_t except_run) {
+  std::set<uint64_t> runs;
+  for (const RunRecord& run : registry_.record().runs()) {
+    if (run.id() != except_run && !run.previous_save().empty() && !needs_previous_save(run))
+      runs.insert(run.id());
+  }
+  return runs;
 }
 
 CopyCount Custodian::count(const Piece& piece) const {
@@ -210,10 +227,7 @@ bool Custodian::lacks_room_for_copy(const Piece& piece, const Redundancy& redund
 }
 
 bool Custodian::previous_saves_are_in_the_way(const RunRecord& active) {
-  const auto& runs = registry_.record().runs();
-  const auto has_previous = [](const RunRecord& run) { return !run.previous_save().empty(); };
-  if (!roster_.settled() || !roster_.roll_answered() || std::ranges::none_of(runs, has_previous))
-    return false;
+  if (!roster_.settled() || !roster_.roll_answered() || runs_with_spare_saves().empty()) return false;
   const Redundancy redundancy = redundancy_of(active.definition(), room().copies);
   if (!room().meets(redundancy)) return false;
   if (active.saves().empty()) return earlier_runs_are_in_the_way(0, redundancy);
@@ -227,7 +241,7 @@ bool Custodian::earlier_runs_are_in_the_way(uint64_t save_bytes, const Redundanc
   uint64_t margin_bytes = 0;
   bool has_any = false;
   for (const RunRecord& run : registry_.record().runs()) {
-    if (run.previous_save().empty() || &run == registry_.active_run()) continue;
+    if (run.previous_save().empty() || &run == registry_.active_run() || needs_previous_save(run)) continue;
     has_any = true;
     margin_bytes += Manifest::parse(view_of(run.previous_save())).bytes();
   }
@@ -256,6 +270,10 @@ std::string Custodian::irreplaceable_loss(const RunRecord& run) {
            "one back, or give `halo submit` the same model again";
   }
   if (!files.imported || locate(*files.imported)) return "";
+  if (needs_previous_save(run) && locate(*files.previous)) {
+    return "parts of the imported state and of the last saved step are on no machine that is here: that step "
+           "is recomputed from the one before it, once no other run is active";
+  }
   return "part of the imported state is on no machine that is here, so nothing can be recomputed from it: if "
          "the run has no saved step either, bring a machine back, or forget the run and submit it anew";
 }

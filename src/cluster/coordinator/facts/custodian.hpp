@@ -5,6 +5,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <unordered_map>
 
 #include "cluster/coordinator/facts/registry.hpp"
@@ -23,6 +24,8 @@ class Custodian {
   bool locate(Manifest& manifest);
   /// The run's files, with their holders.
   RunFiles files_of(const RunRecord& run);
+  /// The runs that have a save before their last, and could do without it.
+  std::set<uint64_t> runs_with_spare_saves(uint64_t except_run = 0);
   /// The fewest that any of the run's pieces has on members that are staying.
   CopyCount count(const RunRecord& run);
   CopyCount count(const Piece& piece) const;
@@ -82,6 +85,8 @@ class Custodian {
   };
 
   void index_copies();
+  /// Whether neither the last save nor the start is whole, so that the run's end hangs on its previous save.
+  bool needs_previous_save(const RunRecord& run);
 
   const Services& services_;
   const Registry& registry_;

@@ -67,12 +67,12 @@ bool RunJob::makes_room(Epoch& epoch) {
 }
 
 void RunJob::give_up_previous_saves(uint64_t except_run) {
+  const std::set<uint64_t> runs = custodian_.runs_with_spare_saves(except_run);
   for (const RunRecord& run : registry_.record().runs()) {
-    if (run.id() != except_run && !run.previous_save().empty())
-      making_way_.insert(Manifest::parse(view_of(run.previous_save())).id);
+    if (runs.contains(run.id())) making_way_.insert(Manifest::parse(view_of(run.previous_save())).id);
   }
   making_way_until_ = services_.loop.now() + time_for_deletions;
-  registry_.change([except_run](Record& record) { drop_previous_saves(record, except_run); });
+  registry_.change([&](Record& record) { drop_previous_saves(record, runs); });
 }
 
 Launcher::Verdict RunJob::consider_launch() {
@@ -95,11 +95,8 @@ Launcher::Verdict RunJob::consider_launch() {
   if (!registry_.idle() || !verdict.launch || (is_leaving() && !run.stepping())) return {};
 
   if (waypoint_ && waypoint_->manifest.id.step != verdict.launch->opening.step) set_waypoint(std::nullopt);
-  const auto could_make_way = [&](const RunRecord& other) {
-    return other.id() != run.id() && !other.previous_save().empty();
-  };
   verdict.launch->awaits_room =
-      !making_way_.empty() || std::ranges::any_of(registry_.record().runs(), could_make_way);
+      !making_way_.empty() || !custodian_.runs_with_spare_saves(/*except_run=*/run.id()).empty();
   verdict.launch->may_end_after = verdict.launch->opening.announced_step;
   if (!verdict.rollback.empty()) {
     recovering_ = true;
@@ -259,7 +256,7 @@ void RunJob::commit_announcement(Epoch& epoch) {
   const Manifest& save = announcer_->manifest();
   bool has_room = custodian_.has_room_for(2 * save.bytes(), epoch.redundancy(), save.pieces);
   const auto edit = [&](Record& record) {
-    if (!has_room) drop_previous_saves(record);
+    if (!has_room) drop_previous_saves(record, custodian_.runs_with_spare_saves());
     RunRecord& run = latest_run(record);
     announcer_->apply(run, has_room);
     if (announcer_->ends_run()) end_at(*run.mutable_definition(), step);

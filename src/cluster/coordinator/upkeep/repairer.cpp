@@ -60,11 +60,7 @@ void Repairer::drop_spare_saves() {
   if (runs.size() > 1 && registry_.active_run()) runs.erase(registry_.active_run()->id());
   services_.log("{} runs give up the save before their last, to make room for copies", runs.size());
   failures_.clear();
-  registry_.change([&](Record& record) {
-    for (RunRecord& run : *record.mutable_runs()) {
-      if (runs.contains(run.id())) run.clear_previous_save();
-    }
-  });
+  registry_.change([&](Record& record) { drop_previous_saves(record, runs); });
 }
 
 std::string Repairer::failure_for(const Member& member) {
