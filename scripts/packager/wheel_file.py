@@ -26,6 +26,9 @@ def make_wheel(package, out):
         (info,) = scratch.glob("*/*.dist-info")
         shutil.copytree(package, info.parent / "halosim_engine")
         shutil.copy(Path(__file__).with_name("halosim_engine.py"), info.parent / "halosim_engine/__init__.py")
+        # pip puts these beside the folder of its `halo` command, where job.sbatch looks for them.
+        scripts = "share/halo/cluster"
+        shutil.copytree(package / scripts, info.with_suffix(".data") / "data" / scripts)
         (info / "entry_points.txt").write_text("[console_scripts]\nhalo = halosim_engine:main\n")
         (info / "WHEEL").write_text(
             f"Wheel-Version: 1.0\nGenerator: halo\nRoot-Is-Purelib: false\nTag: {TAG}\n"

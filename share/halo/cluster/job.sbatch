@@ -163,8 +163,16 @@ archive() {
   archive_steps "${steps[@]}"
 }
 
+is_kept() {
+  local every
+  every=$(grep -Po '"keep_every":"?\K[0-9]+' "$folder/status.json") || every=0
+  ((every && $1 % every == 0)) || grep -Pq "\"keep_steps\":[^]]*\b$1\b" "$folder/status.json"
+}
+
 archive_kept_steps() {
-  list_steps 2>/dev/null && ((${#steps[@]} > 1)) && archive_steps "${steps[@]:0:${#steps[@]}-1}"
+  list_steps 2>/dev/null && ((${#steps[@]})) || return
+  is_kept "${steps[-1]}" || unset 'steps[-1]'
+  archive_steps "${steps[@]}"
 }
 
 # The nodes' data goes with the job, so a failure that passes must not end it.
