@@ -307,5 +307,59 @@ TEST_F(OnlySource, ItsRunIsNotSaidToBeLost) {
   EXPECT_THAT(cluster.status().runs(0).warning(), testing::HasSubstr("recomputed from the one before it"));
 }
 
+/// An imported run cannot begin anew. So any two machines of six must leave one of its states whole.
+class ImportOnSixMachines : public HopelessGaps, public testing::WithParamInterface<size_t> {
+ protected:
+  static constexpr size_t machines = 6;
+
+  void SetUp() override {
+    keep_every = 0;
+    for (size_t node = nodes; node < machines; ++node) cluster.add_node();
+    cluster.world.run_for(30s);
+  }
+
+  void replace_disk(size_t node) {
+    cluster.machine(node).cut_power();
+    cluster.machine(node).drive().restore({});
+    cluster.machine(node).start();
+    cluster.world.run_for(2min);
+  }
+
+  /// The pairs of machines that hold both copies of some piece of each of these steps.
+  std::set<std::set<size_t>> fatal_pairs(const std::vector<uint64_t>& steps) {
+    std::map<std::string, std::set<size_t>> holders;
+    for (size_t node = 0; node < machines; ++node) {
+      for (const Disk::Entry& file : cluster.machine(node).drive().list(std::string(vault_folder))) {
+        if (!is_blob(file.path)) holders[file.path].insert(node);
+      }
+    }
+    std::map<std::set<size_t>, std::set<uint64_t>> held;
+    for (const auto& [piece, pair] : holders) {
+      EXPECT_EQ(pair.size(), 2) << piece;
+      held[pair].insert(id_in_name(piece).value().step);
+    }
+    std::set<std::set<size_t>> fatal;
+    for (const auto& [pair, its_steps] : held) {
+      if (std::ranges::includes(its_steps, steps)) fatal.insert(pair);
+    }
+    return fatal;
+  }
+};
+
+TEST_P(ImportOnSixMachines, SharesNoPairWithTheFirstSave) {
+  finish_imported_run(10);
+  EXPECT_THAT(fatal_pairs({0, 10}), testing::IsEmpty());
+  replace_disk(GetParam());
+  EXPECT_THAT(fatal_pairs({0, 10}), testing::IsEmpty());
+}
+
+TEST_P(ImportOnSixMachines, ItsLastTwoSavesShareNoneAfterADiskIsReplaced) {
+  finish_imported_run(30);
+  replace_disk(GetParam());
+  EXPECT_THAT(fatal_pairs({20, 30}), testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(EachDisk, ImportOnSixMachines, testing::Range<size_t>(0, 6));
+
 }  // namespace
 }  // namespace halo
