@@ -137,6 +137,7 @@ Source choose_source(Custodian& custodian, const RunRecord& run, const StoredSta
   }
   if (source.manifest || !files.imported) return source;
   if (!can_be_had(*files.imported)) source.lack = awaiting_import;
+  source.last_saved = files.imported->pieces;
   source.manifest = std::move(files.imported);
   return source;
 }

@@ -44,7 +44,7 @@ struct Source {
   uint64_t step = 0;
   std::optional<Manifest> manifest;  ///< with holders; nothing if the model makes the state
   bool is_waypoint = false;
-  std::vector<Piece> last_saved;  ///< of the newest save in the record that can be had
+  std::vector<Piece> last_saved;  ///< of the newest save in the record that can be had, or else of the import
   std::string lack;               ///< why there is none at all, if that is so
 };
 

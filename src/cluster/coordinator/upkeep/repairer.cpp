@@ -76,19 +76,22 @@ std::string Repairer::failure_for(const Member& member) {
 }
 
 bool Repairer::moves_previous_save_of(const Member& leaver) {
-  const auto is_on_leaver = [&](const Piece& piece) {
-    return std::ranges::count(piece.holders, leaver.name()) > 0;
+  const auto awaits_try = [&](const Piece& piece) {
+    return std::ranges::count(piece.holders, leaver.name()) > 0 &&
+           !tried_[leaver.enrolment].contains(Custodian::key_of(piece));
   };
   return std::ranges::any_of(registry_.record().runs(), [&](const RunRecord& run) {
-    return std::ranges::any_of(previous_save_on_leavers(run).pieces, is_on_leaver);
+    return std::ranges::any_of(shortfall_of_previous(run).pieces, awaits_try);
   });
 }
 
-Repairer::Shortfall Repairer::previous_save_on_leavers(const RunRecord& run) {
+/// A run that can begin anew has only the copies on leavers made again, and an imported one has all.
+Repairer::Shortfall Repairer::shortfall_of_previous(const RunRecord& run) {
   Shortfall shortfall{.needed = {0}, .is_of_previous = true};
   const auto is_leaving = [](const auto& member) { return member.second.leaving; };
+  const bool is_imported = !run.imported().empty();
   if (run.previous_save().empty() || run.saves().empty() ||
-      std::ranges::none_of(roster_.members(), is_leaving))
+      (!is_imported && std::ranges::none_of(roster_.members(), is_leaving)))
     return shortfall;
   const CopyCount most = custodian_.room();
   shortfall.redundancy = redundancy_of(run.definition(), most.copies);
@@ -100,7 +103,7 @@ Repairer::Shortfall Repairer::previous_save_on_leavers(const RunRecord& run) {
       return member.leaving && !tried_[member.enrolment].contains(Custodian::key_of(piece));
     };
     if (!custodian_.count(piece).meets(shortfall.redundancy) &&
-        std::ranges::any_of(piece.holders, awaits_try))
+        (is_imported || std::ranges::any_of(piece.holders, awaits_try)))
       shortfall.pieces.push_back(piece);
   }
   if (shortfall.pieces.empty()) return shortfall;
@@ -141,8 +144,12 @@ std::optional<Repairer::Shortfall> Repairer::find_shortfall() {
     }
     std::vector<Piece*> blobs{&files.model};
     for (Piece& chapter : files.chapters) blobs.push_back(&chapter);
-    for (const auto& [pieces, extra] :
-         {std::pair(blobs, 1u), std::pair(files.pieces(), 0u), without_entries(files)}) {
+    std::vector<Piece*> imported;
+    if (files.imported) {
+      for (Piece& piece : files.imported->pieces) imported.push_back(&piece);
+    }
+    for (const auto& [pieces, extra] : {std::pair(blobs, 1u), std::pair(imported, 0u),
+                                        std::pair(files.pieces(), 0u), without_entries(files)}) {
       Shortfall shortfall{{}, redundancy_of(run->definition(), most.copies)};
       Redundancy& wanted = shortfall.redundancy;
       const uint32_t places = wanted.share_machines ? most.copies : most.machines;
@@ -155,7 +162,13 @@ std::optional<Repairer::Shortfall> Repairer::find_shortfall() {
         if (!count.meets(shortfall.needed)) failures_.insert(had_failed.extract(Custodian::key_of(*piece)));
       }
       if (shortfall.pieces.empty()) continue;
-      if (files.previous && custodian_.locate(*files.previous)) shortfall.other_save = files.previous->pieces;
+      if (pieces == imported) {
+        if (!files.saves.empty()) shortfall.other_save = files.saves.back().pieces;
+      } else if (files.previous && custodian_.locate(*files.previous)) {
+        shortfall.other_save = files.previous->pieces;
+      } else if (files.imported) {
+        shortfall.other_save = files.imported->pieces;
+      }
       shortfalls.push_back(std::move(shortfall));
     }
   }
@@ -163,7 +176,7 @@ std::optional<Repairer::Shortfall> Repairer::find_shortfall() {
   if (std::ranges::none_of(roster_.members(), [](const auto& member) { return member.second.leaving; }))
     tried_.clear();
   for (const RunRecord& run : runs) {
-    if (Shortfall previous = previous_save_on_leavers(run); !previous.pieces.empty())
+    if (Shortfall previous = shortfall_of_previous(run); !previous.pieces.empty())
       shortfalls.push_back(std::move(previous));
   }
   if (shortfalls.empty()) return std::nullopt;

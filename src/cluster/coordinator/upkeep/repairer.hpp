@@ -31,13 +31,13 @@ class Repairer {
     std::vector<Piece> pieces;
     Redundancy redundancy;
     Redundancy needed{1};           ///< without the copies that are only good to have
-    std::vector<Piece> other_save;  ///< of the run's last two, whose pairs of holders are to be avoided
+    std::vector<Piece> other_save;  ///< the state to fall back on, whose pairs of holders are to be avoided
     bool is_salvage = false;        ///< the pieces' holders have only damaged copies
-    bool is_of_previous = false;    ///< the pieces are of the previous save, and on leavers
+    bool is_of_previous = false;    ///< the pieces are of the previous save
   };
 
   std::pair<std::vector<Piece*>, unsigned> without_entries(RunFiles& files) const;
-  Shortfall previous_save_on_leavers(const RunRecord& run);
+  Shortfall shortfall_of_previous(const RunRecord& run);
   std::optional<Shortfall> find_shortfall();
   void repair(Shortfall shortfall);
   HoldersPtr places_for(const std::vector<Piece>& pieces) const;
