@@ -187,6 +187,13 @@ def test_a_kept_step_is_archived_while_it_is_the_last_saved_one(queue, keep):
     assert queue.held_by("step-500") == result_of(dataclasses.replace(scenario, steps=500))
 
 
+def test_a_job_goes_on_if_its_cluster_starts_just_after_the_submission_gave_up(queue):
+    queue.add_tool("halo", f'[[ $1 == submit && ! -e gave_up ]] && touch gave_up && exit 1\nexec {HALO} "$@"')
+    (queue.folder / "share").symlink_to(HALO.parents[1] / "share")
+    queue.run(SHORT)
+    assert queue.held_by("latest") == result_of(SHORT)
+
+
 @pytest.mark.parametrize("change", [{"seed": 2}, {"settings": "side=12 jump=4"}])
 def test_another_run_does_not_go_on_from_the_latest_of_the_first(queue, change):
     queue.run(SHORT)
