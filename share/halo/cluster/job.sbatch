@@ -195,8 +195,11 @@ trap 'kill "${watch:-}" 2>/dev/null || true; scancel --signal=TERM "$SLURM_JOB_I
 # A new cluster waits for all its keepers, since a silent one might hold earlier runs. This job knows that none does.
 halo submit "${options[@]}" || {
   code=$?
-  read -ra absent < <(halo status --timeout 15 2>&1 | sed -En '$s/.*waiting for (.*) to start$/\1/p' | tr -d ,) || exit "$code"
-  halo cluster recover --gone "${absent[@]}"
+  if read -ra absent < <(halo status --timeout 15 2>&1 | sed -En '$s/.*waiting for (.*) to start$/\1/p' | tr -d ,); then
+    halo cluster recover --gone "${absent[@]}"
+  elif ((code != 1)); then # or else the last keeper may just have started
+    exit "$code"
+  fi
   halo submit "${options[@]}"
 }
 
