@@ -140,6 +140,8 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [l10-job-without-quorum.md](l10-job-without-quorum.md) | A Slurm job without a quorum archived nothing |
 | [l8-users-files.md](l8-users-files.md) | A user's own files were deleted |
 | [l17-export-through-a-link.md](l17-export-through-a-link.md) | A failed export through a link destroys the earlier file |
+| [l19-only-source.md](l19-only-source.md) | The only state from which a result can be had is deleted |
+| [l20-import-on-the-same-pair.md](l20-import-on-the-same-pair.md) | Two lost machines take every state of an imported run |
 | [l9-written-and-synced.md](l9-written-and-synced.md) | Success was reported for what was not written |
 | [l16-saves-of-late-holders.md](l16-saves-of-late-holders.md) | A repair of the record gives up a save whose holders have yet to join |
 | [u1-u2-upgrades.md](u1-u2-upgrades.md) | Upgrades lost a run, or gave stale answers |
@@ -207,6 +209,8 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [h30-draining-the-coordinator.md](h30-draining-the-coordinator.md) | Draining the coordinator failed the run, or never ended |
 | [h31-very-wide-agents.md](h31-very-wide-agents.md) | Saving very wide agents took a node past its memory |
 | [h34-drains-between-epochs.md](h34-drains-between-epochs.md) | Between two epochs a drain does not look at memory |
+| [h35-job-from-a-wheel.md](h35-job-from-a-wheel.md) | The Slurm job starts no node with a wheel's `halo` |
+| [h36-job-with-a-late-keeper.md](h36-job-with-a-late-keeper.md) | A Slurm job gives up beside a cluster that has just started |
 | [h23-ipv6-hosts-without-a-port.md](h23-ipv6-hosts-without-a-port.md) | An IPv6 host without a port loses its brackets |
 | [h24-reuse-refuses-its-own-run.md](h24-reuse-refuses-its-own-run.md) | `--reuse` refuses the same run, or drops options in silence |
 | [h20-margins-for-meters.md](h20-margins-for-meters.md) | A metered substance in a periodic world took thousands of times its memory |

@@ -15,3 +15,6 @@ Either half alone is too little. A run can keep steps faster than one machine ar
 **What it cost.** The first machine writes archives while it steps. After a job that fell behind, steps are computed twice, and its last step can get a second archive. A kept step that cannot be read holds `latest` back.
 
 Those are limits, and the README lists them: no step is lost or wrong, and a `latest` that moved on would lose the kept step for good.
+
+**A hole in the fix.** The job left out the last saved step, since it might not be kept. So with rare saves the newest kept step had no archive for a whole interval, and went with a job that was cancelled.
+An independent tester of the operator's tools found it. The job now asks the run's definition whether that step is kept: `test_a_kept_step_is_archived_while_it_is_the_last_saved_one`.
