@@ -160,7 +160,7 @@ def test_the_slurm_job_finds_its_node_script_from_the_command_that_pip_installs(
     job = (ROOT / "share/halo/cluster/job.sbatch").read_text()
     (search,) = re.findall(r"^examples=.*$", job, re.MULTILINE)
     path = {"PATH": f"{tmp_path}/bin:/usr/bin:/bin"}
-    subprocess.run(["bash", "-c", f'{search}; [[ -x $examples/job-node ]]'], env=path, check=True)
+    subprocess.run(["bash", "-c", f"{search}; [[ -x $examples/job-node ]]"], env=path, check=True)
 
 
 @needs_root
