@@ -293,7 +293,10 @@ def test_a_job_that_has_lost_half_its_machines_archives_at_the_signal(queue, mac
         endless, "--save-every=20", f"--copies={machines // 2 + 1}", f"--nodes={machines}"
     ) as job:
         wait_until(lambda: "Saved step 20" in job.output + job.errors, "a save")
-        for task in (queue.folder / "tasks").read_text().split()[machines // 2 :]:
+        tasks = (queue.folder / "tasks").read_text().split()
+        # By the time of scancel, the ids of the dead may be those of other tests' processes.
+        (queue.folder / "tasks").write_text("\n".join(tasks[: machines // 2]))
+        for task in tasks[machines // 2 :]:
             node = Path(f"/proc/{task}/task/{task}/children").read_text().split()
             for process in (task, *node):
                 os.kill(int(process), signal.SIGKILL)
