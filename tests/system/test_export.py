@@ -134,6 +134,10 @@ def test_mistakes_are_named_and_leave_no_file(tissue, tmp_path):
         (["hdf5", "--fields", "colour"], "'colour'"),
         (["vtkhdf", "--kinds", "Axon"], "Soma"),
         (["swc", "--parent-field", "mother"], "'mother'"),
+        (["swc", "--diameter-field", "diamter"], "'diamter'"),
+        (["vtkhdf", "--type-field", "tpye"], "'tpye'"),
+        (["observables", "--box", "0,0,0,1,1,1"], "whole"),
+        (["observables", "--kinds", "Soma"], "whole"),
         (["csv", "--box", "1,2,3"], "--box"),
         (["csv", "--part", "3/2"], "--part"),
     ]:

@@ -1,5 +1,6 @@
 """What a command says of a run does not depend on when it is given, or on how the run's files are cut."""
 
+import contextlib
 import csv
 import os
 import signal
@@ -7,7 +8,7 @@ import signal
 import pytest
 
 import halosim
-from harness import HALO, Scenario, halo, reference, run, start_run, wait_until
+from harness import HALO, Process, Scenario, halo, reference, run, start_run, wait_until
 
 JUMPERS = Scenario("jumpers", 10, "side=12")
 ENDLESS = Scenario("epidemic", 10**9, "scale=0.1")
@@ -41,6 +42,27 @@ def test_a_run_at_rest_tells_its_recoveries(run_dir):
         owner.finish(code=1)
     later = halo("watch", run_dir, "--json", code=1)
     assert later.events("recovery") == owner.events("recovery")
+
+
+def test_a_watcher_that_outlives_the_runs_process_is_told_of_the_recovery(run_dir):
+    with contextlib.ExitStack() as stack:
+        first = stack.enter_context(start_run(ENDLESS, run_dir, "--save-every=0", "--keep=5"))
+        first.wait_for("saved")
+        watcher = stack.enter_context(Process("watch", run_dir, "--json"))
+        watcher.wait_for("saved")
+        watcher.popen.send_signal(signal.SIGSTOP)
+        first.popen.kill()
+        first.popen.wait()
+        second = stack.enter_context(Process("resume", run_dir, "--threads=1", "--json"))
+        second.wait_for("recovery")
+        told = len(watcher.events("progress"))
+        watcher.popen.send_signal(signal.SIGCONT)
+        wait_until(lambda: len(watcher.events("progress")) > told + 10, "the watcher to go on")
+        halo("stop", run_dir)
+        watcher.finish(code=1)
+    later = halo("watch", run_dir, "--json", code=1)
+    for kind in "saved", "recovery":
+        assert watcher.events(kind) == later.events(kind) != []
 
 
 def test_reusing_a_run_that_is_given_another_end_meanwhile_fails(run_dir, monkeypatch):

@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import itertools
 import os
+import shutil
 import signal
 from pathlib import Path
 
@@ -192,6 +193,21 @@ def test_a_job_goes_on_if_its_cluster_starts_just_after_the_submission_gave_up(q
     (queue.folder / "share").symlink_to(HALO.parents[1] / "share")
     queue.run(SHORT)
     assert queue.held_by("latest") == result_of(SHORT)
+
+
+def test_a_job_archives_although_halo_is_upgraded_under_it(queue):
+    program = Path(shutil.copy(HALO, queue.folder / "tools"))
+    (queue.folder / "tools" / "etcd").symlink_to(HALO.with_name("etcd"))
+    for name in "include", "lib", "share":
+        (queue.folder / name).symlink_to(HALO.parents[1] / name)
+    with queue.start(dataclasses.replace(SHORT, steps=10**9), "--save-every=20", "--keep=3") as job:
+        wait_until(queue.archives, "the first archive")
+        program.unlink()
+        queue.add_tool("halo", "echo 'the nodes speak another protocol' >&2; exit 1")
+        job.popen.send_signal(signal.SIGUSR1)
+        job.finish()
+    assert queue.held_by("latest")[0] >= 20
+    assert not list(queue.results.glob("job-*/engine"))
 
 
 @pytest.mark.parametrize("change", [{"seed": 2}, {"settings": "side=12 jump=4"}])

@@ -27,6 +27,23 @@ RunDefinition tissue(uint64_t steps) {
   return definition;
 }
 
+TEST(DrainOfANodeThatGoes, IsNotCalledBadInput) {
+  SmallCluster cluster(5);
+  cluster.run_until_saved(gossips(100'000), 10);
+  sim::Machine& leaver = *cluster.followers()[0];
+  const auto answer = cluster.ask<ClusterStatus>([&](Client& client, auto done) {
+    cluster.reasons_to_wait.clear();
+    client.drain(leaver.address(), done);
+    cluster.await([&] { return !cluster.reasons_to_wait.empty(); });
+    leaver.cut_power();
+  });
+  ASSERT_TRUE(answer.refusal);
+  EXPECT_FALSE(answer.refusal->bad_input);
+  EXPECT_THAT(answer.refusal->text, testing::HasSubstr("do not wipe"));
+  const auto unknown = cluster.ask<ClusterStatus>([](Client& client, auto done) { client.drain("m9:1", done); });
+  EXPECT_TRUE(unknown.refusal.value().bad_input);
+}
+
 class Resizing : public testing::Test {
  protected:
   void begin(size_t nodes, const RunDefinition& definition, NodeOptions options = {}) {

@@ -1,0 +1,31 @@
+// Copies that were made while only one rack was there.
+#include <set>
+
+#include "small_cluster.hpp"
+
+namespace halo {
+namespace {
+
+TEST(Racks, ARackThatComesLaterGetsACopyOfAllThatIsNeeded) {
+  SmallCluster cluster(4, {.rack = "a"});
+  const auto needed_on = [&](size_t first, size_t end) {
+    std::multiset<std::string> names;
+    for (size_t node = first; node < end; ++node) {
+      for (const Disk::Entry& file : cluster.machine(node).drive().list(std::string(vault_folder))) {
+        if (is_blob(file.path) || id_in_name(file.path).value().step == 30) names.insert(file.path);
+      }
+    }
+    return names;
+  };
+  cluster.expect_right_ending(cluster.run_until_saved(gossips(30), 30));
+  cluster.options.rack = std::string("b");
+  cluster.add_node();
+  cluster.add_node();
+  cluster.world.run_for(2min);
+  const auto in_first_rack = needed_on(0, 4);
+  ASSERT_FALSE(in_first_rack.empty());
+  for (const std::string& name : in_first_rack) EXPECT_EQ(needed_on(4, 6).count(name), 1) << name;
+}
+
+}  // namespace
+}  // namespace halo
