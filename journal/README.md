@@ -142,6 +142,8 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [l17-export-through-a-link.md](l17-export-through-a-link.md) | A failed export through a link destroys the earlier file |
 | [l19-only-source.md](l19-only-source.md) | The only state from which a result can be had is deleted |
 | [l20-import-on-the-same-pair.md](l20-import-on-the-same-pair.md) | Two lost machines take every state of an imported run |
+| [l21-upgrade-under-a-job.md](l21-upgrade-under-a-job.md) | A Slurm job archives nothing if halo is upgraded under it |
+| [l22-copies-in-one-rack.md](l22-copies-in-one-rack.md) | Copies that were made in one rack stay there |
 | [l9-written-and-synced.md](l9-written-and-synced.md) | Success was reported for what was not written |
 | [l16-saves-of-late-holders.md](l16-saves-of-late-holders.md) | A repair of the record gives up a save whose holders have yet to join |
 | [u1-u2-upgrades.md](u1-u2-upgrades.md) | Upgrades lost a run, or gave stale answers |
@@ -179,6 +181,8 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [w27-ledger-of-a-repaired-step.md](w27-ledger-of-a-repaired-step.md) | The archive of a step that a repair has kept lacks its last observables |
 | [w28-imported-indexes.md](w28-imported-indexes.md) | `epidemic` and `cortex` use an imported number as an unchecked index |
 | [w29-overwritten-runs-in-python.md](w29-overwritten-runs-in-python.md) | A `Run` answers with the results of the run that has overwritten it |
+| [w39-recovery-between-two-clusters.md](w39-recovery-between-two-clusters.md) | A watcher misses the recovery of a resumed run |
+| [w40-ignored-export-options.md](w40-ignored-export-options.md) | An export ignores options that it cannot follow |
 | [s1-foreign-code.md](s1-foreign-code.md) | Other users' code |
 | [s2-floods.md](s2-floods.md) | Callers without the key took the descriptors and memory of a node and its etcd, and kept peers out |
 | [s3-hdf5-is-only-data.md](s3-hdf5-is-only-data.md) | An HDF5 import was more than data |
@@ -211,6 +215,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [h34-drains-between-epochs.md](h34-drains-between-epochs.md) | Between two epochs a drain does not look at memory |
 | [h35-job-from-a-wheel.md](h35-job-from-a-wheel.md) | The Slurm job starts no node with a wheel's `halo` |
 | [h36-job-with-a-late-keeper.md](h36-job-with-a-late-keeper.md) | A Slurm job gives up beside a cluster that has just started |
+| [h37-node-that-goes-during-its-drain.md](h37-node-that-goes-during-its-drain.md) | A drain calls its node bad input if that restarts |
 | [h23-ipv6-hosts-without-a-port.md](h23-ipv6-hosts-without-a-port.md) | An IPv6 host without a port loses its brackets |
 | [h24-reuse-refuses-its-own-run.md](h24-reuse-refuses-its-own-run.md) | `--reuse` refuses the same run, or drops options in silence |
 | [h20-margins-for-meters.md](h20-margins-for-meters.md) | A metered substance in a periodic world took thousands of times its memory |
@@ -229,3 +234,4 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [f3-padding.md](f3-padding.md) | Padding from a rule's stack |
 | [f4-stolen-ports.md](f4-stolen-ports.md) | Local runs took each other's ports |
 | [f5-two-unsteady-tests.md](f5-two-unsteady-tests.md) | Two more tests that failed now and then |
+| [f6-a-schedule-over-its-processor-time.md](f6-a-schedule-over-its-processor-time.md) | A schedule passes its processor time under the sanitizers |

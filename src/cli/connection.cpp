@@ -120,8 +120,10 @@ void require_asked_end(const RunStatus& run, const RunDefinition& asked) {
                                        run.run(), run.saved_step()));
 }
 
-void Connection::follow(WatchOrder order, const RunDefinition* asked) {
-  order.saved = [this, also = order.saved](const SavedStep& saved) {
+void Connection::follow(WatchOrder order, const RunDefinition* asked,
+                        std::function<bool(bool, uint64_t)> is_news) {
+  order.saved = [this, &is_news, also = order.saved](const SavedStep& saved) {
+    if (is_news && !is_news(true, saved.step())) return;
     reporter_.saved(saved);
     if (also) also(saved);
   };
@@ -129,7 +131,8 @@ void Connection::follow(WatchOrder order, const RunDefinition* asked) {
     reporter_.progress(step);
     if (also) also(step);
   };
-  order.recovery = [this, also = order.recovery](const Rollback& recovery) {
+  order.recovery = [this, &is_news, also = order.recovery](const Rollback& recovery) {
+    if (is_news && !is_news(false, recovery.from_step())) return;
     reporter_.recovery(recovery);
     if (also) also(recovery);
   };

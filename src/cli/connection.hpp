@@ -68,8 +68,9 @@ class Connection {
 
   /// Reports the run's announcements and its end, and returns once it is done. Throws if it ends otherwise.
   /// What the order has for each kind of news is called as well. A run that somebody has meanwhile given
-  /// another end than that in `asked` does not count as done.
-  void follow(WatchOrder order, const RunDefinition* asked = nullptr);
+  /// another end than that in `asked` does not count as done. `is_news` can leave announcements out.
+  void follow(WatchOrder order, const RunDefinition* asked = nullptr,
+              std::function<bool(bool is_saved, uint64_t step)> is_news = {});
 
  private:
   Connection(const ClusterOptions& options, Reporter& reporter, const ClusterFile& cluster);

@@ -146,6 +146,19 @@ archive_steps() {
   return "$failed"
 }
 
+# An upgrade may replace `halo` by one that cannot speak to this job's nodes. So the job keeps a copy of the
+# program that is watching, and turns to that once the two differ.
+program=
+outlast_upgrade() {
+  local copy=$folder/engine running
+  if [[ $program ]]; then
+    cmp -s "$program" "$copy/bin/halo" || [[ $PATH == "$copy/bin:"* ]] || PATH=$copy/bin:$PATH
+  elif running=$(readlink "/proc/$watch/exe") && [[ $running == */halo ]]; then
+    mkdir -p "$copy"/{bin,lib} && cp "$running" "$copy/bin" &&
+      find "${running%/*}/../lib/" -maxdepth 1 -name '*.so*' -exec cp -t "$copy/lib" {} + && program=$running
+  fi
+}
+
 # Sets `steps` to the kept steps, and then the last saved one.
 list_steps() {
   until_signal halo status --json --timeout 30 >"$folder/status.json" || return
@@ -190,7 +203,7 @@ scontrol show hostnames | sed "s/$/:${HALO_PORT:-7400}/" >"$folder/addresses"
 xargs halo cluster init --out "$HALO_CLUSTER" --etcd-client-port 0 --etcd-peer-port 0 \
   < <(head -n 3 "$folder/addresses") >/dev/null
 srun --ntasks-per-node=1 --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0 "$examples/job-node" "$folder" &
-trap 'kill "${watch:-}" 2>/dev/null || true; scancel --signal=TERM "$SLURM_JOB_ID"; wait' EXIT
+trap 'kill "${watch:-}" 2>/dev/null || true; scancel --signal=TERM "$SLURM_JOB_ID"; wait; rm -rf "$folder/engine"' EXIT
 
 # A new cluster waits for all its keepers, since a silent one might hold earlier runs. This job knows that none does.
 halo submit "${options[@]}" || {
@@ -209,11 +222,13 @@ watch=$!
 is_watching() { grep -qx "$watch" <<<"$(jobs -rp)"; }
 seconds=0
 while ! $out_of_time && is_watching; do
+  [[ $program ]] && (((seconds + 1) % 10)) || outlast_upgrade || true
   if ((++seconds % 10)); then sleep 1; else archive_kept_steps || true; fi # what fails is tried again
 done
 if is_watching; then code=138; else wait "$watch" || code=$?; fi # as after SIGUSR1
 ((code == 138)) || watch=
 stepping=false
+[[ ! $program ]] || outlast_upgrade
 
 # If the last save is slow, or never ends, the one before it is archived meanwhile.
 if ! timeout 120 halo stop; then

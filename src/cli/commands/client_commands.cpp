@@ -106,6 +106,16 @@ struct RunOptions {
 struct Told {
   std::optional<uint64_t> step;  ///< the last that was saved
   size_t recoveries = 0;         ///< since then
+
+  /// Is given the other source's announcements in order, and is used up by those that were told.
+  bool is_news(bool is_saved, uint64_t its_step) {
+    if (step && (!is_saved || its_step < *step)) return false;
+    if (std::exchange(step, std::nullopt) == its_step) return false;
+    if (is_saved) recoveries = 0;
+    if (recoveries == 0) return true;
+    --recoveries;
+    return false;
+  }
 };
 
 void watch_at_rest(const RunOptions& options, Told told, const RunDefinition* asked, Reporter& reporter) {
@@ -113,17 +123,8 @@ void watch_at_rest(const RunOptions& options, Told told, const RunDefinition* as
   reporter.expect(run->definition());
   run->for_each_announcement([&](const Announcement& news) {
     const uint64_t step = news.has_saved() ? news.saved().step() : news.recovery().from_step();
-    if (step < options.from_step) return;
-    if (told.step && (!news.has_saved() || step < *told.step)) return;
-    if (std::exchange(told.step, std::nullopt) == step) return;
-    if (news.has_saved()) {
-      told.recoveries = 0;
-      reporter.saved(news.saved());
-    } else if (told.recoveries > 0) {
-      --told.recoveries;
-    } else {
-      reporter.recovery(news.recovery());
-    }
+    if (step < options.from_step || !told.is_news(news.has_saved(), step)) return;
+    news.has_saved() ? reporter.saved(news.saved()) : reporter.recovery(news.recovery());
   });
   const RunStatus status = status_of(run->record());
   if (asked != nullptr) require_asked_end(status, *asked);
@@ -140,10 +141,10 @@ void watch_until(RunOptions options, const RunDefinition* asked) {
       options.run = run.run();
       reporter.expect(run.definition());
       connection.follow({.run = run.run(),
-                         .from_step = told.step ? *told.step + 1 : options.from_step,
+                         .from_step = told.step.value_or(options.from_step),
                          .saved = [&](const SavedStep& saved) { told = {saved.step()}; },
                          .recovery = [&](const Rollback&) { ++told.recoveries; }},
-                        asked);
+                        asked, std::bind_front(&Told::is_news, told));
     });
   } catch (const RunAtRest&) {
     watch_at_rest(options, told, asked, reporter);

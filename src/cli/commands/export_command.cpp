@@ -50,7 +50,22 @@ Selection selection_of(const ExportOptions& options) {
     selection.part = options.part[0] - 1;
     selection.parts = options.part[1];
   }
+  if (options.format == "observables" &&
+      (!selection.kinds.empty() || !selection.fields.empty() || !options.box.empty() ||
+       selection.sample != 1 || selection.parts != 1))
+    throw BadInput(
+        "observables are of the whole run: leave out --kinds, --fields, --box, --sample and --part");
   return selection;
+}
+
+/// A model need not have the fields that are looked for by default.
+void require_named_fields(const LinkFields& links, SavedRun& run) {
+  for (const auto field : {&LinkFields::parent, &LinkFields::diameter, &LinkFields::type}) {
+    if (links.*field == LinkFields().*field) continue;
+    const auto has_it = [&](const Table& table) { return table.find_in_parts(links.*field) != nullptr; };
+    if (std::ranges::none_of(tables_of(run.model()->world, Table::Group::agents), has_it))
+      throw BadInput(fmt::format("no kind of agent has a field '{}'", links.*field));
+  }
 }
 
 std::vector<const Manifest*> states_of(const ExportOptions& options, const SavedRun& run) {
@@ -104,6 +119,7 @@ void refuse_links_into_other_exports(const ExportOptions& options) {
 void export_run(const ExportOptions& options) {
   const Selection selection = selection_of(options);
   OpenedRun run(options.source, /*with_history=*/options.format == "observables");
+  require_named_fields(options.links, *run.saved());
   const ExportOrder order{options.out, states_of(options, *run.saved()), selection, options.links};
   const OutputLock lock(options.out);
   refuse_links_into_other_exports(options);

@@ -40,7 +40,8 @@ TEST(DrainOfANodeThatGoes, IsNotCalledBadInput) {
   ASSERT_TRUE(answer.refusal);
   EXPECT_FALSE(answer.refusal->bad_input);
   EXPECT_THAT(answer.refusal->text, testing::HasSubstr("do not wipe"));
-  const auto unknown = cluster.ask<ClusterStatus>([](Client& client, auto done) { client.drain("m9:1", done); });
+  const auto unknown =
+      cluster.ask<ClusterStatus>([](Client& client, auto done) { client.drain("m9:1", done); });
   EXPECT_TRUE(unknown.refusal.value().bad_input);
 }
 

@@ -126,11 +126,26 @@ std::pair<std::vector<Piece*>, unsigned> Repairer::without_entries(RunFiles& fil
   return found;
 }
 
+/// Those whose copies share a rack, although there is another. They get one copy more, which goes there.
+std::vector<Piece*> Repairer::in_one_rack(std::vector<Piece*> pieces) const {
+  std::set<std::string_view> racks;
+  for (const auto& [name, member] : roster_.members()) {
+    if (!member.leaving && !member.status().rack().empty()) racks.insert(member.status().rack());
+  }
+  if (racks.size() < 2) return {};
+  std::erase_if(pieces, [&](const Piece* piece) {
+    std::set<std::string_view> its_racks;
+    for (const std::string& name : piece->holders) its_racks.insert(roster_.find(name)->status().rack());
+    return piece->holders.size() < 2 || its_racks.size() > 1 || its_racks.contains("");
+  });
+  return pieces;
+}
+
 /// The model and the history are small, and the dearest to lose, so they go first and get one copy more.
 /// After a failure another shortfall has its turn. Pieces that have no sound copy go before all others.
 std::optional<Repairer::Shortfall> Repairer::find_shortfall() {
   const CopyCount most = custodian_.room();
-  std::vector<Shortfall> shortfalls;
+  std::vector<Shortfall> shortfalls, can_wait;
   Shortfall salvage{.is_salvage = true};
   auto was_given = std::exchange(given_to_, {});
   auto had_failed = std::exchange(failures_, {});
@@ -144,12 +159,17 @@ std::optional<Repairer::Shortfall> Repairer::find_shortfall() {
     }
     std::vector<Piece*> blobs{&files.model};
     for (Piece& chapter : files.chapters) blobs.push_back(&chapter);
+    const std::vector<Piece*> exposed_blobs = in_one_rack(blobs), exposed = in_one_rack(files.pieces());
+    unsigned most_holders = 2;
+    for (const Piece* blob : exposed_blobs)
+      most_holders = std::max<unsigned>(most_holders, blob->holders.size());
     std::vector<Piece*> imported;
     if (files.imported) {
       for (Piece& piece : files.imported->pieces) imported.push_back(&piece);
     }
-    for (const auto& [pieces, extra] : {std::pair(blobs, 1u), std::pair(imported, 0u),
-                                        std::pair(files.pieces(), 0u), without_entries(files)}) {
+    for (const auto& [pieces, extra] :
+         {std::pair(blobs, 1u), std::pair(imported, 0u), std::pair(files.pieces(), 0u),
+          without_entries(files), std::pair(exposed_blobs, most_holders - 1), std::pair(exposed, 1u)}) {
       Shortfall shortfall{{}, redundancy_of(run->definition(), most.copies)};
       Redundancy& wanted = shortfall.redundancy;
       const uint32_t places = wanted.share_machines ? most.copies : most.machines;
@@ -169,7 +189,7 @@ std::optional<Repairer::Shortfall> Repairer::find_shortfall() {
       } else if (files.imported) {
         shortfall.other_save = files.imported->pieces;
       }
-      shortfalls.push_back(std::move(shortfall));
+      (extra != 0 && pieces == exposed ? can_wait : shortfalls).push_back(std::move(shortfall));
     }
   }
   if (!salvage.pieces.empty()) return salvage;
@@ -179,6 +199,7 @@ std::optional<Repairer::Shortfall> Repairer::find_shortfall() {
     if (Shortfall previous = shortfall_of_previous(run); !previous.pieces.empty())
       shortfalls.push_back(std::move(previous));
   }
+  std::ranges::move(can_wait, std::back_inserter(shortfalls));
   if (shortfalls.empty()) return std::nullopt;
   return std::move(shortfalls[failed_repairs_ % shortfalls.size()]);
 }
