@@ -8,7 +8,6 @@ import subprocess
 import pytest
 
 from harness import BOUND_BY_MODES, HALO, ROOT, Process, Scenario, free_port, halo, run, wait_until
-from known_bugs import expect, known_bug
 
 SMALL = Scenario("spheres", 2, "side=6")
 OTHER_USER = 65534
@@ -201,12 +200,81 @@ def test_root_runs_nothing_in_another_users_run_folder_but_may_look_at_it(run_di
     halo("status", run_dir)
 
 
-@known_bug("L17")
-def test_a_file_that_was_exported_through_a_link_is_imported_whole_by_its_own_name(with_grids, tmp_path):
-    def digest(file):
-        done = halo("reference", *Scenario("clustering", 3).arguments(), "--import", file)
-        return re.search(r"digest (\w+)", done.output)[1]
+def import_of(file, code=0):
+    return halo("reference", *Scenario("clustering", 3).arguments(), "--import", file, code=code)
 
+
+def digest(file):
+    return re.search(r"digest (\w+)", import_of(file).output)[1]
+
+
+def export_csv(source, step, out, **options):
+    return halo("export", source, "--step", step, "--format=csv", "--out", out, **options)
+
+
+def contents(folder):
+    return {file: file.read_bytes() for file in folder.rglob("*") if file.is_file()}
+
+
+def test_a_file_that_was_exported_through_a_link_is_imported_whole_by_its_own_name(with_grids, tmp_path):
     (link := tmp_path / "latest.csv").symlink_to("a.csv")
     halo("export", with_grids, "--format=csv", "--out", link)
-    expect(digest(link) == digest(tmp_path / "a.csv"), "the agents came without their grids")
+    assert digest(link) == digest(tmp_path / "a.csv"), "the agents came without their grids"
+
+
+def test_every_name_of_a_file_gives_its_latest_export(with_grids, tmp_path):
+    (tmp_path / "store").mkdir()
+    links = {"one.csv": "store/a.csv", "other.csv": "store/a.csv", "head.csv": "one.csv"}
+    for link, target in links.items():
+        (tmp_path / link).symlink_to(target)
+    right = {}
+    for step in (1, 2):
+        export_csv(with_grids, step, tmp_path / "plain.csv")
+        right[step] = digest(tmp_path / "plain.csv")
+    names = [tmp_path / name for name in (*links, "store/a.csv")]
+    for step, out in zip((1, 2, 1, 2), names):
+        export_csv(with_grids, step, out)
+        assert [digest(name) for name in names] == [right[step]] * len(names)
+
+
+@pytest.mark.parametrize("ending", ["grids.csv", "provenance.json"])
+def test_a_file_beside_a_link_is_neither_ignored_nor_replaced(ending, with_grids, tmp_path):
+    export_csv(with_grids, 1, tmp_path / "earlier.csv")
+    export_csv(with_grids, 2, tmp_path / "a.csv")
+    (link := tmp_path / "latest.csv").symlink_to("a.csv")
+    own = shutil.copy(tmp_path / f"earlier.{ending}", tmp_path / f"latest.{ending}")
+    before = contents(tmp_path)
+    assert own.name in import_of(link, code=2).errors
+    assert own.name in export_csv(with_grids, 1, link, code=2).errors
+    assert contents(tmp_path) == before
+
+    shutil.copy(tmp_path / f"a.{ending}", own)
+    assert digest(link) == digest(tmp_path / "a.csv")
+
+
+def test_an_import_finds_the_files_that_an_earlier_version_put_beside_a_link(with_grids, tmp_path):
+    export_csv(with_grids, 2, link := tmp_path / "latest.csv")
+    right = digest(link)
+    link.symlink_to(link.rename(tmp_path / "a.csv"))
+    (head := tmp_path / "head.csv").symlink_to(link)
+    assert digest(link) == digest(head) == right
+
+
+def test_the_files_beside_a_links_target_keep_their_modes_and_their_protection(with_grids, tmp_path):
+    export_csv(with_grids, 1, tmp_path / "a.csv")
+    (link := tmp_path / "latest.csv").symlink_to("a.csv")
+    for file in (tmp_path / "a.grids.csv", tmp_path / "a.provenance.json"):
+        file.chmod(0o444)
+        before = contents(tmp_path)
+        assert "Permission denied" in export_csv(with_grids, 2, link, prefix=BOUND_BY_MODES, code=2).errors
+        assert contents(tmp_path) == before
+        file.chmod(0o600)
+        export_csv(with_grids, 2, link)
+        assert file.stat().st_mode & 0o7777 == 0o600
+
+
+@as_root
+def test_root_follows_no_link_that_is_planted_beside_the_target_of_its_own(with_grids, secret, tmp_path):
+    plant(tmp_path / "a.grids.csv", secret)
+    (link := tmp_path / "latest.csv").symlink_to("a.csv")
+    assert "another user" in export_csv(with_grids, 2, link, code=2).errors
