@@ -40,6 +40,19 @@ Both came with the fix. And root, as before it, wrote into another user's pipe i
 **The reverse,** which the author of this fix found: export through a link, then to its target's own name, and import the link. The files beside the link are then of the earlier step, or missing if no export went through it.
 An export cannot see the links that lead to its file, so the import notices. It reads the files beside the target if only that has a provenance, and refuses if the link has another. `test_the_import_of_a_link_is_that_of_its_file` failed before in both cases.
 
-**What remains.** An independent tester of that fix exported through a link and imported its target, and exported through two links to one file. Nothing beside the target tells of the link's files, so the import lacks them or mixes two steps.
-Since the fix, grids that a user has put beside a link to a whole export are ignored. Writing all files beside the target would end the first two, and has not been tried.
-`test_a_file_that_was_exported_through_a_link_is_imported_whole_by_its_own_name` is expected to fail.
+## One place for a CSV export's files
+
+**How it showed.** An independent tester of that fix exported through a link and imported its target, and exported through two links to one file. The import lacked the grids, or mixed two steps.
+And grids that a user had put beside a link to a whole export were ignored.
+
+**The cause.** Nothing beside the target told of the link's files. The import chose one of the two places by the provenance alone.
+
+**The fix.** For CSV it replaces the two above. All files go beside the link's target, whatever name the export is given, and keep their modes and write protection as the target does.
+A file that is named after one of the links would stay, so the export is refused, unless that file leads to the new one. So is an export through another user's link in a sticky folder, whose target halo must not look up.
+An import looks for each file beside every name on the way to the target, and refuses two whose contents differ. So exports of earlier versions, and files that are linked one by one, are read as before.
+VTKHDF, which is not imported and whose files tell their steps, is unchanged.
+
+**The tests.** `test_a_file_that_was_exported_through_a_link_is_imported_whole_by_its_own_name`, and the five after it. Three earlier tests had asked for the earlier place or its refusals, and now ask for the new one.
+
+**What it cost.** Whoever reads `latest.grids.csv` must now read the file beside the target, or link to it. The first export through a link that an earlier version has used is refused, until its files are removed.
+What an earlier version left beside a link is still not found from the target's own name: nothing leads from a file to its links.

@@ -22,23 +22,7 @@ namespace fs = std::filesystem;
 
 namespace {
 
-/// Where a chain of links ends. It stops at a link that only the kernel may follow: another user's in a
-/// folder such as /tmp, or one in /proc, which stands for an open file.
-fs::path end_of_links(fs::path path) {
-  constexpr int most_links = 40;
-  struct stat link {};
-  for (int links = 0; links < most_links && lstat(path.c_str(), &link) == 0 && S_ISLNK(link.st_mode);
-       ++links) {
-    const fs::path folder = fs::absolute(path).parent_path();
-    if (struct statfs system{}; statfs(folder.c_str(), &system) != 0 || system.f_type == PROC_SUPER_MAGIC)
-      break;
-    refuse_root_if_foreign(path);
-    const bool is_sticky = (fs::status(folder).permissions() & fs::perms::sticky_bit) != fs::perms::none;
-    if (link.st_uid != geteuid() && (is_sticky || geteuid() == 0)) break;
-    path = path.parent_path() / fs::read_symlink(path);
-  }
-  return path;
-}
+constexpr int most_links = 40;
 
 /// Ends the temporary name of a file that replaces one behind a link.
 constexpr std::string_view linked_ending = "_linked.partial";
@@ -53,6 +37,29 @@ void pass_on_mode(const fs::path& from, const fs::path& temporary) {
 }
 
 }  // namespace
+
+fs::path end_of_links(fs::path path) {
+  struct stat link {};
+  for (int links = 0; links < most_links && lstat(path.c_str(), &link) == 0 && S_ISLNK(link.st_mode);
+       ++links) {
+    const fs::path folder = fs::absolute(path).parent_path();
+    if (struct statfs system{}; statfs(folder.c_str(), &system) != 0 || system.f_type == PROC_SUPER_MAGIC)
+      break;
+    refuse_root_if_foreign(path);
+    const bool is_sticky = (fs::status(folder).permissions() & fs::perms::sticky_bit) != fs::perms::none;
+    if (link.st_uid != geteuid() && (is_sticky || geteuid() == 0)) break;
+    path = path.parent_path() / fs::read_symlink(path);
+  }
+  return path;
+}
+
+std::vector<fs::path> names_along_links(const fs::path& path) {
+  std::vector<fs::path> names{path};
+  std::error_code unknown;
+  while (names.size() <= most_links && fs::is_symlink(names.back(), unknown))
+    names.push_back(names.back().parent_path() / fs::read_symlink(names.back()));
+  return names;
+}
 
 void make_folder_for(const fs::path& path) {
   try {
@@ -88,7 +95,7 @@ OutputLock::~OutputLock() {
   if (file_.is_open()) unlink(path_.c_str());
 }
 
-PendingPath::PendingPath(fs::path path) : path_(std::move(path)), temporary_(path_) {
+PendingPath::PendingPath(fs::path path, bool is_behind_link) : path_(std::move(path)), temporary_(path_) {
   std::error_code error;
   if (fs::is_directory(path_, error) || !path_.has_filename()) {
     throw BadInput(fmt::format("{} is a folder; name a file", path_.string()));
@@ -97,11 +104,11 @@ PendingPath::PendingPath(fs::path path) : path_(std::move(path)), temporary_(pat
   const fs::path target = end_of_links(path_);
   const fs::file_status status = fs::symlink_status(target, error);
   if (!fs::exists(status) || fs::is_regular_file(status)) {
-    const bool is_linked = target != path_ && fs::exists(status);
+    const bool is_linked = (is_behind_link || target != path_) && fs::exists(status);
     // Renaming asks only the folder.
     if (is_linked && faccessat(AT_FDCWD, target.c_str(), W_OK, AT_EACCESS) != 0) {
-      throw BadInput(fmt::format("cannot write {}, which {} leads to: {}", target.string(), path_.string(),
-                                 std::strerror(errno)));
+      throw BadInput(fmt::format("cannot write {}, which {} leads to: {}", target.string(),
+                                 is_behind_link ? "--out" : path_.string(), std::strerror(errno)));
     }
     temporary_ = path_ = target;
     std::random_device random;
@@ -155,8 +162,9 @@ std::vector<fs::path> PendingPath::commit_together(const std::vector<PendingPath
   return paths;
 }
 
-OutputFile::OutputFile(const fs::path& path)
-    : path_(path), file_(std::fopen(path_.temporary().c_str(), path_.is_direct() ? "wbe" : "wbxe")) {
+OutputFile::OutputFile(const fs::path& path, bool is_behind_link)
+    : path_(path, is_behind_link),
+      file_(std::fopen(path_.temporary().c_str(), path_.is_direct() ? "wbe" : "wbxe")) {
   if (file_ == nullptr)
     throw BadInput(fmt::format("cannot write {}: {}", path.string(), std::strerror(errno)));
 }

@@ -11,6 +11,13 @@
 
 namespace halo {
 
+/// Where a chain of links ends. It stops at a link that only the kernel may follow: another user's in a
+/// folder such as /tmp, or one in /proc, which stands for an open file. Throws BadInput if root meets another
+/// user's link.
+std::filesystem::path end_of_links(std::filesystem::path path);
+/// `path`, and each name that its links lead to in turn, whoever owns them. So it is not for writing.
+std::vector<std::filesystem::path> names_along_links(const std::filesystem::path& path);
+
 /// Makes the folders above `path`, durably. Throws BadInput.
 void make_folder_for(const std::filesystem::path& path);
 
@@ -32,8 +39,9 @@ class OutputLock {
 /// writes through no link or pipe of another user.
 class PendingPath {
  public:
-  /// Makes the folders above it. Throws BadInput.
-  explicit PendingPath(std::filesystem::path path);
+  /// Makes the folders above it. A file that `is_behind_link` keeps its mode and its write protection, as if
+  /// `path` were a link to it. Throws BadInput.
+  explicit PendingPath(std::filesystem::path path, bool is_behind_link = false);
   PendingPath(const PendingPath&) = delete;
   ~PendingPath();
 
@@ -54,7 +62,7 @@ class PendingPath {
 /// Throws BadInput if it cannot be made, and std::system_error if it cannot be written.
 class OutputFile {
  public:
-  explicit OutputFile(const std::filesystem::path& path);
+  explicit OutputFile(const std::filesystem::path& path, bool is_behind_link = false);
   ~OutputFile();
 
   void write(std::string_view bytes);

@@ -8,7 +8,6 @@
 #include "cli/opened_run.hpp"
 #include "output/export/export.hpp"
 #include "output/output_file.hpp"
-#include "output/tables/provenance.hpp"
 
 namespace halo::cli {
 namespace {
@@ -65,8 +64,9 @@ std::vector<const Manifest*> states_of(const ExportOptions& options, const Saved
   return states;
 }
 
-/// The other files of an export are named after `out`, so those that are named after `target` would stay.
-void refuse_to_split_export(const fs::path& out, const fs::path& target, const std::string& format) {
+/// The other files of a VTKHDF export are named after `out`, so those that are named after `target` would
+/// stay.
+void refuse_to_split_export(const fs::path& out, const fs::path& target) {
   std::error_code unknown;
   const auto check = [&](const fs::path& theirs, const fs::path& ours) {
     if (!fs::exists(theirs, unknown) || fs::canonical(theirs) == fs::canonical(ours, unknown)) return;
@@ -75,17 +75,12 @@ void refuse_to_split_export(const fs::path& out, const fs::path& target, const s
                     "or remove the link",
                     out.string(), target.string(), theirs.string(), target.string()));
   };
-  if (format == "csv") {
-    check(provenance_beside(target), provenance_beside(out));
-    for (const char* tag : {"messages", "grids"}) check(beside(target, tag), beside(out, tag));
-  } else if (format == "vtkhdf") {
-    check(beside(target, "lines"), beside(out, "lines"));
-    const std::string stem = target.stem().string();
-    for (const fs::path& file : fs::directory_iterator(fs::absolute(target).parent_path(), unknown)) {
-      const std::string name = (target.has_extension() ? file.stem() : file.filename()).string();
-      if (name.starts_with(stem + ".grid.") && file.native().ends_with(target.extension().native()))
-        check(file, beside(out, name.substr(stem.size() + 1)));
-    }
+  check(beside(target, "lines"), beside(out, "lines"));
+  const std::string stem = target.stem().string();
+  for (const fs::path& file : fs::directory_iterator(fs::absolute(target).parent_path(), unknown)) {
+    const std::string name = (target.has_extension() ? file.stem() : file.filename()).string();
+    if (name.starts_with(stem + ".grid.") && file.native().ends_with(target.extension().native()))
+      check(file, beside(out, name.substr(stem.size() + 1)));
   }
 }
 
@@ -97,7 +92,7 @@ void refuse_links_into_other_exports(const ExportOptions& options) {
     // Standard output has no files beside it.
     if (fs::canonical(fs::absolute(path).parent_path(), unknown).native().starts_with("/proc/")) return;
     path = path.parent_path() / fs::read_symlink(path);
-    refuse_to_split_export(options.out, path, options.format);
+    refuse_to_split_export(options.out, path);
   }
 }
 
@@ -106,7 +101,7 @@ void export_run(const ExportOptions& options) {
   OpenedRun run(options.source, /*with_history=*/options.format == "observables");
   const ExportOrder order{options.out, states_of(options, *run.saved()), selection, options.links};
   const OutputLock lock(options.out);
-  refuse_links_into_other_exports(options);
+  if (options.format == "vtkhdf") refuse_links_into_other_exports(options);
   Workers workers(options.threads);
   const Written written = formats.at(options.format)(*run.saved(), order, workers);
   const uint64_t step = order.states.back()->id.step;

@@ -33,7 +33,7 @@ using Written = std::vector<std::filesystem::path>;
       " is not of this export, and would be taken for a part of it; remove it, or choose another --out");
 }
 
-/// Agents in `out`, with messages, grids and the provenance beside it.
+/// Agents in `out`, with messages, grids and the provenance beside it, or beside the file that it leads to.
 Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers);
 Written export_hdf5(SavedRun& run, const ExportOrder& order, Workers& workers);
 /// A time series of agents in `out`, with one of lines and one for each grid beside it.

@@ -22,7 +22,7 @@ std::string quoted(const std::string& text) {
 /// One file, for all the tables of one group. Their columns are shared by name.
 class Sheet {
  public:
-  explicit Sheet(const std::filesystem::path& path) : file(path) {}
+  Sheet(const std::filesystem::path& path, bool is_behind_link) : file(path, is_behind_link) {}
 
   /// `number` is its place in Rows::of_table. Without one it has columns, and no rows.
   void add(const Table& table, std::optional<size_t> number) {
@@ -76,6 +76,34 @@ bool is_stream(const std::filesystem::path& path) {
          whole.starts_with("/dev/std") || whole.starts_with("/dev/fd/");
 }
 
+/// The name after which the other files are called: that of the file of agents itself, so that an import
+/// finds them through any link. A file that is called after one of the links would stay, and pass for one of
+/// them.
+std::filesystem::path name_of_export(const std::filesystem::path& out) {
+  if (is_stream(out)) return out;
+  std::filesystem::path target = end_of_links(out);
+  if (is_stream(target)) return target;
+  std::error_code unknown;
+  if (std::filesystem::is_symlink(target, unknown)) {
+    throw BadInput(fmt::format(
+        "{} is another user's link, or leads in a circle; give --out the file's own name", target.string()));
+  }
+  const auto check = [&](const std::filesystem::path& found, const std::filesystem::path& written) {
+    if (!std::filesystem::exists(found, unknown)) return;
+    if (std::filesystem::canonical(found) == std::filesystem::canonical(written, unknown)) return;
+    throw BadInput(fmt::format(
+        "{} is a link, so this export's files go beside {}. {} would stay, and be taken for one of them; "
+        "remove it, or choose another --out",
+        out.string(), target.string(), found.string()));
+  };
+  for (const std::filesystem::path& name : names_along_links(out)) {
+    check(provenance_beside(name), provenance_beside(target));
+    for (const Table::Group group : {Table::Group::messages, Table::Group::grids})
+      check(beside(name, name_of(group)), beside(target, name_of(group)));
+  }
+  return target;
+}
+
 /// An observable whose name is taken, or could be taken for a histogram's bin, gets underscores after it.
 std::string header_of(const SavedStep& saved) {
   const std::set<std::string> reserved{"step", "agents", "births", "deaths", "seed"};
@@ -99,27 +127,30 @@ std::string header_of(const SavedStep& saved) {
 
 Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers) {
   const std::vector<Table> tables = chosen_tables(run.model()->world, order.selection);
+  const std::filesystem::path name = name_of_export(order.out);
+  const bool is_linked = name != order.out;
   std::list<Sheet> sheets;
   for (size_t number = 0; number < tables.size(); ++number) {
     const Table::Group group = tables[number].group;
     if (number == 0 || group != tables[number - 1].group) {
-      sheets.emplace_back(group == Table::Group::agents ? order.out : beside(order.out, name_of(group)));
+      const bool is_main = group == Table::Group::agents;
+      sheets.emplace_back(is_main ? order.out : beside(name, name_of(group)), is_linked && !is_main);
     }
     sheets.back().add(tables[number], number);
   }
   for (const Table::Group group : {Table::Group::messages, Table::Group::grids}) {
-    const std::filesystem::path path = beside(order.out, name_of(group));
+    const std::filesystem::path path = beside(name, name_of(group));
     if (std::ranges::count(tables, group, &Table::group) != 0 || !std::filesystem::exists(path)) continue;
     // An import would read it with this export.
     const std::vector<Table> left_out = tables_of(run.model()->world, group);
     if (left_out.empty()) refuse_leftover(path);
-    Sheet& empty = sheets.emplace_back(path);
+    Sheet& empty = sheets.emplace_back(path, is_linked);
     for (const Table& table : left_out) empty.add(table, std::nullopt);
   }
   for (Sheet& sheet : sheets) sheet.file.write(sheet.header());
   std::optional<OutputFile> provenance;
-  if (!is_stream(order.out)) {
-    provenance.emplace(provenance_beside(order.out));
+  if (!is_stream(name)) {
+    provenance.emplace(provenance_beside(name), is_linked);
     provenance->write(Provenance::of(run, *order.states.at(0)).json());
   }
 

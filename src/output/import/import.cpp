@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <climits>
 #include <fstream>
 
 #include "agents/moves.hpp"
@@ -58,30 +59,35 @@ bool is_hdf5(const fs::path& path) {
   return start == "\x89HDF";
 }
 
-/// The name beside which a CSV file's other files lie: a link's own, or that of the file which it leads to.
-fs::path name_of_export(const fs::path& path) {
-  std::error_code unknown;
-  const fs::path target = fs::is_symlink(path, unknown) ? fs::canonical(path, unknown) : fs::path();
-  if (target.empty() || is_hdf5(path) || !fs::exists(provenance_beside(target), unknown)) return path;
-  const fs::path own = provenance_beside(path);
-  if (!fs::exists(own, unknown)) return target;
-  if (fs::equivalent(own, provenance_beside(target), unknown)) return path;
-  throw BadInput(
-      fmt::format("{} leads to {}, and each has the files of an export beside it: name the one that "
-                  "was written last, and remove the other's",
-                  path.string(), target.string()));
+/// One of a CSV file's other files, which `called_after` names. It may lie beside the file, or beside a link
+/// on the way from `path` to it. Throws BadInput if there are several that differ.
+std::optional<fs::path> find_beside(const fs::path& path,
+                                    const std::function<fs::path(const fs::path&)>& called_after) {
+  std::optional<fs::path> found;
+  for (const fs::path& name : names_along_links(path)) {
+    const fs::path file = called_after(name);
+    if (file.filename().native().size() > NAME_MAX || !fs::exists(file)) continue;
+    if (found && !fs::equivalent(*found, file) && checksum_of_file(*found) != checksum_of_file(file)) {
+      throw BadInput(fmt::format(
+          "{} leads to {}, and each has the files of an export beside it: {} and {} differ. Remove the one "
+          "that does not belong to these agents, or import a copy of them",
+          path.string(), name.string(), found->string(), file.string()));
+    }
+    found = file;
+  }
+  return found;
 }
 
 /// An HDF5 file, or a CSV file with those beside it.
 class InputFiles {
  public:
   InputFiles(const ModelPtr& model, const fs::path& path)
-      : path_(name_of_export(path)), is_hdf5_(is_hdf5(path_)), tables_(model), hash_(current_hash()) {
+      : path_(path), is_hdf5_(is_hdf5(path_)), tables_(model), hash_(current_hash()) {
     if (is_hdf5_) {
       provenance_ = hdf5_provenance(path_);
-    } else if (const fs::path file = provenance_beside(path_); fs::exists(file)) {
-      const std::string text(std::istreambuf_iterator<char>(*open_input(file)), {});
-      provenance_ = Provenance::parse(text, file);
+    } else if (const auto file = find_beside(path_, provenance_beside)) {
+      const std::string text(std::istreambuf_iterator<char>(*open_input(*file)), {});
+      provenance_ = Provenance::parse(text, *file);
     }
     if (provenance_) tables_.number_messages_as(provenance_->messages);
     if (is_hdf5_) hdf5_rows_ = hdf5_rows(tables_, path_);
@@ -104,9 +110,10 @@ class InputFiles {
   std::vector<CsvInput> csv_inputs() const {
     std::vector<CsvInput> inputs;
     for (const Table::Group group : {Table::Group::messages, Table::Group::agents, Table::Group::grids}) {
-      const fs::path file = group == Table::Group::agents ? path_ : beside(path_, name_of(group));
-      if (!tables_of(tables_.model->world, group).empty() && fs::exists(file))
-        inputs.push_back({group, file, open_input(file)});
+      if (tables_of(tables_.model->world, group).empty()) continue;
+      const auto called_after = [group](const fs::path& name) { return beside(name, name_of(group)); };
+      const auto file = group == Table::Group::agents ? path_ : find_beside(path_, called_after);
+      if (file) inputs.push_back({group, *file, open_input(*file)});
     }
     return inputs;
   }
@@ -115,8 +122,8 @@ class InputFiles {
     if (is_hdf5_) return fmt::format("{:016x}", checksum_of_file(path_));
     std::string hash;
     for (const CsvInput& input : csv_inputs()) hash += fmt::format("{:016x}", checksum_of_file(input.name));
-    if (const fs::path file = provenance_beside(path_); fs::exists(file))
-      hash += fmt::format("{:016x}", checksum_of_file(file));
+    if (const auto file = find_beside(path_, provenance_beside))
+      hash += fmt::format("{:016x}", checksum_of_file(*file));
     return hash;
   }
 
