@@ -82,7 +82,8 @@ def test_an_export_through_ones_own_link_replaces_the_file_whole_or_not_at_all(k
     halo("export", finished, "--format", kind, "--out", link)
     assert link.is_symlink()
     assert target.stat().st_size > 1000
-    assert list(target.parent.iterdir()) == [target]
+    others = {target.with_name("result.provenance")} if kind == "csv" else set()
+    assert set(target.parent.iterdir()) == {target, *others}
 
 
 @pytest.mark.parametrize("kind", ["observables", "hdf5"])
@@ -137,8 +138,16 @@ def test_an_export_through_a_link_leaves_no_file_beside_those_of_another_step(ki
     earlier = stored()
     assert len(earlier) > 1
     (link := tmp_path / f"latest.{kind}").symlink_to(f"store/a.{kind}")
-    assert "earlier export" in export(2, link, code=2).errors
-    assert stored() == earlier
+    if kind == "csv":
+        export(2, link)
+        assert stored().keys() == earlier.keys()
+        assert all(content != earlier[name] for name, content in stored().items())
+        assert set(tmp_path.iterdir()) == {store, link}
+        export(1, store / "a.csv")
+        earlier = stored()
+    else:
+        assert "earlier export" in export(2, link, code=2).errors
+        assert stored() == earlier
 
     for name in earlier.keys() - {f"a.{kind}"}:
         (tmp_path / name.replace("a.", "latest.", 1)).symlink_to(f"store/{name}")
@@ -153,9 +162,11 @@ def test_the_import_of_a_link_is_that_of_its_file(exported_through_it, with_grid
         done = halo("reference", *Scenario("clustering", 3).arguments(), "--import", file)
         return re.search(r"digest (\w+)", done.output)[1]
 
-    (link := tmp_path / "latest.csv").symlink_to("a.csv")
-    if exported_through_it:
+    link = tmp_path / "latest.csv"
+    if exported_through_it:  # by an earlier version, which left the other files beside the link
         halo("export", with_grids, "--step=1", "--format=csv", "--out", link)
+        link.rename(tmp_path / "a.csv")
+    link.symlink_to("a.csv")
     halo("export", with_grids, "--step=2", "--format=csv", "--out", tmp_path / "a.csv")
     if exported_through_it:
         refused = halo("reference", *Scenario("clustering", 3).arguments(), "--import", link, code=2)
