@@ -1,9 +1,11 @@
 """A folder's owner may plant links in it. No command that root runs there may write through one."""
 
+import contextlib
 import os
 import re
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -289,3 +291,30 @@ def test_root_follows_no_link_that_is_planted_beside_the_target_of_its_own(with_
     plant(tmp_path / "a.grids.csv", secret)
     (link := tmp_path / "latest.csv").symlink_to("a.csv")
     assert "another user" in export_csv(with_grids, 2, link, code=2).errors
+
+
+@pytest.mark.parametrize("name", ["a.csv", "link.csv"])
+def test_an_export_makes_no_file_beside_a_pipe(name, finished, with_grids, tmp_path):
+    def through_pipes(source, pipes, code=0):
+        with contextlib.ExitStack() as stack:
+            # While this is open too, no reader sees an end, whether or not halo opens the pipe.
+            writers = [stack.enter_context(open(pipe, "r+b", buffering=0)) for pipe in pipes]
+            readers = [stack.enter_context(open(pipe, "rb")) for pipe in pipes]
+            pool = stack.enter_context(ThreadPoolExecutor(len(pipes)))
+            texts = [pool.submit(reader.read) for reader in readers]
+            try:
+                errors = export_csv(source, 2, tmp_path / name, code=code).errors
+            finally:
+                for writer in writers:
+                    writer.close()
+            assert set(tmp_path.iterdir()) == {*pipes, link}
+            return errors, [text.result() for text in texts]
+
+    os.mkfifo(agents := tmp_path / "a.csv")
+    (link := tmp_path / "link.csv").symlink_to("a.csv")
+    errors, texts = through_pipes(with_grids, [agents], code=2)
+    assert "grids" in errors
+    assert texts == [b""]
+    assert through_pipes(finished, [agents])[1][0].count(b"\n") > 1
+    os.mkfifo(grids := tmp_path / "a.grids.csv")
+    assert all(text.count(b"\n") > 1 for text in through_pipes(with_grids, [agents, grids])[1])
