@@ -56,3 +56,15 @@ VTKHDF, which is not imported and whose files tell their steps, is unchanged.
 
 **What it cost.** Whoever reads `latest.grids.csv` must now read the file beside the target, or link to it. The first export through a link that an earlier version has used is refused, until its files are removed.
 What an earlier version left beside a link is still not found from the target's own name: nothing leads from a file to its links.
+
+## Files beside a pipe
+
+**How it showed.** The review of these fixes noticed that a CSV export makes its grids and messages beside an `--out` that is no file. For root and `/dev/stdout`, that would be in `/dev`.
+
+**The cause.** Only the provenance was left out there.
+
+**The fix.** Such an export is refused before anything is written, unless the user has made pipes for those too. To leave them out would pass a part of the state for the whole.
+
+**The test.** `test_an_export_makes_no_file_beside_a_pipe`. No test writes to a device.
+
+**What it cost.** The agents of a model with grids cannot go to `/dev/stdout`, which only root could do before, nor to a single named pipe.

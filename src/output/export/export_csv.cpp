@@ -76,13 +76,11 @@ bool is_stream(const std::filesystem::path& path) {
          whole.starts_with("/dev/std") || whole.starts_with("/dev/fd/");
 }
 
-/// The name after which the other files are called: that of the file of agents itself, so that an import
-/// finds them through any link. A file that is called after one of the links would stay, and pass for one of
-/// them.
+/// The other files are named after the file of agents itself, so that an import finds them through any link.
+/// Throws BadInput if one that is named after a link would stay.
 std::filesystem::path name_of_export(const std::filesystem::path& out) {
-  if (is_stream(out)) return out;
   std::filesystem::path target = end_of_links(out);
-  if (is_stream(target)) return target;
+  if (is_stream(out) || is_stream(target)) return target;
   std::error_code unknown;
   if (std::filesystem::is_symlink(target, unknown)) {
     throw BadInput(fmt::format(
@@ -102,6 +100,20 @@ std::filesystem::path name_of_export(const std::filesystem::path& out) {
       check(beside(name, name_of(group)), beside(target, name_of(group)));
   }
   return target;
+}
+
+/// Beside a stream, only pipes that the user has made are written.
+void refuse_files_beside_stream(const std::filesystem::path& out, const std::filesystem::path& name,
+                                const std::vector<Table>& tables) {
+  for (const Table& table : tables) {
+    std::error_code absent;
+    if (table.group == Table::Group::agents) continue;
+    if (std::filesystem::is_fifo(beside(name, name_of(table.group)), absent)) continue;
+    throw BadInput(fmt::format(
+        "{} is a pipe or a device, which takes only the agents, and this export also has {}; give --out the "
+        "name of a file",
+        out.string(), name_of(table.group)));
+  }
 }
 
 /// An observable whose name is taken, or could be taken for a histogram's bin, gets underscores after it.
@@ -129,6 +141,8 @@ Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers) {
   const std::vector<Table> tables = chosen_tables(run.model()->world, order.selection);
   const std::filesystem::path name = name_of_export(order.out);
   const bool is_linked = name != order.out;
+  const bool is_streamed = is_stream(order.out) || is_stream(name);
+  if (is_streamed) refuse_files_beside_stream(order.out, name, tables);
   std::list<Sheet> sheets;
   for (size_t number = 0; number < tables.size(); ++number) {
     const Table::Group group = tables[number].group;
@@ -139,6 +153,7 @@ Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers) {
     sheets.back().add(tables[number], number);
   }
   for (const Table::Group group : {Table::Group::messages, Table::Group::grids}) {
+    if (is_streamed) break;
     const std::filesystem::path path = beside(name, name_of(group));
     if (std::ranges::count(tables, group, &Table::group) != 0 || !std::filesystem::exists(path)) continue;
     // An import would read it with this export.
@@ -149,7 +164,7 @@ Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers) {
   }
   for (Sheet& sheet : sheets) sheet.file.write(sheet.header());
   std::optional<OutputFile> provenance;
-  if (!is_stream(name)) {
+  if (!is_streamed) {
     provenance.emplace(provenance_beside(name), is_linked);
     provenance->write(Provenance::of(run, *order.states.at(0)).json());
   }
