@@ -18,7 +18,6 @@ from harness import (
     start_run,
     wait_until,
 )
-from known_bugs import expect, known_bug
 from small_model import write_model
 
 SMALL = Scenario("epidemic", 30)
@@ -32,6 +31,13 @@ def contents(folder):
 def found_by(outcome):
     (event,) = outcome.events("folder")
     return event["found"]
+
+
+def refusal_of(folder, *options):
+    with start_run(ENDLESS, folder, "--reuse", *options) as refused:
+        wait_until(lambda: refused.popen.poll() is not None or refused.events("folder"), "its choice")
+        assert not refused.events("folder"), "it goes on without the options"
+        return refused.finish(code=2).errors
 
 
 def run_in(parent, scenario, *options):
@@ -225,8 +231,9 @@ def test_a_run_that_goes_on_names_the_options_that_it_cannot_take(run_dir):
             return [event["text"] for event in running.finish(1).events("warning")]
 
     assert warnings_with("--save-every=50") == warnings_with("--save-every=50", "--copies=2") == []
-    (warning,) = warnings_with("--save-every=70", "--copies=3", "--rule-timeout=600")
-    assert all(option in warning for option in ("--save-every 70", "--copies 3", "--rule-timeout 600"))
+    errors = refusal_of(run_dir, "--save-every=70", "--copies=3", "--rule-timeout=600")
+    assert all(option in errors for option in ("--save-every 70", "--copies 3", "--rule-timeout 600"))
+    assert warnings_with("--rule-timeout=30") == []  # the default
 
 
 def test_a_dot_in_the_models_path_makes_no_other_run(tmp_path, run_dir):
@@ -235,13 +242,21 @@ def test_a_dot_in_the_models_path_makes_no_other_run(tmp_path, run_dir):
     assert found_by(run(Scenario(f"{source.parent}/./{source.name}", 2), run_dir, "--reuse")) == "finished"
 
 
-@known_bug("H24")
-def test_a_run_that_goes_on_saves_as_often_as_the_command_asks(run_dir):
+@pytest.mark.parametrize("option", ["--save-every=7", "--copies=3", "--rule-timeout=600"])
+def test_a_run_does_not_go_on_with_other_options_than_the_command_asks(option, run_dir):
     with start_run(ENDLESS, run_dir, "--save-every=50") as first:
         first.wait_for("saved")
+        assert option.replace("=", " ") in refusal_of(run_dir, option)
         halo("stop", run_dir)
         last = first.finish(code=1).events("saved")[-1]["step"]
-    with start_run(ENDLESS, run_dir, "--reuse", "--save-every=7") as second:
-        step = second.wait_for("saved", lambda event: event["step"] > last)["step"]
-        following = second.wait_for("saved", lambda event: event["step"] > step)["step"]
-    expect(following - step == 7, f"step {following} was saved next after {step}")
+    before = contents(run_dir)
+    assert option.replace("=", " ") in refusal_of(run_dir, option)
+    assert contents(run_dir) == before
+    with start_run(ENDLESS, run_dir, "--reuse") as second:
+        second.wait_for("saved", lambda event: event["step"] > last)
+
+
+def test_a_finished_run_is_reported_whatever_options_it_had(run_dir):
+    run(SMALL, run_dir)
+    again = run(SMALL, run_dir, "--reuse", "--save-every=7", "--copies=3", "--rule-timeout=600")
+    assert found_by(again) == "finished"
