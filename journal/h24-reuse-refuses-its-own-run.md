@@ -8,15 +8,15 @@ A resume carries only a last step.
 
 **The fix.** A command that finds the folder taken looks again, and so follows or reports the other's run. It gives up after two minutes without a record there. A `.` is left out of the path.
 
-A run still keeps the options with which it began. None of them changes a result, and to change them would take a new order in the protocol. The command now names those that it does not heed, and says how
-to go on with them, by `--from`. To refuse would have broken a notebook's cell that is run again with another `save_every`. A model whose folder has moved is still another model, which errs on the safe side.
+A run still keeps the options with which it began. None of them changes a result, and to change them would take a new order in the protocol. So a command that asks an unfinished run for others is refused, with exit code 2,
+and changes nothing. It says how to go on with them, by `--from`. A finished run is reported whatever they are. A model whose folder has moved is still another model, which errs on the safe side.
 
 **The tests.** `test_equal_commands_at_once_...`, `test_a_dot_in_...` and `test_a_run_that_goes_on_names_...` in `test_reuse.py`.
 
 **What it cost.** The later command waits up to five seconds for the lock before it looks again. A run that an earlier version began as `./m.cpp` is not reused, though it can be resumed.
 
-**What is open.** A warning is no fix: the run still does not get the copies, the saves or the time limit that the command asks for. `test_a_run_that_goes_on_saves_as_often_as_the_command_asks`
-shows it for `--save-every`, and is expected to fail. No fix has been tried.
+**A warning lost.** The first fix only warned, so that a notebook's cell could be run again with another `save_every`. The run then did not get the copies, the saves or the time limit that the command asked for.
+Such a cell now raises `BadInput` until the option is put back or left out. `test_a_run_does_not_go_on_with_other_options_than_the_command_asks` failed with the warning.
 
 **A stopped run.** An independent attack gave four equal commands at once on a stopped run. Most saw it still stopped, and exited with 1, while the first resumed it. They now wait, for a minute at most, until the holder of the folder has resumed the run or let go:
 `test_equal_commands_at_once_share_a_run_that_was_stopped`.

@@ -64,7 +64,7 @@ def start(
     dir: its folder; by default one in ./runs that is named after the run. If that holds the same run, it is
         reused: taken as it is if it has finished, and otherwise taken further. The same run has the same
         model, parameters, seed, first state, steps, `keep` and `keep_every`. Any other is left alone, with
-        an error.
+        an error. So is an unfinished one that is given more `copies`, or another `save_every`.
     overwrite: deletes whatever run the folder holds, and starts anew.
     show_prints: whether to show what the model prints.
     """

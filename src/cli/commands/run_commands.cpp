@@ -14,6 +14,7 @@
 #include "cli/local/printed_lines.hpp"
 #include "cli/local/private_files.hpp"
 #include "cli/options/run_options.hpp"
+#include "cluster/model_cache.hpp"
 #include "keeper/real_etcd.hpp"
 #include "model/load.hpp"
 
@@ -200,20 +201,22 @@ struct RunOptions {
 };
 
 /// These options change no result, so they do not make another run. But a run keeps them for life.
-void warn_of_unheeded_options(const RunFolder& folder, const RunDefinition& wanted, Reporter& reporter) {
+void refuse_other_options(const RunFolder& folder, const RunDefinition& wanted) {
   const RunDefinition held = folder.status_at_rest().definition();
   std::vector<std::string> options;
   if (wanted.copies() > std::max(held.copies(), 2U))
     options.push_back(fmt::format("--copies {}", wanted.copies()));
   if (wanted.has_save_every() && (!held.has_save_every() || wanted.save_every() != held.save_every()))
     options.push_back(fmt::format("--save-every {}", wanted.save_every()));
-  if (wanted.rule_timeout_seconds() != 0 && wanted.rule_timeout_seconds() != held.rule_timeout_seconds())
+  if (wanted.rule_timeout_seconds() != 0 && rule_timeout_of(wanted) != rule_timeout_of(held))
     options.push_back(fmt::format("--rule-timeout {}", wanted.rule_timeout_seconds()));
   if (options.empty()) return;
-  reporter.warning(fmt::format(
-      "the run goes on with the options that it began with, and NOT with {}.\n"
-      "For those, start a run in another --dir; with --from, it starts at this run's last saved step.",
-      fmt::join(options, " or ")));
+  throw BadInput(fmt::format(
+      "the unfinished run in {} keeps the options that it began with, so it cannot go on with {}.\n"
+      "Leave that out to go on with it. Or start a run in another --dir; with --from, it starts at this "
+      "run's "
+      "last saved step.",
+      folder.path().string(), fmt::join(options, " or ")));
 }
 
 /// Returns false if the lock is with another command that has a run there, and that run may be waited for.
@@ -247,8 +250,8 @@ bool reuse(const RunFolder& folder, const Submission& wanted, const RunOptions& 
   const bool finished = folder.status_at_rest().phase() == RUN_DONE;
   std::optional<FolderLock> lock;
   if (!finished && !going && !take(lock, folder.path(), may_wait)) return false;
+  if (!finished) refuse_other_options(folder, wanted.definition);
   reporter.folder(folder.path(), finished ? "finished" : going ? "going" : "unfinished");
-  if (!finished) warn_of_unheeded_options(folder, wanted.definition, reporter);
   if (!lock) {
     PrintedLines(folder, /*from_start=*/true).collect([&](const PrintedLine& line) {
       reporter.printed(line);
