@@ -245,7 +245,7 @@ def test_every_name_of_a_file_gives_its_latest_export(with_grids, tmp_path):
         export_csv(with_grids, step, tmp_path / "plain.csv")
         right[step] = digest(tmp_path / "plain.csv")
     names = [tmp_path / name for name in (*links, "store/a.csv")]
-    for step, out in zip((1, 2, 1, 2), names):
+    for step, out in zip((1, 2, 1, 2), names, strict=True):
         export_csv(with_grids, step, out)
         assert [digest(name) for name in names] == [right[step]] * len(names)
 
