@@ -234,6 +234,22 @@ def test_an_import_is_known_by_all_its_files(queue, change):
     assert queue.archives() == ["step-2"]
 
 
+@pytest.mark.parametrize("change", ["data/a.grids.csv", "data/a.provenance.json", "data/middle.grids.csv"])
+def test_an_import_through_links_is_known_by_the_files_beside_each(queue, change):
+    first, data = Scenario("clustering", 0), queue.folder / "data"
+    halo("run", *first.arguments(), "--threads=1", "--dir", queue.folder / "origin")
+    halo("export", queue.folder / "origin", "--format=csv", "--out", data / "a.csv")
+    (data / "middle.csv").symlink_to("a.csv")
+    (queue.folder / "first.csv").symlink_to(data / "middle.csv")
+    queue.run(dataclasses.replace(first, steps=2), "--import", "first.csv")
+    queue.run(dataclasses.replace(first, steps=3), "--import", "data/a.csv")
+    text = (queue.folder / change.replace("middle", "a")).read_text()
+    (queue.folder / change).write_text(text.replace("0", "5"))
+    errors = queue.run(dataclasses.replace(first, steps=4), "--import", "first.csv", code=2).errors
+    assert "another first state" in errors
+    assert queue.archives() == ["step-2", "step-3"]
+
+
 @pytest.mark.parametrize("code", [1, 2], ids=["after_a_crash", "within_the_process"])
 def test_a_node_that_has_run_keeps_its_data_if_a_later_start_is_refused(tmp_path, code):
     """As when the shared disk with the cluster's file fails for a moment."""
