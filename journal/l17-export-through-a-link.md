@@ -68,3 +68,15 @@ What an earlier version left beside a link is still not found from the target's 
 **The test.** `test_an_export_makes_no_file_beside_a_pipe`. No test writes to a device.
 
 **What it cost.** The agents of a model with grids cannot go to `/dev/stdout`, which only root could do before, nor to a single named pipe.
+
+## The Slurm job's view of an import
+
+**How it showed.** An independent tester of the operator's tools imported a link, changed the grids beside its target, and queued the job again. It went on from the earlier first state, with exit code 0.
+
+**The cause.** Since the import reads files beside a link's target, `job.sbatch` no longer hashed all that it reads, as in [W13](w13-import-of-several-files.md).
+
+**The fix.** The job follows the links of a CSV file too, and counts each different file that it finds. The hashes of other imports are unchanged.
+
+**The test.** `test_an_import_through_links_is_known_by_the_files_beside_each` in `test_slurm_job.py`.
+
+**What it cost.** A chain of jobs that an earlier version began with such a link, and so without those files, is refused as another first state. It goes on if `--import` is left out.

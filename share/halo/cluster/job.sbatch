@@ -24,17 +24,28 @@ contents_of() { if [[ -f $1 ]]; then sha256sum <"$1" | cut -c-16; else echo "$1"
 sources_of() { halo describe --sources "$1" | sed -E 's, .*/, ,' | LC_ALL=C sort; }
 step_in() { sed -En 's/^step-([0-9]+).*/\1/p' <<<"$1"; }
 
-# An import is its file and those that halo reads beside it. Once that file is gone, its name stands for them.
+# An import is its file and those that halo reads beside it, or for CSV beside any name that its links lead to.
+# Once that file is gone, its name stands for them.
 import_of() {
-  local name=${1##*/} stem=$1 file
+  local path=$1 name stem files=() sums=() sum place links
   if [[ ! -e $1 && $(head -n 1 "$results/import" 2>/dev/null) == "$1" ]]; then
     tail -n 1 "$results/import"
     return
   fi
-  [[ $name != ?*.* ]] || stem=${1%.*}
-  for file in "$1" "$stem".{grids,messages}"${1#"$stem"}" "$stem.provenance.json" "$1.provenance"; do
-    if [[ -f $file ]]; then contents_of "$file"; else echo none; fi
-  done | paste -sd ,
+  for ((links = 0; links <= 40; links++)); do
+    name=${path##*/} stem=$path
+    [[ $name != ?*.* ]] || stem=${path%.*}
+    files=("$path" "$stem".{grids,messages}"${path#"$stem"}" "$stem.provenance.json" "$path.provenance")
+    for ((place = links > 0; place < ${#files[@]}; place++)); do
+      [[ -f ${files[place]} ]] || continue
+      sum=$(contents_of "${files[place]}")
+      [[ ${sums[place]:-} == *"$sum"* ]] || sums[place]=${sums[place]:+${sums[place]}+}$sum
+    done
+    [[ -L $path && -f $path && $(head -c 4 <"$path" | od -An -tx1) != *"89 48 44 46" ]] || break
+    name=$(readlink -- "$path")
+    if [[ $name == /* ]]; then path=$name; else path=$(dirname -- "$path")/$name; fi
+  done
+  for place in "${!files[@]}"; do echo "${sums[place]:-none}"; done | paste -sd ,
 }
 
 # The job does its own watching. Where the first state came from matters only until there is a `latest`.
