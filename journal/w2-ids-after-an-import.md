@@ -40,3 +40,13 @@ The definition has a new field, and the protocol's version is raised, since a no
 breaks links, since the model has seen them. Counting steps on from the export's needs a file that tells its step, and a data frame does not.
 
 **An attempt to break it** failed: chains of five imports with one seed, at steps that go back and forth, with births and additions.
+
+## Refusing was tried
+
+Three lines made `--from`, `--import` and `resume` refuse every state of unknown origin, where they warn. That ends the wrong answer, and also every sound chain. 1c83617 ran `epidemic` to step 5,
+and `--from` that to step 10, as two Slurm jobs do. Nothing was imported from a file, and today that goes on to the reference's bits. With the change, its archive was refused, and so was a `resume` of its folder.
+Only another seed went on, with other bits. So every chain of two jobs or more would end at an upgrade, against the promise that earlier saves go on. The change was undone: the bug needs an import with the run's own seed, a later
+continuation, and the death of one of the two agents before the last step, and it is warned of. Salting all such runs would change the same sound chains' bits.
+
+This is no proof that there is no fix. An id can only come twice if a newborn gets one of the first state's, so each node could hold all those ids, and look up every birth. That would fail exactly the wrong runs.
+It takes 16 bytes on every node for each agent of the whole first state, and a new path for them to the nodes and their restores. It has not been tried.
