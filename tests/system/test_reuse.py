@@ -1,13 +1,19 @@
 """`halo run` again: it reuses the same run, and deletes another only when asked."""
 
 import contextlib
+import fcntl
+import os
 import shutil
+import signal
+import subprocess
 import time
 from pathlib import Path
 
 import pytest
 
+import halosim
 from harness import (
+    HALO,
     Process,
     Scenario,
     halo,
@@ -260,3 +266,114 @@ def test_a_finished_run_is_reported_whatever_options_it_had(run_dir):
     run(SMALL, run_dir)
     again = run(SMALL, run_dir, "--reuse", "--save-every=7", "--copies=3", "--rule-timeout=600")
     assert found_by(again) == "finished"
+
+
+def stop_after_a_save(command, folder, after=-1):
+    """Returns the last saved step."""
+    command.wait_for("saved", lambda event: event["step"] > after)
+    halo("stop", folder)
+    return command.finish(code=1).events("saved")[-1]["step"]
+
+
+def has_open(pid, path):
+    with contextlib.suppress(FileNotFoundError):
+        return any(file.readlink() == path for file in Path(f"/proc/{pid}/fd").iterdir())
+
+
+@pytest.mark.parametrize("was_stopped", [False, True])
+def test_a_command_that_waited_for_the_folder_undoes_no_stop_that_came_meanwhile(was_stopped, run_dir):
+    last = -1
+    if was_stopped:
+        with start_run(ENDLESS, run_dir, "--save-every=50") as begun:
+            last = stop_after_a_save(begun, run_dir)
+    run_dir.mkdir(exist_ok=True)
+    with contextlib.ExitStack() as stack:
+        stack.callback(os.close, folder := os.open(run_dir, os.O_RDONLY))
+        fcntl.flock(folder, fcntl.LOCK_SH)  # keeps a command waiting, and looks like no run
+        waiter = stack.enter_context(start_run(ENDLESS, run_dir, "--reuse", "--save-every=50"))
+        wait_until(lambda: has_open(waiter.popen.pid, run_dir.resolve()), "it to ask for the lock")
+        time.sleep(0.1)
+        waiter.popen.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, waiter.popen.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        fcntl.flock(folder, fcntl.LOCK_UN)
+        with start_run(ENDLESS, run_dir, "--reuse", "--save-every=50") as winner:
+            last = stop_after_a_save(winner, run_dir, after=last)
+        waiter.popen.send_signal(signal.SIGCONT)
+        assert waiter.wait_for("folder")["found"] == "going", "it resumes the run"
+        assert waiter.finish(code=1).events("saved")[-1]["step"] == last
+        assert waiter.events("stopped")
+    with start_run(ENDLESS, run_dir, "--reuse") as later:
+        stop_after_a_save(later, run_dir, after=last)
+
+
+SLOW_SYNCS = """#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int file) { usleep(100000); return syscall(SYS_fsync, file); }
+int fdatasync(int file) { usleep(100000); return syscall(SYS_fdatasync, file); }
+"""
+
+
+def test_a_command_follows_a_run_whose_resume_is_slow_to_be_synced(run_dir, tmp_path):
+    library = tmp_path / "slow.so"
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=SLOW_SYNCS, text=True, check=True
+    )
+    with start_run(ENDLESS, run_dir, "--save-every=50") as begun:
+        last = stop_after_a_save(begun, run_dir)
+    env = {
+        "LD_PRELOAD": str(library),
+        "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0",
+    }
+    with start_run(ENDLESS, run_dir, "--reuse", env=env) as holder:
+        holder.wait_for("folder")
+        with start_run(ENDLESS, run_dir, "--reuse") as follower:
+            stop_after_a_save(follower, run_dir, after=last)
+        holder.finish(code=1)
+
+
+def test_a_run_that_overwrites_the_same_run_meanwhile_is_not_reported(run_dir):
+    run(SMALL, run_dir)
+    reader, writer = os.pipe()
+    filling = b"\n" * fcntl.fcntl(writer, fcntl.F_SETPIPE_SZ, 4096)
+    os.write(writer, filling)
+    command = [str(word) for word in (HALO, "run", *SMALL.arguments(), "--dir", run_dir, "--reuse", "--json")]
+    with subprocess.Popen(command, stdout=writer) as held_up, open(reader) as output:
+        os.close(writer)
+        call = Path(f"/proc/{held_up.pid}/wchan")
+        wait_until(lambda: "pipe_write" in call.read_text(), "it to tell what it has found")
+        other = run(Scenario("epidemic", 30, seed=2), run_dir, "--overwrite").done["digest"]
+        assert other not in output.read()
+    assert held_up.returncode != 0
+
+
+def test_nor_does_python_take_it_for_the_run_that_it_found(run_dir, monkeypatch):
+    monkeypatch.setenv("HALO", str(HALO))
+    job = {"steps": 5, "dir": run_dir, "threads": 1}
+    halosim.run("epidemic", seed=1, **job)
+    start_local = halosim.launch.start_local
+
+    def start_and_overwrite(*arguments, **options):
+        process = start_local(*arguments, **options)
+        list(process.events())
+        run(Scenario("epidemic", 5, seed=2), run_dir, "--overwrite")
+        return process
+
+    monkeypatch.setattr(halosim.launch, "start_local", start_and_overwrite)
+    with pytest.raises(halosim.BadInput, match="no such run"):
+        halosim.run("epidemic", seed=1, **job).status()
+
+
+@pytest.mark.parametrize("call", ["stop", "wait"])
+def test_python_stops_or_awaits_its_run_that_another_has_resumed(call, run_dir, monkeypatch):
+    monkeypatch.setenv("HALO", str(HALO))
+    own = halosim.start("epidemic", seed=1, steps=10**9, dir=run_dir, threads=1, save_every=50)
+    own.stop()
+    with Process("resume", run_dir, "--threads=1", "--json") as other:
+        other.wait_for("saved")
+        if call == "stop":
+            own.stop()
+        else:
+            with Process("-c", f"sleep 3; exec {HALO} stop {run_dir}", program="sh"):
+                own.wait()
+        assert own.status().phase == "stopped"
+        other.finish(code=1)
