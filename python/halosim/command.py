@@ -197,6 +197,14 @@ class Background:
         if self._failure:
             raise self._failure
 
+    @property
+    def has_ended(self) -> bool:
+        return self._ended
+
+    @property
+    def has_failed(self) -> bool:
+        return self._failure is not None
+
     def end(self) -> None:
         """Asks the command to end, and waits until it has. A run saves the step that it has reached."""
         self._process.terminate()

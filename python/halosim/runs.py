@@ -86,6 +86,7 @@ class Run:
         reused: bool = False,
         last_step: int | None = None,
         submitted_steps: int | None = None,
+        found_id: int | None = None,
     ) -> None:
         self.path = Path(path).absolute()  #: the run's folder, or the cluster file
         self.number = number  #: among a cluster's runs; None for a folder
@@ -93,7 +94,8 @@ class Run:
         self._process = process
         self._last_step = last_step  # for the progress bar
         self._submitted_steps = submitted_steps  # until this object resumes the run
-        self._id = number  # a folder's run has one too, which tells it from a run that overwrites it
+        # A folder's run has a number too, which tells it from a run that overwrites it.
+        self._id = found_id or number
         if number is None:
             try:
                 with contextlib.suppress(HaloError):  # the first use reports it
@@ -143,6 +145,11 @@ class Run:
             yield from (saved_step_of(event) for event in events if event["event"] == "saved")
 
     def _events(self) -> Generator[Event, None, None]:
+        if self._process and self._process.has_ended:
+            with contextlib.suppress(HaloError):  # its own events then tell what there is to tell
+                phase = self.status().phase
+                if phase == "active" or (phase == "failed" and not self._process.has_failed):
+                    self._process = None  # somebody else has resumed the run
         process = self._process or Background("watch", *self._where())
         try:
             yield from process.events()
@@ -166,7 +173,7 @@ class Run:
                     bar.total = event["step"]  # a model may end its run early
                 if event["event"] in ("progress", "saved", "done"):
                     bar.update(event["step"] - bar.n)
-        if self._submitted_steps is not None:
+        if self._submitted_steps is not None and not self._process:
             now = self._record()["definition"]
             if int(now.get("asked_steps", now["steps"])) != self._submitted_steps or "passed_ending" in now:
                 name = self.path if self.number is None else self.number
@@ -177,7 +184,13 @@ class Run:
         """Saves the step that the run has reached, and stops it."""
         if self._process:
             self._process.end()
-        elif self.status().phase == "active":
+        try:  # somebody else may have resumed it
+            is_active = self.status().phase == "active"
+        except BadInput:
+            if self._process:
+                return  # the run is gone
+            raise
+        if is_active:
             call("stop", *self._where())
 
     def resume(self, *, steps: int | None = None, nodes: int | None = None) -> Self:

@@ -120,8 +120,8 @@ void Reporter::node(size_t index, pid_t pid, const std::filesystem::path& data_f
   emit({{"event", "node"}, {"node", index}, {"pid", pid}, {"data_dir", data_folder.string()}});
 }
 
-void Reporter::folder(const std::filesystem::path& path, const std::string& found) {
-  emit({{"event", "folder"}, {"dir", path.string()}, {"found", found}});
+void Reporter::folder(const std::filesystem::path& path, const std::string& found, uint64_t run) {
+  emit({{"event", "folder"}, {"dir", path.string()}, {"found", found}, {"run", run}});
   if (found == "nothing") return note(fmt::format("The run's folder is {}.", path.string()));
   note(fmt::format("{} holds the same run, which is {}.", path.string(),
                    found == "going" ? "going on" : found));

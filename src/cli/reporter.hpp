@@ -27,7 +27,7 @@ class Reporter {
 
   void node(size_t index, pid_t pid, const std::filesystem::path& data_folder);
   /// Which folder a run uses, and what was `found` there: "nothing", "unfinished", "going" or "finished".
-  void folder(const std::filesystem::path& path, const std::string& found);
+  void folder(const std::filesystem::path& path, const std::string& found, uint64_t run = 0);
   void submitted(const RunStatus& run);
   void progress(uint64_t step);
   void saved(const SavedStep& saved);

@@ -217,8 +217,8 @@ void add_run_choice(CLI::App& command, RunOptions& options) {
 
 }  // namespace
 
-void watch_folder(const std::filesystem::path& folder, const RunDefinition& asked, bool json) {
-  watch_until({.cluster = {.cluster = folder}, .json = json}, &asked);
+void watch_folder(const std::filesystem::path& folder, uint64_t run, const RunDefinition& asked, bool json) {
+  watch_until({.cluster = {.cluster = folder}, .run = run, .json = json}, &asked);
 }
 
 void add_client_commands(CLI::App& app) {

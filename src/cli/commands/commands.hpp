@@ -26,8 +26,9 @@ void add_serve_command(CLI::App& app);
 void add_doctor_command(CLI::App& app);
 void add_plan_command(CLI::App& app);
 
-/// What `halo watch FOLDER` does, but a run that is done with another end than that in `asked` is an error.
-void watch_folder(const std::filesystem::path& folder, const RunDefinition& asked, bool json);
+/// What `halo watch FOLDER --run RUN` does, but a run that is done with another end than that in `asked` is
+/// an error.
+void watch_folder(const std::filesystem::path& folder, uint64_t run, const RunDefinition& asked, bool json);
 
 constexpr uint64_t most_steps = uint64_t{1} << 48;
 constexpr uint64_t most_threads = 4096;

@@ -229,34 +229,71 @@ bool take(std::optional<FolderLock>& lock, const std::filesystem::path& folder, 
   return lock.has_value();
 }
 
+constexpr std::chrono::milliseconds short_pause{50};
+constexpr int most_pauses = 1200;
+
+bool is_halted(RunPhase phase) { return phase == RUN_STOPPED || phase == RUN_FAILED; }
+
 /// Whoever has the folder of a stopped or failed run is about to resume it, or to let go.
 void await_holders_choice(const RunFolder& folder) {
-  constexpr std::chrono::milliseconds pause{50};
-  constexpr int most_pauses = 1200;
   for (int pauses = 0; pauses < most_pauses && folder.in_use(); ++pauses) {
     const std::optional<RunRecord> run = folder.record();  // `status_at_rest` calls an active one stopped
-    if (!run || (run->phase() != RUN_STOPPED && run->phase() != RUN_FAILED)) return;
-    std::this_thread::sleep_for(pause);
+    if (!run || !is_halted(run->phase())) return;
+    std::this_thread::sleep_for(short_pause);
   }
 }
 
-/// Does for the run in `folder` whatever is left to do, and tells all of it again, as if it were new.
+/// The disks have a resume before the coordinator tells of it, and a watch in between would end at once.
+void await_word_of_resume(const RunFolder& folder, uint64_t run, Reporter& reporter) {
+  try {
+    ask_whichever_cluster({.cluster = folder.path()}, reporter, [&](Connection& connection) {
+      for (int pauses = 0; pauses < most_pauses; ++pauses) {
+        if (!is_halted(connection.status_of_run(run).phase())) return;
+        if (const auto record = folder.record(); !record || record->phase() != RUN_ACTIVE) return;
+        std::this_thread::sleep_for(short_pause);
+      }
+    });
+  } catch (const std::runtime_error&) {
+    return;  // The watch meets it too, or reads the run at rest.
+  }
+}
+
+/// Tells one stop from another. It is empty unless the run has been stopped on purpose.
+std::string stop_of(const std::optional<RunRecord>& run) {
+  if (!run || run->phase() != RUN_STOPPED) return "";
+  return fmt::format("{} {}", run->id(), announcements_in(run->history()));
+}
+
+/// What a command keeps from one look at its folder to the next.
+struct Looks {
+  bool may_wait = false;
+  std::optional<std::string> first_stop;  ///< at the first look; a later stop is not this command's to undo
+};
+
+/// Does for `run` in `folder` whatever is left to do, and tells all of it again, as if it were new.
 /// Returns false if another command has taken the folder first.
-bool reuse(const RunFolder& folder, const Submission& wanted, const RunOptions& options, bool may_wait,
-           Reporter& reporter) {
-  const bool going = folder.in_use();
-  if (going && may_wait) await_holders_choice(folder);
-  if (going && may_wait && !folder.in_use()) return false;
+bool reuse(const RunFolder& folder, uint64_t run, const Submission& wanted, const RunOptions& options,
+           const Looks& looks, Reporter& reporter) {
+  bool going = folder.in_use();
+  if (going && looks.may_wait) await_holders_choice(folder);
+  if (going && looks.may_wait && !folder.in_use()) return false;
   const bool finished = folder.status_at_rest().phase() == RUN_DONE;
   std::optional<FolderLock> lock;
-  if (!finished && !going && !take(lock, folder.path(), may_wait)) return false;
+  if (!finished && !going && !take(lock, folder.path(), looks.may_wait)) return false;
+  const std::optional<RunRecord> record = folder.record();
+  if (!record || record->id() != run) return false;
+  if (const std::string stop = stop_of(record); !stop.empty() && stop != looks.first_stop) {
+    lock.reset();
+    going = true;
+  }
   if (!finished) refuse_other_options(folder, wanted.definition);
-  reporter.folder(folder.path(), finished ? "finished" : going ? "going" : "unfinished");
+  reporter.folder(folder.path(), finished ? "finished" : going ? "going" : "unfinished", run);
   if (!lock) {
     PrintedLines(folder, /*from_start=*/true).collect([&](const PrintedLine& line) {
       reporter.printed(line);
     });
-    watch_folder(folder.path(), wanted.definition, options.json);
+    if (!finished) await_word_of_resume(folder, run, reporter);
+    watch_folder(folder.path(), run, wanted.definition, options.json);
     return true;
   }
   if (!folder.holds_same(wanted)) folder.refuse(wanted);  // another command has changed it meanwhile
@@ -273,9 +310,10 @@ void refuse_to_overwrite_origin(const RunOptions& options, const std::filesystem
   }
 }
 
-/// With `may_wait`, returns false, having changed nothing, if another command has taken the folder first.
-bool run_in_folder(Submission& submission, const RunOptions& options, bool may_wait, Reporter& reporter) {
+/// Returns false, having changed nothing, if another command has taken the folder first.
+bool run_in_folder(Submission& submission, const RunOptions& options, Looks& looks, Reporter& reporter) {
   const bool is_named = options.parent.empty(), reuses = options.reuse || !is_named;
+  const bool may_wait = looks.may_wait;
   const std::filesystem::path path =
       is_named ? options.folder : RunFolder::named_after(submission, options.parent).string();
   const bool replaces = RunFolder::holds_run(path), overwrites = replaces && options.overwrite;
@@ -284,9 +322,13 @@ bool run_in_folder(Submission& submission, const RunOptions& options, bool may_w
     refuse_to_overwrite_origin(options, path);
   } else if (replaces) {
     const RunFolder held = RunFolder::existing(path);
-    if (!reuses || !held.holds_same(submission)) held.refuse(submission);
-    if (held.record()) return reuse(held, submission, options, may_wait, reporter);
+    if (!reuses) held.refuse(submission);
+    const std::optional<RunRecord> record = held.record();  // first, so that a later run has another id
+    if (!looks.first_stop) looks.first_stop = stop_of(record);
+    if (!held.holds_same(submission)) held.refuse(submission);
+    if (record) return reuse(held, record->id(), submission, options, looks, reporter);
   }
+  if (!looks.first_stop) looks.first_stop = "";
 
   std::optional<FolderLock> taken;
   if (!take(taken, path, may_wait)) return false;
@@ -337,8 +379,9 @@ void run(const RunOptions& options) {
 
   // Of equal commands at once, one begins the run, and the others find it when they look again.
   const bool shares = (options.reuse || !is_named) && !options.overwrite;
-  int looks = 1;
-  while (!run_in_folder(submission, options, shares && looks < most_looks, reporter)) ++looks;
+  Looks looks{.may_wait = shares};
+  for (int count = 1; !run_in_folder(submission, options, looks, reporter);)
+    looks.may_wait = shares && ++count < most_looks;
 }
 
 void resume_on_cluster(const ResumeOptions& options) {
