@@ -60,10 +60,14 @@ INSTANTIATE_TEST_SUITE_P(AtAnyTime, HungDisk, testing::Range(0, 30, 3));
 /// The parameter is the node that is drained.
 class DrainWithoutMark : public FailingDisk, public testing::WithParamInterface<size_t> {
  protected:
+  void drain() {
+    const auto request = [&](Client& client, auto done) { client.drain(leaver.address(), done); };
+    ASSERT_FALSE(cluster.ask<ClusterStatus>(request).refusal);
+  }
+
   void drain_and_switch_off() {
     leaver.faults.disk_fails = [](const std::string&) { return true; };
-    const auto drain = [&](Client& client, auto done) { client.drain(leaver.address(), done); };
-    ASSERT_FALSE(cluster.ask<ClusterStatus>(drain).refusal);
+    drain();
     leaver.cut_power();
     leaver.faults = {};
     ASSERT_FALSE(leaver.drive().find(std::string(drain_mark_path)));
@@ -107,6 +111,16 @@ class DrainWithoutMark : public FailingDisk, public testing::WithParamInterface<
     const auto found = std::ranges::find(status.nodes(), leaver.address(), &NodeStatus::name);
     if (found == status.nodes().end()) throw std::runtime_error("the node has not joined");
     return found->state();
+  }
+
+  /// Before it has reached the coordinator.
+  bool gets_a_seat_at_a_new_address(const sim::Drive::Image& disk) {
+    sim::Machine& moved = cluster.add_node();
+    moved.cut_power();
+    moved.drive().restore(disk);
+    moved.faults.cut_from_store = true;
+    moved.start();
+    return cluster.world.run_until([&] { return witnesses().contains(moved.address()); }, 1min);
   }
 
   bool is_witness() { return witnesses().contains(leaver.address()); }
@@ -176,26 +190,52 @@ TEST_P(DrainWithoutMark, EndsForAWipedNodeThatIsTheSecondMachineAfterRecover) {
   EXPECT_EQ(state_of_leaver(), NodeStatus::IDLE);
 }
 
-/// Expected to fail: see L3 in the README's known issues.
 TEST_P(DrainWithoutMark, GivesNoSeatToANodeThatIsTheSecondMachineAfterRecover) {
   drain_and_switch_off();
   recover_on_one_machine();
   leaver.start();
-  if (cluster.world.run_until([&] { return is_witness(); }, 1min)) GTEST_SKIP() << "L3: it has a seat";
-  ADD_FAILURE() << "this part of L3 no longer shows: take the skip off";
+  ASSERT_FALSE(cluster.world.run_until([&] { return is_witness(); }, 1min));
+  // It has reached no coordinator, but can be put back into service as any drained node can.
+  ASSERT_TRUE(leaver.drive().find(std::string(drain_mark_path)));
+  leaver.drive().remove(std::string(drain_mark_path));
+  leaver.restart();
+  EXPECT_EQ(state_of_leaver(), NodeStatus::IDLE);
+  EXPECT_TRUE(is_witness());
 }
 
-/// Expected to fail: see L3 in the README's known issues.
 TEST_P(DrainWithoutMark, GivesNoSeatToANodeThatKeepsItsNameAtANewAddress) {
   drain_and_switch_off();
   cluster.options.name = leaver.address();
-  sim::Machine& moved = cluster.add_node();
-  moved.cut_power();
-  moved.drive().restore(leaver.drive().durable());
-  moved.faults.cut_from_store = true;
-  moved.start();
-  if (cluster.world.run_until([&] { return witnesses().contains(moved.address()); }, 1min))
-    GTEST_SKIP() << "L3: it has a seat";
+  EXPECT_FALSE(gets_a_seat_at_a_new_address(leaver.drive().durable()));
+}
+
+TEST_P(DrainWithoutMark, GivesNoSeatToANodeWithANewNameAndAddress) {
+  drain_and_switch_off();
+  EXPECT_FALSE(gets_a_seat_at_a_new_address(leaver.drive().durable()));
+}
+
+TEST_P(DrainWithoutMark, GivesNoSeatToADiskThatHasGoneBack) {
+  const sim::Drive::Image in_service = leaver.drive().durable();
+  drain();
+  leaver.cut_power();
+  leaver.drive().restore(in_service);
+  leaver.faults.cut_from_store = true;
+  leaver.start();
+  EXPECT_FALSE(cluster.world.run_until([&] { return is_witness(); }, 1min));
+}
+
+TEST_P(DrainWithoutMark, KeepsNoMachineFromTheSameImageFromASeat) {
+  const sim::Drive::Image in_service = leaver.drive().durable();
+  drain();
+  EXPECT_TRUE(gets_a_seat_at_a_new_address(in_service));
+}
+
+/// Expected to fail: see L3 in the README's known issues.
+TEST_P(DrainWithoutMark, GivesNoSeatToANodeThatHasLostItsIdAndKeepsItsNameAtANewAddress) {
+  drain_and_switch_off();
+  cluster.options.name = leaver.address();
+  ASSERT_FALSE(leaver.drive().replace(std::string(folder_id_path), bytes_of("rot")));
+  if (gets_a_seat_at_a_new_address(leaver.drive().durable())) GTEST_SKIP() << "L3: it has a seat";
   ADD_FAILURE() << "this part of L3 no longer shows: take the skip off";
 }
 
