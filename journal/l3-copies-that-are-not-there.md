@@ -124,6 +124,20 @@ returns stays open, at some 30 bytes. A node that was put back into service leav
 An independent attack found that this made any drain found a cluster that had no run, so that re-imaged keepers could split off for good. Nothing is retired now until the first submission:
 `test_a_drain_does_not_found_a_cluster_that_has_no_run`.
 
+## The keepers learn the ids
+
+The author of the fixes above noted that a drained node without its mark could still get a witness's seat: at a new address, with a disk that had gone back, or as the second machine after
+`recover`. If it was then wiped, the cluster could be left waiting for `recover`. The cause was that the keepers knew only the addresses of the open drains.
+
+Each anchor now also carries the retired ids, each hashed with its name, and the ids of the open drains. A node tells the steward its own two values, and counts as leaving if one is listed. That is
+the coordinator's own rule. A wiped folder has another id, so this bar need not be lifted for a second machine, as that of the addresses is.
+
+But a second machine without a seat never reaches the coordinator. It would wait with no word of its drain, and have no file that the operator could remove. So the steward tells such a node,
+and only such a one, to leave. It writes its mark, and is then like any drained node. Four tests of `DrainWithoutMark` failed before.
+
+It costs 8 more bytes for each drain in each anchor, and 16 in a witness's answer. The keepers' state and two of their messages have a new field. An earlier anchor has no ids until the next commit.
+After `recover` has left one machine, such a node no longer serves as the second until the operator removes its file. No quorum has changed.
+
 ## Damage that passes from copy to copy
 
 An entry has one checksum, so `n` stretches take 2^n checksums of all of it, and six to twelve were tried. Now:
@@ -163,7 +177,8 @@ Under the timing of a draft, seed 10600000027 waited for ever for its import, si
 
 - A machine that is replaced faster than its silence is noticed, which takes 5 to 15 s, is counted until then, as any dead machine is.
 - A disk that goes back to before its drain is in service under another name, since it is then the same, byte for byte, as a new machine from that image. So is one that goes back to before it had an id. `test_lasting_drains.py` has a test of the first that is expected to fail.
-- The keepers do not know the ids. So a disk that has gone back can have a seat until its node reaches the coordinator. No test shows that.
-- While the witnesses are down to one machine, a drained node without its mark may get a seat, and no copies. Barring it lost: see above. If it is then wiped, the cluster waits for `recover`. `DrainWithoutMark` has a test of the seat that is expected to fail.
-- An unmarked drain is known as a run is: not while the record is stale and every node with a newer entry is away. The keepers know it by address, so a node that restarts at another can have a seat until it reaches the coordinator. That too has such a test.
+- A drained node with neither its mark nor a sound id is known by its address. So it can have a seat at another until it reaches the coordinator, and as the second machine after `recover`. Barring every folder without an id
+  would bar nodes that were never drained, and barring the name would shut a wiped node out: see above. `DrainWithoutMark` has a test that is expected to fail.
+- An unmarked drain is known as a run is: not while the record is stale and every node with a newer entry is away. The keepers know it only from their record. If that is lost or older than the drain, the node
+  can have a seat until the record is repaired, and keeps it while too few others can take it. `status` then calls it `DRAINING`.
 - Two copies are not put together if their damage changes sides more than 15 times within one kibibyte, which a test that is expected to fail shows. In an entry without window sums, and in an index, the bound is 5 to 15 times in all. The files stay, and the run waits as if their machines were away. An entry that gives `EIO` in every copy is lost.

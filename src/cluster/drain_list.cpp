@@ -70,4 +70,17 @@ std::vector<std::string> drained_addresses(const DrainList& list) {
   return addresses;
 }
 
+std::vector<uint64_t> drained_folders(const DrainList& list) {
+  std::vector<uint64_t> keys(list.retired().begin(), list.retired().end());
+  for (const UnmarkedDrain& drain : list.open()) {
+    if (drain.folder_id() != 0) keys.push_back(drain.folder_id());
+  }
+  return keys;
+}
+
+std::vector<uint64_t> folder_keys(uint64_t folder_id, std::string_view name) {
+  if (folder_id == 0) return {};
+  return {folder_id, hash_of(folder_id, name)};
+}
+
 }  // namespace halo

@@ -26,5 +26,8 @@ void end_drain(DrainList& list, uint64_t id);
 
 /// Where the nodes of the open drains were last seen.
 std::vector<std::string> drained_addresses(const DrainList& list);
+/// A node is drained if `drained_folders` has one of its `folder_keys`. An id of 0 has none.
+std::vector<uint64_t> drained_folders(const DrainList& list);
+std::vector<uint64_t> folder_keys(uint64_t folder_id, std::string_view name);
 
 }  // namespace halo

@@ -26,6 +26,7 @@ struct Anchor {
   Store::Revision revision = 0;       ///< the store's revision at which `value` was agreed
   std::string value;                  ///< the cluster layer's own; at most 1 MiB
   std::vector<Address> drained = {};  ///< get no duty, although they may have forgotten that they are leaving
+  std::vector<uint64_t> drained_folders = {};  ///< the same, at any address; see Keeper::know_folder
 };
 
 /// The nodes that have been in a cluster.
@@ -50,6 +51,10 @@ class Keeper {
   };
   virtual ~Keeper() = default;
 
+  /// This node gets no duty while an anchor has one of `keys` in its `drained_folders`. If that keeps it from
+  /// the store, and so from the coordinator, `is_drained` is called, again and again. Call it before `start`.
+  virtual void know_folder(const std::vector<uint64_t>& /*keys*/,
+                           const std::function<void()>& /*is_drained*/) {}
   virtual void start(Listener listener) = 0;
 
   /// Syncs `anchor` on enough machines that every later generation starts from it or a newer one.

@@ -38,6 +38,7 @@ StoredAnchor to_stored(Anchor anchor) {
   stored.set_revision(anchor.revision);
   stored.set_value(std::move(anchor.value));
   stored.mutable_drained()->Assign(anchor.drained.begin(), anchor.drained.end());
+  stored.mutable_drained_folders()->Assign(anchor.drained_folders.begin(), anchor.drained_folders.end());
   return stored;
 }
 
@@ -45,7 +46,8 @@ Anchor from_stored(const StoredAnchor& stored) {
   return {stored.generation(),
           stored.revision(),
           stored.value(),
-          {stored.drained().begin(), stored.drained().end()}};
+          {stored.drained().begin(), stored.drained().end()},
+          {stored.drained_folders().begin(), stored.drained_folders().end()}};
 }
 
 std::set<Address> witnesses_of(const Record& record) {

@@ -188,7 +188,7 @@ void Registry::give_up(const Corrupt& error) {
 
 Anchor Registry::anchor() const {
   return {office_->term.generation(), log_.revision(), change_->value,
-          drained_addresses(change_->record.drains())};
+          drained_addresses(change_->record.drains()), drained_folders(change_->record.drains())};
 }
 
 void Registry::secure() {

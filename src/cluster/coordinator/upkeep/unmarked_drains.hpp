@@ -8,8 +8,8 @@
 // name alone where there is no id to go by.
 //
 // The list (drain_list.hpp) is also in an entry, which outlives the record, and the keepers are given the
-// open drains' addresses with every anchor, so that those get no seat before they have reached the
-// coordinator.
+// drained folders and the open drains' addresses with every anchor, so that those get no seat before they
+// have reached the coordinator.
 #pragma once
 
 #include <random>
