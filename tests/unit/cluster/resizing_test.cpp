@@ -346,17 +346,59 @@ TEST_F(Resizing, SoDoesOneThatHasLostANodeInItsSetupToADrain) {
   cluster->expect_right_ending(*told);
 }
 
+class DrainThatWaitsForMemory : public Resizing {
+ protected:
+  void SetUp() override {
+    begin(3, tissue(400), {.memory_limit_bytes = 8 << 20});
+    leaver = cluster->followers()[0];
+    other = cluster->followers()[1];
+    start_draining({leaver});
+    step = told->progress;
+    cluster->await([&] { return told->progress > step + 20; });
+    ASSERT_EQ(draining, 1);
+  }
+
+  bool goes_on_waiting() {
+    cluster->await([&] { return draining == 0 || told->progress > step + 80; });
+    return draining == 1;
+  }
+
+  void expect_end_with_another_machine() {
+    cluster->add_node();
+    cluster->await([&] { return draining == 0; });
+    EXPECT_FALSE(told->ending);
+    cluster->expect_right_ending(*told);
+  }
+
+  sim::Machine *leaver = nullptr, *other = nullptr;
+  uint64_t step = 0;
+};
+
+TEST_F(DrainThatWaitsForMemory, GoesOnWaitingAfterARollback) {
+  other->restart();
+  ASSERT_TRUE(goes_on_waiting());
+  expect_end_with_another_machine();
+}
+
+TEST_F(DrainThatWaitsForMemory, GoesOnWaitingWhileAMachineIsAway) {
+  other->cut_power();
+  cluster->world.run_for(1min);
+  other->start();
+  ASSERT_TRUE(goes_on_waiting());
+  expect_end_with_another_machine();
+}
+
+TEST_F(DrainThatWaitsForMemory, EndsWhenOtherMachinesReplaceALostOne) {
+  other->cut_power();
+  cluster->world.run_for(1min);
+  cluster->add_node();
+  expect_end_with_another_machine();
+}
+
 /// Expected to fail: see H34 in the README's known issues.
-TEST_F(Resizing, ADrainThatWaitsForMemoryGoesOnWaitingAfterARollback) {
-  begin(3, tissue(400), {.memory_limit_bytes = 8 << 20});
-  const std::vector<sim::Machine*> followers = cluster->followers();
-  start_draining({followers[0]});
-  const uint64_t step = told->progress;
-  cluster->await([&] { return told->progress > step + 20; });
-  ASSERT_EQ(draining, 1);
-  followers[1]->restart();
-  cluster->await([&] { return draining == 0 || told->progress > step + 80; });
-  if (draining == 0) GTEST_SKIP() << "H34: the node was let go, although the run needs its memory";
+TEST_F(DrainThatWaitsForMemory, GoesOnWaitingUnderAnotherCoordinator) {
+  cluster->coordinator().restart();
+  if (!goes_on_waiting()) GTEST_SKIP() << "H34: the node was let go, although the run needs its memory";
   ADD_FAILURE() << "H34 no longer shows: take the skip off";
 }
 
