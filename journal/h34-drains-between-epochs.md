@@ -5,6 +5,15 @@ A run that has not had its first epoch fails instead, as any does that is given 
 
 **The cause.** Only a running epoch keeps a leaving node. Every launch leaves such nodes out.
 
-**It is open.** A launch that lacks memory could take those leavers back that have not been told that they are drained. That has not been tried: they must then step without being given copies.
+**The fix.** While an epoch finds that the others lack the memory, the launcher *retains* its leaving nodes. They are not called drained, and they step in the next epoch too.
+They take copies there as they did before the fault, and those are moved again before the drain returns. A node that has been called drained is never retained, since it may be wiped.
 
-**The test.** `Resizing.ADrainThatWaitsForMemoryGoesOnWaitingAfterARollback` is expected to fail.
+**What it costs.** Such a drain also waits while the run waits for a lost machine. A new machine, or stopping the run, ends it.
+
+**What is open.** Only the coordinator's process knows whom it retains, and it knows them by their enrolment. So the drain still ends if either restarts. The record would have to say which leavers
+have not been called drained. A fault that no lost node explains lets them go on purpose: the search for its cause passes over leaving nodes, so a faulty one would be taken back until the run failed.
+A drain that begins before an epoch has measured its memory does not wait either. In a `setup` that is how a stuck node is got rid of.
+
+**An attempt that failed.** A retained node was at first left out if a link test had found one of the crew's links broken. That lost it after a power cut of another machine.
+
+**The tests.** In `DrainThatWaitsForMemory`, `GoesOnWaitingAfterARollback` and `GoesOnWaitingWhileAMachineIsAway` failed before. `GoesOnWaitingUnderAnotherCoordinator` is expected to fail.

@@ -142,6 +142,7 @@ void Launcher::forget_run() {
   fault_.reset();
   link_fault_.reset();
   may_be_left_out_.clear();
+  retained_.clear();
   shortage_.clear();
   shortages_ = {};
   has_widened_ = false;
@@ -150,6 +151,25 @@ void Launcher::forget_run() {
 Crew Launcher::crew(const RunRecord& run) {
   models_.retry_members(run);
   return chooser_.choose(run);
+}
+
+bool Launcher::retains(const std::string& node) const {
+  const auto found = retained_.find(node);
+  const Member* member = roster_.find(node);
+  return found != retained_.end() && member && member->enrolment == found->second;
+}
+
+Crew Launcher::with_retained(Crew crew, const RunDefinition& definition) {
+  if (retained_.empty() || !crew.lack.empty()) return crew;
+  for (const auto& [name, enrolment] : retained_) {
+    if (retains(name)) crew.nodes.push_back(roster_.find(name));
+  }
+  std::vector<std::string> names(crew.nodes.size());
+  std::ranges::transform(crew.nodes, names.begin(), &Member::name);
+  const Team team = team_of(names, roster_, definition, roster_.speeds());
+  crew.holders = team.holders;
+  crew.redundancy = team.redundancy;
+  return crew;
 }
 
 void Launcher::supply_model(const RunRecord& run, const Enrolments& newcomers) {
@@ -192,7 +212,7 @@ Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* wa
                  source.step == run.definition().steps() && source.manifest && source.manifest->id.epoch != 0;
   if (run.definition().balance_off())
     chooser_.expect_equal_boxes(source.is_waypoint ? waypoint->ownership : run.ownership());
-  const Crew chosen = crew(run);
+  const Crew chosen = with_retained(crew(run), run.definition());
   tell_of_left_out(std::exchange(may_be_left_out_, {}));
   verdict.waiting = chosen.lack.empty() ? source.lack : chosen.lack;
   if (verdict.done) return verdict;
@@ -273,6 +293,7 @@ void Launcher::judge(const Fault& fault) {
   Probation& probation = chooser_.probation();
   for (const std::string& node : lost) set_aside(probation.note_loss(node, now), lost.size() == 1);
   if (!lost.empty()) return doubtful_faults_.push_back(lost);
+  retained_.clear();  // One of them may be the cause.
   if (trouble.kind() == wire::Trouble::TOO_SMALL) return;
   if (trouble.kind() == wire::Trouble::CANNOT_LOAD || trouble.kind() == wire::Trouble::NO_MEMORY) {
     // A node forgets that it failed when it restarts.

@@ -53,6 +53,10 @@ class Launcher {
   /// These nodes have saved a step.
   void note_progress(const Enrolments& nodes);
   void forget_run();
+  /// These leaving nodes have regions for which the others lack the memory. They step in the next epoch too,
+  /// unless a fault comes that no lost node explains. None may be called drained while it is retained.
+  void retain(Enrolments leavers) { retained_ = std::move(leavers); }
+  bool retains(const std::string& node) const;
 
   /// What the record must keep of the faults, since the coordinator may change. See RunRecord.
   struct Suspicions {
@@ -98,6 +102,7 @@ class Launcher {
     wire::Trouble trouble;
   };
 
+  Crew with_retained(Crew crew, const RunDefinition& definition);
   void judge(const Fault& fault);
   void search_for_cause(const Fault& fault, const std::string& peer);
   bool note_damaged_messages();
@@ -130,6 +135,7 @@ class Launcher {
   std::optional<Fault> fault_;       ///< until the roll call tells whose it was
   std::optional<Fault> link_fault_;  ///< from then until the links have been tested
   Enrolments may_be_left_out_;       ///< for the last fault, which clients are yet to be told
+  Enrolments retained_;
   std::string cause_;
   bool has_launched_ = false;
   uint32_t faults_without_loss_ = 0;                  ///< since the last save

@@ -15,6 +15,14 @@ constexpr Duration time_for_deletions = 10s;
 constexpr uint32_t machines_for_other_pairs = 4;
 constexpr const char* mending_history = "a client is waiting for lost history, which is being recomputed";
 
+Enrolments leavers_of(Enrolments nodes, const Roster& roster) {
+  std::erase_if(nodes, [&](const auto& node) {
+    const Member* member = roster.find(node.first);
+    return !member || !member->leaving;
+  });
+  return nodes;
+}
+
 }  // namespace
 
 RunJob::RunJob(const JobContext& context, Historian& historian)
@@ -154,8 +162,11 @@ bool RunJob::gives_way_to_history() {
 void RunJob::watch_members(Epoch& epoch) {
   if (end_if_held_up_by_leavers(epoch)) {
     orderly_ = true;
+    launcher_.retain({});
     return;
   }
+  if (epoch.reached_step())
+    launcher_.retain(epoch.lacks_room_to_vacate() ? leavers_of(control_.nodes(), roster_) : Enrolments());
   const RunRecord& run = this->run();
   if (is_leaving() && epoch.reached_step() >= last_saved_step(run) && epoch.reached_step()) {
     const Duration now = services_.loop.now();
@@ -413,6 +424,7 @@ bool RunJob::is_leaving() const {
 
 bool RunJob::needs(const std::string& node) const {
   if (!registry_.active_run()) return false;
+  if (launcher_.retains(node)) return true;
   return step() ? control_.nodes().contains(node) : epoch() || waiting_.empty();
 }
 

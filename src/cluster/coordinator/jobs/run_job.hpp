@@ -31,8 +31,8 @@ class RunJob final : public Job {
   std::string why_left_out(const std::string& node) const { return launcher_.why_left_out(node); }
   /// Whether the node has a region, or may be restored from although no saved step needs it.
   bool needs(const std::string& node) const;
-  /// Whether leaving nodes keep their regions, because the others lack the memory.
-  bool lacks_room_for_leavers() const { return epoch() && epoch()->lacks_room_to_vacate(); }
+  /// Whether a leaving node keeps its region, because the others lack the memory.
+  bool lacks_room_for(const std::string& leaver) const { return launcher_.retains(leaver); }
   Repairer::Pace pace_of_repairs() const;
   /// Whether the run waits for the coordinator to load its model.
   bool is_in_own_setup() const;
