@@ -180,5 +180,5 @@ Under the timing of a draft, seed 10600000027 waited for ever for its import, si
 - A drained node with neither its mark nor a sound id is known by its address. So it can have a seat at another until it reaches the coordinator, and as the second machine after `recover`. Barring every folder without an id
   would bar nodes that were never drained, and barring the name would shut a wiped node out: see above. `DrainWithoutMark` has a test that is expected to fail.
 - An unmarked drain is known as a run is: not while the record is stale and every node with a newer entry is away. The keepers know it only from their record. If that is lost or older than the drain, the node
-  can have a seat until the record is repaired, and keeps it while too few others can take it. `status` then calls it `DRAINING`.
+  can have a seat until the record is repaired, and keeps it while too few others can take it. `status` then calls it `DRAINING`. Nothing else is left that could tell the keepers. That too has such a test.
 - Two copies are not put together if their damage changes sides more than 15 times within one kibibyte, which a test that is expected to fail shows. In an entry without window sums, and in an index, the bound is 5 to 15 times in all. The files stay, and the run waits as if their machines were away. An entry that gives `EIO` in every copy is lost.

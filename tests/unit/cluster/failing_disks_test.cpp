@@ -239,6 +239,17 @@ TEST_P(DrainWithoutMark, GivesNoSeatToANodeThatHasLostItsIdAndKeepsItsNameAtANew
   ADD_FAILURE() << "this part of L3 no longer shows: take the skip off";
 }
 
+/// Expected to fail: see L3 in the README's known issues.
+TEST_P(DrainWithoutMark, GivesNoSeatWhileARecordThatHasGoneBackIsNotRepaired) {
+  note_records();
+  drain_and_switch_off();
+  for (size_t node = 0; node < nodes; ++node) cluster.machine(node).faults.cut_from_store = true;
+  put_back_records();
+  cluster.world.run_for(1min);
+  if (is_witness()) GTEST_SKIP() << "L3: it has a seat";
+  ADD_FAILURE() << "this part of L3 no longer shows: take the skip off";
+}
+
 INSTANTIATE_TEST_SUITE_P(OfEachNode, DrainWithoutMark, testing::Range<size_t>(0, 4));
 
 TEST(DrainList, IsReadFromARecordThatHadItByName) {
