@@ -67,6 +67,7 @@ RunRecord run_in(const Entry& entry) {
       !covers(run.versions(), entry.head().versions()))
     throw Corrupt("a run's entry is damaged");
   RunFiles::of(run);
+  for (const std::string& spare : run.spare_saves()) Manifest::parse(view_of(spare));
   return run;
 }
 

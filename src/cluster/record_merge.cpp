@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 #include <vector>
 
 #include "cluster/branch.hpp"
@@ -21,6 +22,33 @@ auto rank_of(const RunRecord& run) {
 
 /// A step at which a user had the run end is a result, which the other history may have passed unsaved.
 bool ended_as_asked(const RunRecord& run) { return run.phase() != RUN_ACTIVE && run.reason().empty(); }
+
+/// Of several saves of one step, any may be the one whose holders return. See spare_saves.hpp.
+void keep_spares(RunRecord& winner, const std::vector<Manifest>& offered, const IsReadable& is_readable) {
+  const RunFiles files = RunFiles::of(winner);
+  winner.clear_spare_saves();
+  if (!files.imported) return;
+  std::set<SaveId> kept;
+  for (const Manifest& spare : offered) {
+    const auto is_alike = [&](const Manifest& save) {
+      return save.id.step == spare.id.step && save.digest == spare.digest;
+    };
+    const auto save = std::ranges::find_if(files.saves, is_alike);
+    if (save != files.saves.end() && save->id != spare.id && !is_readable(*save) &&
+        kept.insert(spare.id).second)
+      winner.add_spare_saves(string_of(spare.serialise()));
+  }
+}
+
+std::vector<Manifest> all_saves_of(const RunRecord& one, const RunRecord& other) {
+  std::vector<Manifest> all;
+  for (const RunRecord* run : {&one, &other}) {
+    for (const std::string& save : run->saves()) all.push_back(Manifest::parse(view_of(save)));
+    for (const std::string& save : run->spare_saves()) all.push_back(Manifest::parse(view_of(save)));
+    if (!run->previous_save().empty()) all.push_back(Manifest::parse(view_of(run->previous_save())));
+  }
+  return all;
+}
 
 /// Gives `winner` the saves of `loser` that it would otherwise have to recompute, or would lack.
 void take_saves(RunRecord& winner, const RunRecord& loser, const IsReadable& is_readable) {
@@ -106,7 +134,9 @@ struct Circumstances {
 
 void join_histories(const Record& record, RunRecord& own, RunRecord other, const Circumstances& known) {
   if (rank_of(other) > rank_of(own)) own.Swap(&other);
+  const std::vector<Manifest> saves = all_saves_of(own, other);
   take_saves(own, other, known.is_readable);
+  keep_spares(own, saves, known.is_readable);
   take_command(own, other, known.present_branch);
   take_activation(own, other, known.present_branch);
   for (const auto& [branch, changes] : other.versions().changes()) {

@@ -407,7 +407,6 @@ TEST(RecordMerge, AShorterHistorysSavesAreKeptWhileTheRunCouldNotBeRecomputed) {
   }
 }
 
-/// Expected to fail: see L16 in the README's known issues. With the fix, demand it and drop the skip.
 TEST(RecordMerge, SoAreBothSavesOfOneStep) {
   Line line = line_with_import();
   Line other = line.fork();
@@ -418,8 +417,24 @@ TEST(RecordMerge, SoAreBothSavesOfOneStep) {
   const RunRecord& run = latest_run(line.record);
   std::set listed{run.previous_save()};
   listed.insert(run.saves().begin(), run.saves().end());
-  if (!std::ranges::includes(listed, both)) GTEST_SKIP() << "L16: one of the two has been given up";
-  ADD_FAILURE() << "L16 no longer shows: take the skip off";
+  listed.insert(run.spare_saves().begin(), run.spare_saves().end());
+  EXPECT_THAT(listed, testing::IsSupersetOf(both));
+}
+
+TEST(RecordMerge, AndThoseOfAThirdHistory) {
+  const Line common = line_with_import();
+  std::vector<Line> lines;
+  std::set<std::string> all;
+  for (int history = 0; history < 3; ++history) {
+    lines.emplace_back(common.fork()).save(50);
+    all.insert(latest_run(lines.back().record).saves(0));
+  }
+  lines[1].repair_from(lines[2], [](const Manifest&) { return false; });
+  lines[0].repair_from(lines[1], [](const Manifest&) { return false; });
+  const RunRecord& run = latest_run(lines[0].record);
+  std::vector listed{run.saves(0)};
+  listed.insert(listed.end(), run.spare_saves().begin(), run.spare_saves().end());
+  EXPECT_THAT(listed, testing::UnorderedElementsAreArray(all));
 }
 
 TEST(RecordMerge, OfTwoActiveRunsTheOneThatAUserBeganLastGoesOn) {

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "cluster/coordinator/facts/spare_saves.hpp"
+
 namespace halo {
 namespace {
 
@@ -128,7 +130,7 @@ bool Custodian::can_spare(const std::string& node) {
   const uint32_t nodes = room().copies;
   const Member& member = *roster_.find(node);
   for (const RunRecord& run : registry_.record().runs()) {
-    RunFiles files = files_of(run);
+    RunFiles files = files_and_spares_of(run, *this);
     for (const Piece* piece : files.pieces()) {
       if (piece->holders.empty() && !hides_its_copies(member) && salvage_sources(*piece).empty()) continue;
       const bool enough = count(*piece).meets(redundancy_of(run.definition(), nodes));
@@ -141,7 +143,7 @@ bool Custodian::can_spare(const std::string& node) {
 std::string Custodian::unreadable_last_copy(const Member& member) {
   if (member.inventory.unreadable().empty()) return "";
   for (const RunRecord& run : registry_.record().runs()) {
-    RunFiles files = files_of(run);
+    RunFiles files = files_and_spares_of(run, *this);
     if (files.model.holders.empty() && cannot_read(member, files.model)) return files.model.name;
     // All else can be recomputed, unless part of the import is missing.
     if (!files.imported || locate(*files.imported)) continue;
@@ -239,6 +241,7 @@ bool Custodian::awaits_deletions(const RunRecord& run) const {
   std::set<SaveId> kept;
   for (const Manifest& save : files.saves) kept.insert(save.id);
   if (files.previous) kept.insert(files.previous->id);
+  for (const std::string& spare : run.spare_saves()) kept.insert(Manifest::parse(view_of(spare)).id);
   return lists_a_piece(roster_, [&](const SaveId& id) {
     return id.run == run.id() && id.epoch != 0 && id.step < run.last_saved().step() && !kept.contains(id);
   });

@@ -1,5 +1,7 @@
 #include "cluster/coordinator/upkeep/drain_check.hpp"
 
+#include "cluster/coordinator/facts/spare_saves.hpp"
+
 namespace halo {
 namespace {
 
@@ -24,7 +26,7 @@ void DrainCheck::advance(const std::function<bool(const Member&)>& is_ready) {
     Leaver& leaver = entry->second;
     if (is_new) {
       for (const RunRecord& run : registry_.record().runs()) {
-        RunFiles files = custodian_.files_of(run);
+        RunFiles files = files_and_spares_of(run, custodian_);
         for (const Piece* piece : files.pieces()) {
           if (Custodian::may_have(member, *piece)) leaver.read_on[Custodian::key_of(*piece)] = {};
         }
@@ -44,7 +46,7 @@ std::vector<Piece> DrainCheck::unproven(const Leaver& leaver) {
   const uint32_t nodes = custodian_.room().copies;
   std::vector<Piece> pieces;
   for (const RunRecord& run : registry_.record().runs()) {
-    RunFiles files = custodian_.files_of(run);
+    RunFiles files = files_and_spares_of(run, custodian_);
     for (Piece* piece : files.pieces()) {
       const auto known = leaver.read_on.find(Custodian::key_of(*piece));
       // Custodian::can_spare judges a piece that has no copy.

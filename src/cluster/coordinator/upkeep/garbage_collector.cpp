@@ -101,6 +101,8 @@ void GarbageCollector::keep_house() {
     *keep.mutable_moment() = wire::encode(moment);
     for (const Manifest& save : files.saves) *keep.add_saves() = wire::encode(save.id);
     if (files.previous) *keep.add_saves() = wire::encode(files.previous->id);
+    for (const std::string& spare : run.spare_saves())
+      *keep.add_saves() = wire::encode(Manifest::parse(view_of(spare)).id);
     for (const SaveId& save : being_read_) *keep.add_saves() = wire::encode(save);
     for (const std::optional<SaveId>& held : {held_, replayed_}) {
       if (held) *keep.add_saves() = wire::encode(*held);

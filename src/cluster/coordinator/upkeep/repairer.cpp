@@ -1,10 +1,20 @@
 #include "cluster/coordinator/upkeep/repairer.hpp"
 
+#include "cluster/coordinator/facts/spare_saves.hpp"
+
 namespace halo {
 namespace {
 
 constexpr Duration check_period = 2s;
 constexpr Duration pause_after_failed_repair = 5s;
+
+bool has_spares_to_settle(const Record& record, Custodian& custodian) {
+  return std::ranges::any_of(record.runs(), [&](const RunRecord& run) {
+    if (run.spare_saves().empty()) return false;
+    RunRecord settled = run;
+    return settle_spares(settled, custodian);
+  });
+}
 
 }  // namespace
 
@@ -37,6 +47,14 @@ void Repairer::advance(Pace pace) {
   const uint64_t version = custodian_.version() + registry_.record().version();
   const bool confirmed = std::exchange(confirming_, false);
   if (std::exchange(checked_version_, version) == version && !confirmed) return;
+  if (has_spares_to_settle(registry_.record(), custodian_)) {
+    checked_version_ = 0;
+    if (registry_.idle()) {
+      return registry_.change([&](Record& record) {
+        for (RunRecord& run : *record.mutable_runs()) settle_spares(run, custodian_);
+      });
+    }
+  }
   std::optional<Shortfall> shortfall = find_shortfall();
   if (!shortfall) {
     failed_repairs_ = 0;
@@ -70,7 +88,7 @@ void Repairer::drop_spare_saves() {
 std::string Repairer::failure_for(const Member& member) {
   if (failures_.empty()) return "";
   for (const RunRecord& run : registry_.record().runs()) {
-    RunFiles files = custodian_.files_of(run);
+    RunFiles files = files_and_spares_of(run, custodian_);
     for (const Piece* piece : files.pieces()) {
       const auto failure = failures_.find(Custodian::key_of(*piece));
       if (failure != failures_.end() && Custodian::may_have(member, *piece)) return failure->second;
@@ -137,7 +155,7 @@ std::optional<Repairer::Shortfall> Repairer::find_shortfall() {
   auto had_failed = std::exchange(failures_, {});
   const auto& runs = registry_.record().runs();
   for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
-    RunFiles files = custodian_.files_of(*run);
+    RunFiles files = files_and_spares_of(*run, custodian_);
     for (const Piece* piece : files.pieces()) {
       if (!was_given.empty()) given_to_.insert(was_given.extract(Custodian::key_of(*piece)));
       if (std::vector<std::string> sources = custodian_.salvage_sources(*piece); !sources.empty())
