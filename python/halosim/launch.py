@@ -129,7 +129,7 @@ def open_run(path: PathLike, number: int | None = None) -> Run:
         runs = events_of("status", str(path))[0]["runs"]
         number = int(runs[-1]["run"]) if runs else None
         if rival := runs and runs[-1].get("rival_run"):
-            raise BadInput(f"run {rival} was submitted again while run {number} was active; give a number")
+            raise BadInput(f"either run {rival} or run {number} may be meant by the latest; give a number")
     opened = Run(path, None if Path(path).is_dir() else number)
     opened.status()
     return opened

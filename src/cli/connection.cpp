@@ -6,6 +6,7 @@
 
 #include "cli/commands/commands.hpp"
 #include "cli/local/run_folder.hpp"
+#include "cluster/run_order.hpp"
 #include "output/import/import.hpp"
 #include "output/tables/provenance.hpp"
 
@@ -104,7 +105,8 @@ Connection::Connection(const ClusterFile& cluster, ClientOptions options, Report
 RunStatus Connection::status_of_run(uint64_t number) {
   const auto cluster = ask<ClusterStatus>(&Client::status);
   for (auto run = cluster.runs().rbegin(); run != cluster.runs().rend(); ++run) {
-    if (number == 0 && run->has_rival_run()) throw BadInput(ask_which_run(run->run(), run->rival_run()));
+    if (number == 0 && run->has_rival_run())
+      throw BadInput(ask_which_run(run->run(), run->rival_run(), run->rival_is_of_repair()));
     if (number == 0 || run->run() == number) return *run;
   }
   RunStatus unknown;

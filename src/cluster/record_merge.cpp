@@ -10,6 +10,7 @@
 #include "cluster/drain_list.hpp"
 #include "cluster/id_set.hpp"
 #include "cluster/orders.hpp"
+#include "cluster/run_order.hpp"
 
 namespace halo {
 namespace {
@@ -139,6 +140,7 @@ void join_histories(const Record& record, RunRecord& own, RunRecord other, const
   keep_spares(own, saves, known.is_readable);
   take_command(own, other, known.present_branch);
   take_activation(own, other, known.present_branch);
+  join_turns(own, other);
   for (const auto& [branch, changes] : other.versions().changes()) {
     uint64_t& joined = (*own.mutable_versions()->mutable_changes())[branch];
     joined = std::max(joined, changes);
@@ -265,6 +267,7 @@ void merge_entries(Record& record, std::span<const Entry> entries, const IsReada
   // Even a run that has had no epoch may have had one on the branch that was lost.
   record.set_epoch(std::max<uint64_t>(record.epoch(), 1));
   begin_branch(record, random);
+  const Record before = record;
   for (const Entry& entry : entries) merge_list(record, entry.head());
   const EntryHead list = entry_of_forgotten(record, 0).head();
   for (const Entry& entry : entries) {
@@ -280,6 +283,8 @@ void merge_entries(Record& record, std::span<const Entry> entries, const IsReada
   count_earlier_changes(record);
   sort_by_activation(record, present_branch);
   leave_one_active(record, at_work);
+  if (!have_same_order(before, record) || is_order_in_doubt(before) || is_order_in_doubt(record))
+    name_rival(record);
 }
 
 }  // namespace halo

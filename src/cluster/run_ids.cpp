@@ -5,6 +5,7 @@
 #include "cluster/branch.hpp"
 #include "cluster/id_set.hpp"
 #include "cluster/record.hpp"
+#include "cluster/run_order.hpp"
 
 namespace halo {
 namespace {
@@ -60,6 +61,8 @@ void make_latest(Record& record, RunRecord run, uint64_t generation) {
   run.set_activation(latest + 1);
   run.set_activated_on(record.branch());
   run.clear_rival();
+  run.clear_rival_is_of_repair();
+  take_turn(record, run);
   *record.add_runs() = std::move(run);
 }
 
@@ -71,8 +74,10 @@ void activate_run(Record& record, RunRecord run, uint64_t generation) {
 }
 
 void forget_run(Record& record, uint64_t id) {
+  const bool was_in_doubt = is_order_in_doubt(record);
   remove_id(record, id);
   insert(*record.mutable_forgotten(), id);
+  if (was_in_doubt || is_order_in_doubt(record)) name_rival(record);
 }
 
 }  // namespace halo

@@ -88,6 +88,12 @@ struct Line {
 
   RunStatus status(uint64_t id) const { return status_of(*find_run(record, id)); }
 
+  /// The run that a command means if it names none, or nothing if it is refused.
+  std::optional<uint64_t> latest() const {
+    const RunRecord& last = *find_run(record);
+    return last.rival() == 0 ? std::optional(last.id()) : std::nullopt;
+  }
+
   Record record;
 };
 
@@ -734,12 +740,34 @@ TEST_F(RecoveredBeforeAnUpgrade, NoRunIsLostWithTheRecord) {
   }
 }
 
-/// Expected to fail: see U1 in the README's known issues.
-TEST_F(RecoveredBeforeAnUpgrade, ARunThatHasNotSteppedSinceStaysTheLatest) {
-  Line line = recovered(32, RUN_DONE);
-  merge(line, entries_never_written(left, 1));
-  if (line.status(0).run() != last) GTEST_SKIP() << "U1: an earlier run is the latest";
-  ADD_FAILURE() << "this part of U1 no longer shows: take the skip off";
+TEST_F(RecoveredBeforeAnUpgrade, NoRunOfTheOtherMachinesPassesForTheLatest) {
+  for (const int forgotten_runs : {0, 32}) {
+    Line line = recovered(forgotten_runs, RUN_DONE);
+    merge(line, entries_never_written(left, 1));
+    EXPECT_EQ(line.latest(), std::nullopt);
+    EXPECT_EQ(latest_run(line.record).rival(), last);
+    const uint64_t next = line.submit();
+    line.repair_from(Line());
+    EXPECT_EQ(line.latest(), next);
+  }
+}
+
+TEST_F(ForgottenBeforeAnUpgrade, ARunThatHasReturnedAndSteppedDoesNotPassForTheLatest) {
+  Line line = gone_back();
+  line.save(10);
+  line.repair_from(upgraded);
+  EXPECT_EQ(line.latest(), std::nullopt);
+  forget_run(line.record, forgotten);
+  EXPECT_EQ(line.latest(), kept);
+}
+
+TEST_F(ForgottenBeforeAnUpgrade, AFormerWitnessCastsNoDoubtOnTheLatestRun) {
+  for (const bool has_noted_upgrade : {true, false}) {
+    Line line = upgraded;
+    if (!has_noted_upgrade) line.record.clear_earlier_version();
+    merge(line, entries_never_written(stale, 1));
+    EXPECT_EQ(line.latest(), kept);
+  }
 }
 
 /// A record that is rebuilt counts its versions from 1 again.
@@ -764,9 +792,9 @@ TEST(RecordMerge, AnActiveRunThatReturnsDoesNotDisplaceALaterOneThatIsDone) {
     line.end(RUN_DONE);
     if (has_restarted) line = line.fork();
     line.repair_from(lost);
-    // Expected to fail after a restart: see W36 in the README's known issues.
-    if (has_restarted && line.status(0).run() != later) GTEST_SKIP() << "W36: the earlier run is the latest";
-    EXPECT_FALSE(has_restarted) << "this part of W36 no longer shows: take the skip off";
+    EXPECT_EQ(line.latest(), std::nullopt);
+    // After a restart the records are as in the next test, where the active run must go on.
+    if (has_restarted) continue;
     EXPECT_EQ(line.status(0).run(), later);
     EXPECT_EQ(line.status(earlier).phase(), RUN_STOPPED);
     EXPECT_THAT(line.status(earlier).kept_steps(), ElementsAre(10));
@@ -796,14 +824,69 @@ TEST(RecordMerge, ButTheRunAtWorkIsNotStoppedForOneThatIsDone) {
   EXPECT_EQ(line.status(0).phase(), RUN_ACTIVE);
 }
 
-/// Expected to fail: see W36 in the README's known issues.
-TEST(RecordMerge, OfTwoSidesThatBothTakeRunsTheLaterRunGoesOn) {
-  Line recovered, other;
-  recovered.submit(/*generation=*/1001);
-  const uint64_t later = other.submit();
+/// The two lines are the same whichever submission came first.
+TEST(RecordMerge, OfTwoSidesThatBothTakeRunsNeitherRunPassesForTheLatest) {
+  Line other;
+  other.submit();
+  other.end(RUN_DONE);
+  Line recovered = other.fork();
+  const uint64_t own = recovered.submit(/*generation=*/1001);
+  const uint64_t returning = other.submit();
   recovered.repair_from(other);
-  if (recovered.status(0).run() != later) GTEST_SKIP() << "W36: the earlier run goes on";
-  ADD_FAILURE() << "this part of W36 no longer shows: take the skip off";
+  EXPECT_EQ(recovered.latest(), std::nullopt);
+  EXPECT_EQ(recovered.status(0).run(), own);
+  EXPECT_EQ(latest_run(recovered.record).rival(), returning);
+
+  Line rebuilt;
+  rebuilt.repair_from(recovered);
+  EXPECT_EQ(rebuilt.latest(), std::nullopt);
+  for (const auto& [forgotten, left] : {std::pair(own, returning), {returning, own}}) {
+    Line line = recovered;
+    forget_run(line.record, forgotten);
+    EXPECT_EQ(line.latest(), left);
+  }
+  recovered.resume(200);
+  EXPECT_EQ(recovered.latest(), own);
+  rebuilt.repair_from(recovered);
+  EXPECT_EQ(rebuilt.latest(), own);
+}
+
+TEST(RecordMerge, NorIfOneSideHasOnlyResumedARunOrHasForgottenItsEarlierOnes) {
+  for (const bool forgets : {false, true}) {
+    Line line;
+    const uint64_t first = line.submit();
+    line.end(RUN_DONE);
+    Line other = line.fork();
+    other.submit();
+    if (forgets) forget_run(line.record, first);
+    forgets ? static_cast<void>(line.submit()) : line.resume(200);
+    other.repair_from(line);
+    EXPECT_EQ(other.latest(), std::nullopt);
+  }
+}
+
+TEST(RecordMerge, ARecordThatWasOnlyLostOrStaleKnowsItsLatestRun) {
+  Line line;
+  std::vector<Line> earlier{Line()};
+  for (int round = 0; round < 100; ++round) {
+    if (chance()() % 2 == 0) line = line.fork();
+    if (round == 0 || chance()() % 3 != 0) {
+      line.submit();
+    } else {
+      const Record before = line.record;
+      activate_run(line.record, before.runs(static_cast<int>(chance()() % before.runs_size())));
+      count_changes(before, line.record);
+    }
+    line.end(RUN_DONE);
+    if (line.record.runs_size() > 1 && chance()() % 4 == 0)
+      forget_run(line.record, line.record.runs(static_cast<int>(chance()() % line.record.runs_size())).id());
+    earlier.push_back(line.fork());
+  }
+  for (Line& stale : earlier) {
+    stale.repair_from(line);
+    EXPECT_EQ(stale.latest(), line.latest().value());
+  }
+  EXPECT_LE(latest_run(line.record).earlier_turns().changes_size(), 17);
 }
 
 TEST(RecordMerge, ARunThatWasForgottenBeforeAnUpgradeDisplacesNoRunThatWasBegunAfterIt) {

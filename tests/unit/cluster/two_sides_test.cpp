@@ -515,6 +515,24 @@ TEST_P(TwoSides, AlsoIfTheDisksHaveGoneBackAndFoundedTheSameGenerationAgain) {
   EXPECT_EQ(runs.back(), later);
 }
 
+TEST_P(TwoSides, IfBothHaveTakenRunsCommandsMustNameTheirRunUntilTheNextIsBegun) {
+  const uint64_t first = finish_a_run(traveller, GetParam() == 0 ? most : few);
+  const uint64_t second = finish_a_run(stranger, GetParam() == 0 ? few : most);
+  cluster.world.heal();
+  cluster.world.run_for(1min);
+  const auto read = [&](uint64_t run) {
+    std::optional<Answer<RunCatalogue>> answer;
+    command(traveller, all).catalogue(run, [&](auto given) { answer = given; });
+    cluster.await([&] { return answer.has_value(); });
+    return answer->refusal ? std::nullopt : std::optional(answer->value.run.id());
+  };
+  EXPECT_EQ(read(0), std::nullopt);
+  EXPECT_EQ(read(first), first);
+  EXPECT_EQ(read(second), second);
+  const uint64_t third = begin_a_run(traveller, all, 30);
+  EXPECT_EQ(read(0), third);
+}
+
 TEST_P(TwoSides, ARunThatIsSoughtCanBeForgotten) {
   const uint64_t run = finish_a_run(traveller, most);
   std::optional<Answer<ClusterStatus>> answer;
