@@ -11,6 +11,21 @@ holders are away. The shorter history's last save was kept only if it could be r
 
 **What it cost.** After such a repair a run may keep two steps that nobody asked for, also if the import was merely late.
 
-**What is open.** The record lists one save for each step. If both histories have saved the same step and neither save can be read yet, that of the later epoch is taken, and it may be the lost one.
-`RecordMerge.SoAreBothSavesOfOneStep` shows it. The other could go in `previous_save`, but that place may be taken, is given up for room, and is not used to mend a run at rest.
-A sound fix lets a save name a spare manifest, which the coordinator swaps in once it is whole. That changes the record's format, and has not been tried.
+## Two saves of one step
+
+**How it showed.** The developer of that fix noted it. The record lists one save for each step. If both histories had saved the same step and neither save could be read yet, that of the later epoch was taken.
+If that was the lost one, the other's holders deleted their pieces when they returned, and the run was lost.
+
+**The fix.** A run that began with an import names such other saves as *spares* (`keep_spares` in `cluster/record_merge.cpp`, and `coordinator/facts/spare_saves.hpp`). Nodes keep their pieces, and repairs and drains copy them
+while the listed save is not whole. A spare that is whole changes places with a save that is not. It is given up once the listed save has all its copies, or its step is no longer kept.
+
+**Tests.** `TwoSavesOfOneStep` has whole clusters, with either side returning. `RecordMerge.SoAreBothSavesOfOneStep` and `AndThoseOfAThirdHistory` have the merge alone.
+
+**What it cost.** One field in a run's record, which is empty unless two histories have met. A spare takes a manifest's room in the record, and a save's on the disks.
+An earlier version ignores the field, and deletes the spare's pieces as before. A folder that is read at rest, with no node running, offers only the listed save.
+
+| Option that lost | Why |
+| --- | --- |
+| Put the other save in `previous_save` | That place may be taken, is given up for room, and is not used to mend a run at rest |
+| List both in `saves` | Every reader takes that list to have one save for each step |
+| Put off the repair until one is whole | The cluster answers no client until the repair, and both may be lost |
