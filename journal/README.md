@@ -147,7 +147,8 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [l12-refused-restart.md](l12-refused-restart.md) | A job's node lost its data if a later start was refused |
 | [l13-kept-steps-at-the-time-limit.md](l13-kept-steps-at-the-time-limit.md) | A Slurm job loses kept steps at its time limit |
 | [u3-u4-forgotten-before-an-upgrade.md](u3-u4-forgotten-before-an-upgrade.md) | Runs that were forgotten long before an upgrade |
-| [w35-w36-repairs-of-the-record.md](w35-w36-repairs-of-the-record.md) | Wrong answers after a repair of the record |
+| [w35-dropped-resume.md](w35-dropped-resume.md) | A repair of the record dropped a confirmed resume |
+| [w36-latest-run-after-a-repair.md](w36-latest-run-after-a-repair.md) | After a repair of the record, an earlier run was the latest |
 | [w1-no-vectoriser.md](w1-no-vectoriser.md) | No compiler vectorises anything |
 | [w2-ids-after-an-import.md](w2-ids-after-an-import.md) | An import made ids twice |
 | [w3-whole-exports.md](w3-whole-exports.md) | A continued run lost or swapped state |

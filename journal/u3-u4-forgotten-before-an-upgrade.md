@@ -96,5 +96,17 @@ No safe fix is possible. Take record B, which lists run X, and record A, which h
 1c83617 keeps no ancestry of its records, so both leave the same two records, and in both X's files are on the machines of B only. To remove X is right in the first case, and loses a confirmed run in the second,
 which the cluster may have listed a moment before.
 
-For the same reason the runs of B that have not stepped since the upgrade are put before those of A, and stopped, although after a `recover` they are the later.
-`RecoveredBeforeAnUpgrade.ARunThatHasNotSteppedSinceStaysTheLatest` shows that, and is expected to fail. The keepers' generation would tell, but entries do not carry it, and that has not been tried.
+## Runs with no order
+
+**How it showed.** The developer of the last fix noted it. For the same reason the runs of B that have not stepped since the upgrade are put before those of A, although after a `recover` they are the later.
+And a forgotten run that had returned and stepped was the latest. Commands without `--run` then meant the wrong run.
+
+**The fix.** They are refused, [as for two sides that have both taken runs](w36-latest-run-after-a-repair.md#where-nothing-orders-the-runs), if nobody has begun or resumed the last run since the upgrade,
+and another run comes from another record of 1c83617 (`may_be_later_before_upgrade` in `cluster/run_order.cpp`).
+
+**Tests.** `RecoveredBeforeAnUpgrade.NoRunOfTheOtherMachinesPassesForTheLatest`, and in `ForgottenBeforeAnUpgrade`, `ARunThatHasReturnedAndSteppedDoesNotPassForTheLatest` and `AFormerWitnessCastsNoDoubtOnTheLatestRun`.
+
+**What it costs.** No field. A run of B that was active is still stopped, and says why. One case is left out, since a cluster that never lost its record can meet it: the upgrade noted no `earlier_version`,
+32 runs have been forgotten, and the other run is of the older record. The newer record's last run is then the latest, as before.
+
+The keepers' generation lost as an option. The machines that were named to `recover` may have gone on and taken runs later, so it would not order the runs either.
