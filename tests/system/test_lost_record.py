@@ -111,6 +111,8 @@ def test_holders_that_come_back_after_newer_runs_bring_theirs(make_cluster, abse
         node.signal(signal.SIGCONT) if absence == "paused" else node.start()
     wait_until(lambda: len(cluster.status()["nodes"]) == 5, "the holders")
     assert list(runs(cluster)) == [first, lost, newer]
+    with cluster.command("watch") as client:
+        assert f"give --run {newer} or --run {lost}" in client.finish(code=2).errors
     assert history(cluster, lost) == told
     wait_until(lambda: runs(cluster)[lost].get("machines", 0) >= 4, "the lost copies to be made again")
     cluster.verify("--run", lost, "--step", 10)
@@ -186,6 +188,18 @@ def test_the_folder_of_a_local_run_outlives_its_record(run_dir, nodes):
     halo("verify", run_dir)
     resumed = halo("resume", run_dir, "--steps", 30, "--json")
     assert [event["step"] for event in resumed.events("saved")] == [25, 30]
+    assert resumed.done["digest"] == reference(Scenario(SHORT.model, 30, SHORT.settings)).done["digest"]
+
+
+def test_a_local_run_that_was_begun_again_while_its_files_were_away_is_resumed(run_dir, tmp_path):
+    """Its record then has the run twice, and neither knew of the other."""
+    run(SHORT, run_dir, "--nodes", 1)
+    away = shutil.move(run_dir / "nodes", tmp_path / "away")
+    halo("resume", run_dir, "--nodes", 1)
+    for name in ("entries", "vault"):
+        for path in away.glob(f"*/{name}/*"):
+            shutil.move(path, run_dir / "nodes" / path.relative_to(away))
+    resumed = halo("resume", run_dir, "--steps", 30, "--json")
     assert resumed.done["digest"] == reference(Scenario(SHORT.model, 30, SHORT.settings)).done["digest"]
 
 

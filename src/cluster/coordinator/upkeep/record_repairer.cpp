@@ -1,6 +1,7 @@
 #include "cluster/coordinator/upkeep/record_repairer.hpp"
 
 #include "cluster/record_merge.hpp"
+#include "cluster/run_order.hpp"
 
 namespace halo {
 namespace {
@@ -120,6 +121,12 @@ void RecordRepairer::commit(std::vector<Entry> entries) {
   const auto merge = [&](Record& record) {
     merge_entries(
         record, entries, [this](Manifest save) { return custodian_.locate(save); }, services_.random);
+    // The folder of a local run holds one run, also if the record has it twice, and no command can name it.
+    if (is_order_in_doubt(record) && is_of_cluster(entries.front(), /*lineage=*/0) &&
+        latest_run(record).definition().share_machines()) {
+      latest_run(record).clear_rival();
+      latest_run(record).clear_rival_is_of_repair();
+    }
   };
   while (!entries.empty() && !registry_.grow(merge, [this] { committing_ = false; })) {
     const auto largest =
