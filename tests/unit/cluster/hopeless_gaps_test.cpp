@@ -359,6 +359,31 @@ TEST_P(ImportOnSixMachines, ItsLastTwoSavesShareNoneAfterADiskIsReplaced) {
   EXPECT_THAT(fatal_pairs({20, 30}), testing::IsEmpty());
 }
 
+TEST_P(ImportOnSixMachines, NorDoesALaterSaveWhoseFallbackMayHaveToMakeWay) {
+  finish_imported_run(20);
+  EXPECT_THAT(fatal_pairs({0, 20}), testing::IsEmpty());
+  replace_disk(GetParam());
+  EXPECT_THAT(fatal_pairs({0, 20}), testing::IsEmpty());
+}
+
+/// Expected to fail: see L20 in the README's known issues.
+TEST_F(HopelessGaps, OnFourMachinesALaterSaveSharesNoPairWithTheImport) {
+  keep_every = 0;
+  finish_imported_run(20);
+  std::map<std::string, std::set<size_t>> holders;
+  for (size_t node = 0; node < nodes; ++node) {
+    for (const Disk::Entry& file : cluster.machine(node).drive().list(std::string(vault_folder))) {
+      if (!is_blob(file.path)) holders[file.path].insert(node);
+    }
+  }
+  std::map<std::set<size_t>, std::set<uint64_t>> steps;
+  for (const auto& [piece, pair] : holders) steps[pair].insert(id_in_name(piece).value().step);
+  for (const auto& [pair, held] : steps) {
+    if (held.contains(0) && held.contains(20)) GTEST_SKIP() << "L20: one pair holds part of both";
+  }
+  ADD_FAILURE() << "this part of L20 no longer shows: take the skip off";
+}
+
 INSTANTIATE_TEST_SUITE_P(EachDisk, ImportOnSixMachines, testing::Range<size_t>(0, 6));
 
 }  // namespace
