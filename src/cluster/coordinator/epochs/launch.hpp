@@ -44,8 +44,9 @@ struct Source {
   uint64_t step = 0;
   std::optional<Manifest> manifest;  ///< with holders; nothing if the model makes the state
   bool is_waypoint = false;
-  std::vector<Piece> last_saved;  ///< of the newest save in the record that can be had, or else of the import
-  std::string lack;               ///< why there is none at all, if that is so
+  std::vector<Piece> last_saved;  ///< of the newest save in the record that can be had
+  std::vector<Piece> imported;
+  std::string lack;  ///< why there is none at all, if that is so
 };
 
 /// `waypoint` is a state that is not in the record, or null. `is_usable` may refuse a state whose pieces all
@@ -78,7 +79,7 @@ struct Launch {
   std::optional<MachineSpeeds> speeds;
   bool send_plugin = false;
   std::optional<Manifest> source;
-  std::vector<Piece> last_saved;  ///< see Source
+  std::vector<Piece> last_saved, imported;  ///< see Source
   Ledger::Opening opening;
   uint64_t may_end_after = UINT64_MAX;  ///< the run has gone on from any ending up to this step
   std::optional<SingleSteps> single_steps;

@@ -202,10 +202,10 @@ std::optional<Repairer::Shortfall> Repairer::find_shortfall() {
       if (shortfall.pieces.empty()) continue;
       if (pieces == imported) {
         if (!files.saves.empty()) shortfall.other_save = files.saves.back().pieces;
-      } else if (files.previous && custodian_.locate(*files.previous)) {
-        shortfall.other_save = files.previous->pieces;
-      } else if (files.imported) {
-        shortfall.other_save = files.imported->pieces;
+      } else {
+        if (files.previous && custodian_.locate(*files.previous))
+          shortfall.other_save = files.previous->pieces;
+        if (files.imported) shortfall.imported = files.imported->pieces;
       }
       (extra != 0 && pieces == exposed ? can_wait : shortfalls).push_back(std::move(shortfall));
     }
@@ -251,8 +251,10 @@ void Repairer::repair(Shortfall shortfall) {
   }
   services_.log("copying {} pieces that have fewer than {} copies", shortfall.pieces.size(),
                 shortfall.redundancy.copies);
-  if (!shortfall.other_save.empty())
+  if (!shortfall.other_save.empty() || !shortfall.imported.empty()) {
     shortfall.redundancy.used_pairs = std::make_shared<HolderPairs>(pairs_in(shortfall.other_save, *places));
+    shortfall.redundancy.import_pairs = std::make_shared<HolderPairs>(pairs_in(shortfall.imported, *places));
+  }
   repair_ = services_.vault.repair(shortfall.pieces, places, shortfall.redundancy, done);
 }
 

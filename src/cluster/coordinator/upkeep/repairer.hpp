@@ -32,6 +32,7 @@ class Repairer {
     Redundancy redundancy;
     Redundancy needed{1};           ///< without the copies that are only good to have
     std::vector<Piece> other_save;  ///< the state to fall back on, whose pairs of holders are to be avoided
+    std::vector<Piece> imported;    ///< whose pairs are avoided next
     bool is_salvage = false;        ///< the pieces' holders have only damaged copies
     bool is_of_previous = false;    ///< the pieces are of the previous save
   };
