@@ -366,25 +366,78 @@ TEST_P(ImportOnSixMachines, NorDoesALaterSaveWhoseFallbackMayHaveToMakeWay) {
   EXPECT_THAT(fatal_pairs({0, 20}), testing::IsEmpty());
 }
 
-/// Expected to fail: see L20 in the README's known issues.
-TEST_F(HopelessGaps, OnFourMachinesALaterSaveSharesNoPairWithTheImport) {
-  keep_every = 0;
-  finish_imported_run(20);
-  std::map<std::string, std::set<size_t>> holders;
-  for (size_t node = 0; node < nodes; ++node) {
-    for (const Disk::Entry& file : cluster.machine(node).drive().list(std::string(vault_folder))) {
-      if (!is_blob(file.path)) holders[file.path].insert(node);
+INSTANTIATE_TEST_SUITE_P(EachDisk, ImportOnSixMachines, testing::Range<size_t>(0, 6));
+
+/// Two saves take all the pairs that there are.
+class ImportOnFourMachines : public HopelessGaps {
+ protected:
+  void SetUp() override {
+    keep_every = 0;
+    run = finish_imported_run(20);
+  }
+
+  /// Whether any two machines leave some state of the run whole.
+  bool outlives_any_two() {
+    std::map<uint64_t, std::map<std::string, std::set<size_t>>> holders;
+    for (size_t node = 0; node < nodes; ++node) {
+      for (const Disk::Entry& file : cluster.machine(node).drive().list(std::string(vault_folder))) {
+        const SaveId id = id_in_name(file.path).value();
+        if (id.run == run && !is_blob(file.path)) holders[id.step][file.path].insert(node);
+      }
     }
+    for (size_t one = 0; one < nodes; ++one) {
+      for (size_t other = 0; other < one; ++other) {
+        const auto is_lost = [&](const auto& piece) {
+          return std::ranges::includes(std::set{one, other}, piece.second);
+        };
+        const auto has_gap = [&](const auto& state) { return std::ranges::any_of(state.second, is_lost); };
+        if (std::ranges::all_of(holders, has_gap)) return false;
+      }
+    }
+    return true;
   }
-  std::map<std::set<size_t>, std::set<uint64_t>> steps;
-  for (const auto& [piece, pair] : holders) steps[pair].insert(id_in_name(piece).value().step);
-  for (const auto& [pair, held] : steps) {
-    if (held.contains(0) && held.contains(20)) GTEST_SKIP() << "L20: one pair holds part of both";
+
+  void leave_room(uint64_t bytes) {
+    for (size_t node = 0; node < nodes; ++node) {
+      sim::Drive& drive = cluster.machine(node).drive();
+      drive.capacity_bytes = VaultSettings().reserve_bytes + drive.used_bytes() + bytes;
+    }
+    cluster.world.run_for(30s);
   }
-  ADD_FAILURE() << "this part of L20 no longer shows: take the skip off";
+
+  void have_previous_save_make_way() {
+    cluster.world.conditions().compute = {100ms, 300ms};
+    cluster.run_until_saved(gossips(100'000), 10);
+    leave_room(1000);
+    ASSERT_FALSE(is_on_a_disk(run, 10));
+  }
+
+  uint64_t run = 0;
+};
+
+TEST_F(ImportOnFourMachines, OutlivesAnyTwoAfterEachHasBeenAwayAndLostItsDisk) {
+  for (size_t node = nodes; node-- > 0;) {
+    cluster.machine(node).cut_power();
+    cluster.machine(node).drive().restore({});
+    cluster.world.run_for(1min);
+    cluster.machine(node).start();
+    cluster.world.run_for(2min);
+    EXPECT_TRUE(outlives_any_two()) << node;
+  }
 }
 
-INSTANTIATE_TEST_SUITE_P(EachDisk, ImportOnSixMachines, testing::Range<size_t>(0, 6));
+TEST_F(ImportOnFourMachines, OutlivesAnyTwoOnceThereIsRoomAgain) {
+  have_previous_save_make_way();
+  leave_room(1 << 30);
+  EXPECT_TRUE(outlives_any_two());
+}
+
+/// Expected to fail: see L20 in the README's known issues.
+TEST_F(ImportOnFourMachines, OutlivesAnyTwoWhileTheDisksAreFull) {
+  have_previous_save_make_way();
+  if (!outlives_any_two()) GTEST_SKIP() << "L20: one pair holds part of the import and of the last save";
+  ADD_FAILURE() << "this part of L20 no longer shows: take the skip off";
+}
 
 }  // namespace
 }  // namespace halo
