@@ -12,6 +12,8 @@
 
 **A first form** had only the first save avoid the import. A second tester found that every other save then went back to that pair, which is fatal once the save before the last has made way, and that an epoch which began at a waypoint did not avoid it at all.
 
-**What remains.** Four machines have six pairs, and two saves need them all. So there, or if the import is large enough to lie on many pairs, a save shares a pair with the import, and only the save before the last guards it.
-Putting the import first would make each loss of two machines a recomputing from the start, against P18, and would not help a large import. Nor does an epoch learn that a repair has moved the import.
-`OnFourMachinesALaterSaveSharesNoPairWithTheImport` is expected to fail.
+**A third copy.** Four machines have six pairs, and two saves need them all. A large import lies on many pairs. And the same tester showed that a repair on three machines packs all states on the same pairs, for good.
+So with four machines or more, a piece of an import gets a third copy if its two machines also hold a piece of the last save, and one of the save before it if that is whole: `ImportOnFourMachines`. That costs up to one more copy of the import.
+
+**What remains.** That copy is made only if the disks have room for it beside two saves, and only after the save that calls for it. Taking the room regardless would fail runs that fit.
+An idle cluster looks again only when its record or its copies change. `OutlivesAnyTwoWhileTheDisksAreFull` is expected to fail.

@@ -851,6 +851,26 @@ TEST(RecordMerge, OfTwoSidesThatBothTakeRunsNeitherRunPassesForTheLatest) {
   EXPECT_EQ(rebuilt.latest(), own);
 }
 
+/// Expected to fail: see W36 in the README's known issues.
+TEST(RecordMerge, NorIfAVersionThatNotedNoTurnsTookThem) {
+  Line other;
+  other.submit();
+  other.end(RUN_DONE);
+  Line recovered = other.fork();
+  const uint64_t earlier = recovered.submit(/*generation=*/1001);
+  other.submit();
+  for (Record* record : {&recovered.record, &other.record}) {
+    record->clear_turns();
+    for (RunRecord& run : *record->mutable_runs()) {
+      run.clear_turn();
+      run.clear_earlier_turns();
+    }
+  }
+  recovered.repair_from(other);
+  if (recovered.latest() == earlier) GTEST_SKIP() << "W36: the earlier run passes for the latest";
+  ADD_FAILURE() << "this part of W36 no longer shows: take the skip off";
+}
+
 TEST(RecordMerge, NorIfOneSideHasOnlyResumedARunOrHasForgottenItsEarlierOnes) {
   for (const bool forgets : {false, true}) {
     Line line;

@@ -11,8 +11,6 @@ namespace {
 constexpr Duration role_period = 1s;
 constexpr Duration room_period = 1s;
 constexpr Duration time_for_deletions = 10s;
-/// With fewer, two machines that take the last save with them take the one before it too.
-constexpr uint32_t machines_for_other_pairs = 4;
 constexpr const char* mending_history = "a client is waiting for lost history, which is being recomputed";
 
 Enrolments leavers_of(Enrolments nodes, const Roster& roster) {

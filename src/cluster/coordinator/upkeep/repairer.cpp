@@ -159,6 +159,32 @@ std::vector<Piece*> Repairer::in_one_rack(std::vector<Piece*> pieces) const {
   return pieces;
 }
 
+/// The pieces of an import whose two machines would take the last two saves with them, and so the run. They
+/// get a third copy, if that leaves room for saves.
+std::vector<Piece*> Repairer::on_fatal_pairs(RunFiles& files) {
+  if (!files.imported || files.saves.empty() || custodian_.room().machines < machines_for_other_pairs)
+    return {};
+  const auto machines_of = [this](const Piece& piece) {
+    std::set<std::string_view> machines;
+    for (const std::string& name : piece.holders) machines.insert(roster_.find(name)->status().machine());
+    return machines;
+  };
+  const bool has_previous = files.previous && custodian_.locate(*files.previous);
+  std::vector<Piece*> pieces;
+  uint64_t bytes = 2 * files.saves.back().bytes();
+  for (Piece& piece : files.imported->pieces) {
+    const auto pair = machines_of(piece);
+    const auto is_on_pair = [&](const Piece& other) { return machines_of(other) == pair; };
+    if (pair.size() != 2 || std::ranges::none_of(files.saves.back().pieces, is_on_pair) ||
+        (has_previous && std::ranges::none_of(files.previous->pieces, is_on_pair)))
+      continue;
+    pieces.push_back(&piece);
+    bytes += piece.bytes;
+  }
+  if (pieces.empty() || !custodian_.has_room_for(bytes, {})) return {};
+  return pieces;
+}
+
 /// The model and the history are small, and the dearest to lose, so they go first and get one copy more.
 /// After a failure another shortfall has its turn. Pieces that have no sound copy go before all others.
 std::optional<Repairer::Shortfall> Repairer::find_shortfall() {
@@ -181,13 +207,15 @@ std::optional<Repairer::Shortfall> Repairer::find_shortfall() {
     unsigned most_holders = 2;
     for (const Piece* blob : exposed_blobs)
       most_holders = std::max<unsigned>(most_holders, blob->holders.size());
+    const std::vector<Piece*> fatal = on_fatal_pairs(files);
     std::vector<Piece*> imported;
     if (files.imported) {
       for (Piece& piece : files.imported->pieces) imported.push_back(&piece);
     }
     for (const auto& [pieces, extra] :
          {std::pair(blobs, 1u), std::pair(imported, 0u), std::pair(files.pieces(), 0u),
-          without_entries(files), std::pair(exposed_blobs, most_holders - 1), std::pair(exposed, 1u)}) {
+          without_entries(files), std::pair(exposed_blobs, most_holders - 1), std::pair(exposed, 1u),
+          std::pair(fatal, 1u)}) {
       Shortfall shortfall{{}, redundancy_of(run->definition(), most.copies)};
       Redundancy& wanted = shortfall.redundancy;
       const uint32_t places = wanted.share_machines ? most.copies : most.machines;
@@ -207,7 +235,8 @@ std::optional<Repairer::Shortfall> Repairer::find_shortfall() {
           shortfall.other_save = files.previous->pieces;
         if (files.imported) shortfall.imported = files.imported->pieces;
       }
-      (extra != 0 && pieces == exposed ? can_wait : shortfalls).push_back(std::move(shortfall));
+      (extra != 0 && (pieces == exposed || pieces == fatal) ? can_wait : shortfalls)
+          .push_back(std::move(shortfall));
     }
   }
   if (!salvage.pieces.empty()) return salvage;

@@ -5,6 +5,9 @@
 
 namespace halo {
 
+/// With fewer, two machines that take the last save with them take the one before it too.
+constexpr uint32_t machines_for_other_pairs = 4;
+
 class Repairer {
  public:
   Repairer(const Services& services, Registry& registry, Roster& roster, Custodian& custodian);
@@ -39,6 +42,7 @@ class Repairer {
 
   std::pair<std::vector<Piece*>, unsigned> without_entries(RunFiles& files) const;
   std::vector<Piece*> in_one_rack(std::vector<Piece*> pieces) const;
+  std::vector<Piece*> on_fatal_pairs(RunFiles& files);
   Shortfall shortfall_of_previous(const RunRecord& run);
   std::optional<Shortfall> find_shortfall();
   void repair(Shortfall shortfall);
