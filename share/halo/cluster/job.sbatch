@@ -174,8 +174,16 @@ archive() {
   archive_steps "${steps[@]}"
 }
 
+is_kept() {
+  local every
+  every=$(grep -Po '"keep_every":"?\K[0-9]+' "$folder/status.json") || every=0
+  ((every && $1 % every == 0)) || grep -Pq "\"keep_steps\":[^]]*\b$1\b" "$folder/status.json"
+}
+
 archive_kept_steps() {
-  list_steps 2>/dev/null && ((${#steps[@]} > 1)) && archive_steps "${steps[@]:0:${#steps[@]}-1}"
+  list_steps 2>/dev/null && ((${#steps[@]})) || return
+  is_kept "${steps[-1]}" || unset 'steps[-1]'
+  archive_steps "${steps[@]}"
 }
 
 # The nodes' data goes with the job, so a failure that passes must not end it.
@@ -198,8 +206,11 @@ trap 'kill "${watch:-}" 2>/dev/null || true; scancel --signal=TERM "$SLURM_JOB_I
 # A new cluster waits for all its keepers, since a silent one might hold earlier runs. This job knows that none does.
 halo submit "${options[@]}" || {
   code=$?
-  read -ra absent < <(halo status --timeout 15 2>&1 | sed -En '$s/.*waiting for (.*) to start$/\1/p' | tr -d ,) || exit "$code"
-  halo cluster recover --gone "${absent[@]}"
+  if read -ra absent < <(halo status --timeout 15 2>&1 | sed -En '$s/.*waiting for (.*) to start$/\1/p' | tr -d ,); then
+    halo cluster recover --gone "${absent[@]}"
+  elif ((code != 1)); then # or else the last keeper may just have started
+    exit "$code"
+  fi
   halo submit "${options[@]}"
 }
 
