@@ -75,13 +75,17 @@ def start(
         arguments += import_flags(first_state, keep)
         process = start_local("run", *arguments, keep=keep.pop_all(), show_prints=show_prints)
     folder = next(event for event in process.events() if event["event"] == "folder")
-    found = {"submitted_steps": int(steps), "found_id": folder.get("run")}
+    found_id = folder.get("run")
     if folder["found"] in ("nothing", "unfinished"):
-        return Run(folder["dir"], process=process, last_step=steps, **found)
+        return Run(
+            folder["dir"], process=process, last_step=steps, submitted_steps=int(steps), found_id=found_id
+        )
     if folder["found"] == "finished":
         list(process.events())  # which repeat its warnings, and what it printed
     process.end()  # it only watches a run that another process has, or had
-    return Run(folder["dir"], reused=folder["found"] == "finished", **found)
+    return Run(
+        folder["dir"], reused=folder["found"] == "finished", submitted_steps=int(steps), found_id=found_id
+    )
 
 
 def run(
