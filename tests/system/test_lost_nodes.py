@@ -6,13 +6,14 @@ import os
 import signal
 import subprocess
 import time
+import uuid
 from pathlib import Path
 
 import pytest
 
 from checks import check_equals_reference
 from cluster import CORTEX, ENDLESS, JUMPERS, long
-from harness import Process, Scenario, plugin_for_tests, reference, start_run, wait_until
+from harness import Process, Scenario, halo, plugin_for_tests, reference, start_run, wait_until
 from networks import may_make_namespaces, needs_root
 
 ROLES = ["coordinator", *long("keeper", "worker")]
@@ -191,6 +192,22 @@ def test_clocks_need_not_agree(make_cluster):
     coordinator.kill()
     cluster.goes_on(cluster.without(coordinator))
     cluster.finish()
+
+
+def test_a_node_whose_clock_is_ahead_removes_only_old_call_traces(run_dir, tmp_path):
+    ahead = {"LD_PRELOAD": str(build_skewed_clock(tmp_path)), "SKEW_S": str(400 * 24 * 3600)}
+    fresh, old = (Path(f"/dev/shm/halo-calls-{uuid.uuid4()}") for _ in range(2))
+    try:
+        fresh.touch()
+        with old.open("w") as file:
+            os.utime(file.fileno(), (0, 0))
+        halo(
+            "run", *Scenario("jumpers", 1, "side=12").arguments(), "--threads=1", "--dir", run_dir, env=ahead
+        )
+        assert (fresh.exists(), old.exists()) == (True, False)
+    finally:
+        for file in (fresh, old):
+            file.unlink(missing_ok=True)
 
 
 def test_model_that_always_crashes_fails_the_run_and_names_the_step(make_cluster):

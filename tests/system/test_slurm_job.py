@@ -223,6 +223,40 @@ def test_a_job_whose_model_has_an_edited_header_does_not_give_the_old_models_res
     assert queue.held_by("latest") == result_of(dataclasses.replace(first, steps=20))
 
 
+@pytest.fixture
+def library(queue, monkeypatch):
+    """A model, and a header of it that only $CPLUS_INCLUDE_PATH finds."""
+    (header := queue.folder / "library" / "speed.hpp").parent.mkdir()
+    header.write_text("constexpr double speed = 0.5;\n")
+    monkeypatch.setenv("CPLUS_INCLUDE_PATH", str(header.parent))
+    source = write_model(queue.folder, head="#include <speed.hpp>", rule="self.move_by(self.jitter(speed));")
+    return source, header
+
+
+def test_a_job_sees_an_edited_header_of_cplus_include_path(queue, library):
+    source, header = library
+    queue.run(Scenario(source, 10))
+    header.write_text("constexpr double speed = 0.25;\n")
+    assert "another model" in queue.run(Scenario(source, 20), code=2).errors
+
+
+def test_a_folder_that_does_not_list_the_headers_of_cplus_include_path_goes_on(queue, library):
+    source, header = library
+    queue.run(Scenario(source, 10))
+    (queue.results / "all-sources").unlink()
+    assert header.name not in (queue.results / "sources").read_text(), "as an earlier version wrote it"
+    assert "taken to be unchanged" in queue.run(Scenario(source, 20)).errors
+    assert queue.held_by("latest") == result_of(Scenario(source, 20))
+    assert header.name in (queue.results / "all-sources").read_text()
+
+
+def test_the_headers_of_halo_and_the_compiler_are_no_sources_of_a_model(library, monkeypatch):
+    source, header = library
+    monkeypatch.setenv("CPLUS_INCLUDE_PATH", f"{header.parent}/:/:{HALO.parents[1]}/include:")
+    lines = halo("describe", "--all-sources", source).output.splitlines()
+    assert sorted(Path(line).name for line in lines) == sorted([Path(source).name, header.name])
+
+
 def test_a_job_with_another_import_does_not_go_on_from_the_latest_of_the_first(queue):
     file, later = queue.folder / "agents.csv", dataclasses.replace(SHORT, steps=20)
     file.write_text("x,y,z\n1,2,3\n")

@@ -307,6 +307,41 @@ TEST_F(OnlySource, ItsRunIsNotSaidToBeLost) {
   EXPECT_THAT(cluster.status().runs(0).warning(), testing::HasSubstr("recomputed from the one before it"));
 }
 
+/// No node has the import of a run, and the disk of a node that is drained is at fault.
+class DrainAfterLostImport : public HopelessGaps {
+ protected:
+  sim::Machine& lose_import_and_choose_leaver() {
+    finish_imported_run(3);
+    lose([](const SaveId& id, bool is_blob) { return id.epoch == 0 && !is_blob; });
+    cluster.world.run_for(1min);
+    return *cluster.followers().front();
+  }
+
+  Answer<ClusterStatus> drain(const sim::Machine& leaver) {
+    cluster.world.run_for(2min);
+    sim::Process& process = cluster.world.add_client("operator").process();
+    ClientOptions options;
+    options.nodes = {cluster.coordinator().address()};
+    options.watches_give_up = true;
+    Client& impatient = process.emplace<Client>(process.loop(), process.network(), options);
+    return cluster.ask<ClusterStatus>([&](Client&, auto done) { impatient.drain(leaver.address(), done); });
+  }
+};
+
+TEST_F(DrainAfterLostImport, EndsIfTheDiskIsFull) {
+  sim::Machine& leaver = lose_import_and_choose_leaver();
+  leaver.drive().capacity_bytes = 0;
+  EXPECT_FALSE(drain(leaver).refusal);
+}
+
+TEST_F(DrainAfterLostImport, WaitsAndSaysWhyIfTheDiskHangs) {
+  sim::Machine& leaver = lose_import_and_choose_leaver();
+  leaver.faults.disk_hangs = true;
+  const Answer<ClusterStatus> answer = drain(leaver);
+  ASSERT_TRUE(answer.refusal);
+  EXPECT_THAT(answer.refusal->text, testing::HasSubstr("does not answer, and may hold"));
+}
+
 /// An imported run cannot begin anew. So any two machines of six must leave one of its states whole.
 class ImportOnSixMachines : public HopelessGaps, public testing::WithParamInterface<size_t> {
  protected:
