@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <future>
 #include <iomanip>
@@ -169,8 +170,10 @@ std::string build_plugin(const Compiler& compiler, const fs::path& source, const
                                text.parent_path());
 }
 
+enum class Files : uint8_t { own, system };
+
 /// Reads the line markers of preprocessed text, `# LINE "FILE" FLAGS`. Flag 3 marks a system header.
-std::vector<fs::path> own_files_in(ByteView text) {
+std::vector<fs::path> files_in(ByteView text, Files wanted) {
   std::set<fs::path> files;
   std::istringstream lines{std::string(text_of(text))};
   for (std::string line; std::getline(lines, line);) {
@@ -180,9 +183,43 @@ std::vector<fs::path> own_files_in(ByteView text) {
     std::string name, flags;
     marker >> number >> std::quoted(name);
     std::getline(marker, flags);
-    if (flags.find('3') == std::string::npos) files.insert(name);
+    if ((flags.find('3') == std::string::npos ? Files::own : Files::system) == wanted) files.insert(name);
   }
   return {files.begin(), files.end()};
+}
+
+bool lies_in_any(const fs::path& file, const std::vector<fs::path>& folders) {
+  std::error_code error;
+  const std::string home = fs::canonical(fs::absolute(file, error).parent_path(), error) / "";
+  return std::ranges::any_of(folders, [&](const fs::path& folder) {
+    const std::string start = fs::canonical(folder, error) / "";
+    return !error && home.starts_with(start);
+  });
+}
+
+/// Where the headers of halo and of the compiler are. With -v, it lists its folders, each after a space.
+std::vector<fs::path> standard_folders(const Compiler& compiler) {
+  std::vector<fs::path> folders{installation().headers / "halo"};
+  std::istringstream lines(
+      run_compiler("CPATH= CPLUS_INCLUDE_PATH= " + compiler.command, "-E -v -x c++ /dev/null"));
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with(" ")) folders.emplace_back(line.substr(1));
+  }
+  return folders;
+}
+
+/// Compilers mark the headers of $CPLUS_INCLUDE_PATH as the system's, though they may be the user's.
+std::vector<fs::path> files_of_include_path(const Compiler& compiler, ByteView text) {
+  const std::string path = environment("CPLUS_INCLUDE_PATH");
+  if (path.empty()) return {};
+  std::vector<fs::path> named;
+  std::istringstream names(path + ":");
+  for (std::string name; std::getline(names, name, ':');) named.emplace_back(name.empty() ? "." : name);
+  const std::vector<fs::path> standard = standard_folders(compiler);
+  std::vector<fs::path> files = files_in(text, Files::system);
+  std::erase_if(
+      files, [&](const fs::path& file) { return !lies_in_any(file, named) || lies_in_any(file, standard); });
+  return files;
 }
 
 }  // namespace
@@ -214,7 +251,8 @@ BuiltModel compile_model(const fs::path& source, const std::string& command) {
                                scratch / "plain.ii");
   Bytes identity = preprocess(compiler, compiler.fast_flags(), source, scratch / "model.ii");
   refuse_loose_arithmetic(text_of(identity));
-  BuiltModel built{.sources = checksums_of(own_files_in(identity))};
+  BuiltModel built{.sources = checksums_of(files_in(identity, Files::own)),
+                   .searched_sources = checksums_of(files_of_include_path(compiler, identity))};
   identity.append(plain_text.get());
   identity.append(view_of(fmt::format("{} {} {} {} {}", command, compiler.fast_flags(),
                                       compiler.plain_flags(), line_tables, compiler.version)));

@@ -13,6 +13,8 @@ struct BuiltModel {
   std::filesystem::path plugin;
   /// The user's files that it was made from: a source and its own headers, or a plug-in that was given.
   Checksums sources;
+  /// Those found through $CPLUS_INCLUDE_PATH. They are apart, since earlier Slurm jobs listed only `sources`.
+  Checksums searched_sources;
   std::string warnings;  ///< in the compiler's words
 };
 

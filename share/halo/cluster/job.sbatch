@@ -21,7 +21,7 @@ export HALO_CLUSTER=$folder/cluster.toml
 
 latest() { [[ ! -L $results/latest ]] || readlink "$results/latest"; }
 contents_of() { if [[ -f $1 ]]; then sha256sum <"$1" | cut -c-16; else echo "$1"; fi; }
-sources_of() { halo describe --sources "$1" | sed -E 's, .*/, ,' | LC_ALL=C sort; }
+sources_of() { halo describe "$@" | sed -E 's, .*/, ,' | LC_ALL=C sort; }
 step_in() { sed -En 's/^step-([0-9]+).*/\1/p' <<<"$1"; }
 
 # An import is its file and those that halo reads beside it. Once that file is gone, its name stands for them.
@@ -46,6 +46,7 @@ shift
 [[ $1 != -* || $1 == --from* ]] || { echo "Name the model first, after the folder." >&2 && exit 2; }
 run=$(contents_of "$1")
 sources=
+all_sources=
 start=
 import=
 while (($#)); do
@@ -58,7 +59,10 @@ while (($#)); do
   --import=*) import=${1#*=} ;;
   --from | --from-step) start+=" $1=${2:-}" ;;
   --from=* | --from-step=*) start+=" $1" ;;
-  *.cpp | *.cc | *.cxx | *.so) [[ ! -f $1 ]] || sources+=$(sources_of "$1") ;;
+  *.cpp | *.cc | *.cxx | *.so)
+    [[ ! -f $1 ]] || sources+=$(sources_of --sources "$1")
+    [[ ! -f $1 ]] || all_sources+=$(sources_of --all-sources "$1")
+    ;;
   esac
   case $1 in
   --watch | --watch=*) ;;
@@ -79,6 +83,12 @@ if ((goes_on)) && [[ -e $results/sources ]]; then
     { echo "$results holds a run of another model, whose files are listed in 'sources'. Name another folder." >&2 && exit 2; }
 elif ((goes_on)) && [[ $sources ]]; then
   echo "$results does not say which files its model was built from. They are taken to be unchanged." >&2
+fi
+if ((goes_on)) && [[ -e $results/all-sources ]]; then
+  [[ $(<"$results/all-sources") == "$all_sources" ]] ||
+    { echo "$results holds a run of another model, whose files are listed in 'all-sources'. Name another folder." >&2 && exit 2; }
+elif ((goes_on)) && [[ $all_sources != "$sources" ]]; then
+  echo "$results does not list its model's headers from CPLUS_INCLUDE_PATH. They are taken to be unchanged." >&2
 fi
 if ((goes_on)) && [[ $start && -e $results/start && $(<"$results/start") != "$start" ]]; then
   echo "$results holds a run from another first state, which its file 'start' describes. Name another folder." >&2 && exit 2
@@ -116,6 +126,8 @@ archive_step() {
 describe_run() {
   [[ $(cat "$results/run" 2>/dev/null) == "$run" ]] || echo "$run" >"$results/run" || return
   [[ -e $results/sources && $(<"$results/sources") == "$sources" ]] || echo "$sources" >"$results/sources" || return
+  [[ -e $results/all-sources && $(<"$results/all-sources") == "$all_sources" ]] ||
+    echo "$all_sources" >"$results/all-sources" || return
   ((goes_on)) || echo "$start" >"$results/start" || return
   ((goes_on)) || [[ ! $import ]] || printf '%s\n' "$import" "$imported" >"$results/import"
 }

@@ -39,13 +39,16 @@ void write_starter(const NewOptions& options) {
 struct DescribeOptions {
   ModelOptions model;
   bool sources = false;
+  bool all_sources = false;
 };
 
 void describe(const DescribeOptions& options) {
   Reporter reporter(false);
   const BuiltModel built = options.model.build(reporter);
-  if (options.sources) {
-    for (const auto& [file, sum] : built.sources) fmt::print("{:016x} {}\n", sum, file);
+  if (options.sources || options.all_sources) {
+    Checksums files = built.sources;
+    if (options.all_sources) files.insert(built.searched_sources.begin(), built.searched_sources.end());
+    for (const auto& [file, sum] : files) fmt::print("{:016x} {}\n", sum, file);
     return;
   }
   const ModelPtr model = load_model(built.plugin, options.model.settings());
@@ -104,6 +107,10 @@ void add_model_commands(CLI::App& app) {
   // journal/l7-job-discards-results.md.
   description.add_flag("--sources", described.sources,
                        "List only the files that it is built from, each after its checksum");
+  // Off, for the same reason; nothing was measured. Turn it on in a new script. --sources stays as it is,
+  // since the folders of earlier jobs hold its list. See journal/w41-headers-of-the-include-path.md.
+  description.add_flag("--all-sources", described.all_sources,
+                       "As --sources, with the headers that are found through $CPLUS_INCLUDE_PATH");
 
   auto [compiler, files] =
       add_command(app, "compile", "Build a model's plug-in, for machines with no compiler",

@@ -37,6 +37,7 @@ Submission with_model(const ModelOptions& options, SavedRun* origin, ScenarioOpt
     const BuiltModel built = options.build(reporter);
     submission.plugin = read_file(built.plugin);
     submission.sources = built.sources;
+    submission.sources.insert(built.searched_sources.begin(), built.searched_sources.end());
     file = built.plugin;
     submission.definition.set_model_name(to_utf8(std::filesystem::path(options.model).stem().string()));
   }
