@@ -243,10 +243,11 @@ void RealDisk::remove(const std::string& path, Done done) {
       std::move(done));
 }
 
+/// A full disk reports one byte, since the coordinator takes 0 for a disk that does not answer.
 uint64_t RealDisk::free_bytes() const {
   std::error_code error;
   const fs::space_info space = fs::space(state_->root, error);
-  return error ? 0 : space.available;
+  return error ? 0 : std::max<uint64_t>(space.available, 1);
 }
 
 }  // namespace halo

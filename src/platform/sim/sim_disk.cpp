@@ -74,7 +74,8 @@ void SimDisk::remove(const std::string& path, Done done) {
   });
 }
 
-uint64_t SimDisk::free_bytes() const { return drive_.free_bytes(); }
+/// Never 0, like a RealDisk that answers.
+uint64_t SimDisk::free_bytes() const { return std::max<uint64_t>(drive_.free_bytes(), 1); }
 
 void SimDisk::enqueue(uint64_t bytes, Loop::Task task, double share) {
   queue_.push_back({bytes, std::move(task), share});
