@@ -31,12 +31,15 @@ struct alignas(CallSite) Header {
   uint64_t memory_kills = 0;
 };
 
+/// Ages count up to the folder's last change, which is by the same clock as the files' times.
 void remove_litter() {
   std::error_code error;
+  const fs::file_time_type latest = fs::last_write_time(shared_memory, error);
+  if (error) return;
   for (const fs::directory_entry& entry : fs::directory_iterator(shared_memory, error)) {
     if (!entry.path().filename().string().starts_with(file_prefix)) continue;
     const fs::file_time_type written = entry.last_write_time(error);
-    if (!error && fs::file_time_type::clock::now() - written > age_of_litter) fs::remove(entry, error);
+    if (!error && latest - written > age_of_litter) fs::remove(entry, error);
   }
 }
 
