@@ -178,6 +178,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [w26-names-and-indexes-in-python.md](w26-names-and-indexes-in-python.md) | A sweep renumbers observables, and a first state drops the ids of an index |
 | [w27-ledger-of-a-repaired-step.md](w27-ledger-of-a-repaired-step.md) | The archive of a step that a repair has kept lacks its last observables |
 | [w28-imported-indexes.md](w28-imported-indexes.md) | `epidemic` and `cortex` use an imported number as an unchecked index |
+| [w41-headers-of-the-include-path.md](w41-headers-of-the-include-path.md) | The Slurm job does not see an edited header of `$CPLUS_INCLUDE_PATH` |
 | [w29-overwritten-runs-in-python.md](w29-overwritten-runs-in-python.md) | A `Run` answers with the results of the run that has overwritten it |
 | [s1-foreign-code.md](s1-foreign-code.md) | Other users' code |
 | [s2-floods.md](s2-floods.md) | Callers without the key took the descriptors and memory of a node and its etcd, and kept peers out |
@@ -210,6 +211,8 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [h31-very-wide-agents.md](h31-very-wide-agents.md) | Saving very wide agents took a node past its memory |
 | [h34-drains-between-epochs.md](h34-drains-between-epochs.md) | Between two epochs a drain does not look at memory |
 | [h35-job-from-a-wheel.md](h35-job-from-a-wheel.md) | The Slurm job starts no node with a wheel's `halo` |
+| [h38-draining-a-full-disk.md](h38-draining-a-full-disk.md) | The drain of a full disk never ends while a run lacks a piece |
+| [h39-traces-and-a-clock-ahead.md](h39-traces-and-a-clock-ahead.md) | A node whose clock is ahead deletes other nodes' call traces |
 | [h36-job-with-a-late-keeper.md](h36-job-with-a-late-keeper.md) | A Slurm job gives up beside a cluster that has just started |
 | [h23-ipv6-hosts-without-a-port.md](h23-ipv6-hosts-without-a-port.md) | An IPv6 host without a port loses its brackets |
 | [h24-reuse-refuses-its-own-run.md](h24-reuse-refuses-its-own-run.md) | `--reuse` refuses the same run, or drops options in silence |
