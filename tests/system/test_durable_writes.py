@@ -66,9 +66,12 @@ def test_an_export_that_fails_at_close_leaves_no_file(finished, tmp_path, odd_di
     assert not any(tmp_path.iterdir())
 
 
-def test_a_second_export_to_the_same_place_is_refused(finished, tmp_path):
+@pytest.mark.parametrize("is_link", [False, True])
+def test_a_second_export_to_the_same_place_is_refused(finished, tmp_path, is_link):
     """The first is held up at its first rename."""
     out, renames = tmp_path / "cells.csv", "rename,renameat,renameat2"
+    if is_link:
+        out.symlink_to("not-there-yet.csv")
     hold = ["strace", "-f", "-o", os.devnull, f"--trace={renames}", f"--inject={renames}:delay_enter=300s"]
     words = ["export", finished, "--format=csv", "--out", out]
     with Process(*words, "--step=5", prefix=hold) as first:

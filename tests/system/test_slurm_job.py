@@ -195,19 +195,25 @@ def test_a_job_goes_on_if_its_cluster_starts_just_after_the_submission_gave_up(q
     assert queue.held_by("latest") == result_of(SHORT)
 
 
-def test_a_job_archives_although_halo_is_upgraded_under_it(queue):
-    program = Path(shutil.copy(HALO, queue.folder / "tools"))
-    (queue.folder / "tools" / "etcd").symlink_to(HALO.with_name("etcd"))
+@pytest.mark.parametrize("by_link", [False, True])
+def test_a_job_archives_although_halo_is_upgraded_under_it(queue, by_link):
+    command, old = queue.folder / "tools" / "halo", queue.folder / ("old" if by_link else "tools")
+    old.mkdir(exist_ok=True)
+    shutil.copy(HALO, old)
+    (old / "etcd").symlink_to(HALO.with_name("etcd"))
+    if by_link:
+        command.symlink_to(old / "halo")
     for name in "include", "lib", "share":
         (queue.folder / name).symlink_to(HALO.parents[1] / name)
     with queue.start(dataclasses.replace(SHORT, steps=10**9), "--save-every=20", "--keep=3") as job:
         wait_until(queue.archives, "the first archive")
-        program.unlink()
+        assert not list(queue.results.rglob("halo")), "its copy takes the results' room"
+        command.unlink()
         queue.add_tool("halo", "echo 'the nodes speak another protocol' >&2; exit 1")
         job.popen.send_signal(signal.SIGUSR1)
         job.finish()
     assert queue.held_by("latest")[0] >= 20
-    assert not list(queue.results.glob("job-*/engine"))
+    assert not list(queue.folder.rglob("engine*"))
 
 
 @pytest.mark.parametrize("change", [{"seed": 2}, {"settings": "side=12 jump=4"}])

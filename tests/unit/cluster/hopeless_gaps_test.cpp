@@ -467,6 +467,19 @@ TEST_F(ImportOnFourMachines, OutlivesAnyTwoOnceThereIsRoomAgain) {
   EXPECT_TRUE(outlives_any_two());
 }
 
+TEST_F(ImportOnFourMachines, FullDisksAreNotAskedAgainAndAgainForACopyOfThePreviousSave) {
+  lose([&, is_first = true](const SaveId& id, bool is_blob) mutable {
+    return id.step == 10 && !is_blob && std::exchange(is_first, false);
+  });
+  leave_room(1000);
+  const auto log = std::make_shared<spdlog::sinks::ringbuffer_sink_st>(10'000);
+  const auto usual_logger = spdlog::default_logger();
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("", log));
+  cluster.world.run_for(2min);
+  spdlog::set_default_logger(usual_logger);
+  EXPECT_THAT(log->last_formatted(), testing::Not(testing::Contains(testing::HasSubstr("cannot make all"))));
+}
+
 /// Expected to fail: see L20 in the README's known issues.
 TEST_F(ImportOnFourMachines, OutlivesAnyTwoWhileTheDisksAreFull) {
   have_previous_save_make_way();

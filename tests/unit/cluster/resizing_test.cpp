@@ -368,13 +368,15 @@ class DrainThatWaitsForMemory : public Resizing {
  protected:
   void SetUp() override {
     begin(3, tissue(400), {.memory_limit_bytes = 8 << 20});
-    leaver = cluster->followers()[0];
+    leaver = choose_leaver();
     other = cluster->followers()[1];
     start_draining({leaver});
     step = told->progress;
     cluster->await([&] { return told->progress > step + 20; });
     ASSERT_EQ(draining, 1);
   }
+
+  virtual sim::Machine* choose_leaver() { return cluster->followers()[0]; }
 
   bool goes_on_waiting() {
     cluster->await([&] { return draining == 0 || told->progress > step + 80; });
@@ -399,6 +401,18 @@ TEST_F(DrainThatWaitsForMemory, GoesOnWaitingAfterARollback) {
 }
 
 TEST_F(DrainThatWaitsForMemory, GoesOnWaitingWhileAMachineIsAway) {
+  other->cut_power();
+  cluster->world.run_for(1min);
+  other->start();
+  ASSERT_TRUE(goes_on_waiting());
+  expect_end_with_another_machine();
+}
+
+class DrainOfTheCoordinatorThatWaitsForMemory : public DrainThatWaitsForMemory {
+  sim::Machine* choose_leaver() override { return &cluster->coordinator(); }
+};
+
+TEST_F(DrainOfTheCoordinatorThatWaitsForMemory, GoesOnWaitingWhileAMachineIsAway) {
   other->cut_power();
   cluster->world.run_for(1min);
   other->start();
