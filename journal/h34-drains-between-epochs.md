@@ -17,3 +17,5 @@ A drain that begins before an epoch has measured its memory does not wait either
 **An attempt that failed.** A retained node was at first left out if a link test had found one of the crew's links broken. That lost it after a power cut of another machine.
 
 **The tests.** In `DrainThatWaitsForMemory`, `GoesOnWaitingAfterARollback` and `GoesOnWaitingWhileAMachineIsAway` failed before. `GoesOnWaitingUnderAnotherCoordinator` is expected to fail.
+
+**A drained coordinator** resigned after another machine had been away for 20 s, and its drain then ended. A tester of the fix found that. It now keeps its role while the run needs its memory: `DrainOfTheCoordinatorThatWaitsForMemory`.

@@ -80,3 +80,5 @@ What an earlier version left beside a link is still not found from the target's 
 **The test.** `test_an_import_through_links_is_known_by_the_files_beside_each` in `test_slurm_job.py`.
 
 **What it cost.** A chain of jobs that an earlier version began with such a link, and so without those files, is refused as another first state. It goes on if `--import` is left out.
+
+**A link that leads nowhere yet** got no lock, so two exports through it could mix their steps. A tester of the fix found that. The lock is now named after the link's end: `test_a_second_export_to_the_same_place_is_refused`.

@@ -17,3 +17,5 @@ So with four machines or more, a piece of an import gets a third copy if its two
 
 **What remains.** That copy is made only if the disks have room for it beside two saves, and only after the save that calls for it. Taking the room regardless would fail runs that fit.
 An idle cluster looks again only when its record or its copies change. `OutlivesAnyTwoWhileTheDisksAreFull` is expected to fail.
+
+**A fault of the fix.** On full disks the copy of the save before the last was tried every 5 s for ever. It is no longer tried where no disk has room: `FullDisksAreNotAskedAgainAndAgain...`.

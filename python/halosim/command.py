@@ -205,6 +205,11 @@ class Background:
     def has_failed(self) -> bool:
         return self._failure is not None
 
+    def is_behind(self, step: int) -> bool:
+        """Whether the command did begin, but has told of no saved step as late as this."""
+        told = (event["step"] for event in self._events if event["event"] in ("saved", "stopped", "done"))
+        return bool(self._events) and max(told, default=-1) < step
+
     def end(self) -> None:
         """Asks the command to end, and waits until it has. A run saves the step that it has reached."""
         self._process.terminate()

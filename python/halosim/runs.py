@@ -147,8 +147,14 @@ class Run:
     def _events(self) -> Generator[Event, None, None]:
         if self._process and self._process.has_ended:
             with contextlib.suppress(HaloError):  # its own events then tell what there is to tell
-                phase = self.status().phase
-                if phase == "active" or (phase == "failed" and not self._process.has_failed):
+                now = self.status()
+                if now.phase == "failed":
+                    was_resumed = not self._process.has_failed
+                else:
+                    was_resumed = now.phase == "active" or bool(
+                        now.saved and self._process.is_behind(now.saved.step)
+                    )
+                if was_resumed:
                     self._process = None  # somebody else has resumed the run
         process = self._process or Background("watch", *self._where())
         try:

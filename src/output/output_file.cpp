@@ -76,8 +76,9 @@ OutputLock::OutputLock(const fs::path& out) {
   if (std::error_code unknown; fs::is_other(name, unknown)) return;  // a device or a pipe
   if (struct stat link{}; lstat(name.c_str(), &link) == 0 && S_ISLNK(link.st_mode)) {
     std::error_code leads_nowhere;
-    name = fs::canonical(name, leads_nowhere);
-    if (leads_nowhere || link.st_uid != geteuid()) return;  // Another user's link may lead anywhere.
+    if (link.st_uid != geteuid()) return;  // Another user's link may lead anywhere.
+    const fs::path target = fs::canonical(name, leads_nowhere);
+    name = leads_nowhere ? end_of_links(name) : target;
   }
   path_ = name.parent_path() / fmt::format(".{}.halo-lock", name.filename().string().substr(0, 200));
   while (!file_.is_open()) {

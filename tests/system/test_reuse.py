@@ -379,11 +379,13 @@ def test_python_stops_or_awaits_its_run_that_another_has_resumed(call, run_dir, 
         other.finish(code=1)
 
 
-def test_python_tells_the_steps_of_its_run_that_another_has_finished(run_dir, monkeypatch):
+def test_python_tells_the_steps_of_its_run_that_another_has_taken_further(run_dir, monkeypatch):
     monkeypatch.setenv("HALO", str(HALO))
     own = halosim.start("epidemic", seed=1, steps=10**9, dir=run_dir, threads=1, save_every=50)
     next(own.saved_steps())
     own.stop()
-    last = own.status().saved.step + 5
-    halo("resume", run_dir, "--steps", last, "--threads=1")
+    with Process("resume", run_dir, "--threads=1", "--json") as other:
+        other.wait_for("saved")
+        halo("stop", run_dir)
+        last = other.finish(code=1).events("saved")[-1]["step"]
     assert [saved.step for saved in own.wait().saved_steps()][-1] == last

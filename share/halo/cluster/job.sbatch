@@ -169,16 +169,25 @@ archive_steps() {
   return "$failed"
 }
 
-# An upgrade may replace `halo` by one that cannot speak to this job's nodes. So the job keeps a copy of the
-# program that is watching, and turns to that once the two differ.
+# An upgrade may replace `halo`, or a link to it, by one that cannot speak to this job's nodes. So the job keeps
+# a copy of the program that is watching, if there is room, and turns to that once the installed one changes.
 program=
+engine=
+installed() { realpath "$(command -v halo)" && cksum <"$program"; }
+copy_program() {
+  engine=$(mktemp -d -p "${HALO_SCRATCH:-${TMPDIR:-/tmp}}" engine-XXXXXX) &&
+    mkdir "$engine"/{bin,lib} && cp "$program" "$engine/bin" &&
+    find "${program%/*}/../lib/" -maxdepth 1 -name '*.so*' -exec cp -t "$engine/lib" {} + &&
+    "$engine/bin/halo" --version >/dev/null
+}
 outlast_upgrade() {
-  local copy=$folder/engine running
+  local running
   if [[ $program ]]; then
-    cmp -s "$program" "$copy/bin/halo" || [[ $PATH == "$copy/bin:"* ]] || PATH=$copy/bin:$PATH
+    [[ ! $engine || $PATH == "$engine/bin:"* || $(installed 2>&1) == "$at_first" ]] || PATH=$engine/bin:$PATH
   elif running=$(readlink "/proc/$watch/exe") && [[ $running == */halo ]]; then
-    mkdir -p "$copy"/{bin,lib} && cp "$running" "$copy/bin" &&
-      find "${running%/*}/../lib/" -maxdepth 1 -name '*.so*' -exec cp -t "$copy/lib" {} + && program=$running
+    program=$running
+    at_first=$(installed 2>&1)
+    copy_program || { rm -rf "$engine" && engine=; }
   fi
 }
 
@@ -226,7 +235,7 @@ scontrol show hostnames | sed "s/$/:${HALO_PORT:-7400}/" >"$folder/addresses"
 xargs halo cluster init --out "$HALO_CLUSTER" --etcd-client-port 0 --etcd-peer-port 0 \
   < <(head -n 3 "$folder/addresses") >/dev/null
 srun --ntasks-per-node=1 --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0 "$examples/job-node" "$folder" &
-trap 'kill "${watch:-}" 2>/dev/null || true; scancel --signal=TERM "$SLURM_JOB_ID"; wait; rm -rf "$folder/engine"' EXIT
+trap 'kill "${watch:-}" 2>/dev/null || true; scancel --signal=TERM "$SLURM_JOB_ID"; wait; rm -rf "$engine"' EXIT
 
 # A new cluster waits for all its keepers, since a silent one might hold earlier runs. This job knows that none does.
 halo submit "${options[@]}" || {

@@ -436,8 +436,8 @@ bool RunJob::is_in_own_setup() const {
 
 bool RunJob::is_at_rest() const {
   const RunRecord* run = registry_.active_run();
-  return registry_.idle() && !epoch() &&
-         (!run || !run->stepping() || launcher_.lacks_nodes() || is_in_own_setup());
+  const bool can_go = launcher_.lacks_nodes() && !launcher_.retains(services_.name);
+  return registry_.idle() && !epoch() && (!run || !run->stepping() || can_go || is_in_own_setup());
 }
 
 }  // namespace halo

@@ -121,7 +121,8 @@ Repairer::Shortfall Repairer::shortfall_of_previous(const RunRecord& run) {
       return member.leaving && !tried_[member.enrolment].contains(Custodian::key_of(piece));
     };
     if (!custodian_.count(piece).meets(shortfall.redundancy) &&
-        (is_imported || std::ranges::any_of(piece.holders, awaits_try)))
+        ((is_imported && !custodian_.lacks_room_for_copy(piece, shortfall.redundancy)) ||
+         std::ranges::any_of(piece.holders, awaits_try)))
       shortfall.pieces.push_back(piece);
   }
   if (shortfall.pieces.empty()) return shortfall;
