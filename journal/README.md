@@ -142,6 +142,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [l17-export-through-a-link.md](l17-export-through-a-link.md) | A failed export through a link destroys the earlier file |
 | [l9-written-and-synced.md](l9-written-and-synced.md) | Success was reported for what was not written |
 | [l16-saves-of-late-holders.md](l16-saves-of-late-holders.md) | A repair of the record gives up a save whose holders have yet to join |
+| [l18-damaged-record-at-the-witnesses.md](l18-damaged-record-at-the-witnesses.md) | The witnesses synced a damaged record |
 | [u1-u2-upgrades.md](u1-u2-upgrades.md) | Upgrades lost a run, or gave stale answers |
 | [l11-refused-overwrite.md](l11-refused-overwrite.md) | A refused `--overwrite` had deleted the run |
 | [l12-refused-restart.md](l12-refused-restart.md) | A job's node lost its data if a later start was refused |

@@ -1,5 +1,7 @@
 # A1: Two machines of three run, and wait for an operator
 
+The documents of 1c83617 admitted it, and the review of that commit listed it as a bug.
+
 **How it shows.** Of three machines, A is away, so B and C become the only witnesses. B is lost, and A starts again. A and C wait for B, or for `halo cluster recover`.
 A majority of three fixed seats would go on. `test_absent_witnesses.py` shows it, and is expected to fail.
 

@@ -1,5 +1,7 @@
 # A2: A first start waits for all keepers
 
+The documents of 1c83617 admitted it, and the review of that commit listed it as a bug.
+
 **How it showed.** A Slurm job with a dead machine among its first three did nothing, although docs/cluster.md said that nodes may start at any time.
 
 **Why the nodes cannot go on by themselves.** Two keepers with empty folders and unused files, beside a silent third, are one of two things: a new cluster with a dead machine,

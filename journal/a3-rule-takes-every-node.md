@@ -1,5 +1,7 @@
 # A3: a rule that got its node killed took one node after another
 
+The documents of 1c83617 admitted it, and the review of that commit listed it as a bug.
+
 **How it showed.** With nothing to restart the nodes, each recovery gave the guilty agent to another node, until the witnesses had no quorum.
 
 **The cause.** Only a node's next process reads [the trace of its calls](runaway-rules.md). Without one, the death looked like any lost machine.

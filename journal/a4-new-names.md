@@ -1,5 +1,7 @@
 # A4: a node that restarted under a new name escaped probation
 
+The documents of 1c83617 admitted it, and the review of that commit listed it as a bug.
+
 **How it showed.** A container that was restarted every 10 s, each time with a new name, got work each time, and cost a rollback each time.
 
 **The cause.** Failures were counted by name.

@@ -84,3 +84,5 @@ the plug-in again after 5 s, 10 s and so on, to try beside the run, so it costs 
 The coordinator needs the model too. If it only resigned, a model that no node can load would go through one election for each node. So it has all
 members try, and resigns if one can. The run fails if none can and no node has joined for 15 s. We first waited only until the roster had settled, which takes 2 s,
 and seed 600000771 failed a run before the sound nodes had found the new coordinator.
+
+**Tests.** `BrokenLinks` and `UnloadableModel`. The kills from outside are in [runaway-rules.md](runaway-rules.md).

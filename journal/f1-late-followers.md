@@ -1,5 +1,7 @@
 # F1: a new coordinator began without nodes that still trusted the old one
 
+The project's own tests found it, and the review of 1c83617 traced its cause.
+
 **How it showed.** `test_nodes_lost_in_the_middle_of_solving_change_nothing[19]` failed now and then on a loaded machine. It killed a node that
 had no region, and waited for a recovery that never came. For users it cost only time: the late nodes joined afterwards.
 

@@ -1,5 +1,7 @@
 # F2: clients advised `recover` for sound machines
 
+The project's own tests found it, and the review of 1c83617 traced its cause.
+
 **How it showed.** `test_link_that_drops_only_large_packets[coordinator-in]` failed in 11 of 90 runs under heavy load: a watcher printed the
 advice to name four working machines to `halo cluster recover`.
 

@@ -1,5 +1,7 @@
 # F3: padding from a rule's stack
 
+The project's own tests found it, and the review of 1c83617 traced its cause.
+
 ## How it showed
 
 `simulation_replays` failed now and then: a seed gave another trace the second time.

@@ -1,5 +1,7 @@
 # F4: local runs took each other's ports
 
+The project's own tests found it, and the review of 1c83617 traced its cause.
+
 **How it showed.** Any test of `halo run` could fail beside others, with a node that "cannot listen" on its own port: 8 of 334 runs where ports
 were few.
 

@@ -1,5 +1,7 @@
 # F5: two more tests that failed now and then
 
+The project's own runs of the tests found these.
+
 **`role("worker")`** raised `StopIteration` in a cluster of four whose only node outside the keepers was the coordinator. That was the harness's
 mistake. It now returns a keeper that does not coordinate, whose loss asks more of the cluster than a worker's.
 

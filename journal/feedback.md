@@ -41,7 +41,7 @@ fire again. So endings up to the last announced step are passed over, and all ar
 ## A run that continues from its end
 
 `job.sbatch` submits with `--from latest`. Queued twice, it took a run that had ended at step 157 on to 400: the ending fires in one step only, and
-the second run began after it.
+the second run began after it. An independent test found that (K10).
 
 | Option | |
 | --- | --- |
@@ -53,3 +53,5 @@ the second run began after it.
 a condition holds and then treating it is what branches are for. So does `halo resume --steps`, as was documented. Both now warn. A request to resume names the ending
 that its client knows of, so one that is repeated after a change of coordinator cannot pass an ending that came meanwhile.
 Runs that ended under earlier versions lack the mark in their record, so resuming those further gives no warning.
+
+**Tests.** `test_a_run_that_continues_one_which_has_ended_makes_no_step` and `test_a_second_slurm_job_leaves_a_run_that_has_ended_on_its_condition`.

@@ -1,5 +1,7 @@
 # H1: an uneven state failed on nodes that had room for it
 
+The review of 1c83617 found the first cases.
+
 **How it showed.** A run `--from` an archive whose cells had gathered at one end failed on the four nodes that had made it: one was given 94.5 MiB, and had room for 62.5.
 At 1c83617 losing or adding a machine did the same to a small tissue in a large world. Those cases later held, but only because the pieces' boxes enclosed the tissue, and nodes now join
 without a restore. With a hundred stray cells elsewhere, or a first state in a corner that `world.populated` does not name, the run failed as before.

@@ -1,5 +1,7 @@
 # H2: the same trouble came back for ever, and nobody was blamed
 
+The review of 1c83617 found the first cases.
+
 **How it showed.** With no fault that the documents exclude, a run went back to one step again and again, and neither saved nor failed:
 two full disks among six, a quota, disks that take 3 s for a sync, a coordinator whose connections were reset every 8 s, a link that damaged
 frames, and a world with a side of 1e-120. In the simulator, no client was answered while a proof of office took over 3 s.
@@ -100,7 +102,7 @@ All 62 runs on 4 to 6 nodes are now done, within 7 minutes. The six on 3 nodes f
 ## Messages without a checksum
 
 **How it showed.** An independent tester changed a bit in a coordinator's larger messages before they were encrypted. The run stood still in five of six tries, and gave no reason. A developer then aimed the same fault
-at the record. The witnesses synced a damaged record and confirmed it, so a power cut would have left none that could be read. A record that was damaged on its way to etcd stopped every later coordinator.
+at the record, and found [L18](l18-damaged-record-at-the-witnesses.md). And a record that was damaged on its way to etcd stopped every later coordinator.
 
 **The cause.** Only frames and pieces had checksums. Control messages, the keepers' messages and the record relied on TLS, which cannot see damage that is done before it. The tests of large messages passed, since the
 bit fell in their padding, while the keepers refused each request to secure the record, which was repeated for ever.

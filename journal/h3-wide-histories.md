@@ -1,5 +1,7 @@
 # H3: a wide history was never saved
 
+The review of 1c83617 found the first cases.
+
 **How it showed.** A quick model with six histograms of 4,096 bins went back to its first step for ever, with no fault. So did one with 220 readings of the longest lag.
 
 **The cause.** The history between two saves is one blob, of at most 48 MiB. A save was planned once the rows that had *arrived* passed 16 MiB, but by then the plans were up to 272

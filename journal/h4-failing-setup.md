@@ -1,5 +1,7 @@
 # H4: a `setup` that failed only on the nodes took the cluster down
 
+The review of 1c83617 found the first cases.
+
 **How it showed.** A `setup` read a table that only the client had, and so looped or crashed on the nodes. Each new coordinator loaded the model
 and was lost in turn. The run never failed, could not be stopped, and the cluster took no other.
 

@@ -1,5 +1,7 @@
 # H5: Nodes that return, and cannot rejoin
 
+The review of 1c83617 found the first cases, but for the node that is out of etcd's reach, which was known before.
+
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
 | A node that restarted out of every etcd member's reach never rejoined | Only the store said who leads, and an invitation counts only for a node that has followed somebody | After 15 s without a coordinator, a node asks the witnesses in turn. The store could have given the same answer, slowly, and the role is still won only there | `OneThatRestartsLearnsFromAWitnessWhoLeads` |

@@ -1,5 +1,7 @@
 # H6: sound models that failed
 
+The review of 1c83617 found the first cases.
+
 | What failed | Cause | Fix |
 | --- | --- | --- |
 | A substance that had decayed to 10^-160 | The solver's sums of products underflowed | [They are scaled](w4-substances-and-walls.md) |

@@ -1,5 +1,7 @@
 # H7: readers failed or never ended
 
+The review of 1c83617 found the first cases.
+
 **How it showed.** `archive` and `verify` of an active run said that no sound copy was left, if the coordinator restarted or the reader paused or computed
 for 30 s. Over a slow link `watch` fetched one answer again and again. `watch --timeout` never ended once it had begun. A model that printed in its destructor
 broke `--json`, and `halosim.run` never returned. `status` of a local run failed now and then at a resume.

@@ -1,5 +1,7 @@
 # H8: results could not be read
 
+The review of 1c83617 found the first cases.
+
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | VTK found no values in a grid of one step, or of a flat world | It expects no axis that has one entry, in time or space | Those axes are left out |

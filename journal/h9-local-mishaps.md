@@ -1,5 +1,7 @@
 # H9: local commands crashed or refused after small mishaps
 
+The review of 1c83617 found the first cases.
+
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | A plug-in that was cut short killed the command with SIGBUS, and from the cache it did so for ever | The loader maps what the header promises | It is refused if it ends before its table of sections. One in the cache is built again |

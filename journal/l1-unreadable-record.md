@@ -1,5 +1,7 @@
 # L1: a record that was committed, and could not be read back
 
+The review of 1c83617 found the first cases.
+
 **How it showed.** After a restart no node would coordinate, so every run was out of reach. A sweep of 1,100 short runs got there, and so did one observable
 whose name had surrogates. Short of that, the 19th tiny run of a sweep failed for lack of room (part of H3), a model in a file with a Latin-1 name
 never began, and a run below a folder with such a name could not be read.

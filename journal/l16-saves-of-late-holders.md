@@ -1,6 +1,6 @@
 # L16: A repair of the record gives up a save whose holders have yet to join
 
-**How it showed.** A reading of `take_saves` suggested it, and a unit test showed it. We have not seen it on a cluster. A run that began with an import has two histories, and they meet while some
+**How it showed.** A reading of `take_saves` suggested it (whose, is not on record), and a developer's unit test showed it. We have not seen it on a cluster. A run that began with an import has two histories, and they meet while some
 holders are away. The shorter history's last save was kept only if it could be read at that moment. If the import and the longer history's saves were lost, it was the only state left, and the record no longer listed it.
 
 **The cause.** A save whose holders are late looks like one that is lost. Giving one up costs only time while the run can be recomputed, and that was assumed.

@@ -1,6 +1,6 @@
 # L17: A failed export through a link destroys the earlier file
 
-**How it showed.** A reading of `PendingPath` suggested it, and a test showed it. If `--out` was a symbolic link, an export that failed left part of its rows in place of the earlier file.
+**How it showed.** A reading of `PendingPath` suggested it (whose, is not on record), and a developer's test showed it. If `--out` was a symbolic link, an export that failed left part of its rows in place of the earlier file.
 Another test showed that root wrote through another user's link, if a link of its own led to that one.
 
 **The cause.** Every link was written in place, as a device is, so that `/dev/stdout` would work. Only the first link's owner was looked at.

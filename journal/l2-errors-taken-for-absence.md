@@ -1,5 +1,7 @@
 # L2: An error was taken for absence
 
+The review of 1c83617 found the first cases.
+
 **How it showed.** `halo run --reuse` deleted a finished run whose record it could not open, and exited with 0. `halo drain` released the last
 copy of a piece while the node could not list its disk, as when it had no file handles left. A run went back to step 0 for the same reason.
 

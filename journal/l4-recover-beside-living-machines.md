@@ -1,5 +1,7 @@
 # L4: `recover` beside machines that live
 
+The review of 1c83617 found the first cases, but for the deleted import, which an attack on the entries found.
+
 An operator cannot tell a cut from a death, so the rule that named machines must not return has gone. [Entries](entries.md) had already made a stale record
 harmless to confirmed runs, and the command already waited until a loss could have been noticed. Four faults were left.
 

@@ -1,5 +1,7 @@
 # L5: A folder was locked by its inode and written by its path
 
+The review of 1c83617 found the first cases.
+
 **How it showed.** Nodes that started three seconds before their disks were mounted wrote an empty record over every real one. After
 `rm -r a; halo run --dir a`, a run that was still going put its result into the new run's folder. Where `flock` is not supported, two runs shared a folder.
 

@@ -1,5 +1,7 @@
 # L6: a repeated submit deleted the run that it had made
 
+The review of 1c83617 found the first cases.
+
 **How it showed.** `halo submit --from cluster.toml --steps 60 --forget-earlier`, given twice, made two runs, and the second deleted the first with its kept steps.
 
 **The cause.** A submission is known again by the fingerprint of its definition, which includes the digest of the first state. `--from` a cluster means

@@ -1,5 +1,7 @@
 # L7: the Slurm job discarded results
 
+The review of 1c83617 found the first cases.
+
 **How it showed.** A job ended with code 0 and its result was gone, if another run had left a `step-N` of the same number. A job that failed
 before its first save moved `latest` to `step-0`. With `--watch` nothing was archived at the time limit. With `--import` the job could not be repeated.
 

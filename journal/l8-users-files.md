@@ -1,5 +1,7 @@
 # L8: A user's own files were deleted
 
+The review of 1c83617 found the first cases.
+
 **How it showed.** `halo node --data X` deleted all of `X/incoming`. `halo resume DIR` replaced a cluster's file and key if `DIR` had `nodes/0`.
 By the same habit, `--overwrite` took a user's files in `logs/`, `keys/` and `nodes/`, each `resume` emptied `keys/`, and an export deleted `OUT.partial`.
 

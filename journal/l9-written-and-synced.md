@@ -1,5 +1,7 @@
 # L9: Success was reported for what was not written
 
+The review of 1c83617 found the first cases.
+
 **How it showed.** A step was announced although `close` had reported a lost write, as NFS does. `run.json`, `model.so` and the names of new folders were never
 synced, so a power cut could leave saved steps out of reach. Commands with one `--out` shared a draft, and the one that succeeded left the other's bytes.
 

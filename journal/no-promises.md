@@ -53,6 +53,8 @@ The timer cannot run `monolayer` and `spheroid`. Three pairs of `halo run` on on
 **What is lost.** A term that returns early, and computes after that, is no longer vectorised with AVX2. A step of such a model took 11% longer.
 [api.md](../docs/api.md) says how to write it otherwise.
 
+**Test.** `test_a_term_may_have_a_local_array`.
+
 ## What remains
 
 - `-fopenmp-simd` is gone too. No header used it, and it let a model's own `omp simd` reorder a sum.

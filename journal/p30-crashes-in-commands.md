@@ -1,5 +1,7 @@
 # P30: a model's crash killed the command
 
+Who first noticed it is not on record.
+
 **How it showed.** When a rule overflowed its stack or crashed otherwise, `halo reference`, `check` and `verify --sample` named the line and then died of the signal.
 So did any command in whose process `setup` crashed. A crash in a destructor or in a model's own thread was not named at all. P30 promises that no command dies of a signal.
 

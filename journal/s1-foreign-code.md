@@ -1,5 +1,7 @@
 # S1: other users' code
 
+The review of 1c83617 found the first cases.
+
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | `halo --version` ran `./libcsv.so.3` | CMake ends a built program's search path with an empty entry, to make room for the installed one | The build has the installed path from the start |

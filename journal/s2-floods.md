@@ -1,5 +1,7 @@
 # S2: callers without the key took the descriptors and memory of a node and its etcd, and kept peers out
 
+The review of 1c83617 found the first cases.
+
 **How it showed.** 1,200 silent connections left a node with no descriptor for its files, so runs failed or rolled back. Some thousands of
 handshakes that never ended took it, or its etcd, past its memory limit.
 

@@ -1,5 +1,7 @@
 # S3: an HDF5 import was more than data
 
+The review of 1c83617 found the first cases.
+
 **How it showed.** A compressed chunk that was too short, or a sound file with filling turned off, put the command's heap into agents' fields, with exit code 0.
 One changed byte killed the command. A big-endian number that did not fit its field wrapped round.
 

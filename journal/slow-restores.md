@@ -43,3 +43,5 @@ The one that is left at 1.5 s, seed 89, saves steadily. It runs out of time beca
 
 A later campaign found a third cause, in 1 of 3,000 schedules (seed 2200614). To let the failing node join, the run stored its state without announcing it. When the node failed again,
 the recovery gave that state up, and repeated 55 s of work, twice. After a lost node the run now goes on from that state. Clients are still told the last saved step, the only one that they know.
+
+**Tests.** `SlowHolder`, and the simulation's two encores.

@@ -119,6 +119,7 @@ We then gave the reference random equations, with clearances up to 10^60 and tol
 
 So the solver can still fail, and its advice mattered. It had told every steady substance to get decay or consumers. Now it says so only if nothing
 was removed in any cycle, and otherwise names only settings that the substance has. The tests follow the advice, which must then help.
+`Convergence.AgentsWithHugeClearancesActLikeFixedVoxels` tests the sinks.
 
 ## Mass
 

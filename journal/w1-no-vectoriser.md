@@ -1,5 +1,7 @@
 # W1: no compiler vectorises anything
 
+The review of 1c83617 found the first cases.
+
 ## How it showed
 
 With no fault, and with exit code 0:

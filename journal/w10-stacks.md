@@ -1,5 +1,7 @@
 # W10: one size of stack
 
+The review of 1c83617 found the first cases.
+
 ## How it showed
 
 A rule with an array of 5 MB ran on one thread. On several, most runs crashed, and some ended with wrong bits.

@@ -1,5 +1,7 @@
 # W11: checks passed what was wrong, and exports misled
 
+The review of 1c83617 found the first cases.
+
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | `diff` called an empty copy the same | It compared recorded digests | It verifies both states first, and matches names too |

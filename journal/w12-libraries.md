@@ -1,5 +1,7 @@
 # W12: `chance`, the eaten eater, and a neurite's diameter
 
+The review of 1c83617 found the first cases.
+
 **`chance(p)` was never true below 1.2e-10,** and was off by up to that much for any *p*, since it compared one word of 32 bits. It now draws another word when the
 first leaves the answer open, and so is exact. That happens once in 2^32 calls, so only runs with billions of calls change. The test finds, by bisection over the
 words, the probability with which it is true: `Random.ChanceIsExactForTinyProbabilitiesToo`.

@@ -1,5 +1,7 @@
 # W2: an import made ids twice
 
+The review of 1c83617 found the first cases.
+
 **How it showed.** A run that imported an export with the same seed had a fifth of its ids or more twice. Each layout then gave other
 bits, and `verify` said intact. So did a `--from-step` below the export's, also with runs of other seeds between.
 

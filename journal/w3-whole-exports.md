@@ -1,5 +1,7 @@
 # W3: a continued run lost or swapped state
 
+The review of 1c83617 found the first cases.
+
 **How it showed.** After an export and an import with `--from-step`, a therapy was given twice. A branch into a model that declared its grids or kinds in
 another order gave oxygen the toxin's values, or turned prey into hunters. The imported step of a run had NaN for the voxels that the file left out, and another digest than the
 reference's. `--import ""` was ignored.

@@ -1,5 +1,7 @@
 # W4: substances passed through impermeable walls
 
+The review of 1c83617 found the first cases.
+
 **How it showed.** At the default tolerance of 1%, a sealed shell had 95% of the outside level after one step. A sealed chamber drifted
 further in each step. A steady substance lost the mass of any place with no way out. Walls that were only slow, and dense sinks, gave errors of
 up to 84% of the largest value. The reference agreed, since it took the same path.

@@ -1,5 +1,7 @@
 # W5: `plot.share` put a sparse population into one slab
 
+The review of 1c83617 found the first cases.
+
 **How it showed.** 100 agents in 10 × 10 × 10 plots all lay in the last tenth of x. So did `spheroid`'s immune cells, if they were few. With 1,100 agents, that
 tenth had twice the density.
 

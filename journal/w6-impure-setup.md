@@ -1,5 +1,7 @@
 # W6: `setup` was not the same everywhere
 
+The review of 1c83617 found the first cases.
+
 **How it showed.** A `setup` read its agents from a file, of which one node had an older copy. The run ended with 2,686 agents of 3,000, and exit code 0.
 A resume in another folder went on to other bits, and `--reuse` gave the result for the old file. A `setup` that changed a global gave wrong bits
 from a cluster's second run on. And each new setting left a descriptor open on every node (part of H3), until a long sweep failed.

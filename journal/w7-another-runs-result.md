@@ -1,5 +1,7 @@
 # W7: another run's result, with exit code 0
 
+The review of 1c83617 found the first cases.
+
 | How it showed | The cause | The fix |
 | --- | --- | --- |
 | `submit --steps 30 --watch`, repeated after `resume --steps 60`, reported step 60 | A run keeps the fingerprint of its submission | `submit` compares the run's end with its own, and refuses. A new fingerprint would have let the repeat make a new run, and delete the old with `--forget-earlier` |

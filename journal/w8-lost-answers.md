@@ -1,5 +1,7 @@
 # W8: a command whose answer was lost acted twice
 
+The review of 1c83617 found the first cases.
+
 **How it showed.** One `halo stop` stopped its run and, when its link returned, the next run too. One `halo resume` undid a later stop.
 
 **The cause.** A client repeats a request until it is answered. "The latest run" was looked up anew each time, and what had been done for whom was only in one

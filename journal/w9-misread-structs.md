@@ -1,5 +1,7 @@
 # W9: structs that the engine misread
 
+The review of 1c83617 found the first cases.
+
 ## How it showed, and why
 
 | A model had | What happened | Cause |

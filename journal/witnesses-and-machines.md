@@ -34,3 +34,5 @@ Without the store a node is not enrolled, so it holds no copy, and nothing can b
 
 A witness tells the steward of its last five followers. Those now include each machine among them before a second node of any, or the one node of a second machine would
 seldom be seen among hundreds of the first.
+
+**Test.** `test_nodes_of_one_machine_do_not_take_every_witnesss_seat`.

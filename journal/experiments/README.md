@@ -1,6 +1,7 @@
 # Experiments
 
 The programs and patches behind the journal's figures. They are not part of the build. Each patch begins with the commit to which it applies.
+They are not kept up to date, and most no longer apply to the present code. At 3edceea we checked that each of the twelve applies to its own commit.
 
 3a68d03 joined many drafts into one commit. The journal names those drafts beside their figures, but they are not in the history.
 Four patches were written for them, and apply to no commit that is. They can still be read, with `git show 3a68d03:journal/experiments/NAME`:
