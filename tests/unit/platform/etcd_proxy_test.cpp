@@ -176,6 +176,14 @@ TEST_F(EtcdProxyTest, OverheardCallsKeepOutNeitherClientsNorPeers) {
     return !error;
   };
   EXPECT_TRUE(peer_gets_through() || peer_gets_through());
+
+  for (Tcp::socket* first : {&flood[0], &flood[1]}) {
+    first->non_blocking(true);
+    std::array<char, 1> byte{};
+    SocketError error;
+    first->read_some(asio::buffer(byte), error);
+    EXPECT_EQ(error, asio::error::would_block) << "there was no room until the flood's calls had timed out";
+  }
 }
 
 TEST_F(EtcdProxyTest, ACallToAFrozenPeerEndsAndAFormerPeersSocketGoes) {
