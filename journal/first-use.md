@@ -74,3 +74,10 @@ The two new failures had both passed in the first run, and we did not establish 
   with six rivals. Here it was also niced, below whatever else the machine ran on that core.
   We later ran it at `nice 19` with six more rivals on that core that were not niced. The node's loop got 0.2% of the core, and the
   test had not ended after 90 s. Without `nice` it passed beside the same rivals in 18 s. So the likely cause is that the node hardly ran.
+
+## Again, at 3edceea
+
+In a new root of the same kind, with Debian 12.15, `scripts/demo` worked at the first try, and its two digests were equal. It took 47 minutes, nearly all for the build, with three jobs under `nice` and a load of 75 to 200.
+
+`scripts/test format` installed its Debian packages. Then pip could not verify our mirror of PyPI, since `ca-certificates` had replaced the certificates that we had put into the root. With those put back, it
+installed the rest, and the stage passed. **No other stage was run there.**

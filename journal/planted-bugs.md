@@ -63,6 +63,39 @@ is synced, deletion for the record's silence, and a run id used again. The 300 s
 
 The real processes no longer caught bugs 4 and a. For a, the entries may now repair what the bug loses; we did not look into either.
 
+## At 3edceea
+
+All 19 were caught. The machine was too busy for `plant.py`, so we ran only the unit tests nearest to each bug, and seeds 1 to 100 of the simulation for as many as there was time. A dash was not run,
+and **none was tried on real processes.** With no patch, the tests that caught them passed, and so did the 100 schedules. Patches 3, d and e got new lines of context, and make the same changes.
+
+| Bug | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | a | b | c | d | e | f | g | p | q | r |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| A unit test failed | yes | yes | yes | yes | yes | yes | yes | yes | yes | no | yes | yes | yes | yes | yes | yes | yes | yes | yes |
+| Schedules that failed | 98 | 100 | 0 of 20 | 29 | 38 | 18 | 18 | - | - | 20 of 20 | - | - | 28 | 5 | - | - | - | - | - |
+
+The 100 schedules for bug 3 were ended unfinished after 400 s. Bug 5 fails `AwkwardStates` only after other tests have run in the same process, so under `ctest` it is the simulation that must catch it.
+`plant.py` gives each program 1,200 s. The tests of `cluster_test` took about 1,750 s in all on a busy machine, where the build with no patch would therefore fail.
+
+## Fixes taken out again
+
+Some unit tests of [S2](s2-floods.md#tickets), [H2](h2-lasting-troubles.md) and [L18](l18-damaged-record-at-the-witnesses.md) came with their fixes, and had never run without them. At 3edceea we took out one part at a time.
+
+| Without | What failed |
+| --- | --- |
+| The check of a pass's ticket | Three of `PassTest`, and `ACallIsServedThoughManyHostsRepeatItBeforeItArrives`. **`OverheardCallsKeepOutNeitherClientsNorPeers` passed** |
+| The host in a ticket | `ACopyThatComesFirstFromAnotherHost...`, `ACallIsServedThough...` |
+| Its random salt | `IsStaleWithoutATicket...`, `IsNeverFreshAgain...` |
+| The memory of passes | `IsFreshOnceWhereverItStands`, `IsNeverFreshAgain...` |
+| The check of a ticket's form | `NothingElseThatAPortSaysIsATicket` |
+| Sparing callers that have a pass | `NoneWithAFreshPassIsClosedToMakeRoom` |
+| The second call of etcd's client, or the proxy's ticket | `OverheardCallsKeepOut...`, in its present form |
+| The check of a message's checksum | `RefusesWhatWasDamagedBeforeItWasEncrypted` does not end, since it waits for the node to hang up. We killed it after 200 s |
+| The record's checksum | `NoDamagedBitGivesAnotherRecord` |
+| Counting the faults of damaging nodes that a run needs | `ARunThatNeedsSuchNodesForItsCopiesEnds` |
+| Founding a stalled etcd on other nodes | The first case of `LeaveEtcdToSoundMachines` |
+
+The test that passed had waited the 10 s after which the flood's calls time out. It now also demands that the first of those calls are still held, and fails without the check.
+
 ## What the misses taught
 
 - **4.** The bug needs a halo that is late and then comes, from a node that is not dropped. Nearly all faults

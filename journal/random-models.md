@@ -46,5 +46,7 @@ That is no blind trial: the generator was written with those bugs known. `script
 On the mended engine, with g++ 12 and clang++ 14, seeds 1 to 500 had **no failure**: 1,000 references and 2,000 runs, of models with 4.3 million agent-updates in all.
 A model took 35 s of processor time.
 
+At 3edceea, seeds 740,001 to 740,242 had none either: 968 runs, and 1.9 million agent-updates. We had meant to run 500, and these were all that a busy machine did in an hour.
+
 The models are small: they start with about 2,000 agents at most, and run for up to 20 steps. They meet no faults, and no other version of either compiler. A mistake that both
 compilers' plain builds share, or one in our own headers, would not show.

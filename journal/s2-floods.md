@@ -86,7 +86,7 @@ A first call has no ticket, and is stale too. Stale passes get a quarter of the 
 It holds nobody for that round trip, which was the objection to a challenge. Nodes and clients call again at once. A member of etcd sees one call fail, and the proxy has the ticket for its next.
 
 **Tests.** `test_calls_that_were_overheard_before_a_node_started_keep_no_client_out` failed before. `PassTest`, `TcpNetworkTest.ACallIsServedThoughManyHostsRepeatItBeforeItArrives` and
-`EtcdProxyTest.OverheardCallsKeepOutNeitherClientsNorPeers` need tickets, so they could not be run before. The test that no caller with a pass is closed to make room now gives its 300 callers a ticket: without one they are just what a recording is.
+`EtcdProxyTest.OverheardCallsKeepOutNeitherClientsNorPeers` need tickets, so they could not be run before. They [fail if parts of the fix are taken out](planted-bugs.md#fixes-taken-out-again). The test that no caller with a pass is closed to make room now gives its 300 callers a ticket: without one they are just what a recording is.
 
 **Cost.** When over 32 call a port at once, or over 128 in a second, the others need a second connection. Callers through NAT are now protected from their first call, unless each connection comes from another address.
 

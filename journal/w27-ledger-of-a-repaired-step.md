@@ -7,5 +7,6 @@
 **The fix.** That announcement is cut back to the archived step.
 
 **The test.** `tests/unit/output/archived_history_test.cpp`, and `RoundTrip.AnArchiveOfAStepThatWasNotAnnouncedHasItsRows`.
+The tester's two cases were run again on real processes at 3edceea, once each: the archive of step 1536 had 1,536 rows, and that of step 126 had 126.
 
 **What it cost.** Nothing.
