@@ -358,3 +358,16 @@ By someone who had written none of them. **Two replacements each let a defect pa
 | The check's `epochs_again` allows 30 s more if a step is recomputed | The old one was wrong by P17. The new one allows 75 s, and fails on 1c83617, which takes 159 s | Kept |
 
 The changes in the last column have had no reviewer.
+
+## A review of the changes after 3edceea
+
+Testers who had not written the changes read each one.
+
+| Change | Verdict |
+| --- | --- |
+| Three expected failures of W36 and U1 asked for the later run, and now ask that a command without `--run` is refused | Less than they asked. It is accepted, since the two mirror-image records are the same, so that no program could pass the old form |
+| H24's expected failure asked that `--reuse` heeds another `--save-every`, and now asks for a refusal | Less than it asked. The refusal is checked strictly: three options, exit code 2, and an unchanged folder |
+| The simulator's `stop` names its run if it is refused for a rival | It cannot catch a false refusal. Unit tests do |
+| Three tests of links expect the other files beside the link's target | As strict |
+| The Slurm test that loses half its machines no longer signals their ids later | Only its cleaning up has changed |
+| `OverheardCallsKeepOutNeitherClientsNorPeers` asks for service before the flood times out | Stricter: it had passed without the fix. The author of the merge read this one |
