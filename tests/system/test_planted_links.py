@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import BOUND_BY_MODES, HALO, ROOT, Process, Scenario, free_port, halo, run, wait_until
+from known_bugs import expect, known_bug
 
 SMALL = Scenario("spheres", 2, "side=6")
 OTHER_USER = 65534
@@ -271,6 +272,16 @@ def test_an_import_finds_the_files_that_an_earlier_version_put_beside_a_link(wit
     link.symlink_to(link.rename(tmp_path / "a.csv"))
     (head := tmp_path / "head.csv").symlink_to(link)
     assert digest(link) == digest(head) == right
+
+
+@known_bug("L17")
+def test_and_does_not_go_without_them_if_it_is_given_the_targets_own_name(with_grids, tmp_path):
+    export_csv(with_grids, 2, link := tmp_path / "latest.csv")
+    right = digest(link)
+    link.symlink_to(link.rename(target := tmp_path / "a.csv"))
+    imported = import_of(target, code=None)
+    assert imported.code in (0, 2)
+    expect(imported.code == 2 or right in imported.output, "the agents came without their grids")
 
 
 def test_the_files_beside_a_links_target_keep_their_modes_and_their_protection(with_grids, tmp_path):

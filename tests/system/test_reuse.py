@@ -306,6 +306,32 @@ def test_a_command_that_waited_for_the_folder_undoes_no_stop_that_came_meanwhile
         stop_after_a_save(later, run_dir, after=last)
 
 
+def test_nor_one_that_follows_a_resume_with_no_new_save(run_dir):
+    unborn = Scenario(plugin_for_tests("runaway"), 20, "fault=populate")  # it never has a state to save
+
+    def begin_and_stop():
+        with start_run(unborn, run_dir, "--reuse", "--rule-timeout=600") as command:
+            command.wait_for("node")
+            wait_until(lambda: "RUN_ACTIVE" in halo("status", run_dir, "--json", code=None).output, "the run")
+            halo("stop", run_dir)
+            assert not command.finish(code=1).events("saved")
+
+    begin_and_stop()
+    with contextlib.ExitStack() as stack:
+        stack.callback(os.close, folder := os.open(run_dir, os.O_RDONLY))
+        fcntl.flock(folder, fcntl.LOCK_SH)
+        waiter = stack.enter_context(start_run(unborn, run_dir, "--reuse"))
+        wait_until(lambda: has_open(waiter.popen.pid, run_dir.resolve()), "it to ask for the lock")
+        time.sleep(0.1)
+        waiter.popen.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, waiter.popen.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        fcntl.flock(folder, fcntl.LOCK_UN)
+        begin_and_stop()
+        waiter.popen.send_signal(signal.SIGCONT)
+        assert waiter.wait_for("folder")["found"] == "going", "it resumes the run"
+        assert waiter.finish(code=1).events("stopped")
+
+
 SLOW_SYNCS = """#include <sys/syscall.h>
 #include <unistd.h>
 int fsync(int file) { usleep(100000); return syscall(SYS_fsync, file); }
@@ -361,6 +387,21 @@ def test_nor_does_python_take_it_for_the_run_that_it_found(run_dir, monkeypatch)
     monkeypatch.setattr(halosim.launch, "start_local", start_and_overwrite)
     with pytest.raises(halosim.BadInput, match="no such run"):
         halosim.run("epidemic", seed=1, **job).status()
+
+
+def test_nor_for_the_run_that_it_began(run_dir, monkeypatch):
+    monkeypatch.setenv("HALO", str(HALO))
+    start_local = halosim.launch.start_local
+
+    def start_and_overwrite(*arguments, **options):
+        process = start_local(*arguments, **options)
+        list(process.events())
+        run(Scenario("epidemic", 5, seed=2), run_dir, "--overwrite")
+        return process
+
+    monkeypatch.setattr(halosim.launch, "start_local", start_and_overwrite)
+    with pytest.raises(halosim.BadInput, match="no such run"):
+        halosim.run("epidemic", seed=1, steps=5, dir=run_dir, threads=1).status()
 
 
 @pytest.mark.parametrize("call", ["stop", "wait"])
