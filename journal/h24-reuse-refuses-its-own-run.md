@@ -24,8 +24,9 @@ That fix first took a running run for a stopped one, so the second command sat o
 `test_a_command_that_finds_its_run_going_follows_it_at_once_and_undoes_no_stop` shows it.
 
 **A stop that came during the wait.** An independent tester of the clients began equal commands on a new folder, and stopped the run within five seconds. A command that was still waiting for the lock then resumed it.
-A command now remembers which stop, if any, it saw at its first look, and resumes from no other: it reports the run as stopped. Stops are told apart by the run's id and the number of its announcements,
-so one that follows a resume with no new save looks like the one before. `test_a_command_that_waited_for_the_folder_undoes_no_stop_that_came_meanwhile` forces the race.
+A command now remembers which stop, if any, it saw at its first look, and resumes from no other: it reports the run as stopped. `test_a_command_that_waited_for_the_folder_undoes_no_stop_that_came_meanwhile` forces the race.
+Stops were first told apart only by the run's id and the number of its announcements, so one that followed a resume with no new save was still undone, as the author of that fix noted.
+The number of orders that the run has obeyed now counts too: `test_nor_one_that_follows_a_resume_with_no_new_save` failed before.
 
 **A resume that was not yet told.** The same tester saw a waiting command exit with 1 while the run went on. The disks have a resume before the coordinator tells of it, and its watch began in between.
 It now waits while the coordinator says stopped and the disks say active. `test_a_command_follows_a_run_whose_resume_is_slow_to_be_synced` slows the syncs to show it.

@@ -8,6 +8,7 @@
 from __future__ import annotations
 
 import contextlib
+import itertools
 import os
 import tempfile
 from pathlib import Path
@@ -19,7 +20,7 @@ from halosim.command import events_of
 from halosim.display import is_watched, say
 from halosim.errors import BadInput, RunFailed
 from halosim.options import Options, Parameters, PathLike, flags, option_flags, scenario_flags
-from halosim.runs import Run, SavedStep, saved_step_of, start_local
+from halosim.runs import BEFORE_THE_RUN, Run, SavedStep, saved_step_of, start_local
 
 RUNS_FOLDER = "runs"
 
@@ -76,6 +77,9 @@ def start(
         process = start_local("run", *arguments, keep=keep.pop_all(), show_prints=show_prints)
     folder = next(event for event in process.events() if event["event"] == "folder")
     found_id = folder.get("run")
+    if folder["found"] == "nothing":
+        first = itertools.takewhile(lambda event: event["event"] in BEFORE_THE_RUN, process.events())
+        found_id = next((event["run"] for event in first if event["event"] == "submitted"), None)
     if folder["found"] in ("nothing", "unfinished"):
         return Run(
             folder["dir"], process=process, last_step=steps, submitted_steps=int(steps), found_id=found_id

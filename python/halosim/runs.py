@@ -32,7 +32,7 @@ if TYPE_CHECKING:
 
 NO_AGENTS = 1e-30  # as a sample
 NOWHERE = [0, 0, 0, 1e-30, 1e-30, 1e-30]  # as a box
-BEFORE_THE_RUN = ("folder", "node", "print", "warning")  # events
+BEFORE_THE_RUN = ("folder", "node", "print", "submitted", "warning")  # events
 
 
 @dataclass(frozen=True)

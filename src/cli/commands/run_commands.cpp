@@ -261,7 +261,8 @@ void await_word_of_resume(const RunFolder& folder, uint64_t run, Reporter& repor
 /// Tells one stop from another. It is empty unless the run has been stopped on purpose.
 std::string stop_of(const std::optional<RunRecord>& run) {
   if (!run || run->phase() != RUN_STOPPED) return "";
-  return fmt::format("{} {}", run->id(), announcements_in(run->history()));
+  const uint64_t orders = run->unlisted_orders() + static_cast<uint64_t>(run->orders_size());
+  return fmt::format("{} {} {}", run->id(), announcements_in(run->history()), orders);
 }
 
 /// What a command keeps from one look at its folder to the next.
@@ -351,6 +352,7 @@ bool run_in_folder(Submission& submission, const RunOptions& options, Looks& loo
     LocalRun local(folder, lock, options.resources, options.json);
     const RunStatus accepted = local.submit(std::move(submission));
     folder.change(lock, &RunFolder::remove_what_is_aside);
+    if (reuses && options.json) reporter.submitted(accepted);  // `folder` could not tell its number yet
     local.follow(accepted, 0);
   } catch (const std::exception& error) {
     if (lock.is_displaced()) throw;
