@@ -22,7 +22,10 @@ while the listed save is not whole. A spare that is whole changes places with a 
 **Tests.** `TwoSavesOfOneStep` has whole clusters, with either side returning. `RecordMerge.SoAreBothSavesOfOneStep` and `AndThoseOfAThirdHistory` have the merge alone.
 
 **What it cost.** One field in a run's record, which is empty unless two histories have met. A spare takes a manifest's room in the record, and a save's on the disks.
-An earlier version ignores the field, and deletes the spare's pieces as before. A folder that is read at rest, with no node running, offers only the listed save.
+An earlier version ignores the field, and deletes the spare's pieces as before.
+
+**At rest.** The developer of that fix noted that a folder with no node running offered only the listed save, so an export failed although the spare was whole. `SavedRun::in_folders` now takes a spare that is whole
+for a save that is not. `SpareAtRest.IsReadOnlyIfTheListedSaveIsNotWhole` failed before. It builds such a record by hand: we have not seen one in a run's folder.
 
 | Option that lost | Why |
 | --- | --- |

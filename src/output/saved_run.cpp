@@ -43,6 +43,18 @@ SavedRun SavedRun::in_folders(const std::vector<std::filesystem::path>& folders,
     const bool latest = !run.files_.saves.empty() && id_in_name(piece->name) == run.files_.saves.back().id;
     vaults->locate(*piece, latest);
   }
+  // No coordinator is there to put a spare in the place of a save that is not whole.
+  const auto is_whole = [](const Manifest& save) {
+    return std::ranges::none_of(save.pieces, [](const Piece& piece) { return piece.holders.empty(); });
+  };
+  for (const std::string& listing : run.record_.spare_saves()) {
+    Manifest spare = Manifest::parse(view_of(listing));
+    for (Manifest& save : run.files_.saves) {
+      if (save.id.step != spare.id.step || is_whole(save)) continue;
+      for (Piece& piece : spare.pieces) vaults->locate(piece, /*pin=*/&save == &run.files_.saves.back());
+      if (is_whole(spare)) save = spare;
+    }
+  }
   return run;
 }
 
