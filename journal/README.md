@@ -151,7 +151,8 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [l12-refused-restart.md](l12-refused-restart.md) | A job's node lost its data if a later start was refused |
 | [l13-kept-steps-at-the-time-limit.md](l13-kept-steps-at-the-time-limit.md) | A Slurm job loses kept steps at its time limit |
 | [u3-u4-forgotten-before-an-upgrade.md](u3-u4-forgotten-before-an-upgrade.md) | Runs that were forgotten long before an upgrade |
-| [w37-w38-a-run-that-changes-hands.md](w37-w38-a-run-that-changes-hands.md) | A folder's run was overwritten or resumed by another command |
+| [w37-reuse-reports-another-run.md](w37-reuse-reports-another-run.md) | `--reuse` reported a run that had overwritten its own |
+| [w38-python-and-a-resumed-run.md](w38-python-and-a-resumed-run.md) | Python's `stop` and `wait` did nothing on a run that another had resumed |
 | [w35-dropped-resume.md](w35-dropped-resume.md) | A repair of the record dropped a confirmed resume |
 | [w36-latest-run-after-a-repair.md](w36-latest-run-after-a-repair.md) | After a repair of the record, an earlier run was the latest |
 | [w1-no-vectoriser.md](w1-no-vectoriser.md) | No compiler vectorises anything |

@@ -13,7 +13,10 @@ They take copies there as they did before the fault, and those are moved again b
 **What is open.** Only the coordinator's process knows whom it retains, and it knows them by their enrolment. So the drain still ends if either restarts. The record would have to say which leavers
 have not been called drained. A fault that no lost node explains lets them go on purpose: the search for its cause passes over leaving nodes, so a faulty one would be taken back until the run failed.
 A drain that begins before an epoch has measured its memory does not wait either. In a `setup` that is how a stuck node is got rid of.
+A drain of the coordinator's own node also ends when the run outgrows all nodes, and so saves and ends its epoch. A tester saw a drain end that way once, and the simulator then showed it for the coordinator's node
+with each of four rates of growth, and for another node with none.
 
 **An attempt that failed.** A retained node was at first left out if a link test had found one of the crew's links broken. That lost it after a power cut of another machine.
 
-**The tests.** In `DrainThatWaitsForMemory`, `GoesOnWaitingAfterARollback` and `GoesOnWaitingWhileAMachineIsAway` failed before. `GoesOnWaitingUnderAnotherCoordinator` is expected to fail.
+**The tests.** In `DrainThatWaitsForMemory`, `GoesOnWaitingAfterARollback` and `GoesOnWaitingWhileAMachineIsAway` failed before. `GoesOnWaitingUnderAnotherCoordinator` is expected to fail,
+and so is `Resizing.ADrainOfTheCoordinatorGoesOnWaitingWhenTheRunOutgrowsAllNodes`.

@@ -55,7 +55,8 @@ VTKHDF, which is not imported and whose files tell their steps, is unchanged.
 **The tests.** `test_a_file_that_was_exported_through_a_link_is_imported_whole_by_its_own_name`, and the five after it. Three earlier tests had asked for the earlier place or its refusals, and now ask for the new one.
 
 **What it cost.** Whoever reads `latest.grids.csv` must now read the file beside the target, or link to it. The first export through a link that an earlier version has used is refused, until its files are removed.
-What an earlier version left beside a link is still not found from the target's own name: nothing leads from a file to its links.
+What an earlier version left beside a link is still not found from the target's own name: nothing leads from a file to its links. To refuse the import would refuse every
+file of agents alone. `test_and_does_not_go_without_them_if_it_is_given_the_targets_own_name` shows it, and is expected to fail.
 
 ## Files beside a pipe
 

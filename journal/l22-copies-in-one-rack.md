@@ -9,3 +9,6 @@
 **The test.** `Racks.ARackThatComesLaterGetsACopyOfAllThatIsNeeded`.
 
 **What it cost.** Such pieces keep three copies, so a new rack is sent one copy of all that is kept. If it has no room then, the copy goes to another machine of the first rack, and is not tried again.
+
+**What is open.** That last case, which `Racks.ARackThatWasFullGetsItsCopiesOnceItHasRoom` shows, and is expected to fail. The repairer asks for a number of copies, and three in one rack meet it.
+It would have to ask for a rack, and look again when room appears. That has not been tried.

@@ -66,3 +66,6 @@ recomputed the run from step 0, with the right bits. So it was after shrinking s
 
 **Not fixed.** The repairer would have to take a shared pair for a shortfall, and move both copies if need be. That has not been tried.
 `PreviousSave.IsOnOtherPairsAgainOnceADrainedMachineOfFourIsReplaced` is expected to fail.
+
+Nor does a run without an import get back the copies of its save before the last that were lost with a disk. Until it saves again, the loss of two more machines can then have it recomputed from a kept step or its start.
+That costs only time, and no fix has been tried. `PreviousSave.GetsBackTheCopiesThatWereLostWithADisk` is expected to fail.

@@ -87,6 +87,8 @@ With 32 forgotten runs the two cases look alike, and the user's run can still be
 
 A run that a record already lists is never taken from it on this inference. So if the former witness's record wins, or its entries come before any newer list, the forgotten run stays until it is forgotten again.
 `ForgottenBeforeAnUpgrade.NorDoesItStayInARecordThatHasGoneBack` shows that, and is expected to fail.
+An independent tester of the operator's tools found another way there: the record is lost just at an upgrade from 227b633, whose entries have no `earlier_version`, and the former witness returns later.
+`NorDoesItReturnToARecordThatIsRebuiltFromEntriesOf227b633` is expected to fail too.
 
 No safe fix is possible. Take record B, which lists run X, and record A, which has a higher version and 32 forgotten runs, and knows nothing of X.
 
@@ -108,5 +110,6 @@ and another run comes from another record of 1c83617 (`may_be_later_before_upgra
 
 **What it costs.** No field. A run of B that was active is still stopped, and says why. One case is left out, since a cluster that never lost its record can meet it: the upgrade noted no `earlier_version`,
 32 runs have been forgotten, and the other run is of the older record. The newer record's last run is then the latest, as before.
+To refuse there would refuse after every such return of a former witness. `RecoveredBeforeAnUpgrade.NorDoesOneIfTheUpgradeNotedNothing` shows it, and is expected to fail.
 
 The keepers' generation lost as an option. The machines that were named to `recover` may have gone on and taken runs later, so it would not order the runs either.

@@ -120,6 +120,44 @@ TEST(PreviousSave, IsOnOtherPairsAgainOnceADrainedMachineOfFourIsReplaced) {
   ADD_FAILURE() << "this part of N2 no longer shows: take the skip off";
 }
 
+/// Expected to fail: see N2 in the README's known issues.
+TEST(PreviousSave, GetsBackTheCopiesThatWereLostWithADisk) {
+  constexpr size_t nodes = 6;
+  SmallCluster cluster(nodes);
+  const auto is_whole_without = [&](uint64_t step, const std::set<size_t>& lost) {
+    std::set<std::string> pieces;
+    for (size_t node = 0; node < nodes; ++node) {
+      if (lost.contains(node)) continue;
+      for (const Disk::Entry& file : cluster.machine(node).drive().list(std::string(vault_folder))) {
+        if (!is_blob(file.path) && id_in_name(file.path).value().step == step) pieces.insert(file.path);
+      }
+    }
+    return pieces.size() == nodes;
+  };
+  const auto outlives_any_two = [&] {
+    for (size_t one = 0; one < nodes; ++one) {
+      for (size_t other = 0; other < one; ++other) {
+        if (!is_whole_without(30, {one, other}) && !is_whole_without(20, {one, other})) return false;
+      }
+    }
+    return true;
+  };
+  cluster.expect_right_ending(cluster.run_until_saved(gossips(30), 30));
+  ASSERT_TRUE(outlives_any_two());
+  sim::Machine& mended = *cluster.followers().back();
+  mended.cut_power();
+  mended.drive().restore({});
+  mended.start();
+  cluster.world.run_for(5min);
+  bool lacks_copies = false;
+  for (size_t node = 0; node < nodes; ++node) {
+    ASSERT_TRUE(is_whole_without(30, {node}));
+    lacks_copies |= !is_whole_without(20, {node});
+  }
+  if (lacks_copies && !outlives_any_two()) GTEST_SKIP() << "N2: two machines would take both saves";
+  ADD_FAILURE() << "this part of N2 no longer shows: take the skip off";
+}
+
 TEST(PreviousSave, HoldsUpNoDrainIfItCannotBeMoved) {
   SmallCluster cluster(5);
   cluster.expect_right_ending(cluster.run_until_saved(gossips(30), 30));

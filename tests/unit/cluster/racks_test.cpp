@@ -27,5 +27,29 @@ TEST(Racks, ARackThatComesLaterGetsACopyOfAllThatIsNeeded) {
   for (const std::string& name : in_first_rack) EXPECT_EQ(needed_on(4, 6).count(name), 1) << name;
 }
 
+/// Expected to fail: see L22 in the README's known issues.
+TEST(Racks, ARackThatWasFullGetsItsCopiesOnceItHasRoom) {
+  SmallCluster cluster(4, {.rack = "a"});
+  RunDefinition definition = gossips(30);
+  (*definition.mutable_settings())["agents"] = "3000";
+  cluster.expect_right_ending(cluster.run_until_saved(definition, 30));
+  const auto pieces_on = [](sim::Machine& machine) {
+    return std::ranges::count_if(machine.drive().list(std::string(vault_folder)),
+                                 [](const Disk::Entry& file) {
+                                   return !is_blob(file.path) && id_in_name(file.path).value().step == 30;
+                                 });
+  };
+  cluster.options.rack = std::string("b");
+  sim::Machine& other = cluster.add_node();
+  other.drive().capacity_bytes = VaultSettings().reserve_bytes + 20'000;
+  cluster.world.run_for(2min);
+  ASSERT_EQ(cluster.status().nodes_size(), 5);
+  ASSERT_EQ(pieces_on(other), 0);
+  other.drive().capacity_bytes = 1 << 30;
+  cluster.world.run_for(5min);
+  if (pieces_on(other) < 4) GTEST_SKIP() << "L22: the other rack has " << pieces_on(other) << " of 4 pieces";
+  ADD_FAILURE() << "L22 no longer shows: take the skip off";
+}
+
 }  // namespace
 }  // namespace halo

@@ -658,6 +658,20 @@ TEST_F(ForgottenBeforeAnUpgrade, NorDoesItStayInARecordThatHasGoneBack) {
   ADD_FAILURE() << "this part of U1 no longer shows: take the skip off";
 }
 
+/// The entries of 227b633 say nothing of the upgrade. Expected to fail: see U1 in the README's known issues.
+TEST_F(ForgottenBeforeAnUpgrade, NorDoesItReturnToARecordThatIsRebuiltFromEntriesOf227b633) {
+  Entry list = entry_of_forgotten(upgraded.record, 1);
+  list.mutable_head()->clear_earlier_version();
+  list.mutable_head()->clear_earlier_epoch();
+  list.mutable_head()->clear_earlier_runs();
+  Line rebuilt;
+  merge(rebuilt, {list, entry_of_run(upgraded.record, latest_run(upgraded.record), 1)});
+  ASSERT_EQ(rebuilt.latest(), kept);
+  merge(rebuilt, entries_never_written(stale, 1));
+  if (find_run(rebuilt.record, forgotten)) GTEST_SKIP() << "U1: the forgotten run is listed";
+  ADD_FAILURE() << "this part of U1 no longer shows: take the skip off";
+}
+
 TEST_F(ForgottenBeforeAnUpgrade, OfTwoRunsThatHaveBothGoneOnThatOfTheOlderRecordIsStopped) {
   Line user;
   user.record.Clear();
@@ -750,6 +764,22 @@ TEST_F(RecoveredBeforeAnUpgrade, NoRunOfTheOtherMachinesPassesForTheLatest) {
     line.repair_from(Line());
     EXPECT_EQ(line.latest(), next);
   }
+}
+
+/// The machines that were left are upgraded first, by a version that notes no `earlier_version`.
+/// Expected to fail: see U1 in the README's known issues.
+TEST_F(RecoveredBeforeAnUpgrade, NorDoesOneIfTheUpgradeNotedNothing) {
+  Record went_on;
+  went_on.set_version(200);
+  add_run(went_on, last, RUN_DONE);
+  Line line;
+  line.record = left;
+  line = line.fork();
+  line.record.clear_earlier_version();
+  merge(line, entries_never_written(went_on, 1));
+  ASSERT_NE(find_run(line.record, last), nullptr);
+  if (line.latest().value_or(last) != last) GTEST_SKIP() << "U1: an earlier run passes for the latest";
+  ADD_FAILURE() << "this part of U1 no longer shows: take the skip off";
 }
 
 TEST_F(ForgottenBeforeAnUpgrade, ARunThatHasReturnedAndSteppedDoesNotPassForTheLatest) {

@@ -420,6 +420,22 @@ TEST_F(DrainThatWaitsForMemory, GoesOnWaitingUnderAnotherCoordinator) {
   ADD_FAILURE() << "H34 no longer shows: take the skip off";
 }
 
+/// Expected to fail: see H34 in the README's known issues.
+TEST_F(Resizing, ADrainOfTheCoordinatorGoesOnWaitingWhenTheRunOutgrowsAllNodes) {
+  RunDefinition definition = tissue(2000);
+  (*definition.mutable_settings())["grow_steps"] = "100";
+  begin(3, definition, {.memory_limit_bytes = 8 << 20});
+  start_draining({&cluster->coordinator()});
+  const uint64_t step = told->progress;
+  cluster->await([&] { return told->progress > step + 20; });
+  ASSERT_EQ(draining, 1);
+  cluster->await([&] { return !told->saved.empty() && told->saved.back().step() > step + 20; });
+  cluster->world.run_for(1min);
+  ASSERT_FALSE(told->ending);
+  if (draining == 0) GTEST_SKIP() << "H34: the node was let go, although the run needs its memory";
+  ADD_FAILURE() << "this part of H34 no longer shows: take the skip off";
+}
+
 TEST_F(Resizing, ANodeThatDiesWhileItLoadsTheModelCostsNothing) {
   begin(3, long_run(500));
   sim::Machine& newcomer = cluster->add_node();
