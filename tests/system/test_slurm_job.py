@@ -195,19 +195,25 @@ def test_a_job_goes_on_if_its_cluster_starts_just_after_the_submission_gave_up(q
     assert queue.held_by("latest") == result_of(SHORT)
 
 
-def test_a_job_archives_although_halo_is_upgraded_under_it(queue):
-    program = Path(shutil.copy(HALO, queue.folder / "tools"))
-    (queue.folder / "tools" / "etcd").symlink_to(HALO.with_name("etcd"))
+@pytest.mark.parametrize("by_link", [False, True])
+def test_a_job_archives_although_halo_is_upgraded_under_it(queue, by_link):
+    command, old = queue.folder / "tools" / "halo", queue.folder / ("old" if by_link else "tools")
+    old.mkdir(exist_ok=True)
+    shutil.copy(HALO, old)
+    (old / "etcd").symlink_to(HALO.with_name("etcd"))
+    if by_link:
+        command.symlink_to(old / "halo")
     for name in "include", "lib", "share":
         (queue.folder / name).symlink_to(HALO.parents[1] / name)
     with queue.start(dataclasses.replace(SHORT, steps=10**9), "--save-every=20", "--keep=3") as job:
         wait_until(queue.archives, "the first archive")
-        program.unlink()
+        assert not list(queue.results.rglob("halo")), "its copy takes the results' room"
+        command.unlink()
         queue.add_tool("halo", "echo 'the nodes speak another protocol' >&2; exit 1")
         job.popen.send_signal(signal.SIGUSR1)
         job.finish()
     assert queue.held_by("latest")[0] >= 20
-    assert not list(queue.results.glob("job-*/engine"))
+    assert not list(queue.folder.rglob("engine*"))
 
 
 @pytest.mark.parametrize("change", [{"seed": 2}, {"settings": "side=12 jump=4"}])
@@ -237,6 +243,40 @@ def test_a_job_whose_model_has_an_edited_header_does_not_give_the_old_models_res
     header.write_text("constexpr double speed = 0.5;\n")
     queue.run(dataclasses.replace(first, steps=20))
     assert queue.held_by("latest") == result_of(dataclasses.replace(first, steps=20))
+
+
+@pytest.fixture
+def library(queue, monkeypatch):
+    """A model, and a header of it that only $CPLUS_INCLUDE_PATH finds."""
+    (header := queue.folder / "library" / "speed.hpp").parent.mkdir()
+    header.write_text("constexpr double speed = 0.5;\n")
+    monkeypatch.setenv("CPLUS_INCLUDE_PATH", str(header.parent))
+    source = write_model(queue.folder, head="#include <speed.hpp>", rule="self.move_by(self.jitter(speed));")
+    return source, header
+
+
+def test_a_job_sees_an_edited_header_of_cplus_include_path(queue, library):
+    source, header = library
+    queue.run(Scenario(source, 10))
+    header.write_text("constexpr double speed = 0.25;\n")
+    assert "another model" in queue.run(Scenario(source, 20), code=2).errors
+
+
+def test_a_folder_that_does_not_list_the_headers_of_cplus_include_path_goes_on(queue, library):
+    source, header = library
+    queue.run(Scenario(source, 10))
+    (queue.results / "all-sources").unlink()
+    assert header.name not in (queue.results / "sources").read_text(), "as an earlier version wrote it"
+    assert "taken to be unchanged" in queue.run(Scenario(source, 20)).errors
+    assert queue.held_by("latest") == result_of(Scenario(source, 20))
+    assert header.name in (queue.results / "all-sources").read_text()
+
+
+def test_the_headers_of_halo_and_the_compiler_are_no_sources_of_a_model(library, monkeypatch):
+    source, header = library
+    monkeypatch.setenv("CPLUS_INCLUDE_PATH", f"{header.parent}/:/:{HALO.parents[1]}/include:")
+    lines = halo("describe", "--all-sources", source).output.splitlines()
+    assert sorted(Path(line).name for line in lines) == sorted([Path(source).name, header.name])
 
 
 def test_a_job_with_another_import_does_not_go_on_from_the_latest_of_the_first(queue):
