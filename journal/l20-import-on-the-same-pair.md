@@ -16,6 +16,6 @@
 So with four machines or more, a piece of an import gets a third copy if its two machines also hold a piece of the last save, and one of the save before it if that is whole: `ImportOnFourMachines`. That costs up to one more copy of the import.
 
 **What remains.** That copy is made only if the disks have room for it beside two saves, and only after the save that calls for it. Taking the room regardless would fail runs that fit.
-An idle cluster looks again only when its record or its copies change. `OutlivesAnyTwoWhileTheDisksAreFull` is expected to fail.
+`OutlivesAnyTwoWhileTheDisksAreFull` is expected to fail.
 
 **A fault of the fix.** On full disks the copy of the save before the last was tried every 5 s for ever. It is no longer tried where no disk has room: `FullDisksAreNotAskedAgainAndAgain...`.

@@ -8,7 +8,6 @@
 
 **The test.** `Racks.ARackThatComesLaterGetsACopyOfAllThatIsNeeded`.
 
-**What it cost.** Such pieces keep three copies, so a new rack is sent one copy of all that is kept. If it has no room then, the copy goes to another machine of the first rack, and is not tried again.
+**What it cost.** Such pieces keep three copies, so a new rack is sent one copy of all that is kept.
 
-**What is open.** That last case, which `Racks.ARackThatWasFullGetsItsCopiesOnceItHasRoom` shows, and is expected to fail. The repairer asks for a number of copies, and three in one rack meet it.
-It would have to ask for a rack, and look again when room appears. That has not been tried.
+**A first form** gave the copy to the first rack if the other was full, and never tried again. The repairer now waits until another rack has room, and looks once a minute: `Racks.ARackThatWasFullGetsItsCopiesOnceItHasRoom`.

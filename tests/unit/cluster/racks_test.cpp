@@ -27,7 +27,6 @@ TEST(Racks, ARackThatComesLaterGetsACopyOfAllThatIsNeeded) {
   for (const std::string& name : in_first_rack) EXPECT_EQ(needed_on(4, 6).count(name), 1) << name;
 }
 
-/// Expected to fail: see L22 in the README's known issues.
 TEST(Racks, ARackThatWasFullGetsItsCopiesOnceItHasRoom) {
   SmallCluster cluster(4, {.rack = "a"});
   RunDefinition definition = gossips(30);
@@ -47,8 +46,7 @@ TEST(Racks, ARackThatWasFullGetsItsCopiesOnceItHasRoom) {
   ASSERT_EQ(pieces_on(other), 0);
   other.drive().capacity_bytes = 1 << 30;
   cluster.world.run_for(5min);
-  if (pieces_on(other) < 4) GTEST_SKIP() << "L22: the other rack has " << pieces_on(other) << " of 4 pieces";
-  ADD_FAILURE() << "L22 no longer shows: take the skip off";
+  EXPECT_GE(pieces_on(other), 4);
 }
 
 }  // namespace

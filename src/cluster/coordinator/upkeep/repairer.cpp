@@ -6,6 +6,8 @@ namespace halo {
 namespace {
 
 constexpr Duration check_period = 2s;
+/// Room may appear while neither the record nor any copy changes.
+constexpr Duration room_period = 60s;
 constexpr Duration pause_after_failed_repair = 5s;
 
 bool has_spares_to_settle(const Record& record, Custodian& custodian) {
@@ -44,7 +46,7 @@ void Repairer::advance(Pace pace) {
   const bool due = (urgent_ && failed_repairs_ == 0) || (now >= next_check_ && roster_.settled());
   if (repair_ || !due || !roster_.roll_answered()) return;
 
-  const uint64_t version = custodian_.version() + registry_.record().version();
+  const uint64_t version = custodian_.version() + registry_.record().version() + now / room_period;
   const bool confirmed = std::exchange(confirming_, false);
   if (std::exchange(checked_version_, version) == version && !confirmed) return;
   if (has_spares_to_settle(registry_.record(), custodian_)) {
@@ -145,17 +147,27 @@ std::pair<std::vector<Piece*>, unsigned> Repairer::without_entries(RunFiles& fil
   return found;
 }
 
-/// Those whose copies share a rack, although there is another. They get one copy more, which goes there.
+/// Those whose copies share a rack, although another has room. They get one copy more, which goes there.
 std::vector<Piece*> Repairer::in_one_rack(std::vector<Piece*> pieces) const {
-  std::set<std::string_view> racks;
+  std::map<std::string, uint64_t> room;  // of each rack's emptiest disk
   for (const auto& [name, member] : roster_.members()) {
-    if (!member.leaving && !member.status().rack().empty()) racks.insert(member.status().rack());
+    const Holder place = member.as_holder();
+    if (!place.leaving && !place.last_resort && !place.rack.empty())
+      room[place.rack] = std::max(room[place.rack], place.free_bytes);
   }
-  if (racks.size() < 2) return {};
+  uint64_t bytes = VaultSettings().reserve_bytes;
+  if (room.empty()) return {};
   std::erase_if(pieces, [&](const Piece* piece) {
     std::set<std::string_view> its_racks;
     for (const std::string& name : piece->holders) its_racks.insert(roster_.find(name)->status().rack());
-    return piece->holders.size() < 2 || its_racks.size() > 1 || its_racks.contains("");
+    const auto takes_it = [&](const auto& rack) {
+      return !its_racks.contains(rack.first) && rack.second >= bytes + piece->bytes;
+    };
+    if (piece->holders.size() < 2 || its_racks.size() > 1 || its_racks.contains("") ||
+        std::ranges::none_of(room, takes_it))
+      return true;
+    bytes += piece->bytes;
+    return false;
   });
   return pieces;
 }
