@@ -851,6 +851,60 @@ TEST(RecordMerge, OfTwoSidesThatBothTakeRunsNeitherRunPassesForTheLatest) {
   EXPECT_EQ(rebuilt.latest(), own);
 }
 
+/// As 227b633 would have left it, after the restart for an upgrade.
+Line without_turns(Line line) {
+  line.record.clear_turns();
+  for (RunRecord& run : *line.record.mutable_runs()) {
+    run.clear_turn();
+    run.clear_earlier_turns();
+  }
+  return line.fork();
+}
+
+TEST(RecordMerge, NorIfAVersionThatNotedNoTurnsGaveTwoRunsTheSameActivation) {
+  for (const int more : {0, 1, 2}) {
+    Line other;
+    other.submit();
+    other.end(RUN_DONE);
+    Line recovered = other.fork();
+    for (int run = 0; run <= more; ++run) {
+      recovered.submit();
+      recovered.end(RUN_DONE);
+    }
+    const uint64_t later = other.submit();
+    other.end(RUN_DONE);
+    for (const auto& [own, returning] : {std::pair(recovered, other), {other, recovered}}) {
+      Line line = without_turns(own);
+      line.repair_from(without_turns(returning));
+      EXPECT_EQ(line.latest(), std::nullopt);
+      Line forgetful = line;
+      forget_run(forgetful.record, later);
+      EXPECT_EQ(forgetful.latest(), recovered.latest());
+      const uint64_t next = line.submit();
+      Line rebuilt;
+      rebuilt.repair_from(line);
+      EXPECT_EQ(rebuilt.latest(), next);
+    }
+  }
+}
+
+TEST(RecordMerge, ALostOrStaleRecordOfSuchAVersionKnowsItsLatestRun) {
+  Line line;
+  std::mt19937_64 random(1);
+  std::vector<Line> earlier{Line()};
+  for (int round = 0; round < 100; ++round) {
+    line = without_turns(line);
+    line.record.runs().empty() || random() % 3 != 0 ? static_cast<void>(line.submit()) : line.resume(200);
+    line.end(RUN_DONE);
+    earlier.push_back(without_turns(line));
+    if (round < 99 && random() % 3 == 0) forget_run(line.record, latest_run(line.record).id());
+  }
+  for (Line& stale : earlier) {
+    stale.repair_from(without_turns(line));
+    EXPECT_EQ(stale.latest(), line.latest().value());
+  }
+}
+
 /// Expected to fail: see W36 in the README's known issues.
 TEST(RecordMerge, NorIfAVersionThatNotedNoTurnsTookThem) {
   Line other;

@@ -1,4 +1,5 @@
 // `halo cluster recover` is given on one side of a partition, and both sides go on.
+#include "cluster/branch.hpp"
 #include "cluster/entry.hpp"
 #include "keeper/recovery.hpp"
 #include "small_cluster.hpp"
@@ -6,6 +7,7 @@
 namespace halo {
 namespace {
 
+using testing::AnyOf;
 using testing::Contains;
 using testing::HasSubstr;
 using Side = std::vector<size_t>;
@@ -108,6 +110,16 @@ class TwoSides : public testing::TestWithParam<int> {
     cluster.world.run_until([&] { return runs.has_value(); }, 1min);
     terminal.machine.crash();
     return runs;
+  }
+
+  /// The run that a command means if it names none, or nothing if it is refused.
+  std::optional<uint64_t> latest_after_healing() {
+    cluster.world.heal();
+    cluster.world.run_for(1min);
+    std::optional<Answer<RunCatalogue>> answer;
+    command(traveller, all).catalogue(0, [&](auto given) { answer = given; });
+    cluster.await([&] { return answer.has_value(); });
+    return answer->refusal ? std::nullopt : std::optional(answer->value.run.id());
   }
 
   void expect_to_wait_for(uint64_t run, Terminal& terminal, const Side& side) {
@@ -531,6 +543,27 @@ TEST_P(TwoSides, IfBothHaveTakenRunsCommandsMustNameTheirRunUntilTheNextIsBegun)
   EXPECT_EQ(read(second), second);
   const uint64_t third = begin_a_run(traveller, all, 30);
   EXPECT_EQ(read(0), third);
+}
+
+TEST_P(TwoSides, AlsoIfOneHasOnlyRepeatedTheSubmissionOfItsLastRun) {
+  finish_a_run(traveller, GetParam() == 0 ? most : few);
+  const uint64_t repeated = begin_a_run(stranger, GetParam() == 0 ? few : most, 10);
+  EXPECT_THAT(latest_after_healing(), AnyOf(std::nullopt, repeated));
+}
+
+TEST_P(TwoSides, OrHasOnlyResumedARunThatWasActive) {
+  const uint64_t resumed = begin_a_run(stranger, most, 1'000'000);
+  cluster.world.run_for(5s);
+  const auto turn = [&] {
+    std::optional<Answer<RunCatalogue>> answer;
+    command(stranger, most).catalogue(resumed, [&](auto given) { answer = given; });
+    cluster.await([&] { return answer.has_value(); });
+    EXPECT_EQ(answer->value.run.phase(), RUN_ACTIVE);
+    return answer->value.run.turn();
+  };
+  const VersionVector known_to_others = turn();
+  resume(stranger, most, 0);
+  EXPECT_FALSE(covers(known_to_others, turn()));
 }
 
 TEST_P(TwoSides, ARunThatIsSoughtCanBeForgotten) {
