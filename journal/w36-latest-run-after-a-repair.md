@@ -44,9 +44,35 @@ They replace a test which demanded that the later run go on, and which no system
 - Four fields in the record and one in a run's status. A run has some 16 bytes more for each branch that it notes, up to 16 branches, and more only just after such a repair.
 - A run that is followed by 16 restarts with submissions, of which the runs are all forgotten or resumed, may be taken for a rival at a repair.
 - The run that is stopped for another may still be the later. It says why, and keeps its steps.
-- Runs that were last begun by a version with branches but no turns raise no doubt. For those of 1c83617, see [U4](u3-u4-forgotten-before-an-upgrade.md#runs-with-no-order).
+- Runs that were last begun by a version with branches but no turns raise a doubt only [in some cases](#what-remains). For those of 1c83617, see [U4](u3-u4-forgotten-before-an-upgrade.md#runs-with-no-order).
 
 | Option that lost | Why |
 | --- | --- |
 | Order the runs by the machines' clocks | A wrong clock would give the same wrong answer, with no warning |
 | Refuse after every repair | A record that was only lost or stale knows its latest run |
+
+## Commands and runs that took no turn
+
+**How it showed.** An independent tester of that fix found two holes, on real processes. One side finished a new run after `recover`. On the other the user then repeated the submission of the last run, or, with 227b633 on both sides, submitted a third.
+When the sides had met, commands without `--run` read the recovered side's run, and said nothing.
+
+**The cause.** Repeating the last run's submission committed nothing, and nor did resuming an active run. And 227b633 noted no turns.
+
+**The fix.** Both commands now take a turn (`Reception::awaits_turn` and `Reception::resume`). For runs without turns the activations tell: on one line no two kept runs have the same.
+If two have, from different branches, and the last run has no turn either, it gets a rival (`rival_without_turn`).
+
+**Tests.** `TwoSides.AlsoIfOneHasOnlyRepeatedTheSubmissionOfItsLastRun`, `TwoSides.OrHasOnlyResumedARunThatWasActive` and `RecordMerge.NorIfAVersionThatNotedNoTurnsGaveTwoRunsTheSameActivation`.
+`RecordMerge.ALostOrStaleRecordOfSuchAVersionKnowsItsLatestRun` guards against false refusals.
+
+**What it costs.**
+
+- A commit for each such command. A repeated submission waits up to a second for it to reach two disks. After that it is answered anyway, and its turn is lost if the commit is.
+- If the sides met under 227b633 and no run has been begun or resumed since the upgrade, a later repair may ask for `--run` although the user had submitted another run.
+
+### What remains
+
+Runs without turns raise no doubt if their activations differ: when a side has resumed or forgotten the run that would tie, or when the repair renumbers it because it was begun on the present branch.
+`RecordMerge.NorIfAVersionThatNotedNoTurnsTookThem` is expected to fail for unequal activations.
+
+No rule on the runs alone closes that. Let one side submit C, and the other submit B and resume it. Their entries are those of one line that took C, restarted, and took B.
+Refusing whenever such runs are of different branches would therefore refuse in clusters that never split, after any restart and a lost record.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "cluster/branch.hpp"
 #include "cluster/record.hpp"
@@ -48,6 +49,23 @@ bool may_be_later_before_upgrade(const Record& record, const RunRecord& run, con
   return record.earlier_version() != 0 || forgotten < most_lately_forgotten;
 }
 
+/// For programs that had branches but noted no turns. On one line of commits, no two runs that are both kept
+/// have the same activation. So two that have were begun apart, and the last run followed only one of them.
+uint64_t rival_without_turn(const Record& record) {
+  const auto lacks_turn = [](const RunRecord& run) { return !run.has_turn() && run.activated_on() != 0; };
+  const auto& runs = record.runs();
+  const RunRecord& last = *runs.rbegin();
+  if (!lacks_turn(last)) return 0;
+  std::map<uint64_t, const RunRecord*> by_activation;
+  for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
+    if (!lacks_turn(*run)) continue;
+    const RunRecord& twin = *by_activation.emplace(run->activation(), &*run).first->second;
+    if (twin.activated_on() == run->activated_on()) continue;
+    return &twin != &last && run->activated_on() == last.activated_on() ? twin.id() : run->id();
+  }
+  return 0;
+}
+
 uint64_t rival_of_last_run(const Record& record) {
   VersionVector noted;
   for (const RunRecord& run : record.runs()) join(noted, run.earlier_turns());
@@ -56,7 +74,7 @@ uint64_t rival_of_last_run(const Record& record) {
       std::find_if(record.runs().rbegin() + 1, record.runs().rend(), [&](const RunRecord& run) {
         return !covers(noted, run.turn()) || may_be_later_before_upgrade(record, run, last);
       });
-  return rival == record.runs().rend() ? 0 : rival->id();
+  return rival == record.runs().rend() ? rival_without_turn(record) : rival->id();
 }
 
 }  // namespace

@@ -33,7 +33,8 @@ class Reception {
     Address client;
     wire::Request request;
     Duration since{};
-    std::optional<uint64_t> ticket;  ///< see Registry::confirm_office
+    std::optional<uint64_t> ticket;                  ///< see Registry::confirm_office
+    std::optional<VersionVector> earlier_turn = {};  ///< of the run that this request has given another
   };
   using Outcome = wire::Response::Outcome;
 
@@ -43,6 +44,7 @@ class Reception {
   Outcome attempt(Held& held, wire::Response& response);
   Outcome attempt_on_run(Held& held, const RunRecord& run, wire::Response& response);
   Outcome attempt_on_unknown_run(const wire::Request& request, wire::Response& response);
+  bool awaits_turn(Held& held, const RunRecord& run);
   Outcome confirm_submission(const RunRecord& run, wire::Response& response);
   Outcome watch(const Held& held, const RunRecord& run, wire::Response& response);
   Outcome obey(const wire::Request& request, const RunRecord& run, wire::Response& response);
