@@ -76,3 +76,7 @@ Runs without turns raise no doubt if their activations differ: when a side has r
 
 No rule on the runs alone closes that. Let one side submit C, and the other submit B and resume it. Their entries are those of one line that took C, restarted, and took B.
 Refusing whenever such runs are of different branches would therefore refuse in clusters that never split, after any restart and a lost record.
+
+The same tester found the mirror image. A run that 227b633 begins while an upgrade is undone notes no turn. So after the next upgrade, a rebuilt record takes the run before it for a rival, and asks for `--run` until the next submission.
+`RecordMerge.ARunThatWasBegunWhileAnUpgradeWasUndoneIsTheLatestOfARebuiltRecord` is expected to fail. Letting the higher activation settle it would turn that refusal into a wrong answer where the sides were split.
+Giving such a run a turn at the upgrade might close it, and has not been tried.

@@ -925,6 +925,21 @@ TEST(RecordMerge, NorIfAVersionThatNotedNoTurnsTookThem) {
   ADD_FAILURE() << "this part of W36 no longer shows: take the skip off";
 }
 
+/// Expected to fail: see W36 in the README's known issues.
+TEST(RecordMerge, ARunThatWasBegunWhileAnUpgradeWasUndoneIsTheLatestOfARebuiltRecord) {
+  Line line;
+  line.submit();
+  line.end(RUN_DONE);
+  line = line.fork();
+  line.submit();
+  latest_run(line.record).clear_turn();
+  latest_run(line.record).clear_earlier_turns();
+  Line rebuilt;
+  rebuilt.repair_from(line.fork());
+  if (!rebuilt.latest()) GTEST_SKIP() << "W36: commands must name their run, although nothing was split";
+  ADD_FAILURE() << "this part of W36 no longer shows: take the skip off";
+}
+
 TEST(RecordMerge, NorIfOneSideHasOnlyResumedARunOrHasForgottenItsEarlierOnes) {
   for (const bool forgets : {false, true}) {
     Line line;
