@@ -35,6 +35,7 @@ class Reception {
     Duration since{};
     std::optional<uint64_t> ticket;                  ///< see Registry::confirm_office
     std::optional<VersionVector> earlier_turn = {};  ///< of the run that this request has given another
+    bool has_begun = false;                          ///< a drain, whose client has not been told so yet
   };
   using Outcome = wire::Response::Outcome;
 

@@ -44,6 +44,9 @@ TEST(Racks, ARackThatWasFullGetsItsCopiesOnceItHasRoom) {
   cluster.world.run_for(2min);
   ASSERT_EQ(cluster.status().nodes_size(), 5);
   ASSERT_EQ(pieces_on(other), 0);
+  int64_t in_first_rack = 0;
+  for (size_t node = 0; node < 4; ++node) in_first_rack += pieces_on(cluster.machine(node));
+  EXPECT_EQ(in_first_rack, 8);
   other.drive().capacity_bytes = 1 << 30;
   cluster.world.run_for(5min);
   EXPECT_GE(pieces_on(other), 4);

@@ -45,6 +45,18 @@ TEST(DrainOfANodeThatGoes, IsNotCalledBadInput) {
   EXPECT_TRUE(unknown.refusal.value().bad_input);
 }
 
+TEST(DrainOfANodeThatGoes, NorIfThatIsBeforeTheFirstAnswer) {
+  SmallCluster cluster(5);
+  cluster.run_until_saved(gossips(100'000), 10);
+  sim::Machine& leaver = *cluster.followers()[0];
+  const auto answer = cluster.ask<ClusterStatus>([&](Client& client, auto done) {
+    client.drain(leaver.address(), done);
+    cluster.world.run_for(100ms);
+    leaver.restart();
+  });
+  EXPECT_FALSE(answer.refusal && answer.refusal->bad_input);
+}
+
 class Resizing : public testing::Test {
  protected:
   void begin(size_t nodes, const RunDefinition& definition, NodeOptions options = {}) {
@@ -406,6 +418,21 @@ TEST_F(DrainThatWaitsForMemory, GoesOnWaitingWhileAMachineIsAway) {
   other->start();
   ASSERT_TRUE(goes_on_waiting());
   expect_end_with_another_machine();
+}
+
+/// Expected to fail: see H34 in the README's known issues.
+TEST_F(Resizing, ADrainThatWaitsForMemoryOutlastsAFirstStateThatDoesNotFit) {
+  begin(4, tissue(400), {.memory_limit_bytes = 5000 << 10});
+  start_draining({cluster->followers()[0]});
+  const uint64_t step = told->progress;
+  cluster->await([&] { return told->progress > step + 20; });
+  ASSERT_EQ(draining, 1);
+  sim::Machine& other = *cluster->followers()[1];
+  other.cut_power();
+  cluster->world.run_for(1min);
+  other.start();
+  cluster->await([&] { return draining == 0 || told->progress > step + 80; });
+  EXPECT_EQ(draining, 1);
 }
 
 class DrainOfTheCoordinatorThatWaitsForMemory : public DrainThatWaitsForMemory {

@@ -147,15 +147,16 @@ std::pair<std::vector<Piece*>, unsigned> Repairer::without_entries(RunFiles& fil
   return found;
 }
 
-/// Those whose copies share a rack, although another has room. They get one copy more, which goes there.
-std::vector<Piece*> Repairer::in_one_rack(std::vector<Piece*> pieces) const {
+/// Those whose copies share a rack, although another has room for them and two saves. They get one copy more,
+/// which goes there.
+std::vector<Piece*> Repairer::in_one_rack(std::vector<Piece*> pieces, const RunFiles& files) const {
   std::map<std::string, uint64_t> room;  // of each rack's emptiest disk
   for (const auto& [name, member] : roster_.members()) {
     const Holder place = member.as_holder();
     if (!place.leaving && !place.last_resort && !place.rack.empty())
       room[place.rack] = std::max(room[place.rack], place.free_bytes);
   }
-  uint64_t bytes = VaultSettings().reserve_bytes;
+  uint64_t bytes = VaultSettings().reserve_bytes + (files.saves.empty() ? 0 : 2 * files.saves.back().bytes());
   if (room.empty()) return {};
   std::erase_if(pieces, [&](const Piece* piece) {
     std::set<std::string_view> its_racks;
@@ -216,7 +217,8 @@ std::optional<Repairer::Shortfall> Repairer::find_shortfall() {
     }
     std::vector<Piece*> blobs{&files.model};
     for (Piece& chapter : files.chapters) blobs.push_back(&chapter);
-    const std::vector<Piece*> exposed_blobs = in_one_rack(blobs), exposed = in_one_rack(files.pieces());
+    const std::vector<Piece*> exposed_blobs = in_one_rack(blobs, files),
+                              exposed = in_one_rack(files.pieces(), files);
     unsigned most_holders = 2;
     for (const Piece* blob : exposed_blobs)
       most_holders = std::max<unsigned>(most_holders, blob->holders.size());

@@ -41,7 +41,7 @@ class Repairer {
   };
 
   std::pair<std::vector<Piece*>, unsigned> without_entries(RunFiles& files) const;
-  std::vector<Piece*> in_one_rack(std::vector<Piece*> pieces) const;
+  std::vector<Piece*> in_one_rack(std::vector<Piece*> pieces, const RunFiles& files) const;
   std::vector<Piece*> on_fatal_pairs(RunFiles& files);
   Shortfall shortfall_of_previous(const RunRecord& run);
   std::optional<Shortfall> find_shortfall();
