@@ -22,3 +22,6 @@ with each of four rates of growth, and for another node with none.
 **A drained coordinator** resigned after another machine had been away for 20 s, and its drain then ended. A tester of the fix found that. It now keeps its role while the run needs its memory: `DrainOfTheCoordinatorThatWaitsForMemory`.
 **The tests.** In `DrainThatWaitsForMemory`, `GoesOnWaitingAfterARollback` and `GoesOnWaitingWhileAMachineIsAway` failed before. `GoesOnWaitingUnderAnotherCoordinator` is expected to fail,
 and so is `Resizing.ADrainOfTheCoordinatorGoesOnWaitingWhenTheRunOutgrowsAllNodes`.
+
+**An attempt that failed.** Before a run's first save, the loss of another node still ends the drain, as a tester of the fix found. Keeping the leaver after "the first state does not fit" held the drain,
+but the run then began again without one of its nodes, and waited for ever. So that was undone. `ADrainThatWaitsForMemoryOutlastsAFirstStateThatDoesNotFit` is expected to fail.

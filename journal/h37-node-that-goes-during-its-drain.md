@@ -9,3 +9,6 @@
 **The test.** `DrainOfANodeThatGoes.IsNotCalledBadInput`.
 
 **What it cost.** Nothing.
+
+**A first form** missed the first case, as a second tester found: the node went while the coordinator still held the first request, so the client had been told nothing.
+The coordinator now holds that request out, and says that the node has gone: `NorIfThatIsBeforeTheFirstAnswer`.

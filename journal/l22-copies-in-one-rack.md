@@ -10,4 +10,5 @@
 
 **What it cost.** Such pieces keep three copies, so a new rack is sent one copy of all that is kept.
 
-**A first form** gave the copy to the first rack if the other was full, and never tried again. The repairer now waits until another rack has room, and looks once a minute: `Racks.ARackThatWasFullGetsItsCopiesOnceItHasRoom`.
+**A first form** gave the copy to the first rack if the other was full, and never tried again. A second tester showed that those useless copies could leave no room for the next run.
+The repairer now waits until another rack has room for them and two saves, and looks once a minute: `Racks.ARackThatWasFullGetsItsCopiesOnceItHasRoom`.
