@@ -262,6 +262,22 @@ def test_a_job_sees_an_edited_header_of_cplus_include_path(queue, library):
     assert "another model" in queue.run(Scenario(source, 20), code=2).errors
 
 
+@pytest.mark.parametrize("way", ["link", "pragma"])
+def test_a_header_that_passes_for_the_systems_in_another_way_is_a_source_too(library, monkeypatch, way):
+    source, header = library
+    elsewhere = source.with_name("elsewhere.hpp")
+    header.rename(elsewhere)
+    if way == "link":
+        header.symlink_to(elsewhere)
+    else:
+        header.write_text('#pragma GCC system_header\n#include "../elsewhere.hpp"\n')
+        monkeypatch.setenv("CPATH", str(header.parent))
+        monkeypatch.delenv("CPLUS_INCLUDE_PATH")
+    before = halo("describe", "--all-sources", source).output
+    elsewhere.write_text("constexpr double speed = 0.25;\n")
+    assert halo("describe", "--all-sources", source).output != before
+
+
 def test_a_folder_that_does_not_list_the_headers_of_cplus_include_path_goes_on(queue, library):
     source, header = library
     queue.run(Scenario(source, 10))
