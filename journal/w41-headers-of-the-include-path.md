@@ -4,7 +4,7 @@
 
 **The cause.** A model's sources left out what the compiler marks as system headers, and it so marks all of `$CPLUS_INCLUDE_PATH`.
 
-**The fix.** `halo describe --all-sources` adds the headers under those folders, except halo's and those in the compiler's own folders, which an upgrade changes. The job keeps that list in
+**The fix.** `halo describe --all-sources` adds every such header, except halo's and those in the compiler's own folders, which an upgrade changes. The job keeps that list in
 `RESULTS/all-sources` and compares it. `halo resume` warns of these headers too.
 
 Adding them to `--sources` would have refused unchanged models: earlier folders hold the shorter list, and users' copies of the script compare it. A folder without `all-sources` goes on, with a message
@@ -12,5 +12,7 @@ if the model has such headers, and is checked from its next `latest` on.
 
 **The tests.** Those of `test_slurm_job.py` that use the fixture `library`.
 
-**What it cost.** A job looks into the cache of plug-ins once more. If the variable is set, a build asks the compiler for its folders, and a job is refused after a library in that path was upgraded.
+**What it cost.** A job looks into the cache of plug-ins once more. Each build asks the compiler for its folders, and a job is refused after a library outside them was upgraded.
 An earlier copy of `job.sbatch` still misses the edit.
+
+**A first form** listed only headers whose real folder lay under a named one. A second tester got past it with a link, with `../`, and with `#pragma GCC system_header`.

@@ -208,17 +208,11 @@ std::vector<fs::path> standard_folders(const Compiler& compiler) {
   return folders;
 }
 
-/// Compilers mark the headers of $CPLUS_INCLUDE_PATH as the system's, though they may be the user's.
+/// Compilers mark a user's headers as the system's if $CPLUS_INCLUDE_PATH or a pragma leads to them.
 std::vector<fs::path> files_of_include_path(const Compiler& compiler, ByteView text) {
-  const std::string path = environment("CPLUS_INCLUDE_PATH");
-  if (path.empty()) return {};
-  std::vector<fs::path> named;
-  std::istringstream names(path + ":");
-  for (std::string name; std::getline(names, name, ':');) named.emplace_back(name.empty() ? "." : name);
   const std::vector<fs::path> standard = standard_folders(compiler);
   std::vector<fs::path> files = files_in(text, Files::system);
-  std::erase_if(
-      files, [&](const fs::path& file) { return !lies_in_any(file, named) || lies_in_any(file, standard); });
+  std::erase_if(files, [&](const fs::path& file) { return lies_in_any(file, standard); });
   return files;
 }
 
