@@ -430,3 +430,13 @@ def test_python_tells_the_steps_of_its_run_that_another_has_taken_further(run_di
         halo("stop", run_dir)
         last = other.finish(code=1).events("saved")[-1]["step"]
     assert [saved.step for saved in own.wait().saved_steps()][-1] == last
+
+
+def test_python_does_not_take_its_own_dead_resume_for_anothers(run_dir, monkeypatch):
+    monkeypatch.setenv("HALO", str(HALO))
+    own = halosim.start("epidemic", seed=1, steps=5, dir=run_dir, threads=1, save_every=0).wait()
+    own.resume(steps=10**9)
+    own._process._process.kill()
+    wait_until(lambda: own._process.has_ended, "the end of its process")
+    with pytest.raises(halosim.RunFailed):
+        own.wait()
