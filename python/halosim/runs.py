@@ -144,17 +144,21 @@ class Run:
         with contextlib.closing(self._events()) as events:
             yield from (saved_step_of(event) for event in events if event["event"] == "saved")
 
+    def _was_resumed(self, ended: Background) -> bool:
+        """A failure of one's own stands, unless the run is going on or has reached the end that was asked."""
+        now = self.status()
+        if now.phase == "active":
+            return True
+        if now.phase == "failed":
+            return not ended.has_failed
+        if now.saved is None or not ended.is_behind(now.saved.step):
+            return False
+        return not ended.has_failed or (now.phase == "done" and self._last_step in (None, now.saved.step))
+
     def _events(self) -> Generator[Event, None, None]:
         if self._process and self._process.has_ended:
             with contextlib.suppress(HaloError):  # its own events then tell what there is to tell
-                now = self.status()
-                if now.phase == "failed":
-                    was_resumed = not self._process.has_failed
-                else:
-                    was_resumed = now.phase == "active" or bool(
-                        now.saved and self._process.is_behind(now.saved.step)
-                    )
-                if was_resumed:
+                if self._was_resumed(self._process):
                     self._process = None  # somebody else has resumed the run
         process = self._process or Background("watch", *self._where())
         try:
