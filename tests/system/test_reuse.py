@@ -440,3 +440,10 @@ def test_python_does_not_take_its_own_dead_resume_for_anothers(run_dir, monkeypa
     wait_until(lambda: own._process.has_ended, "the end of its process")
     with pytest.raises(halosim.RunFailed):
         own.wait()
+
+
+def test_python_tells_the_end_of_its_run_that_another_has_finished(run_dir, monkeypatch):
+    monkeypatch.setenv("HALO", str(HALO))
+    own = halosim.start("epidemic", seed=1, steps=5, dir=run_dir, threads=1, save_every=0).wait()
+    halo("resume", run_dir, "--steps=9", "--threads=1")
+    assert [saved.step for saved in own.saved_steps()][-1] == 9

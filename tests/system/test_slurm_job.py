@@ -262,13 +262,17 @@ def test_a_job_sees_an_edited_header_of_cplus_include_path(queue, library):
     assert "another model" in queue.run(Scenario(source, 20), code=2).errors
 
 
-@pytest.mark.parametrize("way", ["link", "pragma"])
+@pytest.mark.parametrize("way", ["link", "pragma", "flag"])
 def test_a_header_that_passes_for_the_systems_in_another_way_is_a_source_too(library, monkeypatch, way):
     source, header = library
     elsewhere = source.with_name("elsewhere.hpp")
     header.rename(elsewhere)
     if way == "link":
         header.symlink_to(elsewhere)
+    elif way == "flag":
+        elsewhere = elsewhere.rename(header)
+        monkeypatch.setenv("HALO_CXX", f"g++ -isystem {header.parent}")
+        monkeypatch.delenv("CPLUS_INCLUDE_PATH")
     else:
         header.write_text('#pragma GCC system_header\n#include "../elsewhere.hpp"\n')
         monkeypatch.setenv("CPATH", str(header.parent))

@@ -6,6 +6,17 @@
 namespace halo {
 namespace {
 
+TEST(RepeatedSubmission, IsAnsweredWhileAllDisksAreFull) {
+  SmallCluster cluster(4, {}, SmallCluster::Keepers::agreed);
+  cluster.expect_right_ending(cluster.run_until_saved(gossips(10), 10));
+  cluster.world.run_for(30s);
+  for (size_t node = 0; node < 4; ++node) cluster.machine(node).drive().capacity_bytes = 0;
+  cluster.world.run_for(10s);
+  EXPECT_FALSE(cluster.submit(gossips(10)).refusal);
+  cluster.world.run_for(30s);
+  EXPECT_EQ(cluster.status().runs_size(), 1);
+}
+
 /// The parameter says whether another node has become the coordinator by the time of the repeat.
 class LostAnswer : public testing::TestWithParam<bool> {
  protected:
