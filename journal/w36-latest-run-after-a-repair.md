@@ -67,6 +67,7 @@ If two have, from different branches, and the last run has no turn either, it ge
 **What it costs.**
 
 - A commit for each such command. A repeated submission waits up to a second for it to reach two disks. After that it is answered anyway, and its turn is lost if the commit is.
+  It takes no turn while a disk is full: a tester showed that such a commit kept a cluster with full disks from answering at all (`RepeatedSubmission.IsAnsweredWhileAllDisksAreFull`).
 - If the sides met under 227b633 and no run has been begun or resumed since the upgrade, a later repair may ask for `--run` although the user had submitted another run.
 
 ### What remains

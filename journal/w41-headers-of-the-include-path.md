@@ -16,3 +16,4 @@ if the model has such headers, and is checked from its next `latest` on.
 An earlier copy of `job.sbatch` still misses the edit.
 
 **A first form** listed only headers whose real folder lay under a named one. A second tester got past it with a link, with `../`, and with `#pragma GCC system_header`.
+A third got past the next form with `-isystem` in `$HALO_CXX`. A folder that the command names is now the user's. One that a wrapper script adds counts as the compiler's own.

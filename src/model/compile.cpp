@@ -198,12 +198,14 @@ bool lies_in_any(const fs::path& file, const std::vector<fs::path>& folders) {
 }
 
 /// Where the headers of halo and of the compiler are. With -v, it lists its folders, each after a space.
+/// One that the command names is the user's.
 std::vector<fs::path> standard_folders(const Compiler& compiler) {
   std::vector<fs::path> folders{installation().headers / "halo"};
   std::istringstream lines(
       run_compiler("CPATH= CPLUS_INCLUDE_PATH= " + compiler.command, "-E -v -x c++ /dev/null"));
   for (std::string line; std::getline(lines, line);) {
-    if (line.starts_with(" ")) folders.emplace_back(line.substr(1));
+    if (line.starts_with(" ") && compiler.command.find(line.substr(1)) == std::string::npos)
+      folders.emplace_back(line.substr(1));
   }
   return folders;
 }
