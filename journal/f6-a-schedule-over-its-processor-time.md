@@ -10,4 +10,4 @@ Without sanitizers that took it from 41 to 52 s. With them it took 702 s on a bu
 
 **The test.** `simulation`, in the stage `asan`.
 
-**What it cost.** The libraries are compiled once more. The margin is still small on a machine that is overloaded.
+**What it cost.** The libraries are compiled once more. Later changes to the engine moved the seed's faults again, and it now takes 34 s without sanitizers. With faults like those that failed, the margin is still small on an overloaded machine.

@@ -17,3 +17,5 @@ An earlier copy of `job.sbatch` still misses the edit.
 
 **A first form** listed only headers whose real folder lay under a named one. A second tester got past it with a link, with `../`, and with `#pragma GCC system_header`.
 A third got past the next form with `-isystem` in `$HALO_CXX`. A folder that the command names is now the user's. One that a wrapper script adds counts as the compiler's own.
+
+**A fault of the fix.** A wrapper that failed when it was asked for its folders could no longer build any model. Three tests of `test_plain_build.py` showed it. All its headers now count as sources.

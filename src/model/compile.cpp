@@ -201,8 +201,12 @@ bool lies_in_any(const fs::path& file, const std::vector<fs::path>& folders) {
 /// One that the command names is the user's.
 std::vector<fs::path> standard_folders(const Compiler& compiler) {
   std::vector<fs::path> folders{installation().headers / "halo"};
-  std::istringstream lines(
-      run_compiler("CPATH= CPLUS_INCLUDE_PATH= " + compiler.command, "-E -v -x c++ /dev/null"));
+  std::istringstream lines;
+  try {
+    lines.str(run_compiler("CPATH= CPLUS_INCLUDE_PATH= " + compiler.command, "-E -v -x c++ /dev/null"));
+  } catch (const BadInput&) {
+    return folders;  // A wrapper may not answer that. All other headers then count as the user's.
+  }
   for (std::string line; std::getline(lines, line);) {
     if (line.starts_with(" ") && compiler.command.find(line.substr(1)) == std::string::npos)
       folders.emplace_back(line.substr(1));
