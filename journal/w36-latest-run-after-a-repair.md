@@ -81,3 +81,6 @@ Refusing whenever such runs are of different branches would therefore refuse in 
 The same tester found the mirror image. A run that 227b633 begins while an upgrade is undone notes no turn. So after the next upgrade, a rebuilt record takes the run before it for a rival, and asks for `--run` until the next submission.
 `RecordMerge.ARunThatWasBegunWhileAnUpgradeWasUndoneIsTheLatestOfARebuiltRecord` is expected to fail. Letting the higher activation settle it would turn that refusal into a wrong answer where the sides were split.
 Giving such a run a turn at the upgrade might close it, and has not been tried.
+
+**A full disk.** One full disk is enough to keep a repeated submission from taking its turn, although the others could commit it, and the wrong answer is then back. The last check of the promises found that.
+The turn should be left out only if too many witnesses are full for a commit. That has not been tried. `TwoSides.AlsoIfOneDiskOfThatSideWasNearlyFull` is expected to fail.

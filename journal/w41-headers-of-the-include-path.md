@@ -19,3 +19,6 @@ An earlier copy of `job.sbatch` still misses the edit.
 A third got past the next form with `-isystem` in `$HALO_CXX`. A folder that the command names is now the user's. One that a wrapper script adds counts as the compiler's own.
 
 **A fault of the fix.** A wrapper that failed when it was asked for its folders could no longer build any model. Three tests of `test_plain_build.py` showed it. All its headers now count as sources.
+
+**What is open.** A folder that a wrapper adds, or that the shell expands in `$HALO_CXX`, passes for the compiler's own. The last check of the promises found the second.
+Asking the compiler again with `-nostdinc` would show such folders, but perhaps those of the packages' own compiler too. That has not been tried. `test_so_is_one_whose_folder_a_wrapper_of_the_compiler_adds` is expected to fail.

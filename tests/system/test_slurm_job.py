@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from harness import HALO, ROOT, Process, Scenario, halo, plugin_for_tests, reference, wait_until
-from known_bugs import expect
+from known_bugs import expect, known_bug
 from networks import Namespace, needs_root
 from small_model import write_model
 
@@ -280,6 +280,17 @@ def test_a_header_that_passes_for_the_systems_in_another_way_is_a_source_too(lib
     before = halo("describe", "--all-sources", source).output
     elsewhere.write_text("constexpr double speed = 0.25;\n")
     assert halo("describe", "--all-sources", source).output != before
+
+
+@known_bug("W41")
+def test_so_is_one_whose_folder_a_wrapper_of_the_compiler_adds(library, monkeypatch):
+    source, header = library
+    wrapper = source.with_name("wrapper")
+    wrapper.write_text(f'#!/bin/sh\nexec g++ -isystem {header.parent} "$@"\n')
+    wrapper.chmod(0o755)
+    monkeypatch.setenv("HALO_CXX", str(wrapper))
+    monkeypatch.delenv("CPLUS_INCLUDE_PATH")
+    expect(header.name in halo("describe", "--all-sources", source).output, "an edit of it would be missed")
 
 
 def test_a_folder_that_does_not_list_the_headers_of_cplus_include_path_goes_on(queue, library):

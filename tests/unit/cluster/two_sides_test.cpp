@@ -551,6 +551,19 @@ TEST_P(TwoSides, AlsoIfOneHasOnlyRepeatedTheSubmissionOfItsLastRun) {
   EXPECT_THAT(latest_after_healing(), AnyOf(std::nullopt, repeated));
 }
 
+/// Expected to fail: see W36 in the README's known issues.
+TEST_P(TwoSides, AlsoIfOneDiskOfThatSideWasNearlyFull) {
+  const Side &here = GetParam() == 0 ? few : most, &there = GetParam() == 0 ? most : few;
+  const uint64_t earlier = finish_a_run(traveller, there);
+  sim::Drive& drive = cluster.machine(here.back()).drive();
+  const uint64_t capacity = std::exchange(drive.capacity_bytes, drive.used_bytes() + 1'000'000);
+  cluster.world.run_for(5s);
+  begin_a_run(stranger, here, 10);
+  drive.capacity_bytes = capacity;
+  if (latest_after_healing() == earlier) GTEST_SKIP() << "W36: the other side's run passes for the latest";
+  ADD_FAILURE() << "this part of W36 no longer shows: take the skip off";
+}
+
 TEST_P(TwoSides, OrHasOnlyResumedARunThatWasActive) {
   const uint64_t resumed = begin_a_run(stranger, most, 1'000'000);
   cluster.world.run_for(5s);
