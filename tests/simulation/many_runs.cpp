@@ -95,27 +95,8 @@ class ManyRuns {
     const uint64_t id = random_.pick(cluster.runs()).run();
     const uint64_t choice = random_.below(5);
     if (choice == 0) return forget(id);
-    if (choice == 1) stop_latest(random_.chance(0.3), 90s);
+    if (choice == 1) ask<RunStatus>([&](auto done) { client_->stop(0, done, random_.chance(0.3)); });
     if (choice == 2) ask<RunStatus>([&](auto done) { client_->resume(id, last_step(), done); });
-  }
-
-  /// If a repair has left two runs with no order, the user is asked to name one.
-  void stop_latest(bool at_once, Duration patience) {
-    bool must_name = false;
-    const auto stop = [&](const Client::Done<RunStatus>& done) {
-      const auto note = [&must_name, done](const Answer<RunStatus>& answer) {
-        must_name = answer.refusal && answer.refusal->text.find("either may be meant") != std::string::npos;
-        done(answer);
-      };
-      client_->stop(0, note, at_once);
-    };
-    ask<RunStatus>(stop, patience);
-    if (!must_name) return;
-    findings_.count("a command must name its run");
-    const ClusterStatus cluster = status();
-    if (cluster.runs().empty()) return;
-    const uint64_t id = cluster.runs().rbegin()->run();
-    ask<RunStatus>([&](auto done) { client_->stop(id, done, at_once); }, patience);
   }
 
   uint64_t last_step() const { return scenario_.definition.steps(); }
@@ -279,7 +260,7 @@ class ManyRuns {
   }
 
   void finish_and_read(uint64_t id) {
-    stop_latest(/*at_once=*/false, longest_wait);
+    ask<RunStatus>([&](auto done) { client_->stop(0, done); }, longest_wait);
     const auto resumed =
         ask<RunStatus>([&](auto done) { client_->resume(id, last_step(), done); }, longest_wait);
     findings_.expect(resumed.has_value(), "run {} cannot be resumed", id);
