@@ -121,6 +121,10 @@ void add_recover_command(CLI::App& cluster) {
 
 }  // namespace
 
+void recover_cluster(const ClusterOptions& cluster, const std::vector<std::string>& gone) {
+  recover({cluster, gone});
+}
+
 void add_cluster_commands(CLI::App& app) {
   CLI::App& cluster = *app.add_subcommand("cluster", "Set up a cluster of many machines, or rescue one");
   cluster.require_subcommand(1)->footer("Example:\n  halo cluster init host1 host2 host3");

@@ -11,6 +11,8 @@
 
 namespace halo::cli {
 
+struct ClusterOptions;
+
 void add_run_commands(CLI::App& app);
 void add_reference_command(CLI::App& app);
 void add_check_command(CLI::App& app);
@@ -22,6 +24,7 @@ void add_export_command(CLI::App& app);
 void add_verify_command(CLI::App& app);
 void add_saved_step_commands(CLI::App& app);
 void add_cluster_commands(CLI::App& app);
+void add_job_commands(CLI::App& app);
 void add_serve_command(CLI::App& app);
 void add_doctor_command(CLI::App& app);
 void add_plan_command(CLI::App& app);
@@ -29,6 +32,9 @@ void add_plan_command(CLI::App& app);
 /// What `halo watch FOLDER --run RUN` does, but a run that is done with another end than that in `asked` is
 /// an error.
 void watch_folder(const std::filesystem::path& folder, uint64_t run, const RunDefinition& asked, bool json);
+
+/// What `halo cluster recover --gone` does.
+void recover_cluster(const ClusterOptions& cluster, const std::vector<std::string>& gone);
 
 constexpr uint64_t most_steps = uint64_t{1} << 48;
 constexpr uint64_t most_threads = 4096;
