@@ -14,7 +14,7 @@ install(PROGRAMS ${PROJECT_BINARY_DIR}/bin/etcd DESTINATION bin OPTIONAL)
 install(FILES LICENSE DESTINATION share/doc/halo)
 
 include(CMakePackageConfigHelpers)
-write_basic_package_version_file(halo-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(halo-config-version.cmake COMPATIBILITY AnyNewerVersion)
 install(EXPORT halo-targets NAMESPACE halo:: DESTINATION lib/cmake/halo)
 install(FILES cmake/halo-config.cmake cmake/HaloModel.cmake ${PROJECT_BINARY_DIR}/halo-config-version.cmake
   DESTINATION lib/cmake/halo)
