@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/magic.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 #include <unistd.h>
@@ -69,7 +68,6 @@ void make_folder_for(const fs::path& path) {
   }
 }
 
-// The holder removes the file while it has the lock, so a lock on a file that has lost its name is void.
 OutputLock::OutputLock(const fs::path& out) {
   fs::path name = out.has_filename() ? out : out.parent_path();
   make_folder_for(name);
@@ -80,20 +78,20 @@ OutputLock::OutputLock(const fs::path& out) {
     const fs::path target = fs::canonical(name, leads_nowhere);
     name = leads_nowhere ? end_of_links(name) : target;
   }
-  path_ = name.parent_path() / fmt::format(".{}.halo-lock", name.filename().string().substr(0, 200));
-  while (!file_.is_open()) {
-    Descriptor file(open(path_.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, as_umask_allows));
-    if (!file.is_open()) return;
-    if (flock(file.number(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK)
-      throw BadInput(fmt::format("another halo process is writing {}; choose another --out", out.string()));
-    struct stat status {};
-    const bool is_void = fstat(file.number(), &status) == 0 && status.st_nlink == 0;
-    if (!is_void) file_ = std::move(file);
+  const fs::path file =
+      name.parent_path() / fmt::format(".{}.halo-", name.filename().string().substr(0, 200));
+  std::string advice = "choose another --out";
+  try {
+    try {
+      lock_ = FileLock::take(file.string() + "lock");
+    } catch (const NoLocks&) {
+      lock_ = FileLock::take_by_name(file.string() + "writing");
+      advice += fmt::format(", or if that process was killed, remove {}writing", file.string());
+    }
+  } catch (const std::system_error&) {
+    return;  // Writing the output says what is wrong with its folder.
   }
-}
-
-OutputLock::~OutputLock() {
-  if (file_.is_open()) unlink(path_.c_str());
+  if (!lock_) throw BadInput(fmt::format("another halo process is writing {}; {}", out.string(), advice));
 }
 
 PendingPath::PendingPath(fs::path path, bool is_behind_link) : path_(std::move(path)), temporary_(path_) {

@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/descriptor.hpp"
+#include "platform/real/file_lock.hpp"
 
 namespace halo {
 
@@ -21,17 +21,15 @@ std::vector<std::filesystem::path> names_along_links(const std::filesystem::path
 /// Makes the folders above `path`, durably. Throws BadInput.
 void make_folder_for(const std::filesystem::path& path);
 
-/// Keeps two commands from mixing the files that belong to one `out`, by a hidden file beside it. Where that
-/// cannot be made or locked, each file is still one command's as a whole.
+/// Keeps two commands, on any hosts, from mixing the files that belong to one `out`, by a FileLock on a
+/// hidden file beside it. Where that cannot be made, each file is still one command's as a whole.
 class OutputLock {
  public:
   /// Throws BadInput if another process has it.
   explicit OutputLock(const std::filesystem::path& out);
-  ~OutputLock();
 
  private:
-  std::filesystem::path path_;
-  Descriptor file_;
+  std::unique_ptr<FileLock> lock_;
 };
 
 /// A name of its own to write under, which `commit` renames to the real one. Otherwise the file is removed.

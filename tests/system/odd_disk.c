@@ -1,7 +1,8 @@
 // For LD_PRELOAD: has every file system behave like one on a network. $ODD_DISK is one of
 //   no_folder_locks   flock is not supported
 //   no_locks          nor is any other lock
-//   nfs               a folder's lock binds nobody, as between two hosts
+//   no_lock_daemon    flock fails with another error
+//   nfs, gpfs, lustre flock binds nobody, as between two hosts, and $ODD_NAME is the mount's one option
 //   fails_at_close    the first write to a file with $ODD_NAME in its path is lost, and only close says so
 //   no_sockets        no socket can be made in a folder with $ODD_NAME in its path
 #define _GNU_SOURCE
@@ -10,6 +11,7 @@
 #include <fcntl.h>
 #include <libgen.h>
 #include <linux/magic.h>
+#include <mntent.h>
 #include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -25,9 +27,14 @@
 static int is(const char* mode) { return strcmp(getenv("ODD_DISK"), mode) == 0; }
 static int fail(int error) { return errno = error, -1; }
 
+static long shared_magic(void) {
+  return is("nfs") ? NFS_SUPER_MAGIC : is("gpfs") ? 0x47504653 : is("lustre") ? 0x0BD00BD0 : 0;
+}
+
 int flock(int file, int how) {
   if (is("no_folder_locks") || is("no_locks")) return fail(ENOSYS);
-  return is("nfs") ? 0 : REAL(flock)(file, how);
+  if (is("no_lock_daemon")) return fail(ENOLCK);
+  return shared_magic() ? 0 : REAL(flock)(file, how);
 }
 
 int fcntl(int file, int command, ...) {
@@ -39,10 +46,15 @@ int fcntl(int file, int command, ...) {
   return REAL(fcntl)(file, command, argument);
 }
 
-int fstatfs(int file, struct statfs* system) {
-  const int result = REAL(fstatfs)(file, system);
-  if (is("nfs")) system->f_type = NFS_SUPER_MAGIC;
+int statfs(const char* path, struct statfs* system) {
+  const int result = REAL(statfs)(path, system);
+  if (shared_magic() && system->f_type != PROC_SUPER_MAGIC) system->f_type = shared_magic();
   return result;
+}
+
+char* hasmntopt(const struct mntent* mount, const char* option) {
+  if (!shared_magic()) return REAL(hasmntopt)(mount, option);
+  return strcmp(getenv("ODD_NAME"), option) == 0 ? (char*)option : NULL;
 }
 
 int bind(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {

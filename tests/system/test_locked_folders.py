@@ -126,9 +126,9 @@ def test_a_run_with_a_relative_folder_ends_when_its_working_folder_is_replaced(t
         assert "no longer the folder" in first.finish(code=1).errors
 
 
-@pytest.mark.parametrize("mode", ["no_folder_locks", "nfs"])
+@pytest.mark.parametrize("mode", ["no_folder_locks", "nfs", "gpfs", "lustre"])
 def test_a_folder_has_one_user_where_only_files_can_be_locked(run_dir, odd_disk, mode):
-    env = odd_disk(mode)
+    env = odd_disk(mode, "flock")
     with start_run(ENDLESS, run_dir, env=env) as first:
         first.wait_for("progress")
         assert "another halo process" in run(SMALL, run_dir, "--overwrite", code=2, env=env).errors
@@ -139,3 +139,41 @@ def test_a_folder_has_one_user_where_only_files_can_be_locked(run_dir, odd_disk,
 
 def test_no_run_begins_where_nothing_can_be_locked(run_dir, odd_disk):
     assert "cannot lock" in run(SMALL, run_dir, code=2, env=odd_disk("no_locks")).errors
+
+
+@pytest.mark.parametrize(
+    ("mode", "option", "remedy"),
+    [("lustre", "localflock", "with `flock`"), ("nfs", "nolock", "without `nolock`")],
+)
+def test_nor_where_a_lock_binds_only_its_own_host(run_dir, odd_disk, mode, option, remedy):
+    assert remedy in run(SMALL, run_dir, code=2, env=odd_disk(mode, option)).errors
+
+
+def test_a_run_is_kept_from_others_even_if_its_lock_file_is_removed(run_dir):
+    with start_run(ENDLESS, run_dir) as first:
+        first.wait_for("progress")
+        os.killpg(first.popen.pid, signal.SIGSTOP)
+        (run_dir / "halo.lock").unlink()
+        assert "another halo process" in run(SMALL, run_dir, "--overwrite", code=2).errors
+
+
+def test_an_export_keeps_off_an_output_that_another_host_is_writing(run_dir, tmp_path, odd_disk):
+    run(SMALL, run_dir)
+    export = ["export", run_dir, "--format=csv", "--out", tmp_path / "a.csv"]
+    with (tmp_path / ".a.csv.halo-lock").open("w") as lock:
+        fcntl.lockf(lock, fcntl.LOCK_EX)
+        assert "another halo process is writing" in halo(*export, code=2, env=odd_disk("gpfs")).errors
+    halo(*export, env=odd_disk("gpfs"))
+
+    without_locks = odd_disk("lustre", "localflock")
+    halo(*export, env=without_locks)
+    assert not list(tmp_path.glob(".a.csv*"))
+    (tmp_path / ".a.csv.halo-writing").touch()
+    assert "remove" in halo(*export, code=2, env=without_locks).errors
+
+
+def test_hdf5_is_written_and_read_where_flock_fails(run_dir, tmp_path, odd_disk):
+    env = odd_disk("no_lock_daemon")
+    run(SMALL, run_dir)
+    halo("export", run_dir, "--format=hdf5", "--out", tmp_path / "a.h5", env=env)
+    halo("reference", *SMALL.arguments(), "--import", tmp_path / "a.h5", env=env)

@@ -439,7 +439,7 @@ void RunFolder::remove_files() const {
 
 void RunFolder::clear(const FolderLock& lock) const {
   change(lock, &RunFolder::remove_files);
-  if (!lock.is_displaced()) rmdir(path_.c_str());
+  lock.remove_folder_if_empty();
 }
 
 // run.json is set aside last, put back first, and deleted last. So while it is aside, all files that have

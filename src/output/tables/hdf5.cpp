@@ -1,5 +1,8 @@
 #include "output/tables/hdf5.hpp"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <hdf5.h>
 #include <zlib.h>
 
@@ -262,12 +265,18 @@ Group Group::create_file(const PendingPath& path) {
   const Handle properties(H5Pcreate(H5P_FILE_ACCESS));
   checked(H5Pset_libver_bounds(properties, H5F_LIBVER_V18, H5F_LIBVER_V18));  // for attributes over 64 KB
   checked(H5Pset_fclose_degree(properties, H5F_CLOSE_STRONG));
+  checked(H5Pset_file_locking(properties, false, true));  // nobody else knows the temporary name
   return Group(Handle(H5Fcreate(path.temporary().c_str(), access, H5P_DEFAULT, properties)));
 }
 
 Group Group::open_file(const std::filesystem::path& path) {
   set_up_library();
-  return Group(Handle(H5Fopen(path.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT)));
+  // HDF5's lock tells of a program that is still writing the file. It uses flock, which some mounts lack.
+  const Descriptor probe(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  const bool has_flock = flock(probe.number(), LOCK_SH | LOCK_NB) == 0 || errno == EWOULDBLOCK;
+  const Handle properties(H5Pcreate(H5P_FILE_ACCESS));
+  checked(H5Pset_file_locking(properties, has_flock, true));
+  return Group(Handle(H5Fopen(path.c_str(), H5F_ACC_RDONLY, properties)));
 }
 
 Group Group::create_group(const std::string& name) {
