@@ -21,20 +21,12 @@ using detail::Simd;
 /// Parameter values by name, as a user writes them.
 using Settings = std::map<std::string, std::string>;
 
-/// A save holds its plug-in, and must go on with the same bits. So a plug-in keeps the solver of its version.
-enum class SolverVersion : uint8_t {
-  first = 1,  ///< stopped when a cycle changed little
-  second,     ///< tested each voxel's residual, but not what error its rounding could hide
-  current
-};
-
 struct Model {
   std::unique_ptr<detail::Plugin> rules;
   std::vector<detail::Parameter> parameters;  ///< with the values in force
   World world;
   Domain domain;
   std::set<uint32_t> unseen_kinds;  ///< no rule or pair term can look at these, so they need no ghosts
-  SolverVersion solver = SolverVersion::current;
   /// Those of an earlier plug-in, which does not know where they are. The schemas of a model that is loaded
   /// to be read leave them out, as its digests did.
   std::vector<std::string> bit_fields;

@@ -190,8 +190,7 @@ double amplification_of(const SubstanceRule& rule) {
 
 }  // namespace
 
-std::vector<SubstanceRule> substance_rules(const World& world, SolverVersion version) {
-  const bool is_first = version == SolverVersion::first;
+std::vector<SubstanceRule> substance_rules(const World& world) {
   std::vector<SubstanceRule> rules;
   for (const auto& [settings, handle] : world.substances) {
     check_settings(world, settings);
@@ -202,18 +201,11 @@ std::vector<SubstanceRule> substance_rules(const World& world, SolverVersion ver
     rule.grid = grid_rule(world, handle.index);
     rule.faces = face_rules(world, settings, rule.grid);
     rule.varying = settings.fixed || settings.relative_diffusion;
-    rule.version = version;
     const bool has_barriers = settings.relative_diffusion || settings.diffusion == 0;
-    rule.surveyed = !is_first && (has_barriers || (settings.steady && settings.decay == 0));
+    rule.surveyed = has_barriers || (settings.steady && settings.decay == 0);
     rule.allowed_error = has_barriers ? 0 : settings.tolerance / 2;
-    if (version == SolverVersion::second && settings.relative_diffusion && settings.steady &&
-        settings.decay == 0) {
-      const auto voxels = static_cast<double>(VoxelRange{{}, rule.grid.voxels}.count());
-      rule.least_way_out = std::min(SubstanceRule::rounding * voxels / settings.tolerance, 0x1p-20);
-    }
     // Local corrections travel one voxel in a cycle.
-    if (!is_first)
-      rule.most_cycles += 100 * (rule.grid.voxels[0] + rule.grid.voxels[1] + rule.grid.voxels[2]);
+    rule.most_cycles += 100 * (rule.grid.voxels[0] + rule.grid.voxels[1] + rule.grid.voxels[2]);
     double volume = 1;
     for (size_t axis = 0; axis < 3; ++axis) {
       const double spacing = rule.grid.spacing[axis];
@@ -233,24 +225,9 @@ std::vector<SubstanceRule> substance_rules(const World& world, SolverVersion ver
     const double least_loss = rule.settings->relative_diffusion ? 0 : rule.storage + rule.settings->decay;
     rule.levels = multigrid_levels(rule.grid.voxels, rule.coupling, rule.faces, least_loss);
     rule.levels[0].background_loss = rule.storage + rule.settings->decay;
-    if (version == SolverVersion::current) rule.amplification = amplification_of(rule);
+    rule.amplification = amplification_of(rule);
   }
   return rules;
-}
-
-std::optional<std::string> earlier_solver_warning(const Model& model) {
-  const auto is_at_risk = [&](const SubstanceRule& rule) {
-    return model.solver == SolverVersion::first || rule.amplification > rule.most_amplification();
-  };
-  if (model.solver == SolverVersion::current ||
-      std::ranges::none_of(substance_rules(model.world), is_at_risk))
-    return std::nullopt;
-  return fmt::format(
-      "the model's plug-in is of an earlier version, and keeps that version's solver, which can miss a "
-      "substance's tolerance {}. For the present solver, name the model's source, also with --from",
-      model.solver == SolverVersion::first
-          ? "and let it through walls"
-          : "where its decay, its sinks or a leak are far slower than its diffusion");
 }
 
 bool belongs_to_substance(const World& world, uint32_t grid) {

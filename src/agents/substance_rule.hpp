@@ -41,18 +41,14 @@ struct SubstanceRule {
   int sub_steps = 1;
   double storage = 0;    ///< 1 / a sub-step's time, or 0 if the substance is steady
   bool varying = false;  ///< it has fixed voxels, or diffusion that varies
-  SolverVersion version = SolverVersion::current;
   /// Some voxels may be cut off from others, or from any way out, so each sub-step begins with a survey.
   bool surveyed = false;
   /// The error, as a share of the largest value, that a voxel's residual may stand for. It is 0 where
   /// diffusion varies, since behind a barrier the errors of all steps would add up.
   double allowed_error = 0;
-  /// Removal is a way out if it is above this share of a voxel's diffusive loss. Only the second solver has
-  /// one.
-  double least_way_out = 0;
   /// A residual of some share of each voxel's diagonal stands for an error of at most that share times the
   /// *amplification*, which is the largest x for which A(x) is the diagonal. This is a bound on it that the
-  /// settings alone give. It may be infinite, and is 0 for earlier solvers, which ignored it.
+  /// settings alone give. It may be infinite.
   double amplification = 0;
   int most_cycles = 500;
   std::vector<Yield> yields;
@@ -60,9 +56,7 @@ struct SubstanceRule {
 
   /// The power of two by which factors are multiplied if the values are about `size`, lest products
   /// underflow.
-  double magnifier(double size) const {
-    return size < 0x1p-300 && version != SolverVersion::first ? 0x1p500 : 1;
-  }
+  double magnifier(double size) const { return size < 0x1p-300 ? 0x1p500 : 1; }
 
   /// With more, rounding could hide too much of an iteration's error, and the equations are eliminated
   /// instead.
@@ -84,7 +78,7 @@ struct SubstanceRule {
   /// Reactions take `loss` for each unit of time from a voxel that holds only `value`.
   [[noreturn]] void fail_as_unstable(const World& world, uint64_t state, Voxel voxel, double value,
                                      double loss) const;
-  /// `had_demand` says whether, in any cycle, some of the substance was being removed.
+  /// It piles up somewhere. `had_demand` says whether some of it is being removed elsewhere.
   [[noreturn]] void fail_as_unsolved(uint64_t state, bool had_demand) const;
   /// The equations need elimination, and are too many for it.
   [[noreturn]] void fail_as_too_large(uint64_t state) const;
@@ -93,11 +87,7 @@ struct SubstanceRule {
 
 /// One for each of the world's substances. They point into it. Throws BadInput, naming the substance or the
 /// reaction and what to change.
-std::vector<SubstanceRule> substance_rules(const World& world,
-                                           SolverVersion version = SolverVersion::current);
-
-/// What to tell the user if the model keeps an earlier solver, whose mistakes can affect its substances.
-std::optional<std::string> earlier_solver_warning(const Model& model);
+std::vector<SubstanceRule> substance_rules(const World& world);
 
 /// Whether the grid holds a substance's values or its means.
 bool belongs_to_substance(const World& world, uint32_t grid);

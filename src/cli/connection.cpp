@@ -7,8 +7,6 @@
 #include "cli/commands/commands.hpp"
 #include "cli/local/run_folder.hpp"
 #include "cluster/run_order.hpp"
-#include "output/import/import.hpp"
-#include "output/tables/provenance.hpp"
 
 namespace halo::cli {
 namespace {
@@ -143,12 +141,6 @@ void Connection::follow(WatchOrder order, const RunDefinition* asked,
     client.watch(order);
   });
   if (asked != nullptr) require_asked_end(run, *asked);
-  if (run.phase() == RUN_DONE && !known_salt(run.definition())) {
-    const auto catalogue =
-        ask<RunCatalogue>([&](Client& client, auto done) { client.catalogue(run.run(), done, false); });
-    SavedRun saved({nullptr, &loop_, &client_.vault(), catalogue.holders}, catalogue.run);
-    refuse_repeated_ids(saved);
-  }
   reporter_.ended(run);
 }
 

@@ -57,12 +57,6 @@ std::set<uint32_t> unseen_kinds(void* library, const World& world) {
   return unseen;
 }
 
-SolverVersion solver_of(void* library) {
-  if (dlsym(library, "halo_bounds_rounding_errors") != nullptr) return SolverVersion::current;
-  return dlsym(library, "halo_bounds_solver_errors") != nullptr ? SolverVersion::second
-                                                                : SolverVersion::first;
-}
-
 enum class Purpose : uint8_t { run, read };
 
 /// Plug-ins of earlier versions give a bit-field an offset that is outside its struct. Returns the names.
@@ -109,7 +103,6 @@ Model instantiate(void* library, const Settings& settings, Purpose purpose) {
           .world = std::move(world),
           .domain = domain,
           .unseen_kinds = unseen,
-          .solver = solver_of(library),
           .bit_fields = std::move(bit_fields)};
 }
 

@@ -4,9 +4,6 @@
 
 #include <set>
 
-#include "output/import/import.hpp"
-#include "output/tables/provenance.hpp"
-
 namespace halo {
 namespace {
 
@@ -57,12 +54,6 @@ Verdict verify_state(SavedRun& run, const Manifest& state, uint32_t copies) {
     verdict.problems.push_back(
         fmt::format("it was saved with {} agents and digest {}, but reads as {} and {}", state.agents,
                     state.digest.hex(), check.agents, check.digest.hex()));
-  }
-  if (verdict.intact && !known_salt(run.definition())) {
-    if (std::string repeated = find_repeated_id(run, state); !repeated.empty()) {
-      verdict.intact = false;
-      verdict.problems.push_back(std::move(repeated));
-    }
   }
   return verdict;
 }

@@ -108,8 +108,7 @@ class Advance {
     Cells marks(voxels_);
     std::vector<Voxel> next;
     for_each_voxel(all(), [&](Voxel voxel) {
-      if (is_fixed(voxel) || removal(voxel) > rule_.least_way_out * equations_.diffusive_loss(voxel))
-        next.push_back(voxel);
+      if (is_fixed(voxel) || removal(voxel) > 0) next.push_back(voxel);
     });
     while (!next.empty()) {
       Voxel voxel = next.back();
@@ -151,8 +150,7 @@ class Advance {
       if (diagonal > 0) slowest = std::max(slowest, 1 / diagonal);
     });
     found.is_uneven = SubstanceRule::rounding * (fastest * slowest) > rule_.settings->tolerance;
-    if (piles_up || (found.is_uneven && rule_.version != SolverVersion::current))
-      rule_.fail_as_unsolved(state_, has_removal);
+    if (piles_up) rule_.fail_as_unsolved(state_, has_removal);
     for_each_voxel(all(), [&](Voxel voxel) {
       const double diagonal = is_drained[voxel] == 0 ? found.enclosed : equations_.diagonal(voxel);
       found.inverse[voxel] = diagonal > 0 ? 1 / diagonal : 0;
@@ -178,8 +176,7 @@ class Advance {
                       const Cells& left, double allowed_error, double enclosed) const {
     Candidate next{Cells(voxels_)};
     for_each_voxel(all(), [&](Voxel voxel) {
-      const double most =
-          is_fixed(voxel) && rule_.version == SolverVersion::current ? fixed_[voxel] : INFINITY;
+      const double most = is_fixed(voxel) ? fixed_[voxel] : INFINITY;
       const double before = std::min(start[voxel], most);
       const double result = next.values[voxel] =
           std::max(std::min(values[voxel] + correction[voxel], most), 0.0);
@@ -203,14 +200,13 @@ class Advance {
     if (next.last_change >
         tolerance * (rule_.varying ? std::max(next.change, next.largest / 1024) : next.largest))
       return false;
-    const bool is_first = rule_.version == SolverVersion::first;
-    if (!is_first && next.excess > next.size) return false;
+    if (next.excess > next.size) return false;
     const double hidden = SubstanceRule::rounding * amplification;
     const double error =
         (next.excess * (rule_.allowed_error + hidden) + hidden * (next.size / 2 + next.last_change)) +
         (next.supply > 0 ? std::abs(scale - 1) * next.highest : 0);
-    if (rule_.version == SolverVersion::current && !(error <= tolerance * next.size)) return false;
-    return std::abs(next.supply - next.demand) <= (is_first ? tolerance : tolerance / 2) * next.demand ||
+    if (!(error <= tolerance * next.size)) return false;
+    return std::abs(next.supply - next.demand) <= tolerance / 2 * next.demand ||
            next.supply <= SubstanceRule::negligible_supply;
   }
 
@@ -271,10 +267,9 @@ class Advance {
           left(voxels_);
     double curvature = 0, length = 0, magnifier = 1, fresh_excess = 0, drift = 0, direction_drift = 0;
     found.is_sealed &= rule_.surveyed;
-    bool is_local = found.is_sealed, is_fresh = true, had_demand = false;
+    bool is_local = found.is_sealed, is_fresh = true;
     for (int cycle = 0; cycle < rule_.most_cycles; ++cycle) {
-      if (cycle == SubstanceRule::most_multigrid_cycles && !is_local &&
-          rule_.version != SolverVersion::first) {
+      if (cycle == SubstanceRule::most_multigrid_cycles && !is_local) {
         found = survey(gain);
         is_local = true;
         curvature = 0;
@@ -294,7 +289,6 @@ class Advance {
       });
       Candidate next = candidate(start, gain, values, correction, left,
                                  amplification ? rule_.allowed_error : 0, found.enclosed);
-      had_demand |= next.demand > 0;
       if (!std::isfinite(next.supply + next.demand)) break;
       drift += SubstanceRule::rounding * next.largest;
       const double scale = next.demand > 0 && !found.is_sealed ? next.supply / next.demand : 1;
@@ -307,7 +301,7 @@ class Advance {
           return Cells({1, 1, 1}, next.highest / (1 - unmet));
       } else if (is_fresh && is_solved(next, scale, *amplification)) {
         Cells result = finished(next.values, scale);
-        if (rule_.version != SolverVersion::current || found.enclosed == 0) return result;
+        if (found.enclosed == 0) return result;
         const double error = largest_jump(result, found) * static_cast<double>(all().count()) + drift;
         return error <= rule_.settings->tolerance * next.size ? std::optional(result) : std::nullopt;
       }
@@ -332,7 +326,6 @@ class Advance {
       is_fresh = next.excess <= std::min(fresh_excess, next.size) / 2;
       if (is_fresh) curvature = 0;
     }
-    if (rule_.version != SolverVersion::current) rule_.fail_as_unsolved(state_, had_demand);
     return std::nullopt;
   }
 

@@ -39,7 +39,7 @@ Reference::Reference(ModelPtr model, Seed seed, std::vector<Box> part)
     : model_(std::move(model)), seed_(seed), part_(std::move(part)), observations_(model_->world) {
   const World& world = model_->world;
   for (const Schema& schema : world.kinds) kinds_.push_back({.record_bytes = schema.bytes});
-  substances_ = std::make_shared<const std::vector<SubstanceRule>>(substance_rules(world, model_->solver));
+  substances_ = std::make_shared<const std::vector<SubstanceRule>>(substance_rules(world));
   for (uint32_t grid = 0; grid < world.grids.size(); ++grid)
     grids_.emplace_back(world, grid, part_, substance_of(*substances_, grid));
 }

@@ -218,9 +218,8 @@ void Equations::measure_row(const Row<varying>& row, size_t width, const double*
     maxima[maximum * stride + i] = most < value ? value : most;
   };
   // What a dose has added to a fixed voxel is no part of the answer, and must not widen the tolerance.
-  const bool caps = varying && rule_.version == SolverVersion::current;
   for (size_t i = 0; i < width; ++i) {
-    const double most = caps && row.fixed[i] >= 0 ? row.fixed[i] : INFINITY;
+    const double most = varying && row.fixed[i] >= 0 ? row.fixed[i] : INFINITY;
     const double own = correction.own[i], start = std::min(row.start[i], most),
                  sum = std::min(values[i] + own, most);
     const double result = sum < 0 ? 0 : sum;
@@ -311,7 +310,6 @@ void Equations::for_each_equation(const TileArrays& start, size_t tile, const Vo
                       .removal = removal,
                       .diffusive = diffusive,
                       .diagonal = loss + diffusive,
-                      .is_way_out = removal > rule_.least_way_out * diffusive,
                       .links = row.stencil.links(i)});
       }
     });

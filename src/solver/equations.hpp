@@ -44,7 +44,6 @@ class Equations {
     double gain = 0;
     double removal = 0;  ///< the rate of loss, other than to the next voxels
     double diffusive = 0, diagonal = 0;
-    bool is_way_out = false;        ///< see SubstanceRule::least_way_out
     std::array<double, 6> links{};  ///< the rates of exchange with the next voxels, at 2 * axis + side
   };
   /// `range` is within Multigrid::margin of the tile.

@@ -18,7 +18,7 @@ bool mark_ways_out(const Mesh& mesh, const Equations& equations, const TileArray
   bool has_marked = false;
   equations.for_each_equation(start, tile, range, [&](Voxel voxel, const Equations::Terms& terms) {
     for (size_t face = 0; face < 6; ++face) *open_faces.at(voxel) += terms.links[face] > 0 ? 1 << face : 0;
-    if (terms.is_fixed || terms.is_way_out) has_marked |= std::exchange(*marks.at(voxel), 1) == 0;
+    if (terms.is_fixed || terms.removal > 0) has_marked |= std::exchange(*marks.at(voxel), 1) == 0;
   });
   const auto for_each_next = [&](Voxel voxel, const auto& visit) {
     for (size_t face = 0; face < 6; ++face) {

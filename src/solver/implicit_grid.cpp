@@ -72,15 +72,13 @@ Task ImplicitGrid::iterate(Mail& mail, uint64_t state, Goal goal, const TileArra
   const bool probes = goal == Goal::amplification;
   const TileArrays zeros = probes ? new_zeros() : TileArrays();
   const TileArrays& first = probes ? zeros : start;
-  bool had_demand = false;
   const bool is_sealed = rule_.surveyed && findings_.maxima[Findings::sealed] != 0;
   search_ = {.is_sealed = is_sealed,
              .is_local = is_sealed,
              .scales = {.allowed_error = probes ? 0 : rule_.allowed_error,
                         .enclosed = findings_.maxima[Findings::enclosed]}};
   for (int cycle = 0; cycle < rule_.most_cycles; ++cycle) {
-    if (cycle == SubstanceRule::most_multigrid_cycles && !search_.is_local &&
-        rule_.version != SolverVersion::first) {
+    if (cycle == SubstanceRule::most_multigrid_cycles && !search_.is_local) {
       for (Task task = survey(mail, state, start); task.run();) co_yield next_round;
       search_.is_sealed = findings_.maxima[Findings::sealed] != 0;
       search_.is_local = true;
@@ -107,7 +105,6 @@ Task ImplicitGrid::iterate(Mail& mail, uint64_t state, Goal goal, const TileArra
 
     const double supply = totals.sums[Totals::supply].rounded(),
                  demand = totals.sums[Totals::demand].rounded();
-    had_demand |= demand > 0;
     if (!std::isfinite(supply + demand)) break;
     search_.drift += SubstanceRule::rounding * totals.maxima[Totals::largest];
     // The factor makes the mass balance exactly, but would carry some across a wall.
@@ -121,15 +118,13 @@ Task ImplicitGrid::iterate(Mail& mail, uint64_t state, Goal goal, const TileArra
     descend(totals, guess, correction);
     plan_next_cycle(probes ? SubstanceRule::probe_excess : size_of(totals), totals.maxima[Totals::excess]);
   }
-  if (rule_.version != SolverVersion::current) rule_.fail_as_unsolved(state, had_demand);
 }
 
 /// Fails if the equations have no answer.
 Task ImplicitGrid::survey(Mail& mail, uint64_t state, const TileArrays& start) {
   for (Task task = survey_.run(mail, *partition_, fan_out_, equations_, start, findings_); task.run();)
     co_yield next_round;
-  if (findings_.maxima[Findings::piles_up] != 0 ||
-      (is_uneven(findings_, rule_.settings->tolerance) && rule_.version != SolverVersion::current))
+  if (findings_.maxima[Findings::piles_up] != 0)
     rule_.fail_as_unsolved(state, findings_.maxima[Findings::removes] != 0);
 }
 
@@ -147,7 +142,7 @@ bool ImplicitGrid::ends_probe(const Totals& totals) {
 /// A place with no way out must be level, and have the mass that it had. No residual shows either.
 Task ImplicitGrid::check_levels(Mail& mail, const TileArrays& result, double size) {
   has_result_ = true;
-  if (rule_.version != SolverVersion::current || search_.scales.enclosed == 0) co_return;
+  if (search_.scales.enclosed == 0) co_return;
   for (Task task = survey_.find_jump(mail, *partition_, fan_out_, equations_, result, findings_); task.run();)
     co_yield next_round;
   const auto longest_path = static_cast<double>(VoxelRange{{}, rule_.grid.voxels}.count());
@@ -202,14 +197,12 @@ bool ImplicitGrid::is_solved(const Totals& totals, double scale) const {
   const auto [largest, change, last_change, highest, excess] = totals.maxima;
   const double tolerance = rule_.settings->tolerance;
   if (last_change > tolerance * (rule_.varying ? std::max(change, largest / 1024) : largest)) return false;
-  const bool is_first = rule_.version == SolverVersion::first;
   const double size = size_of(totals), hidden = SubstanceRule::rounding * amplification_;
-  if (!is_first && excess > size) return false;
+  if (excess > size) return false;
   const double error = (excess * (rule_.allowed_error + hidden) + hidden * (size / 2 + last_change)) +
                        (supply > 0 ? std::abs(scale - 1) * highest : 0);
-  if (rule_.version == SolverVersion::current && !(error <= tolerance * size)) return false;
-  return std::abs(supply - demand) <= (is_first ? tolerance : tolerance / 2) * demand ||
-         supply <= SubstanceRule::negligible_supply;
+  if (!(error <= tolerance * size)) return false;
+  return std::abs(supply - demand) <= tolerance / 2 * demand || supply <= SubstanceRule::negligible_supply;
 }
 
 /// Moves the guess to the least error along the part of the correction that is conjugate to the last move.

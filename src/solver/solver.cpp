@@ -61,8 +61,7 @@ Solver::Solver(ModelPtr model, const Layout& layout, NodeIndex self, Processors 
       workspaces_(world_.grids.size()),
       highest_uptakes_(world_.grids.size()) {
   next_.model_ = std::move(model);
-  next_.substances_ =
-      std::make_shared<const std::vector<SubstanceRule>>(substance_rules(world_, next_.model_->solver));
+  next_.substances_ = std::make_shared<const std::vector<SubstanceRule>>(substance_rules(world_));
   next_.grids_.resize(world_.grids.size());
   for (const SubstanceRule& rule : *next_.substances_) {
     next_.grids_[rule.handle.index].substance = &rule;

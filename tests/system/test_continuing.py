@@ -130,15 +130,15 @@ def test_a_run_that_began_with_an_import_goes_on_in_every_way(first, tmp_path, r
     assert halo("resume", run_dir, "--steps", FIRST.steps, "--json").done["digest"] == whole
 
 
-def test_an_export_of_an_earlier_version_goes_on_or_says_that_it_does_not(tmp_path, run_dir):
+def test_an_export_of_an_earlier_version_says_that_it_does_not_go_on(tmp_path, run_dir):
     scenario = Scenario("epidemic", 10)
-    whole = run(scenario, run_dir, "--keep", 5, "--threads", 1).done["digest"]
+    run(scenario, run_dir, "--keep", 5, "--threads", 1)
     with h5py.File(export(run_dir, tmp_path / "old.hdf5", "--step", 5), "a") as file:
         del file["provenance"], file.attrs["salt"]
     export(run_dir, tmp_path / "old.csv", "--step", 5)
     (tmp_path / "old.provenance.json").unlink()
     words = ["reference", *scenario.arguments(), "--from-step", 5, "--json", "--import"]
-    assert halo(*words, tmp_path / "old.hdf5").done["digest"] == whole
+    assert "other random numbers" in halo(*words, tmp_path / "old.hdf5").errors
     assert "other random numbers" in halo(*words, tmp_path / "old.csv").errors
 
 

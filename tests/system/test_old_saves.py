@@ -10,7 +10,7 @@ import subprocess
 
 import pytest
 
-from harness import halo, plugin_for_tests, wait_until
+from harness import halo, wait_until
 from networks import needs_root
 from old_saves import BUNDLE, KEPT_STEP, LATER_STEP, NODES, SAVED_STEP
 
@@ -46,11 +46,8 @@ def test_the_folder_of_a_run_is_read_and_resumed(old):
     assert resumed.events("recovery") == []
 
 
-@pytest.mark.parametrize("simd", ["scalar", "avx512"])
-def test_an_archive_is_read_and_continued(old, simd):
+def test_an_archive_is_read(old):
     assert verified(halo("verify", old / "archive", "--json")) == {20: FORAGERS_DIGESTS[20]}
-    options = ["--steps", 40, "--nodes", 2, "--threads", 1, "--simd", simd, "--dir", old / "new", "--json"]
-    assert halo("run", "--from", old / "archive", *options).done["digest"] == FORAGERS_DIGESTS[40]
 
 
 def test_an_old_plugin_that_imports_its_own_agents_repeats_no_id(old):
@@ -60,15 +57,6 @@ def test_an_old_plugin_that_imports_its_own_agents_repeats_no_id(old):
     halo("export", old / "new", "--format", "csv", "--out", old / "new.csv")
     ids = [line.split(",")[1] for line in (old / "new.csv").read_text().splitlines()]
     assert len(set(ids)) == len(ids)
-
-
-def test_a_substance_keeps_its_solver_with_a_warning_until_a_branch_names_the_source(old):
-    def warnings(*model):
-        outcome = halo("reference", *model, "--from", old / "archive", "--steps", 21, "--json")
-        return [event["text"] for event in outcome.events("warning") if "solver" in event["text"]]
-
-    assert "name the model's source" in warnings()[0]
-    assert warnings(plugin_for_tests("foragers")) == []
 
 
 @needs_root

@@ -29,8 +29,6 @@
   extern "C" [[gnu::visibility("default")]] bool halo_vectorises_loops() {               \
     return ::halo::detail::vectorises_loops();                                           \
   }                                                                                      \
-  extern "C" [[gnu::visibility("default")]] void halo_bounds_solver_errors() {}          \
-  extern "C" [[gnu::visibility("default")]] void halo_bounds_rounding_errors() {}        \
   extern "C" [[gnu::visibility("default")]] ::halo::detail::Plugin* halo_make_plugin() { \
     return new ::halo::detail::PluginOf<Model, __VA_ARGS__>(                             \
         #Model, {HALO_DETAIL_EACH(HALO_DETAIL_NAME, __VA_ARGS__)});                      \

@@ -9,7 +9,6 @@
 #include "cli/opened_run.hpp"
 #include "cli/options/run_options.hpp"
 #include "keeper/cluster_file.hpp"
-#include "output/import/import.hpp"
 
 namespace halo::cli {
 namespace {
@@ -128,7 +127,6 @@ void watch_at_rest(const RunOptions& options, Told told, const RunDefinition* as
   });
   const RunStatus status = status_of(run->record());
   if (asked != nullptr) require_asked_end(status, *asked);
-  if (status.phase() == RUN_DONE) refuse_repeated_ids(*run);
   reporter.ended(status);
 }
 

@@ -7,8 +7,6 @@
 #include "cli/reporter.hpp"
 #include "cluster/excess_uptake.hpp"
 #include "model/load.hpp"
-#include "output/import/import.hpp"
-#include "output/tables/provenance.hpp"
 #include "reference/reference.hpp"
 
 namespace halo::cli {
@@ -114,10 +112,6 @@ void run_reference(const ReferenceOptions& options) {
     if (reference.ended()) break;
     const bool would_save = definition.save_every() != 0 && step % definition.save_every() == 0;
     if (would_save && step != definition.steps()) run.report_state();
-  }
-  if (!known_salt(definition)) {
-    const std::string repeated = find_repeated_id(reference.state(), reference.ledger().step);
-    if (!repeated.empty()) throw std::runtime_error(repeated);
   }
   run.finish();
 }

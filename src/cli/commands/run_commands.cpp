@@ -5,10 +5,8 @@
 #include <csignal>
 #include <thread>
 
-#include "agents/substance_rule.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/connection.hpp"
-#include "cli/earlier_runs.hpp"
 #include "cli/local/folder_lock.hpp"
 #include "cli/local/local_cluster.hpp"
 #include "cli/local/printed_lines.hpp"
@@ -16,7 +14,6 @@
 #include "cli/options/run_options.hpp"
 #include "cluster/model_cache.hpp"
 #include "keeper/real_etcd.hpp"
-#include "model/load.hpp"
 
 namespace halo::cli {
 namespace {
@@ -176,17 +173,11 @@ void resume_here(const ResumeOptions& options) {
   Reporter reporter(options.json);
   tell_what_resumes(folder.status_at_rest(), folder.edited_sources(), reporter);
   if (const std::optional<RunRecord> record = folder.record()) {
-    heed_earlier_version(record->definition(), options.steps, {.place = {.cluster = options.folder}},
-                         reporter);
     const uint64_t ending = warn_of_passed_ending(record->definition(), options.steps, reporter);
     LocalRun local(folder, lock, resources, options.json);
     return local.follow(local.resume(options.steps, ending), status_of(*record).announcements());
   }
   Submission submission = from_the_start(folder, options.steps);
-  if (submission.definition.solver_version() != static_cast<uint32_t>(SolverVersion::current)) {
-    const ModelPtr model = load_model_to_read(submission.plugin, settings_of(submission.definition));
-    if (const auto warning = earlier_solver_warning(*model)) reporter.warning(*warning);
-  }
   LocalRun local(folder, lock, resources, options.json);
   local.follow(local.submit(std::move(submission)), 0);
 }
@@ -390,8 +381,6 @@ void resume_on_cluster(const ResumeOptions& options) {
   Reporter reporter(options.json);
   Connection connection(options.cluster, reporter);
   const RunStatus before = connection.status_of_run(options.run);
-  heed_earlier_version(before.definition(), options.steps, {.place = options.cluster, .run = before.run()},
-                       reporter);
   const uint64_t ending = warn_of_passed_ending(before.definition(), options.steps, reporter);
   const auto run = connection.ask<RunStatus>(
       [&](Client& client, auto done) { client.resume(before.run(), options.steps, done, ending); });

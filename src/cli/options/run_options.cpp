@@ -5,7 +5,6 @@
 #include <map>
 
 #include "agents/feedback.hpp"
-#include "agents/substance_rule.hpp"
 #include "base/utf8.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/opened_run.hpp"
@@ -46,13 +45,6 @@ Submission with_model(const ModelOptions& options, SavedRun* origin, ScenarioOpt
   } else {
     submission.model = file.empty() ? load_model(submission.plugin, settings) : load_model(file, settings);
     require_savable(submission.model->world);
-  }
-  if (const auto warning = earlier_solver_warning(*submission.model)) reporter.warning(*warning);
-  if (submission.model->solver == SolverVersion::current) {
-    submission.definition.set_solver_version(static_cast<uint32_t>(SolverVersion::current));
-    if (origin != nullptr && earlier_solver_warning(*origin->model()))
-      reporter.note(
-          "The saved run has an earlier solver. This one has the present solver, and may get other bits.");
   }
   submission.definition.mutable_settings()->insert(settings.begin(), settings.end());
   return submission;

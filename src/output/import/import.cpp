@@ -17,25 +17,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// The salt for a run that starts anew with some ids. Their order does not matter.
-class FreshSalt {
- public:
-  void add(Id id) {
-    sum_ += checksum(std::as_bytes(std::span(&id, 1)));
-    needed_ |= id.high != 0;
-  }
-  /// 0 if all are plain numbers, which no run makes.
-  uint64_t value() const { return needed_ ? checksum(std::as_bytes(std::span(&sum_, 1))) : 0; }
-
- private:
-  uint64_t sum_ = 0;
-  bool needed_ = false;
-};
-
-constexpr std::string_view newly_salted_warning =
-    "the first state is from an earlier version, and no salt is known for it, so its ids could come twice. "
-    "This run takes a salt, and draws other random numbers than the run that made that state";
-
 std::shared_ptr<std::istream> open_input(const fs::path& path) {
   std::error_code error;
   auto file = std::make_shared<std::ifstream>();
@@ -144,15 +125,6 @@ uint64_t fresh_salt_of(const InputFiles& files) {
   return salt.value();
 }
 
-void for_each_id(SavedRun& run, const Manifest& state, const std::function<void(Id)>& visit) {
-  const World& world = run.model()->world;
-  ParcelStream parcels(run, state.pieces);
-  for (Bytes parcel; !(parcel = parcels.next()).empty();) {
-    const ParcelView view = unpack(world, parcel);
-    for (const AgentColumns& agents : view.kinds) std::for_each_n(agents.ids, agents.count, visit);
-  }
-}
-
 /// Gives a parcel's kinds, messages and grids the numbers that they have in `world`. Leaves out its globals.
 Bytes renumbered(const World& world, const Renumbering& numbers, ParcelView parcel) {
   const auto number_of = [&](Table::Group group, size_t index) {
@@ -254,15 +226,6 @@ std::string digest_of(const World& world, const std::function<Bytes()>& next_par
   return digest.hex();
 }
 
-std::string words_for_repeated_id(DuplicateFinder&& finder, uint64_t step) {
-  const auto twice = std::move(finder).find();
-  if (!twice) return "";
-  return fmt::format(
-      "two agents of step {} have the id {}, so the run's results are wrong. An earlier version of halo did "
-      "that to runs that import another run's agents. Run it again from the imported file",
-      step, to_string(twice->first.id));
-}
-
 }  // namespace
 
 Import import_file(const ModelPtr& model, const fs::path& path, uint64_t seed, uint64_t step) {
@@ -280,13 +243,9 @@ Import import_file(const ModelPtr& model, const fs::path& path, uint64_t seed, u
   import.meter_reach = std::max(import.meter_reach, reach_of_meters(*model, parcels_of(model, files)));
 
   const bool whole =
-      of_this_step &&
+      of_this_step && origin->salt &&
       origin->digest == digest_of(world, with_globals(model, import.globals, parcels_of(model, files)));
-  import.salt = whole && (origin->salt || origin->seed == seed) ? origin->salt : fresh_salt_of(*files);
-  if (!import.salt) {
-    import.hash = origin->digest;  // for id_risk_of, since it continues a saved step
-    import.warning = repeated_ids_warning;
-  }
+  import.salt = whole ? origin->salt : fresh_salt_of(*files);
   if (!whole && step != 0 && (origin || import.salt != 0 || !world.readings.empty())) {
     import.warning = fmt::format(
         "{} is not known to be a whole, unchanged export of step {}, so this run does not continue that one: "
@@ -312,19 +271,6 @@ Import import_state(const ModelPtr& model, std::shared_ptr<SavedRun> run, const 
                 .globals = origin.globals_in(model->world),
                 .salt = origin.salt,
                 .meter_reach = origin.meter_reach};
-  if (!origin.salt) {
-    if (const std::string repeated = find_repeated_id(*run, state); !repeated.empty())
-      throw BadInput(repeated);
-  }
-  const IdRisk risk = id_risk_of(*run);
-  if (risk == IdRisk::imported && origin.seed == seed) import.warning = newly_salted_warning;
-  if (risk == IdRisk::imported || (!origin.salt && origin.seed != seed)) {
-    FreshSalt salt;
-    for_each_id(*run, state, [&](Id id) { salt.add(id); });
-    import.salt = salt.value();
-  }
-  if (!import.salt && risk == IdRisk::none) import.salt = 0;
-  if (!import.salt) import.warning = repeated_ids_warning;
 
   const auto read = [model, seed, numbers, run = std::move(run), state, globals = import.globals] {
     return with_globals(model, globals,
@@ -333,36 +279,6 @@ Import import_state(const ModelPtr& model, std::shared_ptr<SavedRun> run, const 
   import.next_parcel = read();
   import.read_again = read;
   return import;
-}
-
-IdRisk id_risk_of(SavedRun& run) {
-  if (known_salt(run.definition())) return IdRisk::none;
-  const std::optional<Manifest>& first = run.files().imported;
-  if (!first) return IdRisk::unknown;
-  FreshSalt salt;
-  for_each_id(run, *first, [&](Id id) { salt.add(id); });
-  if (salt.value() == 0) return IdRisk::none;
-  // The hash of a saved step is its digest.
-  return run.definition().import_hash() == first->digest.hex() ? IdRisk::unknown : IdRisk::imported;
-}
-
-void refuse_repeated_ids(SavedRun& run) {
-  if (known_salt(run.definition()) || run.states().empty()) return;
-  if (const std::string repeated = find_repeated_id(run, run.state()); !repeated.empty())
-    throw std::runtime_error(repeated);
-}
-
-std::string find_repeated_id(SavedRun& run, const Manifest& state) {
-  DuplicateFinder finder;
-  for_each_id(run, state, [&](Id id) { finder.add({id}); });
-  return words_for_repeated_id(std::move(finder), state.id.step);
-}
-
-std::string find_repeated_id(const ParcelView& state, uint64_t step) {
-  DuplicateFinder finder;
-  for (const AgentColumns& agents : state.kinds)
-    std::for_each_n(agents.ids, agents.count, [&](Id id) { finder.add({id}); });
-  return words_for_repeated_id(std::move(finder), step);
 }
 
 }  // namespace halo

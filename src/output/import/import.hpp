@@ -8,9 +8,25 @@
 
 #include <filesystem>
 
+#include "base/checksum.hpp"
 #include "output/saved_run.hpp"
 
 namespace halo {
+
+/// The salt for a run that starts anew with some ids. Their order does not matter.
+class FreshSalt {
+ public:
+  void add(Id id) {
+    sum_ += checksum(std::as_bytes(std::span(&id, 1)));
+    needed_ |= id.high != 0;
+  }
+  /// 0 if all are plain numbers, which no run makes.
+  uint64_t value() const { return needed_ ? checksum(std::as_bytes(std::span(&sum_, 1))) : 0; }
+
+ private:
+  uint64_t sum_ = 0;
+  bool needed_ = false;
+};
 
 struct Import {
   std::string hash;  ///< tells different imports apart
@@ -35,29 +51,5 @@ Import import_file(const ModelPtr& model, const std::filesystem::path& path, uin
 /// BadInput unless it has the same kinds, messages, grids and space.
 Import import_state(const ModelPtr& model, std::shared_ptr<SavedRun> run, const Manifest& state,
                     uint64_t seed = 0);
-
-/// Whether a run that an earlier version began, with no salt, can make an id that it has.
-enum class IdRisk : uint8_t {
-  none,      ///< it has a salt, or began with plain numbers
-  unknown,   ///< it continues a saved step, of a run that may have been at risk; or its first state is not
-             ///< held
-  imported,  ///< it began with a file of ids that a run has made, so it must not go on unsalted
-};
-IdRisk id_risk_of(SavedRun& run);
-/// For IdRisk::unknown.
-inline constexpr std::string_view repeated_ids_warning =
-    "an earlier version began this run, or one that it continues, with another run's agents. If that run had "
-    "the "
-    "same seed and had got further, ids can come twice, and results are then wrong. The last step is checked "
-    "for that. "
-    "To be sure of all steps, import the agents again, or branch with --from and another --seed";
-/// Throws std::runtime_error if the run has no salt, and its last saved step has an id twice.
-void refuse_repeated_ids(SavedRun& run);
-
-/// Words for the user if two agents of the state have one id, as can be in a run with no known salt.
-/// Otherwise empty.
-std::string find_repeated_id(SavedRun& run, const Manifest& state);
-/// The same for a state in memory.
-std::string find_repeated_id(const ParcelView& state, uint64_t step);
 
 }  // namespace halo

@@ -97,7 +97,7 @@ Provenance Provenance::of(SavedRun& run, const Manifest& state) {
   const World& world = run.model()->world;
   Provenance provenance{.seed = run.definition().seed(),
                         .step = state.id.step,
-                        .salt = known_salt(run.definition()),
+                        .salt = run.definition().salt(),
                         .digest = state.digest.hex(),
                         .messages = names_in(world, Table::Group::messages),
                         .conditions = conditions_of(world)};
@@ -201,11 +201,6 @@ std::vector<GlobalValue> Provenance::globals_in(const World& world) const {
     globals.push_back({GlobalValue::Type::met, *place, *one.met_in});
   }
   return globals;
-}
-
-std::optional<uint64_t> known_salt(const RunDefinition& definition) {
-  if (!definition.has_salt() && !definition.import_hash().empty()) return std::nullopt;
-  return definition.salt();
 }
 
 std::filesystem::path provenance_beside(const std::filesystem::path& csv) {

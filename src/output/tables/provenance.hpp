@@ -21,8 +21,8 @@ struct Provenance {
   };
 
   uint64_t seed = 0, step = 0;
-  /// Absent if the run began with an import before there were salts. It then draws as with a salt of 0, and
-  /// nobody knows with which seeds and in which steps its imported agents were made.
+  /// Absent in some exports of earlier releases. Their ids may be made again by any run that is not freshly
+  /// salted, so no run continues them.
   std::optional<uint64_t> salt;
   std::string digest;  ///< of the whole state; empty if any of the above has been edited
   /// How far an agent may be from the place of its meter. It is 0 unless a substance is metered.
@@ -40,9 +40,6 @@ struct Provenance {
   /// Numbered as in `world`. Throws BadInput if one has no place there.
   std::vector<GlobalValue> globals_in(const World& world) const;
 };
-
-/// As Provenance::salt.
-std::optional<uint64_t> known_salt(const RunDefinition& definition);
 
 /// "cells.csv" gives "cells.provenance.json", and "cells.10" gives "cells.10.provenance". No two share one.
 std::filesystem::path provenance_beside(const std::filesystem::path& csv);

@@ -12,42 +12,6 @@ namespace {
 
 using testing::HasSubstr;
 
-/// A run that began with an import before there were salts.
-class UnsaltedRun : public testing::Test {
- protected:
-  UnsaltedRun() {
-    run_case(reference, one);
-    definition.set_seed(3);
-    definition.set_import_hash("some file");
-  }
-
-  std::shared_ptr<SavedRun> saved() {
-    return std::make_shared<SavedRun>(archived(scratch / "run", one, reference.state(), 5, definition));
-  }
-
-  const medley::Case one;
-  const ModelPtr model = one.load();
-  const ScratchFolder scratch;
-  Reference reference{model, 3};
-  RunDefinition definition;
-};
-
-TEST_F(UnsaltedRun, GoesOnAsItWasAndIsSaltedForAnotherSeed) {
-  const auto run = saved();
-  EXPECT_EQ(import_state(model, run, run->state(), 3).salt, std::nullopt);
-  EXPECT_NE(import_state(model, run, run->state(), 4).salt.value_or(0), 0);
-  EXPECT_TRUE(verify_state(*run, run->state(), 1).intact);
-}
-
-TEST_F(UnsaltedRun, IsNeitherIntactNorContinuedIfItHasAnIdTwice) {
-  const Bytes again = pack(model->world, {.box = model->domain.box(), .kinds = reference.state().kinds});
-  reference.load(unpack(model->world, again), one.steps);
-  const auto run = saved();
-  EXPECT_THAT([&] { import_state(model, run, run->state(), 3); },
-              testing::ThrowsMessage<BadInput>(HasSubstr("Run it again from the imported file")));
-  EXPECT_THAT(verify_state(*run, run->state(), 1).problems, testing::ElementsAre(HasSubstr("have the id")));
-}
-
 /// Has a condition "alive > threshold" for each threshold.
 World world_with(const std::vector<double>& thresholds) {
   World world;

@@ -14,12 +14,12 @@ using testing::ThrowsMessage;
 
 constexpr int side = 16;
 
-ModelPtr model_with(SubstanceSettings settings, SolverVersion solver = SolverVersion::current) {
+ModelPtr model_with(SubstanceSettings settings) {
   World world{.size = {side, side, side}};
   settings.name = std::string("food");
   if (settings.voxels[0] == 1) settings.voxels = side;
   world.substance(std::move(settings));
-  return std::make_shared<const Model>(Model{.world = world, .domain = Domain(world), .solver = solver});
+  return std::make_shared<const Model>(Model{.world = world, .domain = Domain(world)});
 }
 
 /// A hundred agents at random, which draw the concentration towards `saturation`.
@@ -77,9 +77,8 @@ TEST(Convergence, AgentsWithHugeClearancesActLikeFixedVoxels) {
 }
 
 /// The engine's message, which must also be the reference's.
-std::string failure_of(const SubstanceSettings& settings, const std::vector<AgentDeposit>& agents,
-                       SolverVersion solver = SolverVersion::current) {
-  const ModelPtr model = model_with(settings, solver);
+std::string failure_of(const SubstanceSettings& settings, const std::vector<AgentDeposit>& agents) {
+  const ModelPtr model = model_with(settings);
   try {
     PlainGrids(*model).step(0, agents);
   } catch (const ModelFailure& failure) {
@@ -112,27 +111,21 @@ TEST(Advice, ASealedPlaceIsToldOfDecayAndNotOfTheConsumersThatItHas) {
   EXPECT_EQ(failure_of(settings, sinks(1)), "");
 }
 
-TEST(Advice, AHugeContrastOfDiffusionIsNamedAndNotTheDecayThatIsThere) {
+TEST(Convergence, AHugeContrastOfDiffusionIsSolved) {
   SubstanceSettings settings{
       .diffusion = 1, .decay = 0.01, .steady = true, .source = one, .relative_diffusion = in_a_ball(1e15)};
   EXPECT_EQ(failure_of(settings, sinks(1)), "");
-  EXPECT_THAT(failure_of(settings, sinks(1), SolverVersion::second),
-              AllOf(HasSubstr("relative_diffusion"), Not(HasSubstr("give it")), Not(HasSubstr("tolerance"))));
   settings.relative_diffusion = in_a_ball(1e9);
-  EXPECT_EQ(failure_of(settings, sinks(1), SolverVersion::second), "");
   EXPECT_EQ(failure_of(settings, sinks(1)), "");
 }
 
-TEST(Advice, AToleranceBelowTheRoundingErrorIsNamed) {
+TEST(Convergence, AToleranceBelowAnIterationsRoundingErrorIsMet) {
   SubstanceSettings settings{
       .diffusion = 1e10, .decay = 0.01, .steady = true, .tolerance = 1e-9, .source = [](Vec3 at) {
         return at.x;
       }};
   EXPECT_EQ(failure_of(settings, {}), "");
-  EXPECT_THAT(failure_of(settings, {}, SolverVersion::second),
-              AllOf(HasSubstr("tolerance"), Not(HasSubstr("give it")), Not(HasSubstr("relative_diffusion"))));
   settings.tolerance = 0.01;
-  EXPECT_EQ(failure_of(settings, {}, SolverVersion::second), "");
   EXPECT_EQ(failure_of(settings, {}), "");
 }
 

@@ -178,8 +178,7 @@ class Nodes {
 /// The reference's grids, without agents.
 class PlainGrids {
  public:
-  explicit PlainGrids(const Model& model)
-      : world_(model.world), rules_(substance_rules(world_, model.solver)) {
+  explicit PlainGrids(const Model& model) : world_(model.world), rules_(substance_rules(world_)) {
     for (uint32_t grid = 0; grid < world_.grids.size(); ++grid)
       grids.emplace_back(world_, grid, std::vector{model.domain.box()}, substance_of(rules_, grid))
           .generate();

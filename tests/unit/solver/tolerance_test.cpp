@@ -18,14 +18,14 @@ struct Dish {
   SubstanceSettings settings;
   std::vector<AgentDeposit> agents;
 
-  ModelPtr model(SolverVersion solver = SolverVersion::current) const {
+  ModelPtr model() const {
     World world{.size = {1.0 * voxels[0], 1.0 * voxels[1], 1.0 * voxels[2]}};
     SubstanceSettings own = settings;
     own.name = std::string("drug");
     own.voxels = {voxels[0], voxels[1], voxels[2]};
     own.sub_steps = 1;
     world.substance(own);
-    return std::make_shared<const Model>(Model{.world = world, .domain = Domain(world), .solver = solver});
+    return std::make_shared<const Model>(Model{.world = world, .domain = Domain(world)});
   }
   size_t count() const { return VoxelRange{{}, voxels}.count(); }
   size_t index(Vec3 at) const {
@@ -487,11 +487,11 @@ TEST(Solver, ADepositOfNothingActsAlikeOnAllLayouts) {
 }
 
 /// Of two steps of those among 40 dishes that do not fail.
-std::string digest_of(Dish (*make)(uint64_t), SolverVersion version) {
+std::string digest_of(Dish (*make)(uint64_t)) {
   Digest all;
   for (uint64_t seed = 0; seed < 40; ++seed) {
     const Dish dish = make(seed);
-    const ModelPtr model = dish.model(version);
+    const ModelPtr model = dish.model();
     Nodes nodes(model, halved(model->domain, 2));
     nodes.generate();
     PlainGrids plain(*model);
@@ -507,18 +507,9 @@ std::string digest_of(Dish (*make)(uint64_t), SolverVersion version) {
   return all.hex();
 }
 
-// These digests are from the versions that had those solvers. Do not compute them anew.
-
-TEST(Solver, AnEarlierPlugInKeepsItsBits) {
-  EXPECT_EQ(digest_of(random_dish, SolverVersion::first), "5f0673b7834c261711e57cd06c729f5d");
-}
-
-TEST(Solver, APlugInOfTheSecondSolverKeepsItsBitsEvenWhereTheyAreWrong) {
-  EXPECT_EQ(digest_of(extreme_dish, SolverVersion::second), "98e61dbeeb74854bbfd49262d3202522");
-}
-
-TEST(Solver, OrdinaryDishesHaveTheBitsThatTheSecondSolverGaveThem) {
-  EXPECT_EQ(digest_of(random_dish, SolverVersion::current), "6217308ac1a1ec8e1245638d734264b2");
+// Released runs go on with these bits. Do not compute the digest anew.
+TEST(Solver, OrdinaryDishesKeepTheirBits) {
+  EXPECT_EQ(digest_of(random_dish), "6217308ac1a1ec8e1245638d734264b2");
 }
 
 }  // namespace
