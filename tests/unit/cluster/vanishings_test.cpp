@@ -63,22 +63,27 @@ class LostInTurn : public testing::TestWithParam<int> {
     for (size_t node = 0; node < nodes; ++node) cluster.machine(node).restart();
   }
 
+  /// Crashes the machine that steps one chosen agent on the way to `step`, while `kills` is set.
+  void kill_in(uint64_t step) {
+    tap_rules([this, step](const detail::Batch& batch) {
+      if (!kills || batch.step + 1 != step || batch.count == 0) return;
+      if (!guilty) guilty = batch.ids[0];
+      if (std::count(batch.ids, batch.ids + batch.count, *guilty) == 0) return;
+      ++victims;
+      cluster.world.after({}, [&victim = cluster.world.current()->machine()] { victim.crash(); });
+    });
+  }
+
   SmallCluster cluster{nodes};
   uint64_t run = 0;
+  std::optional<Id> guilty;
+  size_t victims = 0;
+  bool kills = true;
 };
 
 TEST_P(LostInTurn, ARuleTakesFourNodesAndThenFailsTheRun) {
   const uint64_t fatal_step = 1 + 7 * GetParam();
-  std::optional<Id> guilty;
-  size_t victims = 0;
-  bool kills = true;
-  tap_rules([&](const detail::Batch& batch) {
-    if (!kills || batch.step + 1 != fatal_step || batch.count == 0) return;
-    if (!guilty) guilty = batch.ids[0];
-    if (std::count(batch.ids, batch.ids + batch.count, *guilty) == 0) return;
-    ++victims;
-    cluster.world.after({}, [&victim = cluster.world.current()->machine()] { victim.crash(); });
-  });
+  kill_in(fatal_step);
   const Transcript& told = begin(60, GetParam() % 2 == 0 ? 60 : 10);
   cluster.await([&] { return told.ending || victims > 4; });
   ASSERT_EQ(victims, 4);
@@ -88,6 +93,32 @@ TEST_P(LostInTurn, ARuleTakesFourNodesAndThenFailsTheRun) {
   kills = false;
   cluster.ask<RunStatus>([&](Client& client, auto done) { client.resume(run, 0, done); });
   cluster.expect_right_ending(cluster.watch());
+}
+
+/// Three losses make the run hold still before their step. A fourth then shows that the model is not to
+/// blame.
+TEST_P(LostInTurn, ALossWhileTheRunHoldsStillEndsTheSuspicion) {
+  const uint64_t suspect_step = 12 + 7 * GetParam();
+  const bool names_interval = GetParam() % 2 == 0;
+  kill_in(suspect_step);
+  RunDefinition definition = gossips(60);
+  names_interval ? definition.set_save_every(60) : definition.clear_save_every();
+  cluster.submit(definition);
+  const Transcript& told = cluster.watch();
+  cluster.await([&] { return victims == 3; });
+  kills = false;
+  cluster.await([&] { return told.rollbacks.size() == 3; });
+  cluster.world.run_for(4s);
+  const RunStatus held = cluster.status().runs(0);
+  ASSERT_EQ(held.step(), suspect_step - 1);
+  EXPECT_THAT(held.reason(), HasSubstr(fmt::format("before step {}, to tell whether", suspect_step)));
+  EXPECT_EQ(held.saved_step(), names_interval ? 0 : suspect_step - 1);
+
+  cluster.followers()[0]->crash();
+  cluster.await([&] { return told.rollbacks.size() == 4; });
+  cluster.world.run_for(5s);
+  EXPECT_GE(told.progress, suspect_step);
+  cluster.expect_right_ending(told);
 }
 
 /// The steps are so slow that every loss falls into the first.

@@ -120,7 +120,7 @@ void Epoch::enter(const StepTotal& step) {
   schedule_.reached(last_progress_, save_cost_.forecast_seconds());
   reached_step_ = sum.step();
   memory_bytes_ = static_cast<double>(sum.memory_bytes());
-  if (single_steps_ && sum.step() + 1 == single_steps_->last_step) hold();
+  if (holds_at(sum.step())) hold();
   lead_.note(sum, last_progress_, steering_.is_pressed());
   ledger_.costs().set_rebalances(ledger_.costs().rebalances() +
                                  steering_.note(sum.step(), sum.seconds().total() / nodes));
@@ -299,13 +299,16 @@ wire::Plan Epoch::next_plan() {
   const bool ends_with_save = save_ && save_->step == from_step && !save_->state.is_waypoint;
   if (halting_) final_step_ = std::min(final_step_, from_step + (ends_with_save ? 0 : 1));
   const double seconds_left = static_cast<double>(final_step_ - from_step) * lead_.step_seconds();
-  const bool save_now = halting_ || schedule_.is_due(time_of_planned_step(), seconds_left);
+  const bool holds_next = holds_at(from_step + 1);
+  const bool save_now =
+      halting_ || (holds_next && !names_interval_) || schedule_.is_due(time_of_planned_step(), seconds_left);
   const uint64_t wanted_step = look_ahead(step_to_plan());
   while (planned_step_ < wanted_step) {
     const uint64_t full_step =
         std::max(planned_step_ + 1, torn_off_step_ + most_steps_between_saves(model_->world));
     const uint64_t next_named = std::min(schedule_.next_after(planned_step_), full_step);
-    const uint64_t next_save = (save_now || needs_waypoint()) && !save_ ? planned_step_ + 1 : next_named;
+    const bool saves_next = holds_next || ((save_now || needs_waypoint()) && !save_);
+    const uint64_t next_save = saves_next ? planned_step_ + 1 : next_named;
     const uint64_t step = std::min(next_save, wanted_step);
     const bool saves = step == next_save || step == final_step_;
     if (saves && (save_ || awaits_room_)) {
@@ -320,7 +323,7 @@ wire::Plan Epoch::next_plan() {
     }
     planned_step_ = step;
   }
-  if (planned_step_ == final_step_ || mistake_) hurry_step_ = planned_step_;
+  if (planned_step_ == final_step_ || mistake_ || holds_at(planned_step_)) hurry_step_ = planned_step_;
   plan.set_epoch(number_);
   plan.set_through_step(planned_step_);
   plan.set_hurry_step(hurry_step_);

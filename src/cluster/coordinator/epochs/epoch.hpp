@@ -39,6 +39,7 @@ class Epoch {
   void note_speeds(SpeedMemory& memory) const;
   /// See SingleSteps.
   bool is_holding() const { return is_holding_; }
+  const std::string& hold_reason() const { return single_steps_->hold_reason; }
   bool sends_to(const Address& node) const;
 
   void receive(const wire::Report& report);
@@ -117,6 +118,9 @@ class Epoch {
   void extend();
   void send_down(wire::Plan plan, const Membership& tree, const Membership* next = nullptr);
   bool can_change_nodes() const;
+  bool holds_at(uint64_t step) const {
+    return single_steps_ && single_steps_->hold != Duration() && step + 1 == single_steps_->last_step;
+  }
   bool needs_waypoint() const { return waypoint_from_ && stored_step_ < *waypoint_from_; }
   void give_up(wire::Trouble::Kind kind, const std::string& text);
 

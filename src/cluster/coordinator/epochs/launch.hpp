@@ -21,7 +21,7 @@ struct StoredState {
   Ownership ownership;
   Pages pages;               ///< of the steps since the last saved step
   bool ends_run = false;     ///< the model has chosen it as the last
-  bool is_waypoint = false;  ///< it was stored only because nodes are to join, and the next has its pages too
+  bool is_waypoint = false;  ///< it is not to be announced, so the next has its pages too
 };
 
 /// The members, and which of them are to step.
@@ -69,7 +69,8 @@ Team team_of(const std::vector<std::string>& names, const Roster& roster, const 
 /// Up to `last_step`, a step is allowed only when all nodes have reached the one before.
 struct SingleSteps {
   uint64_t last_step = 0;
-  Duration hold{};  ///< before that step
+  Duration hold{};  ///< before that step; if there is any, the state is saved first
+  std::string hold_reason;
 };
 
 struct Launch {

@@ -23,6 +23,12 @@ std::optional<wire::Heartbeat::Part> part_in(uint64_t epoch, uint64_t run, const
   return furthest;
 }
 
+/// Whether every call of this step has returned in some epoch, so that no rule can be fatal there.
+bool has_completed(const RunRecord& run, uint64_t step) {
+  const auto was_later = [step](const Vanishing& loss) { return loss.is_exact() && loss.step() > step; };
+  return last_saved_step(run) >= step || std::ranges::any_of(run.vanishings(), was_later);
+}
+
 Duration rest_after(const wire::Heartbeat::Part& part) {
   const double seconds = std::min(seconds_of(longest_rest), rest_per_time_at_work * part.seconds());
   return std::max(shortest_rest, duration_cast<Duration>(std::max(0.0, seconds) * 1s));
@@ -42,8 +48,7 @@ VanishingWatch::Finding VanishingWatch::consider(const Record& record, const Run
   const auto lost = std::ranges::find_if(record.members(), is_absent);
   const auto part = part_in(record.epoch(), run.id(), roster);
   const bool is_new = run.stepping() && lost != record.members().end();
-  // In the steps that have been saved, every call has returned.
-  if (is_new && (!part || last_saved_step(run) >= part->step())) return {};
+  if (is_new && (!part || has_completed(run, part->step()))) return {};
 
   Finding finding;
   Vanishings& vanishings = finding.vanishings;
@@ -74,7 +79,13 @@ VanishingWatch::Finding VanishingWatch::consider(const Record& record, const Run
         names_in(vanishings), latest.step());
     return finding;
   }
-  if (latest.is_exact()) finding.single_steps->hold = rest_after(*part);
+  const std::string purpose =
+      fmt::format("to tell whether the model is the reason why nodes {} were lost", names_in(vanishings));
+  if (latest.is_exact()) {
+    finding.single_steps->hold = rest_after(*part);
+    finding.single_steps->hold_reason = fmt::format("holding still for {:.0f} s before step {}, {}",
+                                                    seconds_of(rest_after(*part)), latest.step(), purpose);
+  }
   if (!rest_ || rest_->epoch != record.epoch()) {
     // Nothing can be held before the first state is made.
     rest_ = {record.epoch(), now + (latest.step() == 0 ? rest_after(*part) : shortest_rest)};
@@ -83,10 +94,7 @@ VanishingWatch::Finding VanishingWatch::consider(const Record& record, const Run
     }
   }
   if (std::ranges::any_of(rest_->members, is_absent)) return {};
-  if (now < rest_->until) {
-    finding.waiting = fmt::format("resting, to tell whether the model is the reason why nodes {} were lost",
-                                  names_in(vanishings));
-  }
+  if (now < rest_->until) finding.waiting = "resting, " + purpose;
   return finding;
 }
 

@@ -3,9 +3,10 @@
 // An epoch that has lost nodes which stay away is noted, with the last step that its plans allowed. After two
 // such epochs the next is allowed one step at a time up to there, so that a further loss lies in a known
 // step. The run fails if two more epochs lose nodes in the very same step, which it has never got past.
-// Before each of those the run rests, which lets witnesses be replaced, and the last epoch also holds still
-// just before that step. Kills from outside, whether they go by the clock or by what the run does, are likely
-// to fall into those times. A node that is lost while no rule runs ends the suspicion.
+// Before each of those the run rests, which lets witnesses be replaced, and the last epoch also saves the
+// step before that one, and holds still there. Kills from outside, whether they go by the clock or by what
+// the run does, are likely to fall into those times. A node that is lost then, or in any step that some epoch
+// has completed, ends the suspicion.
 #pragma once
 
 #include <set>

@@ -205,7 +205,7 @@ void RunJob::take(Epoch& epoch, StoredState state) {
   const bool recomputed = run.has_last_saved() && step <= run.last_saved().step();
   if (recomputed && (step == run.last_saved().step() || keeps(definition, step))) return replace_save(state);
   if (recomputed || state.is_waypoint) {
-    if (!recomputed) services_.log("step {} is stored, in case a node fails after joining", step);
+    if (!recomputed) services_.log("step {} is stored, in case a node fails", step);
     set_waypoint(std::move(state));
     return after_save(step);
   }

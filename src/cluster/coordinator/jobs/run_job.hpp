@@ -27,7 +27,9 @@ class RunJob final : public Job {
   /// The provisional step, if an epoch has one.
   std::optional<uint64_t> step() const { return epoch() ? epoch()->reached_step() : std::nullopt; }
   /// Why the run is not stepping, unless that will pass in a moment.
-  const std::string& waiting() const { return waiting_; }
+  const std::string& waiting() const {
+    return epoch() && epoch()->is_holding() ? epoch()->hold_reason() : waiting_;
+  }
   std::string why_left_out(const std::string& node) const { return launcher_.why_left_out(node); }
   /// Whether the node has a region, or may be restored from although no saved step needs it.
   bool needs(const std::string& node) const;
