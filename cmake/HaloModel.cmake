@@ -14,6 +14,9 @@ macro(halo_set_model_flags)
   # Otherwise clang++ takes max(0, max(x, 0)) for max(x, 0), which may be -0. Never give this flag to g++ 12.
   set(HALO_CLANG_FLAGS -frounding-math)
   set(HALO_GCC_FLAGS -fno-tree-loop-vectorize)
+  # An uninitialised local would hold what the agent before it left there. clang++ 14 takes this only so.
+  list(APPEND HALO_CLANG_FLAGS -Xclang -ftrivial-auto-var-init=zero)
+  list(APPEND HALO_GCC_FLAGS -ftrivial-auto-var-init=zero)
 endmacro()
 
 # Builds a model's plug-in as <folder>/<name>.so, with its plain build inside. Its target is model_<name>.
@@ -70,8 +73,9 @@ function(halo_give_last_flags target)
         ${program} compile-plainly "--last=${flags}" -- ${launcher})
     endforeach()
   else()
-    # halo's own models have none of those. clang-tidy reads these commands, and does not know g++'s flag.
-    string(REPLACE "${HALO_GCC_FLAGS}" "" flags "${flags}")
+    # halo's own models have none of those. clang-tidy reads these commands, and does not know g++'s flags.
+    list(JOIN HALO_GCC_FLAGS " " gcc_flags)
+    string(REPLACE "${gcc_flags}" "" flags "${flags}")
     # Through a library that is linked last, so that they follow the options of halo::api.
     add_library(${target}_flags INTERFACE)
     target_compile_options(${target}_flags INTERFACE "SHELL:${flags}")

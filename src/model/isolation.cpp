@@ -25,6 +25,10 @@ using Names = std::initializer_list<std::string_view>;
 // 2,686 agents of 3,000. It gains only that the model is accepted; nothing was measured. Turn it on if the
 // outside calls change no result, as in writing a log. See journal/w6-impure-setup.md.
 constexpr std::string_view exemption = "halo_outside_calls_change_no_result";
+// Off unless a model defines this symbol, since a counter in a static gives other bits on each layout. It
+// gains no speed. Turn it on if what rules write there changes no result, as with a log, a mutex or a cache.
+// See journal/shared-writes.md.
+constexpr std::string_view writing_exemption = "halo_shared_writes_change_no_result";
 constexpr std::string_view waiting_mark = "halo_syscalls_only_wait";
 constexpr std::string_view waiting_definition =
     "\nextern \"C\" [[gnu::visibility(\"default\")]] void halo_syscalls_only_wait() {}\n";
@@ -84,15 +88,27 @@ void for_each_section(ByteView library, uint32_t type, const auto& visit) {
   }
 }
 
-/// Calls `visit(name, symbol, offset in the file)` for each symbol that the loader sees.
-void for_each_dynamic_symbol(ByteView library, const auto& visit) {
-  for_each_section(library, SHT_DYNSYM, [&](Elf* elf, const GElf_Shdr& header, Elf_Data* table) {
+/// Calls `visit(name, symbol, offset in the file)` for each symbol in the tables of that type.
+void for_each_symbol(ByteView library, uint32_t type, const auto& visit) {
+  for_each_section(library, type, [&](Elf* elf, const GElf_Shdr& header, Elf_Data* table) {
     GElf_Sym symbol;
     for (int index = 0; gelf_getsym(table, index, &symbol) != nullptr; ++index) {
       const char* name = elf_strptr(elf, header.sh_link, symbol.st_name);
       if (name != nullptr) visit(name, symbol, header.sh_offset + index * sizeof(Elf64_Sym));
     }
   });
+}
+
+/// The same for those that the loader sees.
+void for_each_dynamic_symbol(ByteView library, const auto& visit) {
+  for_each_symbol(library, SHT_DYNSYM, visit);
+}
+
+std::string demangled(const char* symbol) {
+  if (!std::string_view(symbol).starts_with("_Z")) return symbol;
+  const std::unique_ptr<char, void (*)(void*)> plain(abi::__cxa_demangle(symbol, nullptr, nullptr, nullptr),
+                                                     std::free);
+  return plain ? plain.get() : symbol;
 }
 
 std::set<std::string> foreign_libraries_of(ByteView plugin) {
@@ -148,9 +164,7 @@ std::string_view outside_call(const char* symbol) {
     const std::string_view name = as_written(symbol);
     return !is_harmless(name) && is_in_c_library(symbol) ? name : "";
   }
-  const std::unique_ptr<char, void (*)(void*)> plain(abi::__cxa_demangle(symbol, nullptr, nullptr, nullptr),
-                                                     std::free);
-  const std::string_view name = plain ? plain.get() : "";
+  const std::string name = demangled(symbol);
   for (const std::string_view part : outside_in_cpp) {
     if (name.find(part) != std::string_view::npos) return part;
   }
@@ -208,16 +222,48 @@ void refuse_outside_input(ByteView plugin) {
   if (calls.empty()) return;
   throw BadInput(fmt::format(
       "it uses {}. Files, the environment and the like may differ between nodes and between runs: make such "
-      "a value a parameter, #include a table in the source, or give agents with --import. {}",
+      "a value a parameter, put a table in a header, or give agents with --import. {}",
       fmt::join(calls, ", "), how_to_go_on));
 }
 
-Bytes without_unique_symbols(ByteView plugin) {
+bool declares_shared_writes(ByteView plugin) { return defines(plugin, writing_exemption); }
+
+void refuse_thread_locals(ByteView plugin) {
+  bool has_any = false;
+  for (const uint32_t type : {SHT_PROGBITS, SHT_NOBITS}) {
+    for_each_section(plugin, type, [&](Elf*, const GElf_Shdr& header, Elf_Data*) {
+      has_any |= (header.sh_flags & SHF_TLS) != 0;
+    });
+  }
+  if (!has_any || declares_shared_writes(plugin)) return;
+  std::set<std::string> names;
+  for_each_symbol(plugin, SHT_SYMTAB, [&](const char* name, const GElf_Sym& symbol, size_t) {
+    const std::string plain = demangled(name);
+    if (GELF_ST_TYPE(symbol.st_info) == STT_TLS && symbol.st_shndx != SHN_UNDEF && symbol.st_size != 0 &&
+        !plain.starts_with("guard variable") && plain != "__tls_guard")
+      names.insert(plain);
+  });
+  throw BadInput(fmt::format(
+      "it has thread_local variables{}{}. What they hold depends on which agents a thread has stepped: use a "
+      "field or a local variable, or `static const` for a table. {}",
+      names.empty() ? "" : ": ", fmt::join(names, ", "), how_to_go_on));
+}
+
+Bytes isolated(ByteView plugin, const void* (*replacement_for)(std::string_view symbol)) {
   Bytes result(plugin);
-  for_each_dynamic_symbol(plugin, [&](const char*, const GElf_Sym& symbol, size_t offset) {
-    if (GELF_ST_BIND(symbol.st_info) != STB_GNU_UNIQUE) return;
-    result.data()[offset + offsetof(Elf64_Sym, st_info)] =
-        static_cast<std::byte>(GELF_ST_INFO(STB_WEAK, GELF_ST_TYPE(symbol.st_info)));
+  for_each_dynamic_symbol(plugin, [&](const char* name, GElf_Sym symbol, size_t offset) {
+    const int type = GELF_ST_TYPE(symbol.st_info);
+    if (symbol.st_shndx != SHN_UNDEF) {
+      if (GELF_ST_BIND(symbol.st_info) == STB_GNU_UNIQUE) symbol.st_info = GELF_ST_INFO(STB_WEAK, type);
+      if (type == STT_FUNC) symbol.st_other = STV_PROTECTED;
+    } else if (const void* address = replacement_for != nullptr ? replacement_for(name) : nullptr) {
+      // The loader looks no local symbol up, and adds nothing to an absolute one.
+      symbol = {.st_name = symbol.st_name,
+                .st_info = GELF_ST_INFO(STB_LOCAL, STT_FUNC),
+                .st_shndx = SHN_ABS,
+                .st_value = reinterpret_cast<uintptr_t>(address)};
+    }
+    store(result.data() + offset, symbol);
   });
   return result;
 }

@@ -21,8 +21,15 @@ bool declares_outside_calls(ByteView plugin);
 /// accepted.
 std::string_view mark_for_waiting(std::string_view text);
 
-/// The loader gives all libraries one instance of each "unique" symbol, which g++ makes of an inline variable
-/// that is not hidden. In the result they are ordinary weak symbols.
-Bytes without_unique_symbols(ByteView plugin);
+/// Whether it defines `halo_shared_writes_change_no_result`, so that its memory is to stay writable.
+bool declares_shared_writes(ByteView plugin);
+
+/// Throws BadInput, which names them, if it has thread_local variables and does not declare that.
+void refuse_thread_locals(ByteView plugin);
+
+/// The plug-in as this process is to load it. It uses its own functions, though another library may have the
+/// same templates, and its own "unique" symbols, which g++ makes of an inline variable that is not hidden.
+/// Each import for which `replacement_for` gives an address is bound to that.
+Bytes isolated(ByteView plugin, const void* (*replacement_for)(std::string_view symbol));
 
 }  // namespace halo

@@ -8,6 +8,7 @@
 
 #include <cstring>
 #include <deque>
+#include <filesystem>
 #include <mutex>
 #include <system_error>
 
@@ -20,6 +21,13 @@ namespace halo {
 namespace {
 
 constexpr size_t most_unused = 4;
+
+/// A sanitizer needs its own heap, and writes in the code's data.
+#ifdef HALO_SANITIZED
+constexpr bool is_sanitized = true;
+#else
+constexpr bool is_sanitized = false;
+#endif
 
 struct Loader {
   std::mutex mutex;
@@ -57,7 +65,7 @@ bool is_cut_short(ByteView plugin) {
          header.e_shoff + uint64_t{header.e_shnum} * header.e_shentsize > plugin.size();
 }
 
-Library::Library(ByteView plugin, const std::filesystem::path& origin) {
+Library::Library(ByteView plugin) {
   if (is_cut_short(plugin))
     throw BadInput("the model's plug-in cannot be loaded: it is cut short; build it again");
   Loader& all = loader();
@@ -66,22 +74,25 @@ Library::Library(ByteView plugin, const std::filesystem::path& origin) {
     const ModelTeardown teardown;
     dlclose(all.unused.front());
   }
-  // Only a process's first library may keep its unique symbols, since no other has defined them yet.
-  const uint64_t serial = all.loads++;
-  if (serial == 0 && !origin.empty()) {
-    handle_ = open_library(origin);
-    return;
-  }
+  if (!is_sanitized && !declares_shared_writes(plugin)) memory_.emplace();
   file_ = memfd_create("halo-model", MFD_CLOEXEC);
   if (file_ < 0) throw std::system_error(errno, std::generic_category(), "cannot hold the model in memory");
   try {
-    const std::string path = unique_path_of(file_, serial);
-    write_file(path, without_unique_symbols(plugin));
+    const std::string path = unique_path_of(file_, all.loads++);
+    write_file(path, isolated(plugin, memory_ ? ModelMemory::replacement_for : nullptr));
     handle_ = open_library(path);
   } catch (...) {
     close(file_);
     throw;
   }
+}
+
+void Library::freeze() {
+  if (memory_) memory_->freeze(handle_);
+}
+
+void Library::thaw() {
+  if (memory_) memory_->thaw();
 }
 
 Library::~Library() {

@@ -1,9 +1,10 @@
 // A plug-in's code in this process.
 #pragma once
 
-#include <filesystem>
+#include <optional>
 
 #include "base/bytes.hpp"
+#include "model/model_memory.hpp"
 
 namespace halo {
 
@@ -17,18 +18,22 @@ bool is_cut_short(ByteView plugin);
 /// later one is loaded, and a few more have been destroyed.
 class Library {
  public:
-  /// `origin` is the plug-in's file, or empty. It lets debuggers and profilers find the symbols. Throws
-  /// BadInput.
-  Library(ByteView plugin, const std::filesystem::path& origin);
+  /// Throws BadInput.
+  explicit Library(ByteView plugin);
   Library(const Library&) = delete;
   ~Library();
 
   /// For dlsym.
   void* handle() const { return handle_; }
 
+  /// Once its model is set up, and before that is destroyed. See model_memory.hpp.
+  void freeze();
+  void thaw();
+
  private:
+  std::optional<ModelMemory> memory_;  ///< none if it is to stay writable
   void* handle_ = nullptr;
-  int file_ = -1;  ///< if it was loaded from memory; a crash's lines are read from it
+  int file_ = -1;  ///< in memory; a crash's lines are read from it
 };
 
 }  // namespace halo

@@ -107,46 +107,46 @@ Model instantiate(void* library, const Settings& settings, Purpose purpose) {
 }
 
 struct LoadedModel {
-  LoadedModel(ByteView plugin, const std::filesystem::path& origin, const Settings& settings, Purpose purpose)
-      : library(plugin, origin), model(instantiate(library.handle(), settings, purpose)) {}
+  LoadedModel(ByteView plugin, const Settings& settings, Purpose purpose)
+      : library(plugin), model(instantiate(library.handle(), settings, purpose)) {
+    library.freeze();
+  }
+  LoadedModel(const LoadedModel&) = delete;
+  ~LoadedModel() { library.thaw(); }
 
   Library library;
   Model model;
 };
 
-ModelPtr load(ByteView plugin, const std::filesystem::path& origin, const Settings& settings,
-              Purpose purpose) {
+ModelPtr load(ByteView plugin, const Settings& settings, Purpose purpose) {
   const ModelSetup setup;
   const FloatModeGuard float_mode;
   const auto destroy = [number = setup.number()](const LoadedModel* model) {
     const ModelTeardown teardown(number);
     delete model;
   };
-  const std::shared_ptr<const LoadedModel> loaded(new LoadedModel(plugin, origin, settings, purpose),
-                                                  destroy);
+  const std::shared_ptr<const LoadedModel> loaded(new LoadedModel(plugin, settings, purpose), destroy);
   return {loaded, &loaded->model};
-}
-
-ModelPtr load_to_run(ByteView plugin, const std::filesystem::path& origin, const Settings& settings) {
-  try {
-    refuse_outside_input(plugin);
-  } catch (const BadInput& error) {
-    throw BadInput(fmt::format("the model is refused, because {}", error.what()));
-  }
-  return load(plugin, origin, settings, Purpose::run);
 }
 
 }  // namespace
 
 ModelPtr load_model(const std::filesystem::path& plugin, const Settings& settings) {
-  const Bytes bytes = read_file(plugin);
-  return load_to_run(bytes, std::filesystem::canonical(plugin), settings);
+  return load_model(ByteView(read_file(plugin)), settings);
 }
 
-ModelPtr load_model(ByteView plugin, const Settings& settings) { return load_to_run(plugin, {}, settings); }
+ModelPtr load_model(ByteView plugin, const Settings& settings) {
+  try {
+    refuse_outside_input(plugin);
+    refuse_thread_locals(plugin);
+  } catch (const BadInput& error) {
+    throw BadInput(fmt::format("the model is refused, because {}", error.what()));
+  }
+  return load(plugin, settings, Purpose::run);
+}
 
 ModelPtr load_model_to_read(ByteView plugin, const Settings& settings) {
-  return load(plugin, {}, settings, Purpose::read);
+  return load(plugin, settings, Purpose::read);
 }
 
 }  // namespace halo

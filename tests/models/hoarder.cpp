@@ -4,13 +4,13 @@
 int plain_setups = 0;
 /// g++ makes this a "unique" symbol, as it does all inline variables without -fvisibility=hidden.
 [[gnu::visibility("default")]] inline int shared_setups = 0;
-thread_local int setups_of_thread = 0;
+std::vector<int> setups_in_heap(1);
 
 struct Thing {};
 
 struct Hoarder {
   void setup(halo::World& world) {
-    world.size = {1.0 * ++plain_setups, 1.0 * ++shared_setups, 1.0 * ++setups_of_thread};
+    world.size = {1.0 * ++plain_setups, 1.0 * ++shared_setups, 1.0 * ++setups_in_heap[0]};
   }
   void step(halo::Self<Thing>) const {}
 };

@@ -2,6 +2,9 @@
 #include <atomic>
 #include <halo/halo.hpp>
 
+// Untrue, so that the checks have a difference to find.
+extern "C" [[gnu::visibility("default")]] void halo_shared_writes_change_no_result() {}
+
 struct Ticket {
   uint64_t number = 0;
   HALO_PRIVATE(number)

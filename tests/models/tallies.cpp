@@ -3,6 +3,9 @@
 #include <halo/halo.hpp>
 #include <limits>
 
+// Untrue with `impure`, so that the checks have a difference to find.
+extern "C" [[gnu::visibility("default")]] void halo_shared_writes_change_no_result() {}
+
 struct Cell {};
 
 struct Tallies {

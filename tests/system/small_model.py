@@ -18,6 +18,7 @@ struct Cells {{
 }};
 HALO_MODEL(Cells, Cell)
 """
+MAY_WRITE = 'extern "C" [[gnu::visibility("default")]] void halo_shared_writes_change_no_result() {}\n'
 
 
 def scattered(count):

@@ -1,6 +1,7 @@
 """`setup` runs on every node and for every run. What it reads or changes must not change the result."""
 
 import dataclasses
+import re
 import subprocess
 
 import pytest
@@ -8,7 +9,7 @@ import pytest
 from cluster import long
 from harness import ROOT, Scenario, halo, plugin_for_tests, reference, run, wait_until
 from known_bugs import expect
-from small_model import write_model
+from small_model import MAY_WRITE, write_model
 
 REFUSED = 2
 EXEMPT = 'extern "C" [[gnu::visibility("default")]] void halo_outside_calls_change_no_result() {}\n'
@@ -224,12 +225,15 @@ def test_a_setup_cannot_read_the_time_zone(tmp_path):
 
 def test_a_global_that_fails_as_it_is_destroyed_fails_no_later_run(make_cluster, tmp_path):
     """Only a node steps, so the client does not meet the failure."""
-    head = """#include <atomic>
+    head = (
+        MAY_WRITE
+        + """#include <atomic>
         #include <cstdlib>
         struct Audit {
           std::atomic<bool> has_stepped;
           ~Audit() { if (has_stepped) std::abort(); }
         } audit;"""
+    )
     source = write_model(tmp_path, head=head, rule="audit.has_stepped = true;")
     cluster = make_cluster(2)
     for node in cluster.nodes:
@@ -339,7 +343,7 @@ def test_a_node_that_is_killed_twice_in_setup_refuses_the_model(run_dir, tmp_pat
 def test_a_model_that_fails_as_it_is_destroyed_costs_its_nodes_only_a_restart(fault, make_cluster, tmp_path):
     source = write_model(
         tmp_path,
-        head="#include <atomic>\nstd::atomic<bool> has_stepped;",
+        head=MAY_WRITE + "#include <atomic>\nstd::atomic<bool> has_stepped;",
         members=f"~Cells() {{ if (has_stepped) {fault}; }}",
         rule="has_stepped = true;",
     )
@@ -351,3 +355,16 @@ def test_a_model_that_fails_as_it_is_destroyed_costs_its_nodes_only_a_restart(fa
         cluster.watch().finish()
     assert all(node.running() for node in cluster.nodes)
     assert cluster.logged("an earlier model's destructor")
+
+
+def test_the_documented_way_to_a_table_keeps_its_numbers(tmp_path, monkeypatch):
+    documents = {path.name: path.read_text() for path in (ROOT / "docs").glob("*.md")}
+    assert [name for name, text in documents.items() if re.search(r'#include "\w+\.csv"', text)] == []
+    (recipe,) = re.findall(r"### Tables\n.*?```python\n(.*?)```", documents["semantics.md"], re.DOTALL)
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "doses.csv").write_text("hour,dose\n060,0.1\n-08,1e-3\n")
+    exec(recipe, {})
+    check = (
+        "static_assert(doses[0][0] == 60 && doses[0][1] == 0.1 && doses[1][0] == -8 && doses[1][1] == 1e-3);"
+    )
+    halo("describe", write_model(tmp_path, head=f'#include "doses.hpp"\n{check}'))

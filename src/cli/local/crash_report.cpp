@@ -7,9 +7,9 @@
 #include <cstring>
 #include <future>
 
-#include "agents/model_call.hpp"
 #include "agents/model_life.hpp"
 #include "base/signal_stack.hpp"
+#include "model/model_memory.hpp"
 #include "model/source_lines.hpp"
 
 namespace halo::cli {
@@ -34,7 +34,7 @@ void give_up_report(int) {
 }
 
 /// Much of this is unsafe in a signal handler. The process is lost anyway, and the alarm ends a deadlock.
-[[noreturn]] void report(int signal, ThreadCalls* call, const char* other_code) {
+[[noreturn]] void report(int signal, const void* address, ThreadCalls* call, const char* other_code) {
   std::signal(SIGALRM, give_up_report);
   alarm(patience_s);
   CallStack stack;
@@ -46,8 +46,9 @@ void give_up_report(int) {
   auto lookup = std::async(std::launch::async, source_lines_of, std::cref(stack));
   const auto time_for_lines = std::chrono::seconds(patience_s / 2);
   const std::string lines = lookup.wait_for(time_for_lines) == std::future_status::ready ? lookup.get() : "";
-  const std::string what = call != nullptr ? call->site().describe() + " " + call->describe_crash(signal)
-                                           : fmt::format("{} crashed ({})", other_code, strsignal(signal));
+  const std::string what = call != nullptr
+                               ? call->site().describe() + " " + describe_crash(*call, signal, address)
+                               : fmt::format("{} crashed ({})", other_code, strsignal(signal));
   const std::string text = fmt::format("halo: {}{}{}\n", what, lines.empty() ? "" : " at ", lines);
   std::ignore = write(STDERR_FILENO, text.data(), text.size());
   _exit(EXIT_FAILURE);
@@ -60,7 +61,7 @@ void on_crash(int signal, siginfo_t* cause, void*) {
   const bool own_fault = cause->si_code > 0 || cause->si_pid == getpid();
   if (const char* other_code = other_code_of_model();
       own_fault && (call != nullptr || other_code != nullptr)) {
-    if (!reporting.exchange(true)) report(signal, call, other_code);
+    if (!reporting.exchange(true)) report(signal, cause->si_addr, call, other_code);
     sleep(patience_s);
     give_up_report(signal);
   }
@@ -78,6 +79,11 @@ void refuse_early_exit() {
 }
 
 }  // namespace
+
+std::string describe_crash(const ThreadCalls& call, int signal, const void* address) {
+  const char* const shared_write = signal == SIGSEGV ? ModelMemory::explain_fault(address) : nullptr;
+  return shared_write != nullptr ? shared_write : call.describe_crash(signal);
+}
 
 void report_crashes_in_models() {
   std::atexit(refuse_early_exit);

@@ -10,6 +10,7 @@
 #include <future>
 #include <thread>
 
+#include "cli/local/crash_report.hpp"
 #include "cli/local/load_trial.hpp"
 #include "cli/local/machine.hpp"
 #include "cluster/memory.hpp"
@@ -45,6 +46,7 @@ constexpr int stop_signal = SIGUSR2;
 
 std::atomic<int> crash_signal = 0;
 std::atomic<const ThreadCalls*> crashed_thread = nullptr;
+std::atomic<const void*> crash_address = nullptr;
 std::atomic<bool> ending = false;
 constexpr int exit_call = -1;
 
@@ -105,7 +107,7 @@ void report_crash(int signal, siginfo_t* cause, void*) {
   const ThreadCalls* call = own_call();
   // Outside the model, a crash of a thread that computes may still be due to memory that the model damaged.
   if (own_fault && (call != nullptr || gettid() != getpid())) {
-    if (call != nullptr) crashed_thread = call;
+    if (call != nullptr) crashed_thread = call, crash_address = cause->si_addr;
     crash_signal = signal;
     wait_for_watchdog();
   }
@@ -275,7 +277,7 @@ void RuleWatchdog::watch() {
     if (const int signal = crash_signal) {
       const ThreadCalls* thread = crashed_thread;
       end_process(thread, Death::CRASHED,
-                  thread != nullptr ? thread->describe_crash(signal)
+                  thread != nullptr ? describe_crash(*thread, signal, crash_address)
                                     : fmt::format("crashed ({})", strsignal(signal)));
     }
     std::unique_lock lock(mutex_);

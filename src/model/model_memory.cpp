@@ -1,0 +1,238 @@
+#include "model/model_memory.hpp"
+
+#include <cxxabi.h>
+#include <dlfcn.h>
+#include <link.h>
+#include <pthread.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <condition_variable>
+#include <cstdlib>
+#include <cstring>
+#include <map>
+#include <set>
+
+#include "base/bytes.hpp"
+#include "base/error.hpp"
+
+namespace halo {
+namespace {
+
+/// What takes the allocations of this thread's model, if it is in a setup or an initialiser.
+thread_local ModelHeap* filling = nullptr;
+
+struct Registry {
+  struct Initialiser {
+    ModelMemory* memory = nullptr;
+    ModelHeap* filled_before = nullptr;
+  };
+  std::mutex mutex;  ///< also for the members of the frozen
+  std::condition_variable initialiser_ended;
+  std::set<ModelMemory*> frozen;
+  std::map<const void*, Initialiser> running;  ///< by the flag that says whether each has run
+};
+
+/// It is never destroyed, since a model may outlive main.
+Registry& registry() {
+  static auto* const the_one = new Registry;
+  return *the_one;
+}
+
+/// The loader has already made the first part of such a segment read-only, up to a whole page.
+std::vector<std::span<std::byte>> writable_segments_of(void* library) {
+  struct Search {
+    link_map* wanted = nullptr;
+    std::span<const ElfW(Phdr)> headers;
+  } search;
+  HALO_CHECK(dlinfo(library, RTLD_DI_LINKMAP, &search.wanted) == 0);
+  dl_iterate_phdr(
+      [](dl_phdr_info* object, size_t, void* data) {
+        auto& [wanted, headers] = *static_cast<Search*>(data);
+        if (object->dlpi_addr == wanted->l_addr) headers = {object->dlpi_phdr, object->dlpi_phnum};
+        return 0;
+      },
+      &search);
+  const auto page = static_cast<size_t>(getpagesize());
+  const auto relro = std::ranges::find(search.headers, PT_GNU_RELRO, &ElfW(Phdr)::p_type);
+  const size_t relro_end = relro != search.headers.end() ? relro->p_vaddr + relro->p_memsz : 0;
+  std::vector<std::span<std::byte>> segments;
+  for (const ElfW(Phdr) & header : search.headers) {
+    const size_t start = std::max<size_t>(header.p_vaddr, relro_end) / page * page;
+    const size_t end = round_up(header.p_vaddr + header.p_memsz, page);
+    if (header.p_type != PT_LOAD || (header.p_flags & PF_W) == 0 || start >= end) continue;
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): the loader gives a number
+    segments.emplace_back(reinterpret_cast<std::byte*>(search.wanted->l_addr + start), end - start);
+  }
+  return segments;
+}
+
+// All give zeros, so that no result can depend on what was there before.
+void* allocate_aligned(size_t bytes, std::align_val_t alignment) {
+  if (filling != nullptr) return filling->allocate(bytes, static_cast<size_t>(alignment));
+  return std::memset(operator new(bytes, alignment), 0, bytes);
+}
+
+void* allocate(size_t bytes) {
+  if (filling != nullptr) return filling->allocate(bytes, 1);
+  // calloc does not use the thread's cache of small blocks, but leaves fresh pages untouched.
+  constexpr size_t most_cached_bytes = 1024;
+  void* const zeros = bytes > most_cached_bytes ? std::calloc(bytes, 1) : nullptr;
+  return zeros != nullptr ? zeros : std::memset(operator new(bytes), 0, bytes);
+}
+
+void* allocate_or_null(size_t bytes) noexcept {
+  try {
+    return allocate(bytes);
+  } catch (const std::bad_alloc&) {
+    return nullptr;
+  }
+}
+
+void* allocate_array(size_t count, size_t each) noexcept {
+  return __builtin_mul_overflow(count, each, &each) ? nullptr : allocate_or_null(each);
+}
+
+void release(void* block) noexcept { operator delete(block); }
+
+void* resize(void* block, size_t bytes) noexcept {
+  if (block == nullptr) return allocate_or_null(bytes);
+  ModelHeap* const heap = ModelHeap::of_block(block);
+  if (heap == nullptr) return std::realloc(block, bytes);
+  void* const moved = allocate_or_null(bytes);
+  if (moved == nullptr) return nullptr;
+  std::memcpy(moved, block, std::min(bytes, ModelHeap::size_of_block(block)));
+  heap->free(block);
+  return moved;
+}
+
+void* resize_array(void* block, size_t count, size_t each) noexcept {
+  return __builtin_mul_overflow(count, each, &each) ? nullptr : resize(block, each);
+}
+
+}  // namespace
+
+/// The initialisation of statics, and std::call_once. A thread that waits for another's does not keep the
+/// memory writable, so the one that ran it finds the memory frozen again.
+struct ModelMemory::Hooks {
+  /// The caller holds the registry's mutex.
+  static ModelMemory* frozen_owner_of(const void* address) {
+    const auto holds = [&](std::span<std::byte> segment) {
+      return std::less_equal<const void*>()(segment.data(), address) &&
+             std::less<const void*>()(address, segment.data() + segment.size());
+    };
+    for (ModelMemory* memory : registry().frozen) {
+      if (std::ranges::any_of(memory->segments_, holds) || memory->heap_->contains(address)) return memory;
+    }
+    return nullptr;
+  }
+
+  static void thaw_at_exit(void* memory) { static_cast<ModelMemory*>(memory)->thaw(); }
+
+  /// `exit` runs the latest of such functions first, so this precedes the destructors of all statics so far.
+  static void thaw_before_destructors(ModelMemory* memory) {
+    abi::__cxa_atexit(thaw_at_exit, memory, memory);
+  }
+
+  /// Returns 1 if this thread is to run the initialiser, and then to call end().
+  static int begin(uint8_t* has_run) {
+    Registry& all = registry();
+    std::unique_lock lock(all.mutex);
+    all.initialiser_ended.wait(lock, [&] { return !all.running.contains(has_run); });
+    if (std::atomic_ref(*has_run) != 0) return 0;
+    ModelMemory* const memory = frozen_owner_of(has_run);
+    all.running[has_run] = {memory, filling};
+    if (memory == nullptr) return 1;
+    if (memory->initialisers_++ == 0) memory->set_writable(true);
+    filling = memory->heap_.get();
+    return 1;
+  }
+
+  template <bool succeeded>
+  static void end(uint8_t* has_run) noexcept {
+    Registry& all = registry();
+    const std::scoped_lock lock(all.mutex);
+    const auto [memory, filled_before] = all.running.extract(has_run).mapped();
+    filling = filled_before;
+    if (succeeded) std::atomic_ref<uint8_t>(*has_run).store(1);
+    if (all.frozen.contains(memory)) {
+      thaw_before_destructors(memory);
+      if (--memory->initialisers_ == 0) memory->set_writable(false);
+    }
+    all.initialiser_ended.notify_all();
+  }
+
+  /// In place of pthread_once, whose flag starts as 0 too.
+  static int once(uint8_t* has_run, void (*initialise)()) {
+    if (std::atomic_ref(*has_run) != 0 || begin(has_run) == 0) return 0;
+    try {
+      initialise();
+    } catch (...) {
+      end<false>(has_run);
+      throw;
+    }
+    end<true>(has_run);
+    return 0;
+  }
+};
+
+const void* ModelMemory::replacement_for(std::string_view symbol) {
+  const auto address = [](auto function) { return reinterpret_cast<const void*>(function); };
+  static const auto* const replacements = new std::map<std::string_view, const void*>{
+      {"_Znwm", address(allocate)},  // operator new
+      {"_Znam", address(allocate)},
+      {"_ZnwmSt11align_val_t", address(allocate_aligned)},
+      {"_ZnamSt11align_val_t", address(allocate_aligned)},
+      {"_ZdaPv", address(release)},  // operator delete[], which a preloaded allocator may define
+      {"_ZdaPvm", address(release)},
+      {"malloc", address(allocate_or_null)},
+      {"calloc", address(allocate_array)},
+      {"realloc", address(resize)},
+      {"reallocarray", address(resize_array)},
+      {"free", address(release)},
+      {"__cxa_guard_acquire", address(Hooks::begin)},
+      {"__cxa_guard_release", address(&Hooks::end<true>)},
+      {"__cxa_guard_abort", address(&Hooks::end<false>)},
+      {"pthread_once", address(Hooks::once)}};
+  const auto found = replacements->find(symbol);
+  return found != replacements->end() ? found->second : nullptr;
+}
+
+ModelMemory::ModelMemory() { filling = heap_.get(); }
+
+ModelMemory::~ModelMemory() {
+  thaw();
+  abi::__cxa_finalize(this);
+}
+
+void ModelMemory::freeze(void* library) {
+  filling = nullptr;
+  segments_ = writable_segments_of(library);
+  const std::scoped_lock lock(registry().mutex);
+  registry().frozen.insert(this);
+  Hooks::thaw_before_destructors(this);
+  set_writable(false);
+}
+
+void ModelMemory::thaw() {
+  if (filling == heap_.get()) filling = nullptr;
+  const std::scoped_lock lock(registry().mutex);
+  if (registry().frozen.erase(this) != 0) set_writable(true);
+}
+
+void ModelMemory::set_writable(bool writable) {
+  for (const std::span<std::byte> segment : segments_)
+    HALO_CHECK(mprotect(segment.data(), segment.size(), writable ? PROT_READ | PROT_WRITE : PROT_READ) == 0);
+  heap_->set_writable(writable);
+}
+
+const char* ModelMemory::explain_fault(const void* address) {
+  const std::scoped_lock lock(registry().mutex);
+  if (Hooks::frozen_owner_of(address) == nullptr) return nullptr;
+  return "changed what all agents share (a static or global variable, a member of the model, or what one of "
+         "them points to; only setup may: use a field, a local variable or an observable)";
+}
+
+}  // namespace halo
