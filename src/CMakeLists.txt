@@ -38,6 +38,8 @@ halo_add_layer(cluster halo_model halo_exchange halo_balance halo_checkpoint hal
 
 halo_add_layer(output halo_cluster halo_reference PkgConfig::hdf5 PkgConfig::zlib ${csv_library})
 
+halo_add_layer(migrate halo_output)
+
 halo_add_layer(web halo_output PkgConfig::httplib PkgConfig::prometheus)
 halo_embed_folder(halo_web web/page)
 
@@ -46,4 +48,4 @@ file(GLOB_RECURSE sources CONFIGURE_DEPENDS cli/*.cpp)
 add_executable(halo ${sources})
 target_compile_definitions(halo PRIVATE HALO_VERSION="${PROJECT_VERSION}")
 target_compile_options(halo PRIVATE -Og)
-target_link_libraries(halo PRIVATE halo_web halo_reference CLI11::CLI11 tomlplusplus::tomlplusplus)
+target_link_libraries(halo PRIVATE halo_web halo_migrate halo_reference CLI11::CLI11 tomlplusplus::tomlplusplus)

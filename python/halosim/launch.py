@@ -135,10 +135,10 @@ def open_run(path: PathLike, number: int | None = None) -> Run:
     if not Path(path).exists():
         raise BadInput(f"there is no {path}; give a run's folder, or a cluster file")
     if Path(path).is_file() and number is None:
-        runs = events_of("status", str(path))[0]["runs"]
-        number = int(runs[-1]["run"]) if runs else None
-        if rival := runs and runs[-1].get("rival_run"):
-            raise BadInput(f"either run {rival} or run {number} may be meant by the latest; give a number")
+        latest = events_of("status", str(path))[0].get("latest_runs", [])
+        if len(latest) > 1:
+            raise BadInput(f"any of the runs {', '.join(latest)} may be meant by the latest; give a number")
+        number = int(latest[0]) if latest else None
     opened = Run(path, None if Path(path).is_dir() else number)
     opened.status()
     return opened

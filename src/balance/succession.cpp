@@ -18,24 +18,17 @@ constexpr double tolerated_excess = 0.05;
 Succession succeed(const Layout& old, std::span<const uint64_t> old_bytes,
                    std::span<const Successor> successors, const Box& populated) {
   HALO_CHECK(old_bytes.size() == old.nodes && !successors.empty());
-  // A save of version 0.1 may give a node several boxes. It keeps the largest.
   const std::vector<BoxTree::Branch>& branches = old.tree.branches();
   std::vector<std::optional<size_t>> homes(old.nodes);
-  std::vector<double> volumes(old.nodes);
-  for (size_t index = 0; index < branches.size(); ++index) {
-    if (!branches[index].leaf()) continue;
-    std::optional<size_t>& home = homes[branches[index].value];
-    if (!home || volume(branches[index].box) > volume(branches[*home].box)) home = index;
-    volumes[branches[index].value] += volume(branches[index].box);
-  }
   // Nothing is known of the work, which is taken to be even among nodes of equal power.
   Loads loads;
-  for (const BoxTree::Branch& branch : branches) {
+  for (size_t index = 0; index < branches.size(); ++index) {
+    const BoxTree::Branch& branch = branches[index];
     if (!branch.leaf()) continue;
-    const double share = volumes[branch.value] > 0 ? volume(branch.box) / volumes[branch.value] : 1;
+    homes[branch.value] = index;
     const Box occupied = intersection(branch.box, populated);
-    loads.push_back({occupied.empty() ? branch.box : occupied, share,
-                     share * static_cast<double>(old_bytes[branch.value])});
+    loads.push_back(
+        {occupied.empty() ? branch.box : occupied, 1, static_cast<double>(old_bytes[branch.value])});
   }
 
   double survivors = 0, their_power = 0, all_memory = 0;

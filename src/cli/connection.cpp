@@ -6,7 +6,7 @@
 
 #include "cli/commands/commands.hpp"
 #include "cli/local/run_folder.hpp"
-#include "cluster/run_order.hpp"
+#include "cluster/latest_runs.hpp"
 
 namespace halo::cli {
 namespace {
@@ -102,9 +102,9 @@ Connection::Connection(const ClusterFile& cluster, ClientOptions options, Report
 
 RunStatus Connection::status_of_run(uint64_t number) {
   const auto cluster = ask<ClusterStatus>(&Client::status);
+  if (number == 0 && cluster.latest_runs_size() > 1)
+    throw BadInput(ask_which_run(std::vector(cluster.latest_runs().begin(), cluster.latest_runs().end())));
   for (auto run = cluster.runs().rbegin(); run != cluster.runs().rend(); ++run) {
-    if (number == 0 && run->has_rival_run())
-      throw BadInput(ask_which_run(run->run(), run->rival_run(), run->rival_is_of_repair()));
     if (number == 0 || run->run() == number) return *run;
   }
   RunStatus unknown;

@@ -63,7 +63,7 @@ class Connection {
   }
 
   /// The run with this number, or the latest for 0. If there is none, a status that has only the number.
-  /// Throws BadInput for 0 if the latest has a rival.
+  /// Throws BadInput for 0 if several may be the latest.
   RunStatus status_of_run(uint64_t number);
 
   /// Reports the run's announcements and its end, and returns once it is done. Throws if it ends otherwise.

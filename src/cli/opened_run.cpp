@@ -86,7 +86,7 @@ std::shared_ptr<SavedRun> open_on_cluster(const SourceOptions& options, bool wit
   Connection& connection = link->connection;
   std::set<std::string> sound;
   uint64_t id = options.run;
-  if (id == 0 && options.despite_rival) {
+  if (id == 0 && options.despite_doubt) {
     const auto cluster = connection.ask<ClusterStatus>(&Client::status);
     if (!cluster.runs().empty()) id = cluster.runs().rbegin()->run();
   }

@@ -12,7 +12,7 @@ namespace halo::cli {
 struct SourceOptions {
   ClusterOptions place;  ///< `place.cluster` is the path
   uint64_t run = 0;
-  bool despite_rival = false;  ///< 0 is the latest run even if that has a rival: see RunRecord
+  bool despite_doubt = false;  ///< 0 is the cluster's last run even if others may be the latest
 
   /// The path is the command's first argument, and may also be given as --cluster.
   void add_to(CLI::App& command);

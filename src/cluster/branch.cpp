@@ -13,66 +13,10 @@ constexpr uint64_t longest_leap = uint64_t{1} << 40;
 /// A run that never gets anywhere must not fill the record. An epoch that is dropped only leaves files for
 /// longer: until a later step is saved.
 constexpr int most_listed_epochs = 64;
-constexpr int most_lately_forgotten = 32;
-
-/// Those programs' records form one line, on which their version tells the newer. But one that was rebuilt
-/// before an upgrade was undone has counted from 1 again.
-uint64_t version_on_earlier_line(const Record& record) {
-  uint64_t known = record.earlier_version();
-  for (const RunRecord& run : record.runs()) known = std::max(known, earlier_version_of(run.versions()));
-  const uint64_t uncounted =
-      std::max(record.version(), record.counted_version() + 1) - record.counted_version();
-  return std::max(record.version(), known + uncounted);
-}
-
-void count_all_as_changed(Record& record) {
-  const bool has_dropped_ids = record.lately_forgotten_size() >= most_lately_forgotten;
-  const uint64_t version = version_on_earlier_line(record);
-  if (has_dropped_ids) record.set_earlier_version(version);
-  if (has_dropped_ids || record.branch() == 0) record.set_earlier_epoch(record.epoch());
-  // They remove a run only to forget it, and list only the last 32.
-  for (const uint64_t id : record.counted_runs()) {
-    if (find_run(record, id) == nullptr) insert(*record.mutable_forgotten(), id);
-  }
-  note_counted(record);
-  for (const uint64_t id : record.lately_forgotten()) insert(*record.mutable_forgotten(), id);
-  record.clear_lately_forgotten();
-  uint64_t activation = 0;
-  for (RunRecord& run : *record.mutable_runs()) {
-    (*run.mutable_versions()->mutable_changes())[0] = version;
-    activation = std::max(activation + 1, run.activation());
-    run.set_activation(activation);
-    if (run.stepping() && std::ranges::count(run.open_epochs(), record.epoch()) == 0)
-      run.add_open_epochs(record.epoch());
-  }
-}
 
 }  // namespace
 
-void count_earlier_changes(Record& record) {
-  if (record.branch() == 0 || record.counted_version() < record.version()) count_all_as_changed(record);
-  // Also for a record that was upgraded before there was such a list, or has been repaired since.
-  for (const RunRecord& run : record.runs()) {
-    if (earlier_version_of(run.versions()) != 0) insert(*record.mutable_earlier_runs(), run.id());
-  }
-}
-
-uint64_t earlier_version_of(const VersionVector& versions) {
-  return versions.changes().contains(0) ? versions.changes().at(0) : 0;
-}
-
-bool is_unchanged_since_upgrade(const VersionVector& versions) {
-  return versions.changes().size() == 1 && versions.changes().contains(0);
-}
-
-void note_counted(Record& record) {
-  record.set_counted_version(record.version());
-  record.clear_counted_runs();
-  for (const RunRecord& run : record.runs()) record.add_counted_runs(run.id());
-}
-
 void begin_branch(Record& record, std::mt19937_64& random) {
-  count_earlier_changes(record);
   record.set_branch(random() | 1);
   record.clear_next_run_id();
   for (const uint64_t id : record.uploads()) insert(*record.mutable_inherited_uploads(), id);
@@ -91,8 +35,21 @@ bool covers(const VersionVector& versions, const VersionVector& other) {
   });
 }
 
+void join(VersionVector& versions, const VersionVector& other) {
+  for (const auto& [branch, changes] : other.changes()) {
+    uint64_t& joined = (*versions.mutable_changes())[branch];
+    joined = std::max(joined, changes);
+  }
+}
+
 void count_change(const Record& record, RunRecord& run) {
   ++(*run.mutable_versions()->mutable_changes())[record.branch()];
+}
+
+VersionVector last_change(const Record& record, const RunRecord& run) {
+  VersionVector change;
+  (*change.mutable_changes())[record.branch()] = run.versions().changes().at(record.branch());
+  return change;
 }
 
 void count_changes(const Record& before, Record& record) {
@@ -112,6 +69,7 @@ void count_on_new_branch(const Record& before, Record& record) {
     if (covers(earlier, run.versions())) continue;
     *run.mutable_versions() = earlier;
     covers(earlier, run.commanded_at()) ? count_change(record, run) : note_command(record, run);
+    if (!covers(earlier, run.latest_at())) *run.mutable_latest_at() = last_change(record, run);
   }
 }
 

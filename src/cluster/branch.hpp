@@ -13,25 +13,19 @@
 
 namespace halo {
 
-/// Programs from before there were branches count no change, and keep the fields that they do not know. So
-/// one may also have written a record that has a branch, if an upgrade was undone. This counts all runs of
-/// such a record as changed, on branch 0, and gives it what else it lacks.
-void count_earlier_changes(Record& record);
-/// The version of the earlier program's record that a run is taken from, or 0 if none has had the run.
-uint64_t earlier_version_of(const VersionVector& versions);
-bool is_unchanged_since_upgrade(const VersionVector& versions);
-/// Call it for each commit, so that `count_earlier_changes` can tell what such a program has done since.
-void note_counted(Record& record);
-
-/// Counts any earlier changes first.
 void begin_branch(Record& record, std::mt19937_64& random);
 /// Makes the next epoch higher than the record's by a random amount.
 void leap_epochs(Record& record, std::mt19937_64& random);
 
 /// Whether a run with `versions` is the same as one with `other`, or descends from it.
 bool covers(const VersionVector& versions, const VersionVector& other);
+/// Raises `versions` so that it covers `other`.
+void join(VersionVector& versions, const VersionVector& other);
 
 void count_change(const Record& record, RunRecord& run);
+/// Only after `count_change`. The `versions` of exactly those states of the run that have that change cover
+/// it.
+VersionVector last_change(const Record& record, const RunRecord& run);
 /// Counts a change for each run that differs from that in `before`, unless its version vector does already.
 void count_changes(const Record& before, Record& record);
 

@@ -38,26 +38,8 @@ Entry entry_of_forgotten(const Record& record, uint64_t lineage) {
   Entry entry;
   *entry.mutable_head()->mutable_forgotten() = record.forgotten();
   if (record.has_drains()) *entry.mutable_head()->mutable_drains() = record.drains();
-  if (record.earlier_version() != 0) {
-    entry.mutable_head()->set_earlier_version(record.earlier_version());
-    entry.mutable_head()->set_earlier_epoch(record.earlier_epoch());
-  }
-  if (record.has_earlier_runs()) *entry.mutable_head()->mutable_earlier_runs() = record.earlier_runs();
   entry.set_lineage(lineage);
   return entry;
-}
-
-std::vector<Entry> entries_never_written(Record record, uint64_t lineage) {
-  // The first programs with branches did not set `counted_version`, but wrote entries.
-  const bool was_taken_back = record.counted_version() != 0 && record.counted_version() < record.version();
-  if (record.branch() != 0 && !was_taken_back) return {};
-  count_earlier_changes(record);
-  // This record may be a former witness's, whose runs have been forgotten since.
-  record.clear_earlier_runs();
-  std::vector<Entry> entries;
-  if (!record.forgotten().ranges().empty()) entries.push_back(entry_of_forgotten(record, lineage));
-  for (const RunRecord& run : record.runs()) entries.push_back(entry_of_run(record, run, lineage));
-  return entries;
 }
 
 RunRecord run_in(const Entry& entry) {
@@ -73,19 +55,7 @@ RunRecord run_in(const Entry& entry) {
 
 bool covers(const EntryHead& head, const EntryHead& other) {
   return covers(head.versions(), other.versions()) && contains(head.forgotten(), other.forgotten()) &&
-         covers(head.drains(), other.drains()) && contains(head.earlier_runs(), other.earlier_runs()) &&
-         head.earlier_version() >= other.earlier_version() && head.earlier_epoch() >= other.earlier_epoch();
-}
-
-bool is_passed_over(const EntryHead& head, const EntryHead& list) {
-  return is_unchanged_since_upgrade(head.versions()) &&
-         earlier_version_of(head.versions()) < list.earlier_version() &&
-         !contains(list.earlier_runs(), head.run());
-}
-
-/// The folder of a local run has lineage 0 while it has one node, and 1 while it has more.
-bool is_of_cluster(const Entry& entry, uint64_t lineage) {
-  return entry.lineage() == lineage || std::max(entry.lineage(), lineage) <= 1;
+         covers(head.drains(), other.drains());
 }
 
 Bytes encode_entry(const Entry& entry) { return with_checksum(view_of(canonical_bytes(entry))); }

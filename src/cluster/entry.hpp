@@ -8,7 +8,6 @@
 #include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "cluster/record.hpp"
 
@@ -31,21 +30,11 @@ uint64_t progress_of(const RunRecord& run);
 
 Entry entry_of_run(const Record& record, const RunRecord& run, uint64_t lineage);
 Entry entry_of_forgotten(const Record& record, uint64_t lineage);
-/// The entries that the record would have had, if it was written by a program that kept none. Otherwise none.
-std::vector<Entry> entries_never_written(Record record, uint64_t lineage);
 /// Throws Corrupt.
 RunRecord run_in(const Entry& entry);
 
 /// Whether an entry with `head` has all that one with `other` has. Both are of the same run.
 bool covers(const EntryHead& head, const EntryHead& other);
-
-/// Whether a record that lacks the entry's run is not to be given it, as an earlier program seems to have
-/// forgotten the run, and then to have ceased to list it. `list` is the head of the `forgotten_list`. A run
-/// that such a program has lost looks the same, so this never deletes a file, nor holds for a run that any
-/// record has had since the upgrade.
-bool is_passed_over(const EntryHead& head, const EntryHead& list);
-
-bool is_of_cluster(const Entry& entry, uint64_t lineage);
 
 /// As a file. Decoding throws Corrupt.
 Bytes encode_entry(const Entry& entry);

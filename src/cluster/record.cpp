@@ -1,23 +1,19 @@
 #include "cluster/record.hpp"
 
-#include <fmt/format.h>
 #include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 #include <zstd.h>
 
 #include <algorithm>
-#include <map>
 #include <memory>
 
-#include "base/checksum.hpp"
 #include "base/utf8.hpp"
 #include "cluster/costs.hpp"
-#include "cluster/drain_list.hpp"
 
 namespace halo {
 namespace {
 
-constexpr char format_version = 1;
+constexpr char format_version = 2;
 constexpr size_t most_text_bytes = 1000;
 
 }  // namespace
@@ -59,7 +55,11 @@ std::string compress_record(const std::string& plain) {
 
 std::string expand_record(const std::string& value) {
   if (value.empty()) return {};
-  if (value[0] != format_version) throw Corrupt("the cluster's record was written by another version");
+  if (value[0] > format_version) throw Corrupt("the cluster's record was written by another version");
+  return decompress_record(value);
+}
+
+std::string decompress_record(const std::string& value) {
   const auto size = ZSTD_getFrameContentSize(value.data() + 1, value.size() - 1);
   if (size > max_plain_record_bytes) throw Corrupt("the cluster's record has no sound size");
   std::string plain(size, '\0');
@@ -71,14 +71,6 @@ std::string expand_record(const std::string& value) {
 Record parse_record(const std::string& plain) {
   Record record;
   if (!record.ParseFromString(plain)) throw Corrupt("the cluster's record is damaged");
-  const auto& by_name = record.drains_by_name();
-  // In a fixed order and with fixed ids, so that all who read this record get the same.
-  for (auto [name, drain] : std::map<std::string, UnmarkedDrain>(by_name.begin(), by_name.end())) {
-    drain.set_name(name);
-    drain.set_address(name);
-    open_drain(*record.mutable_drains(), std::move(drain), checksum(view_of(name)));
-  }
-  record.clear_drains_by_name();
   return record;
 }
 
@@ -87,13 +79,6 @@ const RunRecord* find_run(const Record& record, uint64_t id) {
   const auto found = std::find_if(runs.rbegin(), runs.rend(),
                                   [&](const RunRecord& run) { return id == 0 || run.id() == id; });
   return found == runs.rend() ? nullptr : &*found;
-}
-
-std::string ask_which_run(uint64_t latest, uint64_t rival) {
-  return fmt::format(
-      "run {1} was submitted again while run {0} was active, so either may be meant: give --run {0} or "
-      "--run {1}, or repeat the `halo submit` of the one that you mean",
-      latest, rival);
 }
 
 RunFiles RunFiles::of(const RunRecord& run) {

@@ -36,11 +36,11 @@ Record decode_record(const std::string& value);
 std::string compress_record(const std::string& plain);
 std::string expand_record(const std::string& value);
 Record parse_record(const std::string& plain);
+/// `expand_record` for a value of any format, which must not be empty.
+std::string decompress_record(const std::string& value);
 
-/// The run with this id, or the latest if `id` is 0. Null if there is none.
+/// The run with this id, or the record's last if `id` is 0. Null if there is none.
 const RunRecord* find_run(const Record& record, uint64_t id = 0);
-/// Why a command is refused that names no run while the latest has a rival.
-std::string ask_which_run(uint64_t latest, uint64_t rival);
 
 /// All that a run has in the vault.
 struct RunFiles {

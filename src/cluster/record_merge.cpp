@@ -9,8 +9,8 @@
 #include "cluster/branch.hpp"
 #include "cluster/drain_list.hpp"
 #include "cluster/id_set.hpp"
+#include "cluster/latest_runs.hpp"
 #include "cluster/orders.hpp"
-#include "cluster/run_order.hpp"
 
 namespace halo {
 namespace {
@@ -140,11 +140,8 @@ void join_histories(const Record& record, RunRecord& own, RunRecord other, const
   keep_spares(own, saves, known.is_readable);
   take_command(own, other, known.present_branch);
   take_activation(own, other, known.present_branch);
-  join_turns(own, other);
-  for (const auto& [branch, changes] : other.versions().changes()) {
-    uint64_t& joined = (*own.mutable_versions()->mutable_changes())[branch];
-    joined = std::max(joined, changes);
-  }
+  join_latest_marks(own, other);
+  join(*own.mutable_versions(), other.versions());
   own.set_unlisted_orders(std::max(own.unlisted_orders(), other.unlisted_orders()));
   for (const uint64_t id : other.orders()) note_order(own, id);
   insert(*own.mutable_closed_epochs(), other.closed_epochs());
@@ -171,47 +168,14 @@ void merge_run(Record& record, RunRecord run, const Circumstances& known) {
   }
 }
 
-/// Activations in two records of an earlier program cannot be compared. A run that only the older one lists
-/// has probably been forgotten, and must neither go on nor take another's place. But after a `recover` the
-/// lower version may be the later, so a run that has gone on since the upgrade yields only to other such
-/// work.
-void demote_outlived_runs(Record& record) {
-  uint64_t newest = 0, newest_in_use = 0;
-  for (const RunRecord& run : record.runs()) {
-    const uint64_t version = earlier_version_of(run.versions());
-    newest = std::max(newest, version);
-    if (version == 0) newest_in_use = std::max(newest_in_use, record.earlier_version());
-    if (run.phase() == RUN_ACTIVE && !is_unchanged_since_upgrade(run.versions()))
-      newest_in_use = std::max(newest_in_use, version);
-  }
-  for (RunRecord& run : *record.mutable_runs()) {
-    const uint64_t version = earlier_version_of(run.versions());
-    const bool is_behind = is_unchanged_since_upgrade(run.versions()) && version < newest;
-    const bool yields = run.phase() == RUN_ACTIVE && version != 0 &&
-                        version < std::min(newest_in_use, record.earlier_version());
-    if (!is_behind && !yields) continue;
-    if (run.activated_on() != 0 || run.activation() == 0) continue;  // by a user since, or demoted already
-    run.set_activation(0);
-    if (run.phase() == RUN_ACTIVE) {
-      run.set_phase(RUN_STOPPED);
-      run.set_reason("only an old record from before the upgrade lists it; `halo resume` goes on");
-      run.set_stepping(false);
-    }
-    count_change(record, run);
-  }
-}
-
 /// What users have begun on `present_branch` is later than all that returns, whatever the numbers say. Such a
-/// run is renumbered, so that this also holds at the next repair. And a run that was begun after an upgrade
-/// is later than those that nobody has resumed since.
+/// run is renumbered, so that this also holds at the next repair.
 void sort_by_activation(Record& record, uint64_t present_branch) {
-  const bool has_new_run = std::ranges::any_of(
-      record.runs(), [](const RunRecord& run) { return earlier_version_of(run.versions()) == 0; });
   const auto is_of_present_branch = [&](const RunRecord& run) {
     return present_branch != 0 && run.activated_on() == present_branch;
   };
   const auto key_of = [&](const RunRecord& run) {
-    return std::tuple(is_of_present_branch(run), has_new_run && run.activated_on() != 0, run.activation());
+    return std::pair(is_of_present_branch(run), run.activation());
   };
   std::vector<RunRecord> runs(record.runs().begin(), record.runs().end());
   std::ranges::stable_sort(runs, {}, key_of);
@@ -251,9 +215,6 @@ void leave_one_active(Record& record, uint64_t at_work) {
 void merge_list(Record& record, const EntryHead& list) {
   insert(*record.mutable_forgotten(), list.forgotten());
   if (list.has_drains()) merge(*record.mutable_drains(), list.drains());
-  record.set_earlier_epoch(std::max(record.earlier_epoch(), list.earlier_epoch()));
-  record.set_earlier_version(std::max(record.earlier_version(), list.earlier_version()));
-  if (list.has_earlier_runs()) insert(*record.mutable_earlier_runs(), list.earlier_runs());
 }
 
 }  // namespace
@@ -267,24 +228,15 @@ void merge_entries(Record& record, std::span<const Entry> entries, const IsReada
   // Even a run that has had no epoch may have had one on the branch that was lost.
   record.set_epoch(std::max<uint64_t>(record.epoch(), 1));
   begin_branch(record, random);
-  const Record before = record;
-  for (const Entry& entry : entries) merge_list(record, entry.head());
-  const EntryHead list = entry_of_forgotten(record, 0).head();
   for (const Entry& entry : entries) {
-    const uint64_t id = entry.head().run();
-    if (id == forgotten_list || (is_passed_over(entry.head(), list) && find_run(record, id) == nullptr))
-      continue;
-    merge_run(record, run_in(entry), {present_branch, is_readable});
+    entry.head().run() == forgotten_list ? merge_list(record, entry.head())
+                                         : merge_run(record, run_in(entry), {present_branch, is_readable});
   }
-  demote_outlived_runs(record);
   auto& runs = *record.mutable_runs();
   const auto is_forgotten = [&](const RunRecord& run) { return contains(record.forgotten(), run.id()); };
   runs.erase(std::remove_if(runs.begin(), runs.end(), is_forgotten), runs.end());
-  count_earlier_changes(record);
   sort_by_activation(record, present_branch);
   leave_one_active(record, at_work);
-  if (!have_same_order(before, record) || is_order_in_doubt(before) || is_order_in_doubt(record))
-    name_rival(record);
 }
 
 }  // namespace halo

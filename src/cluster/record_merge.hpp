@@ -17,7 +17,7 @@ namespace halo {
 /// Whether every piece of a save has a copy on some node.
 using IsReadable = std::function<bool(Manifest save)>;
 
-/// Afterwards the record covers every entry whose run is not forgotten or passed over, and is on a new
+/// Afterwards the record covers every entry whose run is not forgotten, and is on a new
 /// branch. Throws Corrupt if an entry is damaged.
 void merge_entries(Record& record, std::span<const Entry> entries, const IsReadable& is_readable,
                    std::mt19937_64& random);

@@ -4,8 +4,8 @@
 
 #include "cluster/branch.hpp"
 #include "cluster/id_set.hpp"
+#include "cluster/latest_runs.hpp"
 #include "cluster/record.hpp"
-#include "cluster/run_order.hpp"
 
 namespace halo {
 namespace {
@@ -60,9 +60,8 @@ void make_latest(Record& record, RunRecord run, uint64_t generation) {
   for (const RunRecord& other : record.runs()) latest = std::max(latest, other.activation());
   run.set_activation(latest + 1);
   run.set_activated_on(record.branch());
-  run.clear_rival();
-  run.clear_rival_is_of_repair();
-  take_turn(record, run);
+  for (RunRecord& other : *record.mutable_runs()) other.clear_latest_at();
+  mark_as_latest(record, run);
   *record.add_runs() = std::move(run);
 }
 
@@ -74,10 +73,8 @@ void activate_run(Record& record, RunRecord run, uint64_t generation) {
 }
 
 void forget_run(Record& record, uint64_t id) {
-  const bool was_in_doubt = is_order_in_doubt(record);
   remove_id(record, id);
   insert(*record.mutable_forgotten(), id);
-  if (was_in_doubt || is_order_in_doubt(record)) name_rival(record);
 }
 
 }  // namespace halo

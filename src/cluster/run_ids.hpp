@@ -28,8 +28,8 @@ void abandon_upload(Record& record, uint64_t id);
 /// Abandons an upload of any branch, on its client's word that it has not handed it in, and never will.
 void withdraw_upload(Record& record, uint64_t id);
 
-/// Makes `run` the latest run, in place of any upload or run with its id. `generation` is the store's. The
-/// run also counts as later than those that a lost record has made the latest in an earlier one.
+/// Makes `run` the only latest run, in place of any upload or run with its id. `generation` is the store's.
+/// The run also counts as later than those that a lost record has made the latest in an earlier one.
 void make_latest(Record& record, RunRecord run, uint64_t generation);
 /// Makes it active too.
 void activate_run(Record& record, RunRecord run, uint64_t generation = 0);

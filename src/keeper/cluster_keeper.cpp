@@ -48,7 +48,6 @@ class ClusterKeeper final : public Keeper {
   uint64_t lineage() const override { return protocol_->lineage(); }
   void heard_of_founding(uint64_t lineage) override { protocol_->heard_of_founding(lineage); }
   void heard_of_silent_disk(int seconds) override { protocol_->heard_of_silent_disk(seconds); }
-  void heard_of_other_version(const Address& peer) override { protocol_->heard_of_other_version(peer); }
   void leave(const std::function<void()>& released) override { protocol_->leave(released); }
 
  private:

@@ -79,8 +79,6 @@ class Keeper {
   /// The rest of the node has been waiting so long for the disk, as a HangWatch counts. Call it at every
   /// tick, so that the node is no witness any more when it finds that its disk hangs.
   virtual void heard_of_silent_disk(int /*seconds*/) {}
-  /// A call of this node was answered in another version of the protocol. This does not use the network.
-  virtual void heard_of_other_version(const Address& /*peer*/) {}
 
   /// Hands this node's duties to others, until it restarts. Calls `released` once it is agreed that the
   /// node neither holds the anchor nor runs etcd, so that it and its disk may vanish. Call it once.

@@ -56,6 +56,7 @@ void reseed(const ClusterFile& file, std::span<const fs::path> data_folders, boo
   saved.mutable_promised()->set_round(newest.promised().round() + 1);
   Record& record = *saved.mutable_record();
   *record.mutable_version()->mutable_ballot() = saved.promised();
+  record.set_lineage(local_lineage);
   *record.mutable_anchor() = newest.record().anchor();
   // The nodes' entries may show that the run was founded, and a founded record has had a generation.
   record.set_generation(std::max<uint64_t>(newest.record().generation(), 1));

@@ -84,24 +84,9 @@ bool Recovery::is_fresh(const Answer& answer) const {
   return loop_.now() - answer.at <= keeping::node_silence;
 }
 
-void Recovery::note_other_version(const Address& node) {
-  if (!keeping::is_among(node, gone_)) return;
-  other_version_at_ = loop_.now();
-  if (!awaits_other_version()) return;
-  report(
-      fmt::format("{} was named as gone, but runs another release of halo, and may still be at work. Give it "
-                  "this release, or switch it off",
-                  node));
-}
-
-bool Recovery::awaits_other_version() const {
-  return other_version_at_ && loop_.now() - *other_version_at_ <= keeping::node_silence && is_awaited();
-}
-
 bool Recovery::is_held_back() const {
-  return awaits_other_version() || std::ranges::any_of(answers_, [this](const auto& one) {
-           return one.second.state == State::works && is_fresh(one.second);
-         });
+  return std::ranges::any_of(
+      answers_, [this](const auto& one) { return one.second.state == State::works && is_fresh(one.second); });
 }
 
 /// Whether a node that was not named is waiting for the cluster.
@@ -145,7 +130,6 @@ void Recovery::heard(const Address& from, ByteView message) {
   has_new_steward_ |= answer.was_without_steward && !view.steward().empty();
   const State state = state_in(view);
   if (std::exchange(answer.state, state) != state) answer.since = loop_.now();
-  for (const Address& node : view.other_versions()) note_other_version(node);
   // Both obstacles below are also met for a moment while a cluster gets going.
   const bool has_lasted = loop_.now() - answer.since >= time_to_notice;
   if (state != State::works) {

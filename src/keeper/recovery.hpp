@@ -6,8 +6,6 @@
 //
 // If the only cluster that works is one of the machines that were named, and other nodes wait, going on would
 // make a second. The word is then held back until those machines fall silent, or the others reach them.
-// A named machine that answers the command or a node in another version of the protocol may be in such a
-// cluster, and counts as one.
 #pragma once
 
 #include <functional>
@@ -36,9 +34,6 @@ class Recovery {
   /// With the generation in which it has succeeded.
   const KnownCluster& known() const { return known_; }
 
-  /// The node has answered in another version of the protocol.
-  void note_other_version(const Address& node);
-
   /// Withdraws after `patience`, unless the command then lacks only the time that the keepers take at best.
   void give_up_after(Duration patience, std::function<void(bool has_taken_effect)> failed);
   /// Takes the word back. The keepers may have acted on it just before, so this goes on listening, and
@@ -65,7 +60,6 @@ class Recovery {
   State state_in(const keeping::View& view) const;
   bool is_fresh(const Answer& answer) const;
   bool is_held_back() const;
-  bool awaits_other_version() const;
   bool is_awaited() const;
   bool lacks_only_time() const;
   std::vector<Address> stand_ins() const;
@@ -83,7 +77,6 @@ class Recovery {
   bool has_new_steward_ = false;          ///< some node that had none
   std::optional<Duration> listening_at_;  ///< when a node last said that it was only listening
   std::map<Address, Answer> answers_;
-  std::optional<Duration> other_version_at_;  ///< when a named node last answered in one
   std::set<std::string> reported_;
   Lifetime lifetime_;
 };

@@ -29,6 +29,8 @@ class SoloKeeper final : public Keeper {
     answer(std::move(done), generation == saved_.record().generation());
   }
 
+  uint64_t lineage() const override { return local_lineage; }
+
  private:
   void answer(std::function<void(bool)> done, bool result) {
     loop_.after({}, lifetime_.guard([done = std::move(done), result] { done(result); }));
@@ -41,6 +43,7 @@ class SoloKeeper final : public Keeper {
     } catch (const Corrupt& damage) {
       return give_up(damage.what());
     }
+    saved_.mutable_record()->set_lineage(local_lineage);
     saved_.mutable_record()->set_generation(saved_.record().generation() + 1);
     write([this](std::error_code failure) {
       if (failure) return give_up(failure.message());

@@ -108,7 +108,7 @@ def test_after_a_repeated_submit_beside_an_active_run_commands_must_name_their_r
 
     assert finish(cluster, *small(1).arguments()) == (first, digest)
     require_a_name()
-    assert cluster.status()["runs"][-1]["rival_run"] == str(first)
+    assert cluster.status()["latest_runs"] == [str(first), str(second)]
     assert exported("named.csv", "--run", first) == own
 
     for node in cluster.nodes:
@@ -140,7 +140,7 @@ def test_a_run_must_be_named_although_the_later_of_two_repeated_ones_is_forgotte
     assert [finish(cluster, *small(seed).arguments()) for seed in (1, 2)] == runs
     cluster.ask("forget", "--run", runs[1][0])
     with cluster.command("stop", "--now") as client:
-        assert "either may be meant" in client.finish(code=2).errors
+        assert "which run is meant" in client.finish(code=2).errors
 
 
 def test_going_on_from_the_cluster_can_be_repeated_after_another_command_was(cluster):
@@ -157,8 +157,8 @@ def test_the_live_page_shows_an_active_run_beside_a_repeated_one(cluster):
     wait_until(cluster.saved_step, "a save")
     finish(cluster, *small(1).arguments())
     with Served(cluster.file, prefix=cluster.network.client_prefix) as served:
-        wait_until(lambda: served._body("/cloud") or "either may be meant" in served.errors, "a cloud")
-        assert "either may be meant" not in served.errors
+        wait_until(lambda: served._body("/cloud") or "which run is meant" in served.errors, "a cloud")
+        assert "which run is meant" not in served.errors
 
 
 def test_a_submit_that_watches_is_not_done_when_somebody_gives_its_run_another_end(cluster):

@@ -87,7 +87,7 @@ void submit(const SubmitOptions& given) {
   const auto run = connection.ask<RunStatus>(
       [&](Client& client, auto done) { client.submit(std::move(submission), done); });
   require_same_end(run, options.scenario.steps);
-  if (run.has_latest_run() || run.has_rival_run()) make_latest(connection, run.run(), reporter);
+  if (run.is_repeat() || run.has_latest_run()) make_latest(connection, run.run(), reporter);
   reporter.submitted(run);
   reporter.expect(run.definition());
   if (options.watch) connection.follow({.run = run.run()}, &run.definition());

@@ -57,23 +57,20 @@ void recover(const RecoverOptions& options) {
   std::ranges::copy(file.contacts(), std::back_inserter(contacts));
 
   RealLoop loop;
-  std::optional<Recovery> recovery;
-  TcpNetwork network(loop, {.keys = keys_in(file.keys), .on_other_version = [&](const Address& node) {
-                              recovery->note_other_version(node);
-                            }});
+  TcpNetwork network(loop, {.keys = keys_in(file.keys)});
   std::string obstacle = "no node answers; name one that is running with --via";
   std::string obstacle_to_word = obstacle;
-  recovery.emplace(
+  Recovery recovery(
       loop, network, contacts, gone,
       [&](const std::string& latest) {
         if (latest.empty()) return loop.stop();
         obstacle = latest;
-        if (!recovery->is_withdrawn()) obstacle_to_word = latest;
+        if (!recovery.is_withdrawn()) obstacle_to_word = latest;
         fmt::print(stderr, "Waiting: {}\n", obstacle);
       },
       file.known);
   std::string failure;
-  recovery->give_up_after(options.cluster.patience(), [&](bool has_taken_effect) {
+  recovery.give_up_after(options.cluster.patience(), [&](bool has_taken_effect) {
     failure = has_taken_effect
                   ? "the keepers have gone on, but the cluster is still waiting: " + obstacle
                   : "the command has run out of time and is withdrawn, and the cluster is still waiting: " +
@@ -82,7 +79,7 @@ void recover(const RecoverOptions& options) {
   });
   loop.run();
   if (!failure.empty()) throw std::runtime_error(failure);
-  const KnownCluster& known = recovery->known();
+  const KnownCluster& known = recovery.known();
   update_known_cluster(file.keys, file.identity, {.founded = known.founded, .generation = known.generation});
   fmt::print("The cluster is working. A machine that was named may return as it is, and will catch up.\n");
 }

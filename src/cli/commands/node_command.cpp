@@ -14,11 +14,11 @@
 #include "cli/commands/commands.hpp"
 #include "cli/local/folder_lock.hpp"
 #include "cli/local/machine.hpp"
-#include "cli/local/missing_entries.hpp"
 #include "cli/local/private_files.hpp"
 #include "cli/local/rule_watchdog.hpp"
 #include "cluster/node/node.hpp"
 #include "keeper/keepers.hpp"
+#include "migrate/record.hpp"
 #include "platform/real/files.hpp"
 #include "platform/real/real_disk.hpp"
 #include "platform/real/tcp_network.hpp"
@@ -124,7 +124,7 @@ void require_utf8(const std::string& name, const char* option) {
   const FolderLock lock(options.data_folder);
   for (const char* part : {"vault", "keeper", "entries"}) close_to_others(lock.pinned() / part);
   std::signal(SIGPIPE, SIG_IGN);
-  write_missing_entries(lock.pinned());
+  migrate::convert_node_records(lock.pinned());
 
   NodeOptions node_options = with_defaults(options.node);
   RuleWatchdog watchdog(options.data_folder, node_options);
@@ -154,21 +154,17 @@ void require_utf8(const std::string& name, const char* option) {
       loop.post(std::move(done));
     });
   };
-  Keeper* started_keeper = nullptr;
-  const auto met_other_version = [&](const Address& peer) { started_keeper->heard_of_other_version(peer); };
   TcpNetwork network(loop, {.keys = keys_in(cluster.keys),
                             .listen = host + port,
                             .advertise = port == ":0" ? "" : address,
                             .encrypt_bulk = cluster.encrypt_bulk,
-                            .bulk_threads = bulk_threads(options.node),
-                            .on_other_version = met_other_version});
+                            .bulk_threads = bulk_threads(options.node)});
   RealDisk disk(loop, lock.pinned());
   const std::unique_ptr<Keeper> keeper =
       options.solo ? make_solo_keeper(loop, disk)
                    : make_cluster_keeper(
                          loop, network, cluster,
                          {options.data_folder, options.etcd, host, node_options.machine, lock.pinned()});
-  started_keeper = keeper.get();
   Node node(loop, network, disk, *keeper, std::move(node_options));
   watchdog.start([&](const Death& death) { loop.post([&node, death] { node.note_crash(death); }); });
   const std::jthread lookout = leave_when_displaced(lock, watchdog, ends_with_folder);

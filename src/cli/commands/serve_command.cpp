@@ -62,7 +62,7 @@ void serve(const Options& options) {
 
   web::Bulletin bulletin;
   web::CloudCache clouds(
-      bulletin, [&] { return OpenedRun({.place = options.source, .despite_rival = true}).saved(); },
+      bulletin, [&] { return OpenedRun({.place = options.source, .despite_doubt = true}).saved(); },
       options.points);
   web::Server server(bulletin, clouds, token);
   const int port = server.bind(options.host, options.port);

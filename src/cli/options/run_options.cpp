@@ -130,7 +130,7 @@ Submission ScenarioOptions::prepare(Reporter& reporter, Purpose purpose) const {
   std::optional<OpenedRun> opened;
   if (!from.empty())
     opened.emplace(
-        SourceOptions{.place = {from, from_via, from_timeout_s}, .despite_rival = from_own_cluster});
+        SourceOptions{.place = {from, from_via, from_timeout_s}, .despite_doubt = from_own_cluster});
   const std::shared_ptr<SavedRun> origin = opened ? opened->saved() : nullptr;
   if (!origin && model.model.empty()) throw BadInput("name a model, or a saved step with --from");
   if (!origin && !seed) throw BadInput("--seed is required");

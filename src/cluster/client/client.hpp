@@ -2,7 +2,7 @@
 //
 // Every request is safe to repeat, and is repeated until the coordinator of the day answers it. Many may
 // be under way at once. Callbacks run on the loop, and may make requests or destroy the client.
-// Wherever a run is named, 0 means the latest.
+// Wherever a run is named, 0 means the latest, and is refused if several may be that.
 #pragma once
 
 #include <functional>
@@ -108,7 +108,7 @@ class Client {
   /// Goes on from the last saved step, to `steps` unless that is 0. A run that its model has ended goes on
   /// only if `past_ending` is the step at which it did.
   void resume(uint64_t run, uint64_t steps, Done<RunStatus> done, uint64_t past_ending = 0);
-  /// Makes this the run that 0 names, unless another is active: then 0 is refused. See RunRecord::rival.
+  /// Makes this the run that 0 names, unless another is active: then 0 is refused. See latest_runs.hpp.
   void make_latest(uint64_t run, Done<RunStatus> done);
   /// Deletes a run that is not active, with its saved steps.
   void forget(uint64_t run, Done<ClusterStatus> done);

@@ -61,8 +61,12 @@ void Submitter::ask_for_places(std::function<void()> next) {
                  const wire::Response& response = answer.value;
                  if (response.lacks_model()) return restore_model(response);
                  if (response.needs_new_id()) return start_again();
-                 if (answer.refusal || response.has_run_status())
-                   return end({answer.refusal, response.run_status()});
+                 if (answer.refusal) return end({answer.refusal});
+                 if (response.has_run_status()) {
+                   RunStatus run = response.run_status();
+                   run.set_is_repeat(run_.id() == 0);
+                   return end({.value = std::move(run)});
+                 }
                  take_places(response);
                  next();
                }));

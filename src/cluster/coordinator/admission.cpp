@@ -43,7 +43,7 @@ Response::Outcome turn_away(const Record& record, uint64_t id, Response& respons
              "files that it had stored are deleted: submit again");
 }
 
-/// Of several, which an earlier version or a repair may have left, the latest.
+/// Of several, which a repair may have left, the latest.
 const RunRecord* made_by(const Record& record, uint64_t command) {
   const auto found =
       std::ranges::find(record.runs().rbegin(), record.runs().rend(), command, &RunRecord::command);

@@ -33,9 +33,9 @@ class Reception {
     Address client;
     wire::Request request;
     Duration since{};
-    std::optional<uint64_t> ticket;                  ///< see Registry::confirm_office
-    std::optional<VersionVector> earlier_turn = {};  ///< of the run that this request has given another
-    bool has_begun = false;                          ///< a drain, whose client has not been told so yet
+    std::optional<uint64_t> ticket;                      ///< see Registry::confirm_office
+    std::shared_ptr<std::optional<bool>> is_whole = {};  ///< see RunSearch::ask_if_whole
+    bool has_begun = false;                              ///< a drain, whose client has not been told so yet
   };
   using Outcome = wire::Response::Outcome;
 
@@ -45,18 +45,19 @@ class Reception {
   Outcome attempt(Held& held, wire::Response& response);
   Outcome attempt_on_run(Held& held, const RunRecord& run, wire::Response& response);
   Outcome attempt_on_unknown_run(const wire::Request& request, wire::Response& response);
-  bool awaits_turn(Held& held, const RunRecord& run);
   Outcome confirm_submission(const RunRecord& run, wire::Response& response);
   Outcome watch(const Held& held, const RunRecord& run, wire::Response& response);
-  Outcome obey(const wire::Request& request, const RunRecord& run, wire::Response& response);
+  Outcome obey(Held& held, const RunRecord& run, wire::Response& response);
   Outcome stop(const wire::Request& request, const RunRecord& run, wire::Response& response);
-  Outcome resume(const wire::Request& request, const RunRecord& run, wire::Response& response);
-  Outcome bring_forward(const wire::Request& request, const RunRecord& run, wire::Response& response);
+  Outcome resume(Held& held, const RunRecord& run, wire::Response& response);
+  Outcome bring_forward(Held& held, const RunRecord& run, wire::Response& response);
+  Outcome stay_latest(Held& held, const RunRecord& run, wire::Response& response);
   Outcome forget(const RunRecord& run, wire::Response& response);
   Outcome drain(const std::string& node, wire::Response& response);
   Outcome catalogue(const Address& client, const RunRecord& run, wire::Response& response);
 
   Outcome confirm_phase(const RunRecord& run, wire::Response& response);
+  bool are_witnesses_full() const;
   bool may_tell_last_step(const RunRecord& run) const;
   Outcome await_entry(const RunRecord& run, wire::Response& response);
   Outcome tell(const RunRecord& run, wire::Response& response);

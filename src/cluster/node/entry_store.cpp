@@ -45,7 +45,7 @@ wire::EntryList EntryStore::list(uint64_t lineage) const {
   list.set_version(version_);
   list.set_disk_fails(disk_fails_ || !listed_);
   for (const auto& [run, held] : entries_) {
-    if (!is_of_cluster(held.entry, lineage)) continue;
+    if (held.entry.lineage() != lineage) continue;
     wire::EntryList::Item& item = *list.add_items();
     *item.mutable_head() = find(run)->head();
     item.set_synced(held.synced && !offered_.contains(run));
@@ -72,7 +72,7 @@ bool EntryStore::is_forgotten(uint64_t run) const {
 bool EntryStore::take(const Entry& entry) {
   const uint64_t run = entry.head().run();
   const Entry* own = entries_.contains(run) ? &entries_.at(run).entry : nullptr;
-  const bool is_rival = own != nullptr && is_of_cluster(*own, entry.lineage());
+  const bool is_rival = own != nullptr && own->lineage() == entry.lineage();
   if (is_forgotten(run) ||
       (is_rival && (!covers(entry.head(), own->head()) || covers(own->head(), entry.head()))))
     return false;

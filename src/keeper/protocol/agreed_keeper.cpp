@@ -79,8 +79,6 @@ class AgreedKeeper final : public Keeper {
     if (witness_.disk_failed() && !had_failed) report_to_steward();
   }
 
-  void heard_of_other_version(const Address& peer) override { other_version_at_[peer] = context_.loop.now(); }
-
   void leave(const std::function<void()>& released) override {
     context_.leaving = true;
     follower_->seek_release([this, released] {
@@ -346,9 +344,6 @@ class AgreedKeeper final : public Keeper {
     for (const Address& contact : follower_->contacts()) view.add_witnesses(contact);
     view.set_commits(follower_->has_committed(declare));
     view.set_leaving(context_.leaving);
-    for (const auto& [peer, moment] : other_version_at_) {
-      if (context_.since(moment) <= node_silence) view.add_other_versions(peer);
-    }
     follower_->try_commit(declare);
     context_.send(from, &Envelope::mutable_view, std::move(view));
   }
@@ -365,7 +360,6 @@ class AgreedKeeper final : public Keeper {
   std::function<void()> is_drained_;
   bool started_ = false;
   std::set<Address> strangers_;
-  std::map<Address, Duration> other_version_at_;
   uint64_t ticks_ = 0;
   uint64_t call_ = 0;
   uint64_t highest_round_ = 0;

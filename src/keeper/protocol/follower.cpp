@@ -19,10 +19,6 @@ constexpr Duration secure_interval = 500ms;
 constexpr int secure_attempts = 20;
 constexpr size_t most_referrals = 4 * max_witnesses;
 
-uint64_t checksum_of(const Hints& hints) {
-  return checksum(view_of(fmt::format("{}", fmt::join(hints.witnesses(), " "))));
-}
-
 }  // namespace
 
 Follower::Follower(Context& context, Keeper::Listener listener)
@@ -33,7 +29,7 @@ Follower::Follower(Context& context, Keeper::Listener listener)
   auto loaded = [this](std::error_code error, const Bytes& bytes) {
     Hints found;
     const bool read = !error && found.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
-    const bool is_sound = !found.has_checksum() || found.checksum() == checksum_of(found);
+    const bool is_sound = found.checksum() == checksum_of(found);
     if (read && is_sound && hints_.witnesses().empty()) *hints_.mutable_witnesses() = found.witnesses();
   };
   context_.disk.read(hints_path, 0, 1 << 16, lifetime_.guard(loaded));

@@ -1,5 +1,7 @@
 #include "keeper/protocol/record.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -109,6 +111,10 @@ bool rests_on_empty_disk(const Record& record, Answers answers) {
   };
   return !is_quorum(record, answers) && (std::ranges::any_of(record.witnesses(), has_restarted) ||
                                          std::ranges::any_of(record.outgoing(), has_restarted));
+}
+
+uint64_t checksum_of(const Hints& hints) {
+  return checksum(view_of(fmt::format("{}", fmt::join(hints.witnesses(), " "))));
 }
 
 Bytes encode_saved(const Saved& saved) { return with_checksum(view_of(saved.SerializeAsString())); }

@@ -60,9 +60,14 @@ bool is_quorum(const Record& record, const Answers& answers);
 /// then be from an old disk, and the empty disk that of a node that left the witnesses long ago.
 bool rests_on_empty_disk(const Record& record, Answers answers);
 
+/// Of every local run's record, which no campaign begins, on however many nodes.
+constexpr uint64_t local_lineage = 1;
+
 /// Paths in a node's data folder.
 inline const std::string saved_path = "keeper/state";
 inline const std::string hints_path = "keeper/witnesses";
+
+uint64_t checksum_of(const Hints& hints);
 
 Bytes encode_saved(const Saved& saved);
 /// Throws Corrupt.

@@ -55,8 +55,6 @@ void Witness::load(std::function<void(const std::string&)> done) {
       }
       if (!found.record().has_version()) *found.mutable_record() = record();
       saved_ = std::move(found);
-      // A local run's folders, and those of version 0.1, have a record that no campaign began.
-      if (!blank() && record().lineage() == 0) saved_.mutable_record()->set_lineage(1);
       if (!record().anchor().value().empty()) saved_.set_founded(record().lineage());
       context_.founded = saved_.founded();
       note_address();

@@ -176,10 +176,7 @@ void Connection::on_greeting(const Greeting& greeting) {
 
 void Connection::on_answer(const Greeting& answer) {
   is_calling_ = awaits_answer_ = false;
-  if (answer.version != wire_version) {
-    owner_.met_other_version(peer_);
-    return fail(version_mismatch(answer.version));
-  }
+  if (answer.version != wire_version) return fail(version_mismatch(answer.version));
   if (answer.declined) return dial_again(redial_delay);
   agreed_ = answer;
   asio::async_write(socket_, asio::buffer(greeting_.data(), 1), then([this] { open(agreed_->in_clear); }));

@@ -26,8 +26,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
     virtual void wrote(Lane lane, size_t bytes) = 0;
     /// `misdeed` is empty unless the peer did something that the operator should hear of.
     virtual void failed(Connection& connection, const std::string& misdeed) = 0;
-    /// The peer that was called has answered in another version of the protocol. `failed` follows.
-    virtual void met_other_version(const Address& peer) = 0;
 
    protected:
     ~Owner() = default;

@@ -161,10 +161,6 @@ class TcpNetwork::Links final : Connection::Owner {
     report_broken(connection);
   }
 
-  void met_other_version(const Address& peer) override {
-    if (options_.on_other_version) options_.on_other_version(peer);
-  }
-
   // Both call a copy, since a listener may replace itself.
   void deliver(const Address& from, Lane lane, Bytes message) {
     if (const auto received = listeners[static_cast<size_t>(lane)].received)

@@ -24,8 +24,6 @@ class TcpNetwork final : public Network {
     Duration link_timeout = std::chrono::seconds(15);
     /// So many threads share the connections of the bulk lane. With none, the loop serves them.
     size_t bulk_threads = 0;
-    /// Hears of each call that a holder of the keys answers in another version. It must not use the network.
-    std::function<void(const Address& peer)> on_other_version = nullptr;
   };
 
   /// Throws BadInput if the keys cannot be read or the address cannot be bound.

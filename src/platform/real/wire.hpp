@@ -12,7 +12,7 @@
 namespace halo {
 
 /// Raise it whenever processes of two builds could misunderstand each other, on any lane.
-constexpr uint32_t wire_version = 7;
+constexpr uint32_t wire_version = 8;
 constexpr size_t greeting_bytes = 280;  ///< in every version, so that a mismatch can be named
 constexpr size_t max_address_bytes = 252;
 

@@ -129,16 +129,6 @@ TEST(Succession, BoxesDoNotMultiplyWhenNodesComeAndGo) {
   }
 }
 
-TEST(Succession, ARegionOfSeveralBoxesInAnOldSaveBecomesOne) {
-  Cluster cluster(2);
-  cluster.old.tree.set(
-      cluster.old.tree.split(&cluster.old.tree.leaf_at({19, 19, 19}) - cluster.old.tree.branches().data(), 0,
-                             11),
-      0);
-  const Layout layout = cluster.next().layout;
-  for (NodeIndex node = 0; node < 8; ++node) EXPECT_NEAR(volume_of(layout, node), 1000, 500);
-}
-
 TEST(Succession, FullNodesInheritNothingAndSmallOnesShed) {
   Cluster cluster(3);
   cluster.nodes.pop_back();

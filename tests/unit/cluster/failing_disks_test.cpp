@@ -252,15 +252,5 @@ TEST_P(DrainWithoutMark, GivesNoSeatWhileARecordThatHasGoneBackIsNotRepaired) {
 
 INSTANTIATE_TEST_SUITE_P(OfEachNode, DrainWithoutMark, testing::Range<size_t>(0, 4));
 
-TEST(DrainList, IsReadFromARecordThatHadItByName) {
-  Record earlier;
-  (*earlier.mutable_drains_by_name())["m1:1"].set_had_entries(true);
-  const Record record = parse_record(earlier.SerializeAsString());
-  ASSERT_EQ(record.drains().open_size(), 1);
-  EXPECT_EQ(record.drains().open(0).name(), "m1:1");
-  EXPECT_TRUE(record.drains().open(0).had_entries());
-  EXPECT_EQ(parse_record(record.SerializeAsString()).drains().open_size(), 1);
-}
-
 }  // namespace
 }  // namespace halo

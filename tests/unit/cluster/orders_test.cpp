@@ -12,7 +12,9 @@ TEST(RepeatedSubmission, IsAnsweredWhileAllDisksAreFull) {
   cluster.world.run_for(30s);
   for (size_t node = 0; node < 4; ++node) cluster.machine(node).drive().capacity_bytes = 0;
   cluster.world.run_for(10s);
-  EXPECT_FALSE(cluster.submit(gossips(10)).refusal);
+  EXPECT_TRUE(cluster.submit(gossips(10)).value.is_repeat());
+  EXPECT_FALSE(
+      cluster.ask<RunStatus>([](Client& client, auto done) { client.make_latest(0, done); }).refusal);
   cluster.world.run_for(30s);
   EXPECT_EQ(cluster.status().runs_size(), 1);
 }

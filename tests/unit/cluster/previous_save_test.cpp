@@ -206,8 +206,11 @@ TEST(PreviousSave, AndTheFirstSaveWaitsUntilItIsGone) {
 /// Two of its pieces are more than one of the disks has room for, even after the deletion. That may cost one
 /// try, and the others have the room. Expected to fail: see N5 in the README's known issues.
 TEST(PreviousSave, AFirstSaveThatDoesNotFitOneDiskCostsOneTry) {
-  const size_t rollbacks = rollbacks_of_a_larger_run("5000").size();
-  if (rollbacks > 1) GTEST_SKIP() << "N5: it took " << rollbacks << " rollbacks";
+  // At which of these sizes it shows depends on the timing of the commits.
+  for (const char* agents : {"5000", "5220", "5280", "5400", "5490"}) {
+    const size_t rollbacks = rollbacks_of_a_larger_run(agents).size();
+    if (rollbacks > 1) GTEST_SKIP() << "N5: it took " << rollbacks << " rollbacks";
+  }
   ADD_FAILURE() << "this part of N5 no longer shows: take the skip off";
 }
 

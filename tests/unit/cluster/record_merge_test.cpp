@@ -8,9 +8,8 @@
 #include "cluster/branch.hpp"
 #include "cluster/coordinator/epochs/launcher.hpp"
 #include "cluster/id_set.hpp"
+#include "cluster/latest_runs.hpp"
 #include "cluster/run_ids.hpp"
-#include "keeper/protocol/record.hpp"
-#include "model/files.hpp"
 
 namespace halo {
 namespace {
@@ -90,8 +89,8 @@ struct Line {
 
   /// The run that a command means if it names none, or nothing if it is refused.
   std::optional<uint64_t> latest() const {
-    const RunRecord& last = *find_run(record);
-    return last.rival() == 0 ? std::optional(last.id()) : std::nullopt;
+    const std::vector<uint64_t> candidates = latest_runs(record);
+    return candidates.size() == 1 ? std::optional(candidates[0]) : std::nullopt;
   }
 
   Record record;
@@ -468,351 +467,6 @@ TEST(RecordMerge, OfTwoActiveRunsTheOneThatAUserBeganLastGoesOn) {
   EXPECT_EQ(used.status(0).phase(), RUN_ACTIVE);
 }
 
-/// The file is a witness's, from commit 1c83617. One run had been forgotten, and another had finished.
-TEST(RecordMerge, ARecordFromBeforeEntriesGoesOnAndIsRepairedLikeAnyOther) {
-  constexpr uint64_t forgotten = 1647444, finished = 2647852;
-  const Bytes file = read_file(HALO_TESTS_DIR "/unit/cluster/keeper_state_before_entries");
-  Line earlier;
-  earlier.record = decode_record(keeping::decode_saved(file).record().anchor().value());
-  Line upgraded = earlier.fork(), stale = earlier.fork();
-  EXPECT_TRUE(contains(upgraded.record.forgotten(), forgotten));
-  EXPECT_TRUE(upgraded.record.abandoned_uploads().ranges().empty());
-  EXPECT_THAT(upgraded.status(finished).kept_steps(), ElementsAre(10, 20));
-
-  upgraded.resume(100);
-  upgraded.save(30);
-  stale.repair_from(upgraded);
-  EXPECT_THAT(stale.status(finished).kept_steps(), ElementsAre(30));
-}
-
-/// As 1c83617 commits: it counts nothing, and keeps what it does not know.
-TEST(RecordMerge, ARunThatOnlyAnOlderRecordOfAnEarlierVersionListsDisplacesNoOther) {
-  const auto record_of = [](uint64_t version, const Line& line) {
-    Record record;
-    record.set_version(version);
-    *record.mutable_runs() = line.record.runs();
-    for (RunRecord& run : *record.mutable_runs()) {
-      run.clear_versions();
-      run.clear_commanded_at();
-      run.clear_activation();
-      run.clear_activated_on();
-    }
-    return record;
-  };
-  for (const RunPhase phase : {RUN_ACTIVE, RUN_DONE}) {
-    Line before, after;
-    before.submit();
-    before.end(RUN_DONE);
-    const uint64_t forgotten = before.submit();
-    const uint64_t latest = after.submit();
-    after.end(phase);
-    const Record stale = record_of(7, before), present = record_of(100, after);
-    for (auto [record, other] : {std::pair(stale, present), std::pair(present, stale)}) {
-      merge_entries(
-          record, entries_never_written(other, 1), [](const Manifest&) { return true; }, chance());
-      EXPECT_EQ(latest_run(record).id(), latest);
-      EXPECT_EQ(latest_run(record).phase(), phase);
-      EXPECT_EQ(find_run(record, forgotten)->phase(), RUN_STOPPED);
-    }
-  }
-}
-
-TEST(RecordMerge, WhatAnEarlierVersionDidAfterAnUpgradeWasUndoneIsNewerThanTheEntries) {
-  Line line;
-  const uint64_t forgotten = line.submit();
-  line.save(10);
-  const uint64_t extended = line.submit();
-  line.save(10);
-  Line later = line;
-  later.save(20);
-  const std::vector<Entry> entries{entry_of_run(line.record, *find_run(line.record, forgotten), 1),
-                                   entry_of_run(line.record, *find_run(line.record, extended), 1)};
-  Record record = later.record;
-  *latest_run(record).mutable_versions() = latest_run(line.record).versions();
-  record.mutable_runs()->erase(record.mutable_runs()->begin());
-  record.add_lately_forgotten(forgotten);
-  record.set_version(record.version() + 1);
-
-  std::mt19937_64 random(1);
-  merge_entries(
-      record, entries, [](const Manifest&) { return true; }, random);
-  ASSERT_EQ(record.runs_size(), 1);
-  EXPECT_EQ(latest_run(record).last_saved().step(), 20);
-  EXPECT_FALSE(covers(entries.back().head(), entry_of_run(record, latest_run(record), 1).head()));
-}
-
-TEST(RecordMerge, ARunStaysForgottenThatAnEarlierVersionNoLongerLists) {
-  Line line;
-  const uint64_t forgotten = line.submit();
-  line.save(10);
-  const uint64_t kept = line.submit();
-  line.record.set_version(7);
-  note_counted(line.record);
-  const std::vector<Entry> entries{entry_of_run(line.record, *find_run(line.record, forgotten), 1)};
-  Record record = line.record;
-  record.mutable_runs()->erase(record.mutable_runs()->begin());
-  record.set_version(record.version() + 1);
-
-  merge_entries(
-      record, entries, [](const Manifest&) { return true; }, chance());
-  ASSERT_EQ(record.runs_size(), 1);
-  EXPECT_EQ(latest_run(record).id(), kept);
-}
-
-/// Two records of 1c83617. Between them the active run was forgotten, and then 32 more.
-class ForgottenBeforeAnUpgrade : public testing::Test {
- protected:
-  ForgottenBeforeAnUpgrade() {
-    stale.set_version(7);
-    stale.set_epoch(2);
-    add_run(stale, kept, RUN_DONE);
-    add_run(stale, forgotten, RUN_ACTIVE);
-    upgraded.record.Clear();
-    upgraded.record.set_version(200);
-    upgraded.record.set_epoch(40);
-    add_run(upgraded.record, kept, RUN_DONE);
-    for (uint64_t id = 100; id < 132; ++id) upgraded.record.add_lately_forgotten(id);
-    upgraded = upgraded.fork();
-  }
-
-  static void add_run(Record& record, uint64_t id, RunPhase phase) {
-    RunRecord& run = *record.add_runs();
-    run.set_id(id);
-    run.set_phase(phase);
-    RunFiles{.model = {blob_name({id}, view_of("model"))}}.write_to(run);
-  }
-
-  static void merge(Line& line, const std::vector<Entry>& entries) {
-    merge_entries(
-        line.record, entries, [](const Manifest&) { return true; }, chance());
-  }
-
-  /// As when the former witness's record has won.
-  Line gone_back() const {
-    Line line;
-    line.record = stale;
-    return line.fork();
-  }
-
-  static constexpr uint64_t kept = 1, forgotten = 2;
-  Record stale;
-  Line upgraded;
-};
-
-TEST_F(ForgottenBeforeAnUpgrade, ARunDoesNotReturnToARecordThatIsRebuilt) {
-  forget_run(upgraded.record, kept);
-  std::vector<Entry> entries = entries_never_written(stale, 1);
-  entries.push_back(entry_of_forgotten(upgraded.record, 1));
-  Line rebuilt;
-  merge(rebuilt, entries);
-  EXPECT_TRUE(rebuilt.record.runs().empty());
-  EXPECT_FALSE(contains(rebuilt.record.forgotten(), forgotten)) << "that would delete files";
-}
-
-TEST_F(ForgottenBeforeAnUpgrade, ARunThatWasKeptReturnsEvenIfOnlyItsOldEntryIsLeft) {
-  Line rebuilt;
-  merge(rebuilt, {entry_of_forgotten(upgraded.record, 1)});
-  merge(rebuilt, entries_never_written(stale, 1));
-  ASSERT_EQ(rebuilt.record.runs_size(), 1);
-  EXPECT_EQ(latest_run(rebuilt.record).id(), kept);
-}
-
-TEST_F(ForgottenBeforeAnUpgrade, TheNewerListCountsInWhateverOrderTheyCome) {
-  for (uint64_t id = 50; id < 82; ++id) stale.add_lately_forgotten(id);
-  const Entry older = entries_never_written(stale, 1).front(), newer = entry_of_forgotten(upgraded.record, 1);
-  for (const std::vector<Entry>& lists : {std::vector{older, newer}, std::vector{newer, older}}) {
-    Line rebuilt;
-    for (const Entry& list : lists) merge(rebuilt, {list});
-    for (const Entry& list : lists)
-      EXPECT_TRUE(covers(entry_of_forgotten(rebuilt.record, 1).head(), list.head()));
-    merge(rebuilt, entries_never_written(stale, 1));
-    EXPECT_EQ(find_run(rebuilt.record, forgotten), nullptr);
-  }
-}
-
-TEST_F(ForgottenBeforeAnUpgrade, ARunThatHasGoneOnFromTheOldRecordIsStoppedAndKeepsItsStep) {
-  forget_run(upgraded.record, kept);
-  const uint64_t latest = upgraded.submit();
-  upgraded.end(RUN_DONE);
-  Line line = gone_back();
-  line.save(10);
-  line.repair_from(upgraded);
-  EXPECT_EQ(latest_run(line.record).id(), latest);
-  EXPECT_EQ(line.status(forgotten).phase(), RUN_STOPPED);
-  EXPECT_THAT(line.status(forgotten).kept_steps(), ElementsAre(10));
-}
-
-TEST_F(ForgottenBeforeAnUpgrade, ButNotOneThatAUserHasResumed) {
-  Line line = gone_back();
-  line.resume(100);
-  line.repair_from(upgraded);
-  EXPECT_EQ(latest_run(line.record).id(), forgotten);
-  EXPECT_EQ(latest_run(line.record).phase(), RUN_ACTIVE);
-}
-
-/// Expected to fail: see U1 in the README's known issues.
-TEST_F(ForgottenBeforeAnUpgrade, NorDoesItStayInARecordThatHasGoneBack) {
-  Line line = gone_back();
-  line.repair_from(upgraded);
-  if (find_run(line.record, forgotten)) GTEST_SKIP() << "U1: the forgotten run is listed";
-  ADD_FAILURE() << "this part of U1 no longer shows: take the skip off";
-}
-
-/// The entries of 227b633 say nothing of the upgrade. Expected to fail: see U1 in the README's known issues.
-TEST_F(ForgottenBeforeAnUpgrade, NorDoesItReturnToARecordThatIsRebuiltFromEntriesOf227b633) {
-  Entry list = entry_of_forgotten(upgraded.record, 1);
-  list.mutable_head()->clear_earlier_version();
-  list.mutable_head()->clear_earlier_epoch();
-  list.mutable_head()->clear_earlier_runs();
-  Line rebuilt;
-  merge(rebuilt, {list, entry_of_run(upgraded.record, latest_run(upgraded.record), 1)});
-  ASSERT_EQ(rebuilt.latest(), kept);
-  merge(rebuilt, entries_never_written(stale, 1));
-  if (find_run(rebuilt.record, forgotten)) GTEST_SKIP() << "U1: the forgotten run is listed";
-  ADD_FAILURE() << "this part of U1 no longer shows: take the skip off";
-}
-
-TEST_F(ForgottenBeforeAnUpgrade, OfTwoRunsThatHaveBothGoneOnThatOfTheOlderRecordIsStopped) {
-  Line user;
-  user.record.Clear();
-  user.record.set_version(200);
-  add_run(user.record, 3, RUN_ACTIVE);
-  for (uint64_t id = 100; id < 132; ++id) user.record.add_lately_forgotten(id);
-  user = user.fork();
-  user.save(10);
-  Line line = gone_back();
-  line.save(10);
-  line.repair_from(user);
-  EXPECT_EQ(line.status(3).phase(), RUN_ACTIVE);
-  EXPECT_EQ(line.status(forgotten).phase(), RUN_STOPPED);
-}
-
-/// After a `recover` under 1c83617, the record that goes on may have a lower version than the one it left.
-class RecoveredBeforeAnUpgrade : public ForgottenBeforeAnUpgrade {
- protected:
-  RecoveredBeforeAnUpgrade() {
-    left.set_version(300);
-    for (uint64_t id = 100; id < 132; ++id) left.add_lately_forgotten(id);
-    for (uint64_t id = 10; id < 15; ++id) add_run(left, id, RUN_DONE);
-  }
-
-  static Line recovered(int forgotten_runs, RunPhase last_phase) {
-    Line line;
-    line.record.Clear();
-    line.record.set_version(200);
-    for (int id = 100; id < 100 + forgotten_runs; ++id) line.record.add_lately_forgotten(id);
-    add_run(line.record, first, RUN_DONE);
-    add_run(line.record, last, last_phase);
-    return line.fork();
-  }
-
-  static constexpr uint64_t first = 20, last = 21;
-  Record left;
-};
-
-TEST_F(RecoveredBeforeAnUpgrade, TheRunAtWorkGoesOnWhenTheOtherMachinesReturn) {
-  for (const int forgotten_runs : {0, 32}) {
-    Line line = recovered(forgotten_runs, RUN_ACTIVE), rebuilt;
-    line.save(10);
-    merge(rebuilt, entries_never_written(left, 1));
-    merge(rebuilt, {entry_of_run(line.record, latest_run(line.record), 1)});  // before its record's list
-    merge(line, entries_never_written(left, 1));
-    for (const Line& repaired : {line, rebuilt}) {
-      EXPECT_EQ(repaired.status(0).run(), last);
-      EXPECT_EQ(repaired.status(0).phase(), RUN_ACTIVE);
-    }
-  }
-}
-
-TEST_F(RecoveredBeforeAnUpgrade, AlsoIfTheirRunHasSteppedAndFewRunsWereForgotten) {
-  Line other;
-  other.record.Clear();
-  other.record.set_version(300);
-  add_run(other.record, 10, RUN_ACTIVE);
-  other = other.fork();
-  other.save(10);
-  Line line = recovered(0, RUN_ACTIVE);
-  line.save(10);
-  line.repair_from(other);
-  EXPECT_EQ(line.status(0).run(), last);
-  EXPECT_EQ(line.status(0).phase(), RUN_ACTIVE);
-}
-
-TEST_F(RecoveredBeforeAnUpgrade, NoRunIsLostWithTheRecord) {
-  for (const int forgotten_runs : {0, 32}) {
-    const Line line = recovered(forgotten_runs, RUN_DONE);
-    Line other;
-    other.record = left;
-    other = other.fork();
-    EXPECT_FALSE(
-        covers(entry_of_forgotten(other.record, 1).head(), entry_of_forgotten(line.record, 1).head()));
-    other.repair_from(line);
-    Line rebuilt;
-    rebuilt.repair_from(other);
-    EXPECT_NE(find_run(rebuilt.record, first), nullptr);
-    EXPECT_NE(find_run(rebuilt.record, last), nullptr);
-  }
-}
-
-TEST_F(RecoveredBeforeAnUpgrade, NoRunOfTheOtherMachinesPassesForTheLatest) {
-  for (const int forgotten_runs : {0, 32}) {
-    Line line = recovered(forgotten_runs, RUN_DONE);
-    merge(line, entries_never_written(left, 1));
-    EXPECT_EQ(line.latest(), std::nullopt);
-    EXPECT_EQ(latest_run(line.record).rival(), last);
-    const uint64_t next = line.submit();
-    line.repair_from(Line());
-    EXPECT_EQ(line.latest(), next);
-  }
-}
-
-/// The machines that were left are upgraded first, by a version that notes no `earlier_version`.
-/// Expected to fail: see U1 in the README's known issues.
-TEST_F(RecoveredBeforeAnUpgrade, NorDoesOneIfTheUpgradeNotedNothing) {
-  Record went_on;
-  went_on.set_version(200);
-  add_run(went_on, last, RUN_DONE);
-  Line line;
-  line.record = left;
-  line = line.fork();
-  line.record.clear_earlier_version();
-  merge(line, entries_never_written(went_on, 1));
-  ASSERT_NE(find_run(line.record, last), nullptr);
-  if (line.latest().value_or(last) != last) GTEST_SKIP() << "U1: an earlier run passes for the latest";
-  ADD_FAILURE() << "this part of U1 no longer shows: take the skip off";
-}
-
-TEST_F(ForgottenBeforeAnUpgrade, ARunThatHasReturnedAndSteppedDoesNotPassForTheLatest) {
-  Line line = gone_back();
-  line.save(10);
-  line.repair_from(upgraded);
-  EXPECT_EQ(line.latest(), std::nullopt);
-  forget_run(line.record, forgotten);
-  EXPECT_EQ(line.latest(), kept);
-}
-
-TEST_F(ForgottenBeforeAnUpgrade, AFormerWitnessCastsNoDoubtOnTheLatestRun) {
-  for (const bool has_noted_upgrade : {true, false}) {
-    Line line = upgraded;
-    if (!has_noted_upgrade) line.record.clear_earlier_version();
-    merge(line, entries_never_written(stale, 1));
-    EXPECT_EQ(line.latest(), kept);
-  }
-}
-
-/// A record that is rebuilt counts its versions from 1 again.
-TEST_F(ForgottenBeforeAnUpgrade, ARunThatIsBegunWhileTheUpgradeOfARebuiltRecordIsUndoneStaysTheLatest) {
-  Line line;
-  line.repair_from(upgraded);
-  line.record.set_version(3);
-  note_counted(line.record);
-  add_run(line.record, 3, RUN_DONE);
-  line.record.set_version(9);
-  Line rebuilt;
-  rebuilt.repair_from(line.fork());
-  EXPECT_EQ(rebuilt.status(0).run(), 3);
-}
-
 TEST(RecordMerge, AnActiveRunThatReturnsDoesNotDisplaceALaterOneThatIsDone) {
   for (const bool has_restarted : {false, true}) {
     Line lost, line;
@@ -865,7 +519,7 @@ TEST(RecordMerge, OfTwoSidesThatBothTakeRunsNeitherRunPassesForTheLatest) {
   recovered.repair_from(other);
   EXPECT_EQ(recovered.latest(), std::nullopt);
   EXPECT_EQ(recovered.status(0).run(), own);
-  EXPECT_EQ(latest_run(recovered.record).rival(), returning);
+  EXPECT_THAT(latest_runs(recovered.record), ElementsAre(returning, own));
 
   Line rebuilt;
   rebuilt.repair_from(recovered);
@@ -879,95 +533,6 @@ TEST(RecordMerge, OfTwoSidesThatBothTakeRunsNeitherRunPassesForTheLatest) {
   EXPECT_EQ(recovered.latest(), own);
   rebuilt.repair_from(recovered);
   EXPECT_EQ(rebuilt.latest(), own);
-}
-
-/// As 227b633 would have left it, after the restart for an upgrade.
-Line without_turns(Line line) {
-  line.record.clear_turns();
-  for (RunRecord& run : *line.record.mutable_runs()) {
-    run.clear_turn();
-    run.clear_earlier_turns();
-  }
-  return line.fork();
-}
-
-TEST(RecordMerge, NorIfAVersionThatNotedNoTurnsGaveTwoRunsTheSameActivation) {
-  for (const int more : {0, 1, 2}) {
-    Line other;
-    other.submit();
-    other.end(RUN_DONE);
-    Line recovered = other.fork();
-    for (int run = 0; run <= more; ++run) {
-      recovered.submit();
-      recovered.end(RUN_DONE);
-    }
-    const uint64_t later = other.submit();
-    other.end(RUN_DONE);
-    for (const auto& [own, returning] : {std::pair(recovered, other), {other, recovered}}) {
-      Line line = without_turns(own);
-      line.repair_from(without_turns(returning));
-      EXPECT_EQ(line.latest(), std::nullopt);
-      Line forgetful = line;
-      forget_run(forgetful.record, later);
-      EXPECT_EQ(forgetful.latest(), recovered.latest());
-      const uint64_t next = line.submit();
-      Line rebuilt;
-      rebuilt.repair_from(line);
-      EXPECT_EQ(rebuilt.latest(), next);
-    }
-  }
-}
-
-TEST(RecordMerge, ALostOrStaleRecordOfSuchAVersionKnowsItsLatestRun) {
-  Line line;
-  std::mt19937_64 random(1);
-  std::vector<Line> earlier{Line()};
-  for (int round = 0; round < 100; ++round) {
-    line = without_turns(line);
-    line.record.runs().empty() || random() % 3 != 0 ? static_cast<void>(line.submit()) : line.resume(200);
-    line.end(RUN_DONE);
-    earlier.push_back(without_turns(line));
-    if (round < 99 && random() % 3 == 0) forget_run(line.record, latest_run(line.record).id());
-  }
-  for (Line& stale : earlier) {
-    stale.repair_from(without_turns(line));
-    EXPECT_EQ(stale.latest(), line.latest().value());
-  }
-}
-
-/// Expected to fail: see W36 in the README's known issues.
-TEST(RecordMerge, NorIfAVersionThatNotedNoTurnsTookThem) {
-  Line other;
-  other.submit();
-  other.end(RUN_DONE);
-  Line recovered = other.fork();
-  const uint64_t earlier = recovered.submit(/*generation=*/1001);
-  other.submit();
-  for (Record* record : {&recovered.record, &other.record}) {
-    record->clear_turns();
-    for (RunRecord& run : *record->mutable_runs()) {
-      run.clear_turn();
-      run.clear_earlier_turns();
-    }
-  }
-  recovered.repair_from(other);
-  if (recovered.latest() == earlier) GTEST_SKIP() << "W36: the earlier run passes for the latest";
-  ADD_FAILURE() << "this part of W36 no longer shows: take the skip off";
-}
-
-/// Expected to fail: see W36 in the README's known issues.
-TEST(RecordMerge, ARunThatWasBegunWhileAnUpgradeWasUndoneIsTheLatestOfARebuiltRecord) {
-  Line line;
-  line.submit();
-  line.end(RUN_DONE);
-  line = line.fork();
-  line.submit();
-  latest_run(line.record).clear_turn();
-  latest_run(line.record).clear_earlier_turns();
-  Line rebuilt;
-  rebuilt.repair_from(line.fork());
-  if (!rebuilt.latest()) GTEST_SKIP() << "W36: commands must name their run, although nothing was split";
-  ADD_FAILURE() << "this part of W36 no longer shows: take the skip off";
 }
 
 TEST(RecordMerge, NorIfOneSideHasOnlyResumedARunOrHasForgottenItsEarlierOnes) {
@@ -1003,31 +568,49 @@ TEST(RecordMerge, ARecordThatWasOnlyLostOrStaleKnowsItsLatestRun) {
   }
   for (Line& stale : earlier) {
     stale.repair_from(line);
-    EXPECT_EQ(stale.latest(), line.latest().value());
+    EXPECT_EQ(latest_runs(stale.record), latest_runs(line.record));
   }
-  EXPECT_LE(latest_run(line.record).earlier_turns().changes_size(), 17);
 }
 
-TEST(RecordMerge, ARunThatWasForgottenBeforeAnUpgradeDisplacesNoRunThatWasBegunAfterIt) {
-  Line before, after;
-  before.submit();
-  before.end(RUN_DONE);
-  before.submit();
-  Record stale;
-  stale.set_version(7);
-  *stale.mutable_runs() = before.record.runs();
-  for (RunRecord& run : *stale.mutable_runs()) {
-    run.clear_versions();
-    run.clear_commanded_at();
-    run.clear_activation();
-    run.clear_activated_on();
+TEST(RecordMerge, ARunThatHasOnlySteppedOnFromAStaleRecordIsNoCandidateOnceItHasEnded) {
+  Line line;
+  line.submit();
+  Line stale = line.fork();
+  line.end(RUN_STOPPED);
+  const uint64_t later = line.submit();
+  stale.save(100);
+  stale.end(RUN_DONE);
+  stale.repair_from(line);
+  EXPECT_EQ(stale.latest(), later);
+}
+
+TEST(RecordMerge, AMarkThatIsCarriedOverIsNotTakenOffByASuccessorThatNeverSawIt) {
+  Line successor;
+  successor.submit();
+  successor.end(RUN_DONE);
+  const Line before = successor;
+  Line paused = successor;
+  paused.resume(200);
+  paused.end(RUN_STOPPED);
+  for (const uint64_t step : {10, 20, 30, 40}) successor.save(step);
+  successor.submit();
+  Line carried = paused.fork();
+  count_on_new_branch(before.record, carried.record);
+  successor.repair_from(carried);
+  EXPECT_EQ(successor.latest(), std::nullopt);
+}
+
+TEST(LatestRuns, NoOtherRunTakesThePlaceOfOneThatIsForgottenUnlessItIsTheOnlyOne) {
+  Line line;
+  std::vector<uint64_t> runs;
+  for (int count = 0; count < 3; ++count) {
+    runs.push_back(line.submit());
+    line.end(RUN_DONE);
   }
-  const uint64_t latest = after.submit();
-  Record record = after.fork().record;  // as it is rebuilt from the later run's entry
-  merge_entries(
-      record, entries_never_written(stale, 1), [](const Manifest&) { return true; }, chance());
-  EXPECT_EQ(latest_run(record).id(), latest);
-  EXPECT_EQ(latest_run(record).phase(), RUN_ACTIVE);
+  forget_run(line.record, runs[2]);
+  EXPECT_THAT(latest_runs(line.record), ElementsAre(runs[0], runs[1]));
+  forget_run(line.record, runs[1]);
+  EXPECT_EQ(line.latest(), runs[0]);
 }
 
 TEST(Entry, AnyDamageIsNoticed) {

@@ -93,6 +93,15 @@ class TwoSides : public testing::TestWithParam<int> {
     return answer.value().value.run();
   }
 
+  /// As `halo submit` does for the run that the cluster began with.
+  uint64_t repeat_first_submission(Terminal& terminal, const Side& side) {
+    const uint64_t run = begin_a_run(terminal, side, 10);
+    std::optional<Answer<RunStatus>> answer;
+    command(terminal, side).make_latest(run, [&](auto given) { answer = given; });
+    cluster.await([&] { return answer.has_value(); });
+    return answer->refusal ? 0 : run;
+  }
+
   void resume(Terminal& terminal, const Side& side, uint64_t steps) {
     std::optional<Answer<RunStatus>> answer;
     command(terminal, side).resume(0, steps, [&](auto given) { answer = given; });
@@ -547,36 +556,44 @@ TEST_P(TwoSides, IfBothHaveTakenRunsCommandsMustNameTheirRunUntilTheNextIsBegun)
 
 TEST_P(TwoSides, AlsoIfOneHasOnlyRepeatedTheSubmissionOfItsLastRun) {
   finish_a_run(traveller, GetParam() == 0 ? most : few);
-  const uint64_t repeated = begin_a_run(stranger, GetParam() == 0 ? few : most, 10);
+  const uint64_t repeated = repeat_first_submission(stranger, GetParam() == 0 ? few : most);
+  ASSERT_NE(repeated, 0);
   EXPECT_THAT(latest_after_healing(), AnyOf(std::nullopt, repeated));
 }
 
-/// Expected to fail: see W36 in the README's known issues.
 TEST_P(TwoSides, AlsoIfOneDiskOfThatSideWasNearlyFull) {
   const Side &here = GetParam() == 0 ? few : most, &there = GetParam() == 0 ? most : few;
-  const uint64_t earlier = finish_a_run(traveller, there);
+  finish_a_run(traveller, there);
   sim::Drive& drive = cluster.machine(here.back()).drive();
   const uint64_t capacity = std::exchange(drive.capacity_bytes, drive.used_bytes() + 1'000'000);
   cluster.world.run_for(5s);
-  begin_a_run(stranger, here, 10);
+  ASSERT_NE(repeat_first_submission(stranger, here), 0);
   drive.capacity_bytes = capacity;
-  if (latest_after_healing() == earlier) GTEST_SKIP() << "W36: the other side's run passes for the latest";
-  ADD_FAILURE() << "this part of W36 no longer shows: take the skip off";
+  EXPECT_EQ(latest_after_healing(), std::nullopt);
+}
+
+TEST_P(TwoSides, ASideThatCanWriteNothingRefusesToMakeARunTheLatest) {
+  const Side& here = GetParam() == 0 ? few : most;
+  cluster.world.run_for(3min);  // Each side first recomputes what it lacks of the run.
+  for (const size_t node : here) cluster.machine(node).drive().capacity_bytes = 0;
+  cluster.world.run_for(10s);
+  EXPECT_EQ(repeat_first_submission(stranger, here), 0);
+  EXPECT_TRUE(runs_told(stranger, here));
 }
 
 TEST_P(TwoSides, OrHasOnlyResumedARunThatWasActive) {
   const uint64_t resumed = begin_a_run(stranger, most, 1'000'000);
   cluster.world.run_for(5s);
-  const auto turn = [&] {
+  const auto catalogue = [&] {
     std::optional<Answer<RunCatalogue>> answer;
     command(stranger, most).catalogue(resumed, [&](auto given) { answer = given; });
     cluster.await([&] { return answer.has_value(); });
     EXPECT_EQ(answer->value.run.phase(), RUN_ACTIVE);
-    return answer->value.run.turn();
+    return answer->value.run;
   };
-  const VersionVector known_to_others = turn();
+  const VersionVector known_to_others = catalogue().versions();
   resume(stranger, most, 0);
-  EXPECT_FALSE(covers(known_to_others, turn()));
+  EXPECT_FALSE(covers(known_to_others, catalogue().latest_at()));
 }
 
 TEST_P(TwoSides, ARunThatIsSoughtCanBeForgotten) {

@@ -59,7 +59,7 @@ void EntryReplicator::replicate(const Record& record, std::function<void()> done
     if (is_new_branch) target.last_durable.reset();
     target.wanted = redundancy_of(run.definition(), 2);
   }
-  if (!record.forgotten().ranges().empty() || record.has_drains() || record.has_earlier_runs())
+  if (!record.forgotten().ranges().empty() || record.has_drains())
     targets_[forgotten_list] = {entry_of_forgotten(record, lineage_), Redundancy{.copies = 1}};
   for (auto& [name, lag] : lagging_) lag.send_at = {};
   for (const auto& [name, member] : roster_.members()) note(member);
@@ -138,9 +138,8 @@ void EntryReplicator::chase_laggards() {
 bool EntryReplicator::is_news(const EntryHead& head) const {
   if (const auto target = targets_.find(head.run()); target != targets_.end())
     return !covers(target->second.entry.head(), head);
-  if (!targets_.contains(forgotten_list)) return true;
-  const EntryHead& list = targets_.at(forgotten_list).entry.head();
-  return !contains(list.forgotten(), head.run()) && !is_passed_over(head, list);
+  return !targets_.contains(forgotten_list) ||
+         !contains(targets_.at(forgotten_list).entry.head().forgotten(), head.run());
 }
 
 /// A local run has one machine, and counts nodes.

@@ -112,7 +112,6 @@ Registry::Change Registry::prepare(const Edit& edit, std::function<void()> done)
   edit(change.record);
   count_changes(record_, change.record);
   change.record.set_version(change.record.version() + 1);
-  note_counted(change.record);
   change.record.set_author(office_->term.revision());
   change.plain = canonical_bytes(change.record);
   change.value = compress_record(change.plain);

@@ -1,7 +1,6 @@
 #include "cluster/coordinator/upkeep/record_repairer.hpp"
 
 #include "cluster/record_merge.hpp"
-#include "cluster/run_order.hpp"
 
 namespace halo {
 namespace {
@@ -20,7 +19,6 @@ uint64_t size_of(const IdSet& set) {
 uint64_t changes_in(const EntryHead& head) {
   uint64_t sum = 0;
   for (const auto& [branch, changes] : head.versions().changes()) sum += changes;
-  sum += head.earlier_version();
   const DrainList& drains = head.drains();
   return sum + size_of(head.forgotten()) + drains.retired_size() + drains.open_size() +
          2 * size_of(drains.ended());
@@ -121,12 +119,6 @@ void RecordRepairer::commit(std::vector<Entry> entries) {
   const auto merge = [&](Record& record) {
     merge_entries(
         record, entries, [this](Manifest save) { return custodian_.locate(save); }, services_.random);
-    // The folder of a local run holds one run, also if the record has it twice, and no command can name it.
-    if (is_order_in_doubt(record) && is_of_cluster(entries.front(), /*lineage=*/0) &&
-        latest_run(record).definition().share_machines()) {
-      latest_run(record).clear_rival();
-      latest_run(record).clear_rival_is_of_repair();
-    }
   };
   while (!entries.empty() && !registry_.grow(merge, [this] { committing_ = false; })) {
     const auto largest =

@@ -81,12 +81,10 @@ void RunSearch::note(const Member& member) {
   std::ranges::for_each(member.inventory.unreadable(), note_file);
 }
 
-/// A run has no epoch before it is confirmed. But one from before an upgrade may have been forgotten without
-/// a trace in the record, and only a record that has been repaired knows of that upgrade.
+/// A run has no epoch before it is confirmed.
 void RunSearch::judge_files() {
-  const Record& record = registry_.record();
   for (const auto& [run, epoch] : std::exchange(unjudged_, {})) {
-    if (epoch > record.earlier_epoch() || contains(record.earlier_runs(), run)) {
+    if (epoch != 0) {
       note_confirmed(run);
     } else if (is_stray(run) && stray_.insert(run).second) {
       heard_.clear();
@@ -213,6 +211,14 @@ void RunSearch::ask_keepers() {
   }));
 }
 
+void RunSearch::ask_if_whole(std::function<void(bool)> done) {
+  keeper_.list_nodes(lifetime_.guard([this, done = std::move(done)](const std::optional<NodeList>& list) {
+    done(list && std::ranges::all_of(list->nodes,
+                                     [this](const Address& node) { return roster_.at(node) != nullptr; }));
+    changed_();
+  }));
+}
+
 void RunSearch::advance() {
   judge_files();
   const auto& missing = registry_.record().missing_runs();
@@ -257,11 +263,7 @@ void RunSearch::advance() {
     for (const auto& entry : missing) {
       if (is_settled(entry)) noted.erase(entry.first);
     }
-    for (const uint64_t run : told_) {
-      noted[run] = declaration;
-      // So its entry is not passed over.
-      if (record.earlier_version() != 0) insert(*record.mutable_earlier_runs(), run);
-    }
+    for (const uint64_t run : told_) noted[run] = declaration;
     // Files alone are those of an upload whose fate another branch has decided.
     for (const uint64_t run : ended)
       insert(noted.erase(run) != 0 ? *record.mutable_lost_runs() : *record.mutable_inherited_uploads(), run);

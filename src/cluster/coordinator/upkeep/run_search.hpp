@@ -40,6 +40,9 @@ class RunSearch {
   bool seeks(uint64_t run) const { return sought().contains(run); }
   /// In words for the operator. Empty if nothing is sought.
   std::string obstacle() const;
+  /// Asks the keepers whether every node that has ever been listed is a member, so that there is no other
+  /// side.
+  void ask_if_whole(std::function<void(bool is_whole)> done);
 
  private:
   bool is_missing(uint64_t run) const;
