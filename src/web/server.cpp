@@ -18,7 +18,7 @@ namespace {
 using httplib::Request;
 using httplib::Response;
 
-constexpr int no_content = 204, unauthorised = 401, forbidden = 403, not_found = 404;
+constexpr int no_content = 204, unauthorised = 401, not_found = 404;
 /// Each open connection holds a thread.
 constexpr size_t threads = 32;
 
@@ -74,11 +74,6 @@ void send_cloud(CloudCache& clouds, const Request& request, Response& response) 
   send(response, to_json(*cloud, view), "application/json");
 }
 
-std::string host_named(const Request& request) {
-  const std::string host = request.get_header_value("Host");
-  return host.starts_with('[') ? host.substr(1, host.find(']') - 1) : host.substr(0, host.find(':'));
-}
-
 bool shows(const Request& request, const std::string& token) {
   const std::string given = request.get_header_value("Authorization"), wanted = "Bearer " + token;
   return given.size() == wanted.size() && CRYPTO_memcmp(given.data(), wanted.data(), wanted.size()) == 0;
@@ -86,12 +81,10 @@ bool shows(const Request& request, const std::string& token) {
 
 httplib::Server::Handler guarded(const std::string& token, const httplib::Server::Handler& handler) {
   return [token, handler](const Request& request, Response& response) {
-    if (token.empty() ? is_loopback(host_named(request)) : shows(request, token))
-      return handler(request, response);
-    response.status = token.empty() ? forbidden : unauthorised;
-    if (!token.empty()) response.set_header("WWW-Authenticate", "Bearer");
-    send(response, "Open the address that `halo serve` printed, with its token if it has one.\n",
-         "text/plain");
+    if (shows(request, token)) return handler(request, response);
+    response.status = unauthorised;
+    response.set_header("WWW-Authenticate", "Bearer");
+    send(response, "Open the address that `halo serve` printed, with its token.\n", "text/plain");
   };
 }
 
@@ -103,12 +96,6 @@ void allow_quick_restart(socket_t socket) {
 
 }  // namespace
 
-bool is_loopback(const std::string& host) {
-  in_addr address{};
-  if (inet_pton(AF_INET, host.c_str(), &address) == 1) return ntohl(address.s_addr) >> 24 == IN_LOOPBACKNET;
-  return host == "localhost" || host == "::1";
-}
-
 std::string random_token() {
   std::array<unsigned char, 16> bytes{};
   HALO_CHECK(RAND_bytes(bytes.data(), bytes.size()) == 1);
@@ -117,6 +104,7 @@ std::string random_token() {
 
 Server::Server(const Bulletin& bulletin, CloudCache& clouds, const std::string& token)
     : http_(std::make_unique<BoundedServer>()) {
+  HALO_CHECK(!token.empty());
   http_->new_task_queue = [] { return new httplib::ThreadPool(threads); };
   http_->set_socket_options(allow_quick_restart);
   http_->set_default_headers({{"Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'"},

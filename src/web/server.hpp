@@ -19,15 +19,12 @@ class Server;
 
 namespace halo::web {
 
-/// Whether only this machine can be meant. `host` is a name or an IP address, without brackets or port.
-bool is_loopback(const std::string& host);
-
 std::string random_token();
 
 class Server {
  public:
-  /// Data is given only for "Authorization: Bearer `token`". With no token, it is given only to requests
-  /// that name a loopback host, which a page of another site cannot make by pointing its own name here.
+  /// Data is given only for "Authorization: Bearer `token`", even on loopback, which every user of the
+  /// machine can reach.
   /// `bulletin` and `clouds` must outlive this.
   Server(const Bulletin& bulletin, CloudCache& clouds, const std::string& token);
   ~Server();

@@ -54,7 +54,7 @@ def test_the_live_page_takes_no_orders(run_dir):
             for method in ("POST", "PUT", "PATCH", "DELETE"):
                 for path in ("/", "/news", "/metrics", "/stop", "/resume", "/submit", "/forget", "/drain"):
                     connection = http.client.HTTPConnection("127.0.0.1", served.port)
-                    connection.request(method, path, body="{}")
+                    connection.request(method, path, body="{}", headers=served.credentials)
                     assert connection.getresponse().status >= 400, f"{method} {path}"
                     connection.close()
         (status,) = json.loads(halo("status", run_dir, "--json").output)["runs"]

@@ -147,10 +147,12 @@ def test_beyond_loopback_nothing_is_told_without_the_token(finished, browser):
         browser.shows("digest", done["digest"])
 
 
-def test_on_loopback_another_site_is_told_nothing(finished):
+def test_on_loopback_another_user_or_site_is_told_nothing(finished):
     with Served(finished[0]) as served:
-        assert served.get("/news", Host=f"localhost:{served.port}")[0] == 200
-        assert served.get("/news", Host="127.0.0.1.example.org")[0] == 403
+        for path in ("/news", "/cloud", "/metrics"):
+            assert served.get(path)[0] == served.get(path, Authorization="Bearer ")[0] == 401
+        assert served.get("/news", Host=f"localhost:{served.port}", **served.credentials)[0] == 200
+        assert served.get("/news", Host="127.0.0.1.example.org")[0] == 401
         assert served.get("/../run.json")[0] == 404
         assert "--port" in halo("serve", finished[0], "--port", served.port, code=2).errors
 

@@ -70,7 +70,7 @@ def test_a_cut_a_kind_and_a_kept_step_have_just_their_agents(grown, tmp_path):
         inside = {at for at, row in saved.items() if middle <= float(row["y"]) < back}
         assert 0 < len(inside) < len(saved) / 2
         assert set(places_of(cut)) == inside
-        assert served.get("/cloud?step=201")[0] == 204
+        assert served.get("/cloud?step=201", **served.credentials)[0] == 204
         assert served.json("/cloud")["step"] == CORTEX.steps
 
 

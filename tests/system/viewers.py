@@ -26,6 +26,7 @@ class Served(Process):
         assert self.lines, self.errors
         self.page = self.lines[0].split()[-1]
         self.port = int(self.page.split(":")[2].split("/")[0])
+        self.credentials = {"Authorization": f"Bearer {self.page.partition('#token=')[2]}"}
 
     def get(self, path, **headers):
         """The status and the body."""
@@ -42,10 +43,10 @@ class Served(Process):
 
     def _body(self, path):
         if not self.prefix:
-            return self.get(path)[1]
+            return self.get(path, **self.credentials)[1]
         script = f"""import http.client
 server = http.client.HTTPConnection("127.0.0.1", {self.port})
-server.request("GET", {path!r})
+server.request("GET", {path!r}, headers={self.credentials!r})
 print(server.getresponse().read().decode(), end="")"""
         return subprocess.check_output([*self.prefix, sys.executable, "-c", script], text=True)
 

@@ -37,7 +37,7 @@ void check_source(const std::filesystem::path& path) {
 }
 
 std::string choose_token(const Options& options) {
-  if (options.token_file.empty()) return web::is_loopback(options.host) ? "" : web::random_token();
+  if (options.token_file.empty()) return web::random_token();
   std::string token;
   std::ifstream(options.token_file) >> token;
   if (token.size() < shortest_token) {
@@ -52,7 +52,7 @@ std::string choose_token(const Options& options) {
 std::string page_address(std::string host, int port, const std::string& token) {
   if (host == "0.0.0.0" || host == "::") host = machine_name();
   if (host.find(':') != std::string::npos) host = "[" + host + "]";
-  return fmt::format("http://{}:{}/{}", host, port, token.empty() ? "" : "#token=" + token);
+  return fmt::format("http://{}:{}/#token={}", host, port, token);
 }
 
 void serve(const Options& options) {
@@ -82,10 +82,10 @@ void add_serve_command(CLI::App& app) {
                   "halo serve runs/measles", serve);
   options.source.add_to(command, /*positional=*/true);
   command.get_option("--cluster")->description("A cluster's file, the folder of a run, or an archive");
-  command.add_option("--listen", options.host, "Default: 127.0.0.1. Beyond loopback, viewers need a token")
+  command.add_option("--listen", options.host, "Default: 127.0.0.1")
       ->type_name("IP");
   add_number(command, "--port", options.port, "7480 unless given; 0 for any free port", 0, UINT16_MAX);
-  command.add_option("--token-file", options.token_file, "Ask for this token, instead of a new one or none")
+  command.add_option("--token-file", options.token_file, "Ask for this token, instead of a new one")
       ->type_name("FILE");
   add_number(command, "--points", options.points, "How many agents to draw at most (default 100000)", 1,
              1'000'000);
