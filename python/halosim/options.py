@@ -76,11 +76,15 @@ def model_argument(model: PathLike) -> str:
     return os.fspath(Model(str(model)) if is_source else model)
 
 
-def scenario_flags(model: PathLike, seed: int, steps: int, parameters: Parameters | None) -> list[str]:
-    """All that decides a result, but for a first state."""
+def setting_flags(parameters: Parameters | None) -> list[str]:
     if parameters is not None and not isinstance(parameters, Mapping):
         raise BadInput(f"parameters must be a dict, such as {{'scale': 2}}, not {parameters!r}")
-    settings = [
+    return [
         f"--set={key}={text_of(value, f'parameter {key!r}')}" for key, value in (parameters or {}).items()
     ]
+
+
+def scenario_flags(model: PathLike, seed: int, steps: int, parameters: Parameters | None) -> list[str]:
+    """All that decides a result, but for a first state."""
+    settings = setting_flags(parameters)
     return [model_argument(model), *flags(seed=seed, steps=steps), *settings]

@@ -17,11 +17,11 @@ import pandas as pd
 import xarray as xr
 from typing_extensions import Unpack
 
-from halosim.command import call
+from halosim.command import advice_in, call, warn
 from halosim.display import progress_bar
 from halosim.errors import BadInput, HaloError, RunFailed
 from halosim.launch import run, submit
-from halosim.options import Options, PathLike, Value, model_argument
+from halosim.options import Options, PathLike, Value, model_argument, option_flags, setting_flags
 from halosim.runs import Run
 
 
@@ -67,9 +67,10 @@ def variables_in(columns: Iterable[str]) -> dict[str, list[str]]:
 
 
 def dataset_of(
-    series: list[pd.DataFrame], axes: Mapping[str, Sequence[Value]], seeds: list[int]
+    outcomes: list[pd.DataFrame | HaloError], axes: Mapping[str, Sequence[Value]], seeds: list[int]
 ) -> xr.Dataset:
-    """`series` has a frame for each combination, with the seed changing fastest."""
+    """There is an outcome for each combination, with the seed changing fastest."""
+    series = [pd.DataFrame() if isinstance(outcome, HaloError) else outcome for outcome in outcomes]
     bins = variables_in(dict.fromkeys(column for frame in series for column in frame.columns))
     # The column of a histogram with one bin has no number.
     series = [frame.rename(columns={name: parts[0] for name, parts in bins.items()}) for frame in series]
@@ -87,7 +88,29 @@ def dataset_of(
             variables[name] = (list(coordinates), values.reshape(shape))
         else:
             variables[name] = ([*coordinates, f"{name}_bin"], values.reshape(*shape, len(parts)))
+    failures = [str(outcome) if isinstance(outcome, HaloError) else "" for outcome in outcomes]
+    if any(failures):
+        name = "failure"
+        while name in variables or name in coordinates:
+            name += "_"
+        coordinates[name] = (list(coordinates)[:-1], np.array(failures, object).reshape(shape[:-1]))
     return xr.Dataset(variables, coordinates)
+
+
+def report_failures(outcomes: list[pd.DataFrame | HaloError]) -> None:
+    """Raises only if there is no result to lose."""
+    failures = [outcome for outcome in outcomes if isinstance(outcome, HaloError)]
+    if len(failures) == len(outcomes):
+        raise failures[0]
+    if failures:
+        warn(
+            f"{len(failures)} of the sweep's {len(outcomes)} runs failed. Their values are NaN, which "
+            f"averages skip, and the coordinate `failure` has each reason. The first failed {failures[0]}"
+        )
+
+
+def label_of(names: Iterable[str], values: Iterable[Value]) -> str:
+    return ",".join(f"{name}={value}" for name, value in zip(names, values))
 
 
 def sweep(
@@ -111,6 +134,10 @@ def sweep(
     the name of an observable is called NAME_parameter. After a run has ended early, its values are NaN.
     `to_dataframe()` gives a DataFrame. What the model prints is shown for the first run only.
 
+    A run that fails does not end the others. Its values are NaN, a HaloWarning names it, and the result has
+    a coordinate "failure", with the reason for each such run and "" for the rest. If all fail, the first
+    one's error is raised. A parameter that the model refuses raises BadInput before any run begins.
+
     parameters: for each, one value or a list of them.
     dir: keeps each run in a folder of its own there, such as "infection=0.1,seed=3". By default none is kept.
         Runs that are there already are reused, as `start` says, unless `overwrite` is true.
@@ -129,10 +156,18 @@ def sweep(
         options.setdefault("threads", 1)
         at_once = at_once or len(os.sched_getaffinity(0)) // (options["threads"] * options.get("nodes", 1))
 
-    def observe(plugin: str, case: tuple[Value, ...]) -> pd.DataFrame:
+    def check(plugin: str, values: tuple[Value, ...]) -> None:
+        try:
+            call("describe", plugin, *setting_flags(dict(zip(axes, values))))
+        except BadInput as error:
+            raise BadInput(f"with {label_of(levels, (*values, seed_list[0]))}: {error}") from None
+        except RunFailed:
+            return  # its runs will say why
+
+    def observe(plugin: str, case: tuple[Value, ...]) -> pd.DataFrame | HaloError:
         chosen = dict(zip(axes, case))
         job: dict[str, Any] = {"seed": case[-1], "steps": steps, "parameters": chosen, **options}
-        label = ",".join(f"{name}={value}" for name, value in zip(levels, case))
+        label = label_of(levels, case)
         try:
             if cluster is not None:
                 return whole_series(submit(plugin, cluster=cluster, **job).wait(progress=False))
@@ -140,16 +175,19 @@ def sweep(
                 job |= {"dir": Path(dir or scratch, label), "overwrite": overwrite, "progress": False}
                 return whole_series(run(plugin, show_prints=case == cases[0], **job))
         except HaloError as error:
-            raise type(error)(f"with {label}: {error}") from None
+            return type(error)(f"with {label}: {advice_in(str(error))}")
 
-    # Leaving map's iterator early, as an error does, cancels the runs that have not begun.
+    option_flags(options)  # A misspelt one is raised at once.
+    # Leaving map's iterator early, as an interrupt does, cancels the runs that have not begun.
     with (
         frozen(model) as plugin,
         ThreadPoolExecutor(max(at_once or 1, 1)) as pool,
         progress_bar(progress, len(cases), "run") as bar,
     ):
-        series = []
-        for frame in pool.map(observe, itertools.repeat(plugin), cases):
-            series.append(frame)
+        list(pool.map(check, itertools.repeat(plugin), itertools.product(*axes.values())))
+        outcomes = []
+        for outcome in pool.map(observe, itertools.repeat(plugin), cases):
+            outcomes.append(outcome)
             bar.update()
-    return dataset_of(series, axes, seed_list)
+    report_failures(outcomes)
+    return dataset_of(outcomes, axes, seed_list)
