@@ -14,7 +14,9 @@ import xarray as xr
 from numpy.typing import ArrayLike, NDArray
 
 from halosim.errors import BadInput
-from halosim.tables import AXES, arrays_of, is_text, numbers_of_ids
+from halosim.tables import AXES, is_text, numbers_of_ids, with_index_as_columns
+
+MASKED: Any = np.ma  # which some versions of NumPy leave untyped
 
 #: Agents of one kind: "id", "position" and the model's fields, each with a row for every agent.
 #: A vector is a row of three, and an id is a row of two 64-bit numbers, the higher first.
@@ -27,8 +29,9 @@ class FirstState:
 
     `agents` has a DataFrame or arrays for each kind, as a Run gives them. Only positions are needed. Fields
     that are left out get the model's defaults, and agents without ids are numbered from 1. An id may be one
-    number, and an axis for which a DataFrame has no column is 0. `grids` has arrays indexed [x, y, z], or
-    DataArrays with those dimensions in any order; grids that are left out start as the model says.
+    number, and a flat axis needs no column. `grids` has arrays indexed [x, y, z], or DataArrays with those
+    dimensions in any order; grids that are left out start as the model says. A value that is masked, None or
+    pandas's NA is left out, like an empty cell of a CSV file, and so is a voxel that is NaN.
     Of a DataFrame's index, only levels called id, x, y or z are read.
     """
 
@@ -36,14 +39,51 @@ class FirstState:
     grids: Mapping[str, ArrayLike] = field(default_factory=dict)
 
 
-def numbers_of(values: ArrayLike, name: str) -> NDArray[Any]:
+def array_of(values: Any, name: str) -> tuple[NDArray[Any], NDArray[np.bool_]]:
+    """The values, and which of them are left out. NaN among floating-point numbers is a value."""
+    if pd.api.types.is_extension_array_dtype(values) and not pd.isna(values).any():
+        values = np.asarray(values, getattr(values.dtype, "numpy_dtype", None))
+    elif pd.api.types.is_extension_array_dtype(values):
+        values = np.asarray(values.astype(object))
     try:
-        array = np.asarray(values)
+        array = MASKED.asarray(
+            values if isinstance(values, (np.ndarray, list, tuple)) else np.asarray(values)
+        )
     except ValueError as error:
         raise BadInput(f"the rows of {name} must all have the same length") from error
-    if array.dtype.kind not in "biuf":
-        raise BadInput(f"{name} must hold numbers, not {array.dtype}; give an enum as its number")
-    return array.astype(np.uint8) if array.dtype.kind == "b" else array
+    if array.dtype.kind not in "biufOUS":
+        raise BadInput(f"{name} must hold numbers, not {array.dtype}")
+    data, gaps = MASKED.getdata(array), MASKED.getmaskarray(array)
+    return data, gaps | pd.isna(data) if data.dtype.kind == "O" else gaps
+
+
+def column_of(values: Any, name: str) -> NDArray[Any]:
+    """Numbers, or else the text that a CSV file would have."""
+    data, gaps = array_of(values, name)
+    if data.dtype.kind in "biuf" and not gaps.any():
+        return data.astype(np.uint8) if data.dtype.kind == "b" else data
+    try:
+        text = (data.astype(float) if data.dtype.kind == "f" else data).astype("S")
+    except ValueError as error:  # such as a list, or a letter beyond ASCII
+        raise BadInput(f"{name} must hold numbers or ids: {error}") from error
+    return np.where(gaps, b"", text)
+
+
+def voxels_of(grid: Any, name: str) -> NDArray[Any]:
+    """As a file has them: indexed [z, y, x], and NaN where they are left out."""
+    data, gaps = array_of(by_labels(grid), name)
+    try:
+        return np.asarray(np.where(gaps, np.nan, data), dtype=float).T
+    except (TypeError, ValueError) as error:
+        raise BadInput(f"{name} must hold numbers: {error}") from error
+
+
+def columns_in(fields: pd.DataFrame | Mapping[str, ArrayLike]) -> list[tuple[str, Any]]:
+    if not hasattr(fields, "items"):
+        raise BadInput("agents must have arrays for each kind, such as {'Cell': {'position': array}}")
+    if isinstance(fields, pd.DataFrame):
+        fields = with_index_as_columns(fields)
+    return [(str(name), values) for name, values in fields.items()]
 
 
 def by_labels(grid: ArrayLike) -> Any:
@@ -54,27 +94,25 @@ def by_labels(grid: ArrayLike) -> Any:
 
 
 def escaped(name: str) -> str:
-    """A grid's name as that of a dataset."""
+    """A name as that of a dataset."""
     return "%2E" if name == "." else name.replace("%2", "%252").replace("/", "%2F")
 
 
 def write_first_state(state: FirstState, path: Path) -> None:
-    """The command checks names, shapes and values against the model. Equal arrays give equal files."""
-    with h5py.File(path, "w") as file:
+    """Only the command knows the rules for names, shapes and values. Equal arrays give equal files."""
+    with h5py.File(path, "w", locking=False) as file:
         kinds = file.create_group("agents")
         for kind, fields in state.agents.items():
-            if not hasattr(fields, "items"):
-                raise BadInput("agents must have arrays for each kind, such as {'Cell': {'position': array}}")
-            if isinstance(fields, pd.DataFrame):
-                fields = arrays_of(fields)
             group = kinds.create_group(kind)
-            for name, values in fields.items():
-                group.create_dataset(name, data=numbers_of(values, f"{kind}'s {name!r}"), track_times=False)
+            for name, values in columns_in(fields):
+                if not name or escaped(name) in group:
+                    raise BadInput(f"each of {kind}'s columns needs a name of its own, not {name!r}")
+                group.create_dataset(
+                    escaped(name), data=column_of(values, f"{kind}'s {name!r}"), track_times=False
+                )
         for name, values in state.grids.items():
             file.create_dataset(
-                f"grids/{escaped(name)}",
-                data=numbers_of(by_labels(values), f"grid {name!r}").T,
-                track_times=False,
+                f"grids/{escaped(name)}", data=voxels_of(values, f"grid {name!r}"), track_times=False
             )
 
 

@@ -25,7 +25,7 @@ from halosim.errors import BadInput, HaloError, HaloWarning, RunFailed
 from halosim.frames import Frame
 from halosim.options import PathLike, flags
 from halosim.shapes import Style, check_style, fields_to_draw, slice_to_read
-from halosim.tables import AXES, AgentFrame, frame_of
+from halosim.tables import AXES, AgentFrame, frame_of, plain_name
 
 if TYPE_CHECKING:
     from matplotlib.axes import Axes
@@ -227,7 +227,7 @@ class Run:
         types = dict.fromkeys(text.columns, float) | dict.fromkeys(
             ("step", "agents", "births", "deaths"), int
         )
-        return text.astype(types).set_index("step")
+        return text.astype(types).rename(columns=plain_name).set_index("step")
 
     def agents(
         self,
@@ -286,7 +286,10 @@ class Run:
 
         `name` may be left out if there is one grid.
         """
-        with self._exported("hdf5", step=step, sample=NO_AGENTS) as path, h5py.File(path) as file:
+        with (
+            self._exported("hdf5", step=step, sample=NO_AGENTS) as path,
+            h5py.File(path, locking=False) as file,
+        ):
             grid = only_or_named(file["grids"], name, "grid")
             values = np.transpose(grid[...])
             centres = {
@@ -305,13 +308,16 @@ class Run:
         status = self.status()
         if status.saved is None:
             raise BadInput("the run has saved no step yet")
-        with self._exported("hdf5", box=NOWHERE) as path, h5py.File(path) as file:
+        with self._exported("hdf5", box=NOWHERE) as path, h5py.File(path, locking=False) as file:
             size = tuple(map(float, file.attrs["size"]))
             periodic = tuple(map(bool, file.attrs["periodic"]))
             fields = fields_to_draw([names_in(kind, "fields") for kind in file["agents"].values()], style)
         box, note = slice_to_read(size, status.saved.agents, style)
         for step in status.kept_steps if steps is None else steps:
-            with self._exported("hdf5", step=step, fields=fields, box=box) as path, h5py.File(path) as file:
+            with (
+                self._exported("hdf5", step=step, fields=fields, box=box) as path,
+                h5py.File(path, locking=False) as file,
+            ):
                 agents = {
                     kind: sorted_by_id(read_rows(group, slice(None)))
                     for kind, group in file["agents"].items()
@@ -347,9 +353,13 @@ class Run:
             raise BadInput("the run has kept only one step; run it with keep_every=N to keep every Nth")
         return pictures.animation(self.frames(steps, **style), out, fps=fps, **style)
 
-    def export(self, out: PathLike, format: str, *, step: int | None = None) -> None:
-        """Writes files for other tools, in any format of `halo export`, such as "csv", "vtkhdf" or "swc"."""
-        call("export", *self._where(), *flags(out=out, format=format, step=step))
+    def export(self, out: PathLike, format: str, *, step: int | None = None, **options: Any) -> None:
+        """Writes files for other tools, in any format of `halo export`, such as "csv", "vtkhdf" or "swc".
+
+        options: that command's others, such as kinds=["Soma"], radius_field="size" or box=(low, high).
+        """
+        options["box"] = box_numbers(options.get("box"))
+        call("export", *self._where(), *flags(out=out, format=format, step=step, **options))
 
     @contextlib.contextmanager
     def _kind(
@@ -362,7 +372,7 @@ class Run:
     ) -> Iterator[h5py.Group]:
         fields = None if fields is None else fields or ["id"]
         selection = {"kinds": kind, "step": step, "fields": fields, "box": box_numbers(box), "sample": sample}
-        with self._exported("hdf5", **selection) as path, h5py.File(path) as file:
+        with self._exported("hdf5", **selection) as path, h5py.File(path, locking=False) as file:
             yield only_or_named(file["agents"], kind, "kind")
 
     @contextlib.contextmanager

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from halosim.arrays import Agents, rows_of
 from halosim.errors import BadInput
 from halosim.frames import Frame
-from halosim.tables import AXES, arrays_of
+from halosim.tables import AXES, arrays_to_draw
 
 Floats = NDArray[np.float64]
 MOST_AGENTS = 300_000  # more are slow to draw, and hide each other
@@ -22,8 +22,9 @@ MOST_AGENTS = 300_000  # more are slow to draw, and hide each other
 class Style(TypedDict, total=False):
     """How agents are drawn. By default each kind has a colour, and what is farther away is paler.
 
-    An agent is a disc as wide as its field `diameter`, or else a dot. One whose field `parent` names another
-    agent is a line from that one, as neurites are. Those fields may be inside a nested struct.
+    An agent is a disc as wide as its field `diameter` or twice its `radius`, or else a dot. One whose field
+    `parent` names another agent is a line from that one, as neurites are. Those fields may be inside a
+    nested struct.
     """
 
     color: str  #: a field, or "x", "y" or "z". For a vector its length is used
@@ -83,7 +84,11 @@ def fields_to_draw(kinds: Sequence[Collection[str]], style: Style) -> list[str]:
     color = style.get("color", "x")
     if color not in AXES and not any(field_named(fields, color) for fields in kinds):
         raise no_such_field(color, kinds)
-    wanted = {field_named(fields, name) for fields in kinds for name in ("id", "diameter", "parent", color)}
+    wanted = {
+        field_named(fields, name)
+        for fields in kinds
+        for name in ("id", "diameter", "radius", "parent", color)
+    }
     return sorted(filter(None, wanted))
 
 
@@ -116,6 +121,13 @@ def starts_of(arrays: Agents, everyone: Agents | None, frame: Frame) -> Floats:
     return np.asarray(own + offsets, dtype=float)
 
 
+def diameters_of(arrays: Agents, style: Style) -> Floats:
+    for name, factor in (("diameter", 1), ("radius", 2)):
+        if field := field_named(arrays, name):
+            return np.asarray(factor * np.asarray(arrays[field], dtype=float))
+    return np.full(len(arrays["position"]), style.get("diameter", np.nan))
+
+
 def values_of(arrays: Agents, color: str) -> NDArray[Any] | None:
     if color in AXES:
         return np.asarray(arrays["position"], dtype=float)[:, AXES.index(color)]
@@ -142,7 +154,7 @@ def slice_of_grid(frame: Frame, style: Style) -> Floats | None:
 def project(frame: Frame, style: Style) -> Shapes:
     right, up, away = axes_of(frame.size, style)
     kinds = {
-        kind: arrays_of(agents) if isinstance(agents, pd.DataFrame) else agents
+        kind: arrays_to_draw(agents) if isinstance(agents, pd.DataFrame) else agents
         for kind, agents in frame.agents.items()
     }
     for kind in style.get("kinds", ()):
@@ -159,14 +171,14 @@ def project(frame: Frame, style: Style) -> Shapes:
     types = []
     for kind in style.get("kinds", list(kinds)):
         arrays = kinds[kind]
-        count, diameter = len(arrays["position"]), field_named(arrays, "diameter")
+        count = len(arrays["position"])
         values = values_of(arrays, style["color"]) if "color" in style else None
         types += [] if values is None else [values.dtype.kind]
         parts.append(
             (
                 starts_of(arrays, everyone, frame),
                 np.asarray(arrays["position"], dtype=float),
-                np.asarray(arrays[diameter]) if diameter else np.full(count, style.get("diameter", np.nan)),
+                diameters_of(arrays, style),
                 np.full(count, np.nan) if values is None else values,
                 np.full(count, kind),
             )

@@ -13,6 +13,9 @@ from numpy.typing import ArrayLike, NDArray
 from halosim.errors import BadInput
 
 AXES = ("x", "y", "z")
+ID_PREFIX = "id_"
+ID = re.compile(f"({ID_PREFIX})?[0-9a-f]{{32}}")
+DEFUSED = re.compile(r"""((?:^|[;\t\r\n])[ "]*)'(?=[=+\-@'])""")
 COMPONENT = re.compile(r"(.+?)(\.\d+)?(\.[xyz])?")
 
 
@@ -20,7 +23,8 @@ class AgentFrame(pd.DataFrame):  # type: ignore[misc]
     """A DataFrame with a row for each agent: id, x, y, z and the model's fields.
 
     A vector has the columns NAME.x, NAME.y and NAME.z, and an array NAME.0, NAME.1 and so on. frame[NAME]
-    gives those side by side as a NumPy array, and so does frame["position"]. An id is 32 hexadecimal digits.
+    gives those side by side as a NumPy array, and so does frame["position"]. An id is text: "id_" and
+    32 hexadecimal digits.
     """
 
     @property
@@ -33,15 +37,20 @@ class AgentFrame(pd.DataFrame):  # type: ignore[misc]
         return super().__getitem__(key)
 
 
-def fields_in(columns: Iterable[Any], known: Collection[str] = ()) -> dict[str, list[Any]]:
-    """The columns of each field. Those that are `known` to be fields are no parts of others."""
+def plain_name(header: str) -> str:
+    """Without the apostrophes that keep a spreadsheet from taking a name in a CSV file for a formula."""
+    return DEFUSED.sub(r"\1", header)
+
+
+def fields_in(columns: Iterable[Any]) -> dict[str, list[Any]]:
+    """The columns of each field."""
     fields: dict[str, list[Any]] = {}
     columns = list(columns)
     present = set(columns)
     for column in columns:
         match = COMPONENT.fullmatch(str(column))
         is_lone_axis = match and match[3] and not all(str(column)[:-1] + axis in present for axis in AXES)
-        if column in known or is_lone_axis:
+        if is_lone_axis:
             fields[str(column)] = [column]
             continue
         name = "position" if column in AXES else match[1] if match else ""
@@ -55,17 +64,20 @@ def component_order(column: Any) -> list[str]:
 
 def text_of_ids(ids: NDArray[np.uint64]) -> NDArray[np.str_]:
     digits = np.ascontiguousarray(ids, dtype=">u8").tobytes().hex()
-    return np.frombuffer(digits.encode("utf-32-le"), dtype="<U32")
+    letters = np.empty((len(digits) // 32, len(ID_PREFIX) + 32), np.uint32)
+    letters[:, : len(ID_PREFIX)] = list(ID_PREFIX.encode())
+    letters[:, len(ID_PREFIX) :] = np.frombuffer(digits.encode(), np.uint8).reshape(-1, 32)
+    return letters.view(f"U{letters.shape[1]}")[:, 0]
 
 
 def numbers_of_ids(ids: ArrayLike) -> NDArray[np.uint64]:
     """From text of any shape to two numbers each, in a new last dimension."""
     text = np.asarray(ids, dtype=object)
     try:
-        numbers = np.frombuffer(bytes.fromhex("".join(text.flat)), dtype=">u8")
+        numbers = np.frombuffer(bytes.fromhex("".join(text.flat).replace(ID_PREFIX, "")), dtype=">u8")
         return numbers.astype(np.uint64).reshape(*text.shape, 2)
     except (TypeError, ValueError) as error:
-        raise BadInput("an id must have 32 hexadecimal digits") from error
+        raise BadInput(f"an id must be {ID_PREFIX} and 32 hexadecimal digits") from error
 
 
 def is_text(values: NDArray[Any]) -> bool:
@@ -85,22 +97,24 @@ def frame_of(arrays: dict[str, NDArray[Any]], ids: Collection[str], vectors: Col
         stems = [name] if items == 1 else [f"{name}.{item}" for item in range(items)]
         names = AXES if name == "position" else [stem + suffix for stem in stems for suffix in suffixes]
         columns.update(zip(names, values.T))
-    frame = AgentFrame(columns)
-    frame.attrs["fields_named_like_axes"] = [name for name in arrays if name.endswith((".x", ".y", ".z"))]
-    return frame
+    return AgentFrame(columns)
 
 
-def arrays_of(frame: pd.DataFrame) -> dict[str, NDArray[Any]]:
-    """The other way. An axis that has no column is 0, as suits a flat world."""
-    known = frame.attrs.get("fields_named_like_axes", ())
-    if levels := [name for name in frame.index.names if name in ("id", *AXES) and name not in frame.columns]:
-        frame = frame.reset_index(levels)
+def arrays_to_draw(frame: pd.DataFrame) -> dict[str, NDArray[Any]]:
+    """The other way, for pictures. An axis that has no column is 0."""
+    frame = with_index_as_columns(frame)
     if any(axis in frame.columns for axis in AXES):
         frame = frame.assign(**{axis: 0.0 for axis in AXES if axis not in frame.columns})
     arrays = {}
-    for name, columns in fields_in(frame.columns, known).items():
+    for name, columns in fields_in(frame.columns).items():
         values = frame[columns].to_numpy()
-        if is_text(values) and all(isinstance(value, str) and len(value) == 32 for value in values[:1].flat):
+        if is_text(values) and all(ID.fullmatch(str(value)) for value in values[:1].flat):
             values = numbers_of_ids(values).reshape(len(frame), 2 * len(columns))
         arrays[name] = values[:, 0] if values.shape[1] == 1 else values
     return arrays
+
+
+def with_index_as_columns(frame: pd.DataFrame) -> pd.DataFrame:
+    """Only the levels that are called id, x, y or z."""
+    levels = [name for name in frame.index.names if name in ("id", *AXES) and name not in frame.columns]
+    return frame.reset_index(levels) if levels else frame

@@ -52,14 +52,6 @@ fs::path end_of_links(fs::path path) {
   return path;
 }
 
-std::vector<fs::path> names_along_links(const fs::path& path) {
-  std::vector<fs::path> names{path};
-  std::error_code unknown;
-  while (names.size() <= most_links && fs::is_symlink(names.back(), unknown))
-    names.push_back(names.back().parent_path() / fs::read_symlink(names.back()));
-  return names;
-}
-
 void make_folder_for(const fs::path& path) {
   try {
     make_folders(path.parent_path());

@@ -15,8 +15,6 @@ namespace halo {
 /// folder such as /tmp, or one in /proc, which stands for an open file. Throws BadInput if root meets another
 /// user's link.
 std::filesystem::path end_of_links(std::filesystem::path path);
-/// `path`, and each name that its links lead to in turn, whoever owns them. So it is not for writing.
-std::vector<std::filesystem::path> names_along_links(const std::filesystem::path& path);
 
 /// Makes the folders above `path`, durably. Throws BadInput.
 void make_folder_for(const std::filesystem::path& path);

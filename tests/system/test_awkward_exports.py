@@ -101,11 +101,15 @@ def test_swc_has_the_branches_whose_parent_has_died(tmp_path, cut, first_parent,
     )
     halo("run", model, "--seed=1", "--steps=9", "--threads=1", "--dir", tmp_path / "run")
 
+    words = ["export", tmp_path / "run", "--format=swc", "--out"]
+    assert "Cell has no field 'diameter' or 'radius'" in halo(*words, tmp_path / "all", code=2).errors
+
     def exported(name, *options):
         """For each tree, the type of its root and its number of points."""
-        halo("export", tmp_path / "run", "--format=swc", "--out", tmp_path / name, *options)
+        halo(*words, tmp_path / name, "--diameter=1", *options)
         files = [file.read_text().splitlines()[1:] for file in (tmp_path / name).iterdir()]
         return sorted((int(lines[0].split()[1]), len(lines)) for lines in files)
 
     assert exported("all") == trees
     assert exported("tip", "--box=2.75,0,0,20,20,20") == []
+    assert exported("base", "--box=0,0,0,2.75,20,20") == trees

@@ -2,6 +2,7 @@
 
 import csv
 import json
+import re
 import shutil
 
 import h5py
@@ -53,7 +54,8 @@ def reference_from(file, step, *arguments, model=HERDS, code=0):
 @pytest.mark.parametrize("from_step", [0, 5])
 def test_an_export_that_is_imported_with_its_own_seed_repeats_no_id(first, tmp_path, run_dir, from_step):
     file = export(first.folder, tmp_path / "grown.csv")
-    again = go_on(run_dir, 20, HERDS, "--seed", 1, "--import", file, "--from-step", from_step, nodes=3)
+    start = ["--import", file, "--from-step", from_step, *(["--as-is"] if from_step else [])]
+    again = go_on(run_dir, 20, HERDS, "--seed", 1, *start, nodes=3)
     assert {row["seed"] for row in again.rows if row["kind"] == "Goat"} == {"1"}
     assert {row["seed"] for row in again.rows if row["kind"] == "Sheep"} == {"0", "1"}
 
@@ -63,7 +65,7 @@ def test_no_id_comes_twice_along_a_chain_of_exports_and_branches(first, tmp_path
     go_on(a, 8, HERDS, "--seed", 2, "--import", export(first.folder, tmp_path / "first.hdf5"))
     go_on(b, 16, "--from", a, "--seed", 1)
     go_on(c, 20, HERDS, "--seed", 1, "--import", export(b, tmp_path / "b.hdf5"), "--from-step", 16)
-    go_on(d, 14, HERDS, "--seed", 1, "--import", export(c, tmp_path / "c.hdf5"), "--from-step", 7)
+    go_on(d, 14, HERDS, "--seed", 1, "--import", export(c, tmp_path / "c.hdf5"), "--from-step", 7, "--as-is")
 
 
 def test_a_step_that_was_edited_does_not_make_an_export_continue(first, tmp_path, run_dir):
@@ -72,7 +74,7 @@ def test_a_step_that_was_edited_does_not_make_an_export_continue(first, tmp_path
     provenance.write_text(json.dumps(json.loads(provenance.read_text()) | {"step": "5"}))
     assert (
         "other random numbers"
-        in go_on(run_dir, 20, HERDS, "--seed=1", "--import", file, "--from-step=5").errors
+        in go_on(run_dir, 20, HERDS, "--seed=1", "--import", file, "--from-step=5", "--as-is").errors
     )
 
 
@@ -83,7 +85,7 @@ def test_an_export_that_has_lost_its_provenance_is_not_taken_for_an_earlier_vers
     run(Scenario("epidemic", 1), run_dir, *start, "--threads", 1)
     with h5py.File(export(run_dir, start[1]), "a") as file:
         del file["provenance"]
-    again = halo("reference", *Scenario("epidemic", 2).arguments(), *start, "--from-step=1")
+    again = halo("reference", *Scenario("epidemic", 2).arguments(), *start, "--from-step=1", "--as-is")
     assert "other random numbers" in again.errors
 
 
@@ -138,8 +140,8 @@ def test_an_export_of_an_earlier_version_says_that_it_does_not_go_on(tmp_path, r
     export(run_dir, tmp_path / "old.csv", "--step", 5)
     (tmp_path / "old.provenance.json").unlink()
     words = ["reference", *scenario.arguments(), "--from-step", 5, "--json", "--import"]
-    assert "other random numbers" in halo(*words, tmp_path / "old.hdf5").errors
-    assert "other random numbers" in halo(*words, tmp_path / "old.csv").errors
+    assert "other random numbers" in halo(*words, tmp_path / "old.hdf5", code=2).errors
+    assert "other random numbers" in halo(*words, tmp_path / "old.csv", code=2).errors
 
 
 def test_an_export_of_the_last_step_of_a_run_that_has_ended_makes_no_step(tmp_path, run_dir):
@@ -151,7 +153,9 @@ def test_an_export_of_the_last_step_of_a_run_that_has_ended_makes_no_step(tmp_pa
 
 def check_same_rows(a, b):
     for suffix in (".csv", ".grids.csv"):
-        ours, theirs = (path.with_suffix(suffix).read_text().splitlines() for path in (a, b))
+        texts = (path.with_suffix(suffix).read_text() for path in (a, b))
+        # The export's name comes from the digest, which depends on the order of the declarations.
+        ours, theirs = (re.sub(r",state_\w+", "", text).splitlines() for text in texts)
         assert sorted(ours) == sorted(theirs)
 
 
@@ -171,7 +175,8 @@ def test_an_import_may_be_into_a_model_that_declares_things_in_another_order(fir
         with h5py.File(file, "a") as opened:
             del opened["grids/grass"]
     for model in (HERDS, REORDERED):
-        go_on(tmp_path / model.stem, FIRST.steps, model, "--seed=1", "--import", file, "--from-step", KEPT)
+        start = ["--import", file, "--from-step", KEPT, *(["--as-is"] if file_format == "csv" else [])]
+        go_on(tmp_path / model.stem, FIRST.steps, model, "--seed=1", *start)
     check_same_rows(tmp_path / HERDS.stem, tmp_path / REORDERED.stem)
 
 

@@ -49,7 +49,7 @@ def array_of(data, name):
 
 def by_id(ids, values):
     return {
-        f"{high:016x}{low:016x}": value
+        f"id_{high:016x}{low:016x}": value
         for (high, low), value in zip(ids.tolist(), values.tolist(), strict=True)
     }
 
@@ -116,7 +116,7 @@ def test_choices_leave_out_the_rest(tissue, tmp_path):
     assert ids("--box", "0,0,0,30,1e9,1e9") == sorted(row["id"] for row in rows if float(row["x"]) < 30)
     assert len(ids("--sample", 0.5)) == pytest.approx(len(rows) / 2, rel=0.1)
     somata = rows_of(export(tissue, tmp_path / "t.csv", "csv", "--kinds", "Soma", "--fields", "layer"))
-    assert list(somata[0]) == ["kind", "id", "x", "y", "z", "layer"]
+    assert list(somata[0]) == ["kind", "id", "x", "y", "z", "layer", "export"]
     assert len(somata) == sum(row["kind"] == "Soma" for row in rows)
 
 

@@ -113,7 +113,7 @@ def test_a_filter_whose_output_cannot_be_checked_is_refused(path):
 @pytest.mark.parametrize("order", "<>")
 def test_a_number_that_does_not_fit_is_refused_in_either_byte_order(path, order):
     add(path, "age", data=np.full(ROWS, 3_000_000_000, order + "u4"))
-    assert "does not fit" in imported(path, code=2).errors
+    assert "row 0: column 'age' must be a whole number from" in imported(path, code=2).errors
 
 
 def test_damage_that_crashes_the_library_is_bad_input(path):

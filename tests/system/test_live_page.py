@@ -86,9 +86,8 @@ def test_a_straggler_stands_out_among_a_thousand_nodes(finished, browser):
     with Served(finished[0]) as served:
         wait_until(lambda: served.json("/news")["run"], "the run")
         news = json.dumps(json.dumps(served.json("/news") | {"nodes": nodes}))
-        swap = (
-            f"const real = fetch; fetch = async (path) => path === 'news' ? new Response({news}) : real(path)"
-        )
+        swap = "const real = fetch; fetch = async (path, options) => "
+        swap += f"path === 'news' ? new Response({news}) : real(path, options)"
         browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": swap})
         browser.get(served.page)
         browser.shows("node-caption", "999 stepping, 1 set aside")

@@ -52,7 +52,7 @@ def test_the_name_of_a_part_chooses_all_its_fields(walkers, tmp_path):
     file = tmp_path / "some.csv"
     halo("export", walkers.folder, "--format", "csv", "--fields", "limbs.1,diary.flag.since", "--out", file)
     with open(file, newline="") as lines:
-        assert set(next(csv.reader(lines))[5:]) == {
+        assert set(next(csv.reader(lines))[5:-1]) == {
             *(f"limbs.1.{name}" for name in ("flag.raised", "flag.since", "tip.x", "tip.y", "tip.z", "wear")),
             "diary.flag.since",
         }

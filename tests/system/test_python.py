@@ -130,7 +130,9 @@ def test_a_dataframe_has_what_the_csv_has(cortex, tmp_path):
     segments = pd.DataFrame(cortex.agents("Segment"))
     cortex.export(tmp_path / "all.csv", "csv")
     everyone = pd.read_csv(tmp_path / "all.csv", dtype=str)
-    text = everyone[everyone.kind == "Segment"].drop(columns="kind").dropna(axis=1).sort_values("id")
+    text = (
+        everyone[everyone.kind == "Segment"].drop(columns=["kind", "export"]).dropna(axis=1).sort_values("id")
+    )
     assert set(segments.columns) == set(text.columns) > {"x", "shaft.z", "spines.5", "daughters.1"}
     assert list(segments.columns[:4]) == ["id", "x", "y", "z"]
     for column, values in segments.items():
@@ -184,7 +186,10 @@ def test_a_bad_question_gets_advice(cortex, read, advice):
         ({"node": 2}, "did you mean 'nodes'"),
         ({"first_state": {"Person": {}}}, "halosim.FirstState"),
         ({"first_state": halosim.FirstState({"Person": {"position": [[1, 2]]}})}, "needs 3"),
-        ({"first_state": halosim.FirstState({"Person": {"health": ["ill"]}})}, "must hold numbers"),
+        (
+            {"first_state": halosim.FirstState({"Person": {"position": [[1, 2, 3]], "health": ["ill"]}})},
+            "must be a whole number",
+        ),
         ({"first_state": halosim.FirstState({"Cow": {"position": [[1, 2, 3]]}})}, "has only: Person"),
         ({"first_state": halosim.FirstState({"Person": {"position": [[-1, 2, 3]]}})}, "^[^\n]*x is -1"),
     ],

@@ -100,7 +100,7 @@ def test_an_import_with_no_provenance_and_distant_meters_fares_the_same_on_any_n
     run(Scenario(source, 5), tmp_path / "first")
     halo("export", tmp_path / "first", "--format", "csv", "--out", tmp_path / "first.csv")
     (tmp_path / "first.provenance.json").unlink()
-    words = [source, "--seed=1", "--import", tmp_path / "first.csv", "--from-step=5"]
+    words = [source, "--seed=1", "--import", tmp_path / "first.csv", "--from-step=5", "--as-is"]
     words += ["--set=speed=0.5", "--steps=8", "--json"]
     plain = halo("reference", *words, code=None)
     spread = halo("run", *words, "--nodes=4", "--threads=1", "--dir", run_dir, code=None)

@@ -59,7 +59,8 @@ Selection selection_of(const ExportOptions& options) {
 
 /// A model need not have the fields that are looked for by default.
 void require_named_fields(const LinkFields& links, SavedRun& run) {
-  for (const auto field : {&LinkFields::parent, &LinkFields::diameter, &LinkFields::type}) {
+  for (const auto field :
+       {&LinkFields::parent, &LinkFields::diameter, &LinkFields::radius, &LinkFields::type}) {
     if (links.*field == LinkFields().*field) continue;
     const auto has_it = [&](const Table& table) { return table.find_in_parts(links.*field) != nullptr; };
     if (std::ranges::none_of(tables_of(run.model()->world, Table::Group::agents), has_it))
@@ -141,7 +142,9 @@ void add_selection(CLI::App& command, ExportOptions& options) {
            as_list(
                command.add_option("--fields", selection.fields, "Only these fields, with id and position"),
                "NAME,..."),
-           as_list(command.add_option("--box", options.box, "Only what is in this box"), "X,Y,Z,X,Y,Z"),
+           as_list(command.add_option("--box", options.box,
+                                      "Only what is in this box; for swc, the trees whose roots are"),
+                   "X,Y,Z,X,Y,Z"),
            command.add_option("--sample", selection.sample,
                               "Only this share of the agents, the same at every step"),
            as_list(add_number(command, "--part", options.part,
@@ -153,13 +156,18 @@ void add_selection(CLI::App& command, ExportOptions& options) {
 }
 
 void add_links(CLI::App& command, LinkFields& links) {
-  for (CLI::Option* option :
-       {command.add_option("--parent-field", links.parent, "The id of an agent's parent"),
-        command.add_option("--diameter-field", links.diameter, "How thick its line is"),
-        command.add_option("--type-field", links.type, "Its SWC type")}) {
-    option->type_name("NAME")->capture_default_str()->group(
-        "Fields that make agents a tree, for swc and vtkhdf");
-  }
+  const std::string group = "Fields that make agents a tree, for swc and vtkhdf";
+  const auto add_field = [&](const char* name, std::string& field, const char* help) {
+    return command.add_option(name, field, help)->type_name("NAME")->capture_default_str()->group(group);
+  };
+  add_field("--parent-field", links.parent, "The id of an agent's parent");
+  CLI::Option* diameter = add_field("--diameter-field", links.diameter,
+                                    "How thick its line is (default: diameter, or twice radius)");
+  add_field("--radius-field", links.radius, "Or half of that")->excludes(diameter);
+  command.add_option("--diameter", links.other_diameter, "For the kinds that have no such field")
+      ->check(CLI::PositiveNumber)
+      ->group(group);
+  add_field("--type-field", links.type, "Its SWC type");
 }
 
 }  // namespace

@@ -82,8 +82,7 @@ void add_serve_command(CLI::App& app) {
                   "halo serve runs/measles", serve);
   options.source.add_to(command, /*positional=*/true);
   command.get_option("--cluster")->description("A cluster's file, the folder of a run, or an archive");
-  command.add_option("--listen", options.host, "Default: 127.0.0.1")
-      ->type_name("IP");
+  command.add_option("--listen", options.host, "Default: 127.0.0.1")->type_name("IP");
   add_number(command, "--port", options.port, "7480 unless given; 0 for any free port", 0, UINT16_MAX);
   command.add_option("--token-file", options.token_file, "Ask for this token, instead of a new one")
       ->type_name("FILE");

@@ -92,6 +92,7 @@ void start_from(Import import, uint64_t step, const SavedRun* origin, Submission
     submission.definition.set_meter_reach(import.meter_reach);
   submission.next_parcel = std::move(import.next_parcel);
   submission.read_again = std::move(import.read_again);
+  if (!import.summary.empty()) reporter.note(import.summary);
   if (!import.warning.empty()) reporter.warning(import.warning);
   heed_ending(submission, origin, import.globals, reporter);
 }
@@ -113,6 +114,12 @@ void ScenarioOptions::add_to(CLI::App& command) {
   CLI::Option* file =
       command.add_option("--import", import_path, "Agents from CSV or HDF5; see docs/files.md");
   file->type_name("FILE")->check(refuse_empty)->group(start);
+  // Off, since the result is then not that of the exported run. It changes no speed. Turn it on to start a
+  // new run from a part of an export, or from an old one. See journal/exports-as-one-whole.md.
+  command
+      .add_flag("--as-is", as_is, "Import files that are not one whole export, or do not continue their run")
+      ->needs(file)
+      ->group(start);
   command
       .add_option("--from", from,
                   "A saved step of an archive, a run's folder or a cluster file. Its model, seed and "
@@ -149,8 +156,9 @@ Submission ScenarioOptions::prepare(Reporter& reporter, Purpose purpose) const {
                submission, reporter);
   } else if (!import_path.empty()) {
     const uint64_t step = from_step.value_or(0);
-    start_from(import_file(submission.model, import_path, definition.seed(), step), step, nullptr, submission,
-               reporter);
+    start_from(import_file(submission.model, import_path, definition.seed(), step,
+                           as_is ? Incomplete::take_as_is : Incomplete::refuse),
+               step, nullptr, submission, reporter);
   }
   return submission;
 }

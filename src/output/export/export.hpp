@@ -12,9 +12,12 @@ namespace halo {
 
 /// The fields that make agents a tree. The engine gives them no meaning of its own.
 struct LinkFields {
-  std::string parent = "parent";      ///< an Id; each kind that has it is drawn as lines
-  std::string diameter = "diameter";  ///< 1 if a kind lacks it
-  std::string type = "type";          ///< SWC's code; 0 if a kind lacks it
+  std::string parent = "parent";  ///< an Id; each kind that has it is drawn as lines
+  /// At most one of these two. A kind that lacks it has its field `diameter`, or else its only field that is
+  /// called `diameter` or `radius` in any part.
+  std::string diameter, radius;
+  std::optional<float> other_diameter;  ///< for the kinds that this leaves without one
+  std::string type = "type";            ///< SWC's code; 0 if a kind lacks it
 };
 
 struct ExportOrder {
@@ -38,7 +41,8 @@ Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers);
 Written export_hdf5(SavedRun& run, const ExportOrder& order, Workers& workers);
 /// A time series of agents in `out`, with one of lines and one for each grid beside it.
 Written export_vtkhdf(SavedRun& run, const ExportOrder& order, Workers& workers);
-/// One file for each tree, in the folder `out`. It holds 64 bytes for each chosen agent.
+/// One file for each whole tree whose root is in the box, in the folder `out`. It holds 64 bytes for each
+/// agent of the chosen kinds.
 Written export_swc(SavedRun& run, const ExportOrder& order, Workers& workers);
 /// The ledger and the observables of every step up to the state's, as CSV.
 Written export_observables(SavedRun& run, const ExportOrder& order, Workers& workers);

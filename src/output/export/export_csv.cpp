@@ -6,27 +6,23 @@
 
 #include "output/export/export.hpp"
 #include "output/output_file.hpp"
+#include "output/tables/csv_text.hpp"
+#include "output/tables/file_checksum.hpp"
 #include "output/tables/provenance.hpp"
 #include "output/tables/scalars.hpp"
 
 namespace halo {
 namespace {
 
-std::string quoted(const std::string& text) {
-  if (text.find_first_of(",\"\r\n") == std::string::npos) return text;
-  std::string out(1, '"');
-  for (const char letter : text) out.append(letter == '"' ? 2 : 1, letter);
-  return out + '"';
-}
-
 /// One file, for all the tables of one group. Their columns are shared by name.
 class Sheet {
  public:
-  Sheet(const std::filesystem::path& path, bool is_behind_link) : file(path, is_behind_link) {}
+  Sheet(Table::Group group, const std::filesystem::path& path, bool is_behind_link)
+      : group(group), file_(path, is_behind_link) {}
 
   /// `number` is its place in Rows::of_table. Without one it has columns, and no rows.
   void add(const Table& table, std::optional<size_t> number) {
-    Part& part = parts_.emplace_back(Part{number, table.row_bytes, quoted(table.name)});
+    Part& part = parts_.emplace_back(Part{number, table.row_bytes, csv_cell(table.name)});
     for (const Column& column : columns_of(table)) {
       const size_t place = std::ranges::find(names_, column.name) - names_.begin();
       if (place == names_.size()) names_.push_back(column.name);
@@ -34,6 +30,12 @@ class Sheet {
       part.columns[place] = column;
     }
     for (Part& any : parts_) any.columns.resize(names_.size());
+  }
+
+  /// Adds the export_column. Call it after the last `add`.
+  void name_export(const std::string& name) {
+    names_.emplace_back(export_column);
+    line_end_ = fmt::format(",{}\n", name);
   }
 
   std::string header() const { return fmt::format("kind,{}\n", fmt::join(names_, ",")); }
@@ -49,13 +51,20 @@ class Sheet {
           text += ',';
           if (column) append_scalar(text, column->scalar, row + column->offset);
         }
-        text += '\n';
+        text += line_end_;
       }
     }
     return text;
   }
 
-  OutputFile file;
+  void write(std::string_view text) {
+    file_.write(text);
+    checksum_.add(text);
+  }
+  std::string checksum() const { return checksum_.hex(); }
+  PendingPath& close() { return file_.close(); }
+
+  const Table::Group group;
 
  private:
   struct Part {
@@ -64,6 +73,9 @@ class Sheet {
     std::string kind;
     std::vector<std::optional<Column>> columns;
   };
+  OutputFile file_;
+  FileChecksum checksum_;
+  std::string line_end_ = "\n";
   std::vector<std::string> names_;
   std::vector<Part> parts_;
 };
@@ -77,7 +89,6 @@ bool is_stream(const std::filesystem::path& path) {
 }
 
 /// The other files are named after the file of agents itself, so that an import finds them through any link.
-/// Throws BadInput if one that is named after a link would stay.
 std::filesystem::path name_of_export(const std::filesystem::path& out) {
   std::filesystem::path target = end_of_links(out);
   if (is_stream(out) || is_stream(target)) return target;
@@ -85,19 +96,6 @@ std::filesystem::path name_of_export(const std::filesystem::path& out) {
   if (std::filesystem::is_symlink(target, unknown)) {
     throw BadInput(fmt::format(
         "{} is another user's link, or leads in a circle; give --out the file's own name", target.string()));
-  }
-  const auto check = [&](const std::filesystem::path& found, const std::filesystem::path& written) {
-    if (!std::filesystem::exists(found, unknown)) return;
-    if (std::filesystem::canonical(found) == std::filesystem::canonical(written, unknown)) return;
-    throw BadInput(fmt::format(
-        "{} is a link, so this export's files go beside {}. {} would stay, and be taken for one of them; "
-        "remove it, or choose another --out",
-        out.string(), target.string(), found.string()));
-  };
-  for (const std::filesystem::path& name : names_along_links(out)) {
-    check(provenance_beside(name), provenance_beside(target));
-    for (const Table::Group group : {Table::Group::messages, Table::Group::grids})
-      check(beside(name, name_of(group)), beside(target, name_of(group)));
   }
   return target;
 }
@@ -130,7 +128,7 @@ std::string header_of(const SavedStep& saved) {
       while (!taken.insert(name).second) name += '_';
     }
     for (uint32_t bin = 0; bin < observable.numbers(); ++bin)
-      (text += ',') += quoted(observable.numbers() == 1 ? name : fmt::format("{}.{}", name, bin));
+      (text += ',') += csv_cell(observable.numbers() == 1 ? name : fmt::format("{}.{}", name, bin));
   }
   return text + '\n';
 }
@@ -138,7 +136,8 @@ std::string header_of(const SavedStep& saved) {
 }  // namespace
 
 Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers) {
-  const std::vector<Table> tables = chosen_tables(run.model()->world, order.selection);
+  const World& world = run.model()->world;
+  const std::vector<Table> tables = chosen_tables(world, order.selection);
   const std::filesystem::path name = name_of_export(order.out);
   const bool is_linked = name != order.out;
   const bool is_streamed = is_stream(order.out) || is_stream(name);
@@ -148,7 +147,7 @@ Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers) {
     const Table::Group group = tables[number].group;
     if (number == 0 || group != tables[number - 1].group) {
       const bool is_main = group == Table::Group::agents;
-      sheets.emplace_back(is_main ? order.out : beside(name, name_of(group)), is_linked && !is_main);
+      sheets.emplace_back(group, is_main ? order.out : beside(name, name_of(group)), is_linked && !is_main);
     }
     sheets.back().add(tables[number], number);
   }
@@ -156,30 +155,39 @@ Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers) {
     if (is_streamed) break;
     const std::filesystem::path path = beside(name, name_of(group));
     if (std::ranges::count(tables, group, &Table::group) != 0 || !std::filesystem::exists(path)) continue;
-    // An import would read it with this export.
-    const std::vector<Table> left_out = tables_of(run.model()->world, group);
+    // Its name would pass it for a part of this export.
+    const std::vector<Table> left_out = tables_of(world, group);
     if (left_out.empty()) refuse_leftover(path);
-    Sheet& empty = sheets.emplace_back(path, is_linked);
+    Sheet& empty = sheets.emplace_back(group, path, is_linked);
     for (const Table& table : left_out) empty.add(table, std::nullopt);
   }
-  for (Sheet& sheet : sheets) sheet.file.write(sheet.header());
-  std::optional<OutputFile> provenance;
+  Provenance provenance = Provenance::of(run, *order.states.at(0));
+  provenance.export_name = "state_" + provenance.digest.substr(0, 8);
+  std::optional<OutputFile> provenance_file;
   if (!is_streamed) {
-    provenance.emplace(provenance_beside(name), is_linked);
-    provenance->write(Provenance::of(run, *order.states.at(0)).json());
+    provenance_file.emplace(provenance_beside(name), is_linked);
+    if (sheets.size() > 1 || !world.readings.empty()) sheets.front().name_export(provenance.export_name);
   }
+  for (Sheet& sheet : sheets) sheet.write(sheet.header());
 
   scan(run, *order.states.at(0), order.selection, workers, [&](const Rows& rows) {
     std::vector<std::string> texts;
     for (const Sheet& sheet : sheets) texts.push_back(sheet.lines(rows));
     return [&sheets, texts = std::move(texts)] {
       auto text = texts.begin();
-      for (Sheet& sheet : sheets) sheet.file.write(*text++);
+      for (Sheet& sheet : sheets) sheet.write(*text++);
     };
   });
   std::vector<PendingPath*> files;
-  for (Sheet& sheet : sheets) files.push_back(&sheet.file.close());
-  if (provenance) files.push_back(&provenance->close());
+  for (Sheet& sheet : sheets) {
+    const auto path = sheet.group == Table::Group::agents ? name : beside(name, name_of(sheet.group));
+    provenance.files[sheet.group] = {path.filename(), sheet.checksum()};
+    files.push_back(&sheet.close());
+  }
+  if (provenance_file) {
+    provenance_file->write(provenance.json());
+    files.push_back(&provenance_file->close());
+  }
   return PendingPath::commit_together(files);
 }
 

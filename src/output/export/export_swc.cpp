@@ -1,11 +1,15 @@
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
+#include <cmath>
+#include <map>
 #include <optional>
 #include <set>
 
 #include "agents/moves.hpp"
 #include "output/export/skeleton.hpp"
 #include "output/output_file.hpp"
+#include "output/tables/scalars.hpp"
 
 namespace halo {
 namespace {
@@ -17,7 +21,9 @@ bool is_hexadecimal(const std::string& text, size_t digits) {
 }
 
 bool is_tree(const std::filesystem::path& file) {
-  return file.extension() == ".swc" && is_hexadecimal(file.stem(), 32);
+  const std::string id = file.stem();
+  return file.extension() == ".swc" &&
+         is_hexadecimal(id.substr(id.starts_with(id_prefix) ? id_prefix.size() : 0), 32);
 }
 
 /// Leaves no parent in the roots. A joint that never had one is a soma. One whose parent has died keeps its
@@ -38,6 +44,24 @@ void mark_roots(Array<Joint>& joints, bool has_every_agent) {
 std::span<const Joint> children_of(const Array<Joint>& joints, Id parent) {
   return {std::ranges::lower_bound(joints, parent, {}, &Joint::parent),
           std::ranges::upper_bound(joints, parent, {}, &Joint::parent)};
+}
+
+std::string why_unsized(const Table& kind, const LinkFields& links) {
+  std::vector<std::string> names;
+  for (const Field* field : thickness_fields(kind, links)) names.push_back(field->name);
+  if (names.empty()) return "has no field 'diameter' or 'radius'";
+  return names.size() == 1 ? fmt::format("has a '{}' that is NaN", names[0])
+                           : fmt::format("has several: {}", fmt::join(names, ", "));
+}
+
+bool has_unsized_point(const Array<Joint>& joints, std::vector<const Joint*> open) {
+  while (!open.empty()) {
+    const Joint& joint = *open.back();
+    open.pop_back();
+    if (std::isnan(joint.diameter)) return true;
+    for (const Joint& child : children_of(joints, joint.id)) open.push_back(&child);
+  }
+  return false;
 }
 
 /// Lists a tree depth first. It is unwrapped at periodic walls, so it may reach outside the world.
@@ -70,22 +94,36 @@ Written export_swc(SavedRun& run, const ExportOrder& order, Workers& workers) {
         "no kind has an Id field '{}'; name the link to the parent with --parent-field", order.links.parent));
   }
   if (order.selection.parts != 1 || order.selection.sample < 1) {
-    throw BadInput("--part and --sample would cut trees apart; choose trees with --box");
+    throw BadInput("--part and --sample would cut trees apart; --box chooses whole trees, by their roots");
   }
-  make_folder_for(order.out / "");
-
   const Manifest& state = *order.states.at(0);
   Array<Joint> joints;
-  for_each_joint(run, state, order, workers, [&](const Joint& joint) { joints.push_back(joint); });
+  std::map<std::string, std::string> unsized;  // for each kind with such an agent: why
+  ExportOrder whole_world = order;             // A tree may reach anywhere.
+  whole_world.selection.box = everywhere;
+  for_each_joint(run, state, whole_world, workers, [&](const Joint& joint, const Table& kind) {
+    joints.push_back(joint);
+    if (std::isnan(joint.diameter) && !unsized.contains(kind.name))
+      unsized[kind.name] = why_unsized(kind, order.links);
+  });
   mark_roots(joints, joints.size() == state.agents);
   std::ranges::sort(joints, {}, [](const Joint& joint) { return std::pair(joint.parent, joint.id); });
   std::vector<const Joint*> roots;
   for (const Joint& root : children_of(joints, Id{})) {
-    if (!children_of(joints, root.id).empty()) roots.push_back(&root);
+    if (order.selection.box.contains(root.position) && !children_of(joints, root.id).empty())
+      roots.push_back(&root);
+  }
+  if (!unsized.empty() && has_unsized_point(joints, roots)) {
+    std::string reasons;
+    for (const auto& [kind, why] : unsized) reasons += fmt::format("{} {}. ", kind, why);
+    throw BadInput(
+        "SWC needs a radius for every point. " + reasons +
+        "Give --diameter-field or --radius-field, or one --diameter for the kinds without such a field");
   }
 
+  make_folder_for(order.out / "");
   std::set<std::string> names;
-  for (const Joint* root : roots) names.insert(to_string(root->id));
+  for (const Joint* root : roots) names.insert(text_of_id(root->id));
   for (const std::filesystem::path& file : std::filesystem::directory_iterator(order.out)) {
     if (is_tree(file) && !names.contains(file.stem())) refuse_leftover(file);
     const std::filesystem::path draft = file.stem();  // of an export that was killed
@@ -97,7 +135,7 @@ Written export_swc(SavedRun& run, const ExportOrder& order, Workers& workers) {
   std::vector<std::optional<OutputFile>> files(roots.size());
   std::vector<PendingPath*> pending(roots.size());
   workers.for_each(roots.size(), [&](size_t index, size_t) {
-    OutputFile& file = files[index].emplace(order.out / (to_string(roots[index]->id) + ".swc"));
+    OutputFile& file = files[index].emplace(order.out / (text_of_id(roots[index]->id) + ".swc"));
     file.write(fmt::format("# halo: {}, seed {}, step {}\n", run.definition().model_name(),
                            run.definition().seed(), state.id.step));
     file.write(swc_of(joints, *roots[index], model.domain));

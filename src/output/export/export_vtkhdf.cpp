@@ -82,7 +82,7 @@ void add_lines(SavedRun& run, const Manifest& state, const ExportOrder& order, W
     Joint joint;
   };
   Spill<End> ends(2 * state.agents / order.selection.parts);
-  for_each_joint(run, state, order, workers, [&](const Joint& joint) {
+  for_each_joint(run, state, order, workers, [&](const Joint& joint, const Table&) {
     ends.add({joint.id, joint});
     if (joint.parent && joint.parent != joint.id) ends.add({joint.parent, joint});
   });

@@ -9,15 +9,18 @@ struct Joint {
   Id id;
   Id parent;  ///< none in a root
   Vec3 position;
-  float diameter = 1;
+  float diameter = 0;  ///< NaN if it is not known
   int32_t type = 0;
 };
 
 /// Whether any kind has the parent field, as a single Id.
 bool has_links(const World& world, const LinkFields& fields);
 
+/// The fields of a kind that may give its thickness. It is known if there is exactly one.
+std::vector<const Field*> thickness_fields(const Table& table, const LinkFields& names);
+
 /// Calls `visit` for each agent of the order's kinds, box and part, on this thread. No sample is taken.
 void for_each_joint(SavedRun& run, const Manifest& state, const ExportOrder& order, Workers& workers,
-                    const std::function<void(const Joint&)>& visit);
+                    const std::function<void(const Joint&, const Table& kind)>& visit);
 
 }  // namespace halo

@@ -2,10 +2,11 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <set>
 
 #include "output/import/row_source.hpp"
-#include "output/tables/scalars.hpp"
+#include "output/tables/csv_text.hpp"
 
 namespace halo {
 namespace {
@@ -19,18 +20,18 @@ class CsvReader {
   CsvReader(const CsvReader&) = delete;
   ~CsvReader() { csv_free(&parser_); }
 
-  /// Moves to the next record. False at the end.
+  /// Moves to the next record that is not all empty cells. False at the end.
   bool next() {
-    count_ = 0;
-    for (complete_ = false; !complete_ && std::getline(*input_.text, text_, '\n');) {
-      if (++line_ == 1 && text_.starts_with("\xEF\xBB\xBF")) text_.erase(0, 3);
-      text_ += '\n';
-      if (csv_parse(&parser_, text_.data(), text_.size(), on_cell, on_record, this) != text_.size())
-        fail("a quote is out of place");
+    while (next_record()) {
+      if (!std::ranges::all_of(cells(), &std::string::empty)) return true;
     }
-    if (input_.text->bad()) fail("the file cannot be read");
-    if (!complete_ && csv_fini(&parser_, nullptr, nullptr, nullptr) != 0) fail("a quote is never closed");
-    return complete_;
+    return false;
+  }
+
+  /// The place of a cell in this record, or else the number of cells.
+  size_t place_of(std::string_view name) const {
+    const auto is_it = [&](const std::string& cell) { return boost::iequals(cell, name); };
+    return std::ranges::find_if(cells(), is_it) - cells().begin();
   }
 
   std::span<const std::string> cells() const { return std::span(cells_).first(count_); }
@@ -42,6 +43,19 @@ class CsvReader {
   }
 
  private:
+  bool next_record() {
+    count_ = 0;
+    for (complete_ = false; !complete_ && std::getline(*input_.text, text_, '\n');) {
+      if (++line_ == 1 && text_.starts_with("\xEF\xBB\xBF")) text_.erase(0, 3);
+      text_ += '\n';
+      if (csv_parse(&parser_, text_.data(), text_.size(), on_cell, on_record, this) != text_.size())
+        fail("a quote is out of place, or the file is not UTF-8 text with commas between its values");
+    }
+    if (input_.text->bad()) fail("the file cannot be read");
+    if (!complete_ && csv_fini(&parser_, nullptr, nullptr, nullptr) != 0) fail("a quote is never closed");
+    return complete_;
+  }
+
   static void on_cell(void* text, size_t size, void* self) {
     auto& reader = *static_cast<CsvReader*>(self);
     if (reader.count_ == reader.cells_.size()) reader.cells_.emplace_back();
@@ -64,81 +78,123 @@ class Sheet {
   Sheet(const ImportTables& tables, CsvInput input) : reader_(std::move(input)) {
     if (!reader_.next()) reader_.fail("the file is empty; it must start with the names of its columns");
     names_.assign(reader_.cells().begin(), reader_.cells().end());
-    kind_column_ = std::ranges::find(names_, "kind") - names_.begin();
-    numbered_ = reader_.input().group == Table::Group::agents && std::ranges::count(names_, "id") == 0;
-    std::set<std::string> known{"kind"};
-    for (const Table& table : tables.tables) {
-      if (table.group == reader_.input().group) add(tables, table, known);
+    try {
+      match_header(tables);
+    } catch (const BadInput& error) {
+      reader_.fail(error.what());
     }
-    for (const std::string& name : names_) {
-      if (std::ranges::count(names_, name) > 1) reader_.fail(fmt::format("column '{}' is there twice", name));
-      if (!known.contains(name))
-        reader_.fail(fmt::format("the model has no column '{}'; it has {}", name, fmt::join(known, ", ")));
-    }
-    if (kind_column_ == names_.size() && kinds_.size() != 1)
-      reader_.fail("add a column 'kind', with one of " + kind_names());
   }
 
   /// False at the end.
   bool read_row(const RowSource::Take& take) {
     if (!reader_.next()) return false;
-    const std::span<const std::string> cells = reader_.cells();
-    if (cells.size() != names_.size())
-      reader_.fail(fmt::format("it has {} values for {} columns", cells.size(), names_.size()));
-    const Kind& kind = kind_of(cells);
-    row_.clear();
-    row_.append(kind.default_row);
-    if (numbered_) store(row_.data(), Id{0, ++rows_});
-    for (size_t index = 0; index < cells.size(); ++index) {
-      if (index != kind_column_) read_cell(kind, index, cells[index]);
+    RowSource::Row row{.number = reader_.line()};
+    try {
+      fill(row, reader_.cells());
+    } catch (const BadInput& error) {
+      reader_.fail(error.what());
     }
-    take({kind.table, row_, reader_.line()});
+    take(row);
     return true;
   }
 
  private:
-  struct Target {
-    std::optional<Column> column;
-    bool needed = false;
-  };
+  enum class Role : uint8_t { field, kind, export_name, ignored };
   struct Kind {
     const Table* table;
+    std::string name;  ///< as an export writes it
+    Columns columns;
     Bytes default_row;
-    std::vector<Target> targets;  ///< for each of the file's columns
+    std::vector<std::optional<Target>> targets;  ///< for each of the file's columns
+    bool is_numbered = false;                    ///< there are no ids, so agents get 1, 2, 3 and so on
   };
 
-  void add(const ImportTables& tables, const Table& table, std::set<std::string>& known) {
-    Kind& kind =
-        kinds_.emplace_back(Kind{&table, tables.default_row(table), std::vector<Target>(names_.size())});
-    for (const Column& column : columns_of(table)) {
-      known.insert(column.name);
-      const size_t index = std::ranges::find(names_, column.name) - names_.begin();
-      if (index < names_.size()) {
-        kind.targets[index] = {column, tables.needs(table, column)};
-      } else if (tables.needs(table, column)) {
-        reader_.fail(fmt::format("column '{}' is missing", column.name));
+  void match_header(const ImportTables& tables) {
+    for (const Table& table : tables.tables) {
+      if (table.group != reader_.input().group) continue;
+      kinds_.push_back(
+          {&table, defused(table.name), Columns(tables.model->world, table), tables.default_row(table)});
+    }
+    for (const std::string& name : names_) roles_.push_back(match_column(name));
+    if (std::ranges::count(roles_, Role::kind) > 1) throw BadInput("column 'kind' is there twice");
+    kind_column_ = std::ranges::find(roles_, Role::kind) - roles_.begin();
+    for (Kind& kind : kinds_) {
+      std::vector<Target> given;
+      for (const std::optional<Target>& target : kind.targets) {
+        if (target) given.push_back(*target);
+      }
+      kind.columns.check(given);
+      kind.is_numbered =
+          kind.table->group == Table::Group::agents && std::ranges::none_of(given, &Target::is_own_id);
+    }
+    if (kind_column_ == names_.size() && kinds_.size() != 1)
+      throw BadInput("add a column 'kind', with one of " + kind_names());
+  }
+
+  /// A name that any kind spells so is no other kind's name in another case.
+  Role match_column(const std::string& name) {
+    bool is_exact = false, is_known = false;
+    for (Kind& kind : kinds_) {
+      const std::optional<Target>& target = kind.targets.emplace_back(kind.columns.column(name));
+      is_known |= target.has_value();
+      is_exact |= target && target->field.name == name;
+    }
+    for (Kind& kind : kinds_) {
+      std::optional<Target>& target = kind.targets.back();
+      if (is_exact && target && target->field.name != name) target.reset();
+    }
+    if (is_known) return Role::field;
+    if (boost::iequals(name, "kind")) return Role::kind;
+    if (boost::iequals(name, export_column)) return Role::export_name;
+    if (is_index_column(name)) return Role::ignored;
+    std::set<std::string> known{"kind"};
+    for (const Kind& kind : kinds_) {
+      for (const Target& target : kind.columns.all()) known.insert(target.field.name);
+    }
+    const bool is_any_known =
+        std::ranges::any_of(names_, [&](const auto& one) { return known.contains(one); });
+    throw BadInput(fmt::format("{}the model has no column '{}'; it has {}",
+                               is_any_known ? ""
+                                            : "the file must be UTF-8 text that begins with the names of its "
+                                              "columns, separated by commas, but ",
+                               printable(name), fmt::join(known, ", ")));
+  }
+
+  void fill(RowSource::Row& row, std::span<const std::string> cells) {
+    if (cells.size() != names_.size())
+      throw BadInput(fmt::format("it has {} values for {} columns", cells.size(), names_.size()));
+    const Kind& kind = kind_of(cells);
+    row_.clear();
+    row_.append(kind.default_row);
+    if (kind.is_numbered) store(row_.data(), Id{0, ++rows_});
+    row.spelling.has_numbered_id = kind.is_numbered;
+    for (size_t index = 0; index < cells.size(); ++index) {
+      const std::string& text = cells[index];
+      if (const std::optional<Target>& target = kind.targets[index]) {
+        target->read(text, 0, row_.data(), row.spelling);
+      } else if (is_gap(text) || text == "nan") {  // pandas writes NaN and gaps alike
+        continue;
+      } else if (roles_[index] == Role::field) {
+        throw BadInput(fmt::format("column '{}' must be empty, since {} has no such field", names_[index],
+                                   kind.table->name));
+      } else if (const std::string& expected = reader_.input().export_name;
+                 roles_[index] == Role::export_name && !expected.empty() && text != expected) {
+        throw BadInput(
+            "this agent is of another export than the first. To mix exports, drop the column 'export'");
       }
     }
+    row.table = kind.table;
+    row.bytes = row_;
   }
 
   const Kind& kind_of(std::span<const std::string> cells) const {
     if (kind_column_ == names_.size()) return kinds_[0];
+    const std::string& text = cells[kind_column_];
+    if (const auto kind = std::ranges::find(kinds_, text, &Kind::name); kind != kinds_.end()) return *kind;
     for (const Kind& kind : kinds_) {
-      if (kind.table->name == cells[kind_column_]) return kind;
+      if (kind.table->name == text) return kind;
     }
-    reader_.fail(fmt::format("the model has no kind '{}'; it has {}", cells[kind_column_], kind_names()));
-  }
-
-  void read_cell(const Kind& kind, size_t index, const std::string& text) {
-    const auto& [column, needed] = kind.targets[index];
-    if (text.empty() && !needed) return;
-    if (!column)
-      reader_.fail(fmt::format("column '{}' must be empty, since {} has no such field", names_[index],
-                               kind.table->name));
-    if (!parse_scalar(text, column->scalar, &row_[column->offset])) {
-      reader_.fail(fmt::format("column '{}' must be {}, not '{:.40}'", names_[index],
-                               describe_scalar(column->scalar), text));
-    }
+    throw BadInput(fmt::format("the model has no kind '{}'; it has {}", printable(text), kind_names()));
   }
 
   std::string kind_names() const {
@@ -149,8 +205,8 @@ class Sheet {
 
   CsvReader reader_;
   std::vector<std::string> names_;
+  std::vector<Role> roles_;
   size_t kind_column_ = 0;
-  bool numbered_ = false;  ///< there are no ids, so agents get 1, 2, 3 and so on
   uint64_t rows_ = 0;
   std::vector<Kind> kinds_;
   Bytes row_;
@@ -179,6 +235,22 @@ class CsvRows final : public RowSource {
 };
 
 }  // namespace
+
+CsvHead peek_at_csv(CsvInput input) {
+  CsvReader reader(std::move(input));
+  CsvHead head;
+  if (!reader.next()) return head;
+  const size_t columns = reader.cells().size(), id = reader.place_of("id");
+  const size_t export_name = reader.place_of(export_column);
+  // Agents that a user has added have no export's name.
+  while (head.export_name.empty() && reader.next() && reader.cells().size() == columns) {
+    if (id < columns && !head.first_id) head.first_id = spelling_of_id(reader.cells()[id]);
+    if (export_name == columns) break;
+    if (const std::string& text = reader.cells()[export_name]; !is_gap(text) && text != "nan")
+      head.export_name = text;
+  }
+  return head;
+}
 
 std::unique_ptr<RowSource> csv_rows(const ImportTables& tables, std::vector<CsvInput> inputs) {
   return std::make_unique<CsvRows>(tables, std::move(inputs));

@@ -69,11 +69,15 @@ std::optional<std::pair<DuplicateFinder::Row, DuplicateFinder::Row>> DuplicateFi
     batch.loaded.pop_back();
   };
   for (size_t index = 0; index < batches_.size(); ++index) offer_next_of(index);
+  std::optional<Row> owner;  // of the latest id
   while (!heads.empty()) {
     const auto [row, index] = heads.top();
     heads.pop();
     offer_next_of(index);
-    if (!heads.empty() && heads.top().first.id == row.id) return std::pair(row, heads.top().first);
+    const bool is_owned = owner && owner->id == row.id;
+    if (row.link != nullptr && !is_owned) return std::pair(row, row);
+    if (row.link == nullptr && is_owned) return std::pair(*owner, row);
+    if (row.link == nullptr) owner = row;
   }
   return std::nullopt;
 }

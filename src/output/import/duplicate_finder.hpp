@@ -1,4 +1,5 @@
-// Finds an id that two rows of an import share, in a fixed amount of memory.
+// Finds an id that two rows of an import share, or a link to an id that none has, in a fixed amount of
+// memory.
 //
 // Ids are sorted in batches. All batches but the last go to an unnamed temporary file, and they are merged at
 // the end.
@@ -20,15 +21,21 @@ class DuplicateFinder {
     Id id;
     uint64_t number = 0;  ///< in its table
     const Table* table = nullptr;
+    const Field* link = nullptr;  ///< the field that leads to `id`; null if that is the row's own
 
-    auto operator<=>(const Row&) const = default;
+    /// An id's own rows come before the links to it.
+    auto operator<=>(const Row& other) const {
+      return std::tuple(id, link != nullptr, number) <=>
+             std::tuple(other.id, other.link != nullptr, other.number);
+    }
+    bool operator==(const Row& other) const { return std::is_eq(*this <=> other); }
   };
 
   explicit DuplicateFinder(size_t batch_rows = size_t{1} << 19) : batch_rows_(batch_rows) {}
 
   /// Both throw std::system_error if the temporary file fails.
   void add(const Row& row);
-  /// The first two rows of the least id that has several.
+  /// Of the least id that is at fault: its first two rows, or else twice the first link to it.
   std::optional<std::pair<Row, Row>> find() &&;
 
  private:

@@ -2,9 +2,9 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include <cmath>
 #include <deque>
 #include <numeric>
+#include <set>
 
 #include "output/import/apart.hpp"
 #include "output/import/row_source.hpp"
@@ -15,12 +15,15 @@ namespace halo {
 namespace {
 
 constexpr uint64_t batch_bytes = uint64_t{4} << 20;
+constexpr size_t most_text_bytes = 256;
 constexpr uint64_t most_provenance_bytes = uint64_t{256} << 20;
 
 /// What each row follows in the child's output.
 struct RowHead {
   uint64_t table = 0;  ///< in ImportTables::tables
   uint64_t number = 0;
+  Spelling spelling;
+  uint32_t unused = 0;
 };
 
 std::string path_of(const Table& table) { return fmt::format("/{}/{}", name_of(table.group), table.name); }
@@ -35,7 +38,7 @@ class Hdf5Reader {
       const hdf5::Group root = hdf5::Group::open_file(path);
       const std::vector<std::string> present = root.names();
       if (std::ranges::count(present, "agents") == 0) fail("it has no group 'agents'");
-      for (const Table::Group group : {Table::Group::messages, Table::Group::agents, Table::Group::grids}) {
+      for (const Table::Group group : reading_order) {
         if (std::ranges::count(present, name_of(group)) != 0) open(group, root.open_group(name_of(group)));
       }
     });
@@ -67,9 +70,9 @@ class Hdf5Reader {
 
  private:
   struct Source {
-    const Field* field;
+    Target target;
     hdf5::Dataset dataset;
-    bool plain_ids = false;  ///< one number for each id
+    bool plain_ids = false;  ///< one number or text for each id
   };
   struct Input {
     const Table* table;
@@ -111,72 +114,160 @@ class Hdf5Reader {
     const auto& voxels = tables_.model->world.grids[table.index].voxels;
     const hdf5::Shape shape(voxels.rbegin(), voxels.rend());
     Input input{.table = &table, .rows = shape[0]};
-    input.sources.push_back(
-        {table.find("value"), parent.open_dataset(hdf5::escaped(table.name), Scalar::f64)});
-    if (input.sources[0].dataset.shape() != shape)
-      fail(fmt::format("its shape must be ({}): z, y, x", fmt::join(shape, ", ")));
+    hdf5::Dataset dataset = parent.open_dataset(hdf5::escaped(table.name), Scalar::f64);
+    input.sources.push_back({Target{*table.find("value")}, std::move(dataset)});
+    const hdf5::Shape given = input.sources[0].dataset.shape();
+    if (given != shape) {
+      fail(fmt::format(
+          "it has ({}) voxels along x, y and z, and needs ({}). A file has its axes in the order z, y, x",
+          fmt::join(given.rbegin(), given.rend(), ", "), fmt::join(voxels, ", ")));
+    }
     return input;
   }
 
+  /// A dataset is a whole field, or one of the columns that a CSV file could have.
   Input open_table(const Table& table, const hdf5::Group& group) {
+    const Columns columns(tables_.model->world, table);
     Input input{&table};
-    const std::vector<std::string> names = group.names();
-    input.numbered = table.group == Table::Group::agents && std::ranges::count(names, "id") == 0;
-    for (size_t index = input.numbered ? 1 : 0; index < table.head_fields; ++index) {
-      if (std::ranges::count(names, table.fields[index].name) == 0)
-        fail(fmt::format("dataset '{}' is missing", table.fields[index].name));
-    }
-    for (const std::string& name : names) {
+    std::vector<Target> given;
+    for (const std::string& name : group.names()) {
+      if (name == export_column || is_index_column(name)) continue;
       place_ = fmt::format("{}/{}", path_of(table), name);
-      const Field* field = table.find(name);
-      if (field == nullptr) fail("the model has no such field");
-      Source& source = input.sources.emplace_back(Source{field, group.open_dataset(name, field->scalar)});
-      const hdf5::Shape shape = source.dataset.shape();
-      if (shape.empty()) fail("it must have a row for each agent");
-      if (input.sources.size() == 1) input.rows = shape[0];
-      if (shape[0] != input.rows)
-        fail(fmt::format("it has {} rows, and '{}' has {}", shape[0], names[0], input.rows));
-      const uint64_t width =
-          std::accumulate(shape.begin() + 1, shape.end(), uint64_t{1}, [](uint64_t a, uint64_t b) {
-            return std::min<uint64_t>(a, 1 << 30) * std::min<uint64_t>(b, 1 << 30);
-          });
-      source.plain_ids = field->scalar == Scalar::id && width == field->count;
-      if (width != hdf5::width_of(*field) && !source.plain_ids) {
-        fail(fmt::format("it has {} numbers in a row, and needs {}", width, hdf5::width_of(*field)));
+      std::optional<Target> target = columns.whole_field(name);
+      if (!target) target = columns.column(name);
+      if (!target) {
+        std::set<std::string> known;
+        for (const Target& column : columns.all()) known.insert(column.field.name);
+        fail(fmt::format("the model has no such field or column; it has {}", fmt::join(known, ", ")));
+      }
+      given.push_back(*target);
+      check_shape(
+          input, input.sources.emplace_back(Source{*target, group.open_dataset(name, target->field.scalar)}));
+    }
+    place_ = path_of(table);
+    const auto gives_position = [](const Target& target) {
+      return target.field.offset - offsetof(AgentHead, position) < sizeof(Vec3);
+    };
+    const bool is_of_agents = table.group == Table::Group::agents;
+    if (is_of_agents && std::ranges::none_of(given, gives_position))
+      fail("'position' is missing, and so are x, y and z");
+    try {
+      columns.check(given);
+    } catch (const BadInput& error) {
+      fail(error.what());
+    }
+    input.numbered = is_of_agents && std::ranges::none_of(given, &Target::is_own_id);
+    return input;
+  }
+
+  void check_shape(Input& input, Source& source) const {
+    const Field& field = source.target.field;
+    const hdf5::Shape shape = source.dataset.shape();
+    if (shape.empty()) fail("it must have a row for each agent");
+    if (input.sources.size() == 1) input.rows = shape[0];
+    if (shape[0] != input.rows) {
+      fail(fmt::format("it has {} rows, and '{}' has {}", shape[0], input.sources[0].target.field.name,
+                       input.rows));
+    }
+    const uint64_t width =
+        std::accumulate(shape.begin() + 1, shape.end(), uint64_t{1}, [](uint64_t a, uint64_t b) {
+          return std::min<uint64_t>(a, 1 << 30) * std::min<uint64_t>(b, 1 << 30);
+        });
+    source.plain_ids = field.scalar == Scalar::id && width == field.count;
+    if (width != hdf5::width_of(field) && !source.plain_ids)
+      fail(fmt::format("it has {} numbers in a row, and needs {}", width, hdf5::width_of(field)));
+    if (source.dataset.text_bytes() > most_text_bytes) fail("its texts are too long to be numbers or ids");
+    if (field.scalar == Scalar::id && !source.plain_ids &&
+        (source.dataset.holds_floats() || source.dataset.text_bytes() != 0))
+      fail("the halves of an id must be 64-bit whole numbers, with none left out");
+  }
+
+  /// Some rows of one table, as they are filled.
+  struct Batch {
+    const Table& table;
+    uint64_t first = 0;
+    Bytes rows;
+    std::vector<Spelling> spellings;  ///< one for each row
+  };
+
+  /// False if a number needs a closer look.
+  static bool copy_numbers(Source& source, Batch& batch) {
+    const Field& field = source.target.field;
+    const size_t count = batch.spellings.size();
+    if (source.dataset.holds_floats() && field.scalar != Scalar::f32 && field.scalar != Scalar::f64)
+      return false;
+    Bytes values(count * field.bytes);
+    try {
+      source.dataset.read(batch.first, count, values.data());
+    } catch (const hdf5::Error&) {
+      if (field.scalar == Scalar::id && !source.plain_ids) throw;
+      return false;
+    }
+    if (field.scalar == Scalar::boolean && *std::ranges::max_element(values) > std::byte{1}) return false;
+    for (size_t index = 0; index < count; ++index) {
+      std::byte* const to = &batch.rows[index * batch.table.row_bytes + field.offset];
+      if (!source.plain_ids) std::copy_n(&values[index * field.bytes], field.bytes, to);
+      for (size_t item = 0; source.plain_ids && item < field.count; ++item) {
+        const Id id{0, load<uint64_t>(&values[(index * field.count + item) * sizeof(uint64_t)])};
+        store(to + item * sizeof(Id), id);
+        source.target.note_numbered(id, batch.spellings[index]);
       }
     }
-    return input;
+    return true;
   }
 
-  Bytes read_values(const Input& input, Source& source, uint64_t count) {
-    place_ = fmt::format("{}/{}", path_of(*input.table), source.field->name);
-    Bytes values(count * source.field->bytes);
-    if (source.plain_ids) {
-      std::vector<uint64_t> numbers(count * source.field->count);
-      source.dataset.read(input.next, count, numbers.data());
-      values.clear();
-      for (const uint64_t number : numbers) put(values, Id{0, number});
-    } else {
-      source.dataset.read(input.next, count, values.data());
+  /// Reads each value as a CSV file's cell with `text_of(index)`.
+  void read_cells(const Target& target, Batch& batch,
+                  const std::function<std::string_view(size_t)>& text_of) {
+    const size_t width = target.field.count;
+    for (size_t row = 0; row < batch.spellings.size(); ++row) {
+      try {
+        for (size_t item = 0; item < width; ++item) {
+          target.read(text_of(row * width + item), item, &batch.rows[row * batch.table.row_bytes],
+                      batch.spellings[row]);
+        }
+      } catch (const BadInput& error) {
+        place_ = fmt::format("{}, row {}", path_of(batch.table), batch.first + row);
+        fail(error.what());
+      }
     }
-    if (source.field->scalar == Scalar::boolean && *std::ranges::max_element(values) > std::byte{1})
-      fail("it may hold only 0 and 1");
-    return values;
+  }
+
+  void read_source(Source& source, Batch& batch) {
+    place_ = fmt::format("{}/{}", path_of(batch.table), source.target.field.name);
+    const size_t rows = batch.spellings.size(), values = rows * source.target.field.count;
+    if (const size_t bytes = source.dataset.text_bytes(); bytes != 0) {
+      std::string texts(values * bytes, '\0');
+      source.dataset.read_text(batch.first, rows, texts.data());
+      read_cells(source.target, batch, [&](size_t index) {
+        const std::string_view text = std::string_view(texts).substr(index * bytes, bytes);
+        return text.substr(0, text.find_last_not_of(std::string_view("\0 ", 2)) + 1);
+      });
+    } else if (!copy_numbers(source, batch)) {
+      std::vector<double> numbers(values);
+      source.dataset.read_as(Scalar::f64, batch.first, rows, numbers.data());
+      std::string text;
+      // With its point, a number that may have been rounded is refused as a whole number.
+      const char* const form = source.dataset.holds_floats() ? "{:#}" : "{}";
+      read_cells(source.target, batch, [&](size_t index) -> std::string_view {
+        return text = fmt::format(fmt::runtime(form), numbers[index]);
+      });
+    }
   }
 
   void read_rows(Input& input, const Take& take) {
     const Table& table = *input.table;
     const uint64_t count = std::min(input.rows - input.next, batch_bytes / table.row_bytes + 1);
-    std::vector<Bytes> values;
-    for (Source& source : input.sources) values.push_back(read_values(input, source, count));
+    Batch batch{table, input.next, {}, std::vector(count, Spelling{.has_numbered_id = input.numbered})};
     Bytes row = tables_.default_row(table);
     for (uint64_t index = 0; index < count; ++index) {
       if (input.numbered) store(row.data(), Id{0, ++numbered_agents_});
-      for (size_t source = 0; source < values.size(); ++source) {
-        const Field& field = *input.sources[source].field;
-        std::copy_n(&values[source][index * field.bytes], field.bytes, &row[field.offset]);
-      }
-      take({&table, row, input.next++});
+      batch.rows.append(row);
+    }
+    for (Source& source : input.sources) read_source(source, batch);
+    for (uint64_t index = 0; index < count; ++index) {
+      const ByteView bytes(&batch.rows[index * table.row_bytes], table.row_bytes);
+      take({&table, bytes, input.next++, batch.spellings[index]});
     }
   }
 
@@ -190,7 +281,6 @@ class Hdf5Reader {
     for (int32_t y = 0; y < voxels[1]; ++y) {
       for (int32_t x = 0; x < voxels[0]; ++x) {
         const VoxelRow row{.voxel = {x, y, z}, .value = *value++};
-        if (std::isnan(row.value)) continue;  // as an export leaves the voxels outside its box
         take({input.table, std::as_bytes(std::span(&row, 1)), static_cast<uint64_t>(z)});
       }
     }
@@ -220,7 +310,7 @@ class SpilledRows final : public RowSource {
     const Table& table = tables_.tables.at(head.table);
     row_.resize(table.row_bytes);
     if (std::fread(row_.data(), row_.size(), 1, rows_.get()) != 1) fail();
-    take({&table, row_, head.number});
+    take({&table, row_, head.number, head.spelling});
     return true;
   }
 
@@ -280,7 +370,7 @@ std::function<std::unique_ptr<RowSource>()> hdf5_rows(const ImportTables& tables
     Hdf5Reader reader(tables, path);
     out.expect_room_for(reader.bytes());
     const RowSource::Take take = [&](const RowSource::Row& row) {
-      const RowHead head{static_cast<uint64_t>(row.table - tables.tables.data()), row.number};
+      const RowHead head{static_cast<uint64_t>(row.table - tables.tables.data()), row.number, row.spelling};
       out.write(&head, sizeof head);
       out.write(row.bytes.data(), row.bytes.size());
     };

@@ -2,14 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <climits>
-#include <fstream>
-
 #include "agents/moves.hpp"
 #include "base/checksum.hpp"
 #include "output/import/meters.hpp"
 #include "output/import/parcel_maker.hpp"
-#include "output/output_file.hpp"
 #include "output/tables/provenance.hpp"
 
 namespace halo {
@@ -17,112 +13,63 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::shared_ptr<std::istream> open_input(const fs::path& path) {
-  std::error_code error;
-  auto file = std::make_shared<std::ifstream>();
-  if (fs::is_regular_file(path, error)) file->open(path, std::ios::binary);
-  if (!file->is_open()) throw BadInput(fmt::format("cannot read the file {}", path.string()));
-  return file;
-}
-
-uint64_t checksum_of_file(const fs::path& path) {
-  const std::shared_ptr<std::istream> file = open_input(path);
-  std::string block(size_t{1} << 20, '\0');
-  Bytes sums;
-  while (file->read(block.data(), std::ssize(block)).gcount() != 0)
-    put(sums, checksum(view_of(block).first(file->gcount())));
-  return checksum(sums);
-}
-
-bool is_hdf5(const fs::path& path) {
-  std::string start(4, '\0');
-  open_input(path)->read(start.data(), std::ssize(start));
-  return start == "\x89HDF";
-}
-
-/// One of a CSV file's other files, which `called_after` names. It may lie beside the file, or beside a link
-/// on the way from `path` to it. Throws BadInput if there are several that differ.
-std::optional<fs::path> find_beside(const fs::path& path,
-                                    const std::function<fs::path(const fs::path&)>& called_after) {
-  std::optional<fs::path> found;
-  for (const fs::path& name : names_along_links(path)) {
-    const fs::path file = called_after(name);
-    if (file.filename().native().size() > NAME_MAX || !fs::exists(file)) continue;
-    if (found && !fs::equivalent(*found, file) && checksum_of_file(*found) != checksum_of_file(file)) {
-      throw BadInput(fmt::format(
-          "{} leads to {}, and each has the files of an export beside it: {} and {} differ. Remove the one "
-          "that does not belong to these agents, or import a copy of them",
-          path.string(), name.string(), found->string(), file.string()));
-    }
-    found = file;
-  }
-  return found;
-}
-
-/// An HDF5 file, or a CSV file with those beside it.
-class InputFiles {
+/// Passes on the rows of the files, and learns of them what a run must know before it starts.
+class Survey final : public RowSource {
  public:
-  InputFiles(const ModelPtr& model, const fs::path& path)
-      : path_(path), is_hdf5_(is_hdf5(path_)), tables_(model), hash_(current_hash()) {
-    if (is_hdf5_) {
-      provenance_ = hdf5_provenance(path_);
-    } else if (const auto file = find_beside(path_, provenance_beside)) {
-      const std::string text(std::istreambuf_iterator<char>(*open_input(*file)), {});
-      provenance_ = Provenance::parse(text, *file);
-    }
-    if (provenance_) tables_.number_messages_as(provenance_->messages);
-    if (is_hdf5_) hdf5_rows_ = hdf5_rows(tables_, path_);
+  explicit Survey(const InputFiles& files) : rows_(files.rows()) {}
+
+  bool read(const Take& take) override {
+    return rows_->read([&](const Row& row) {
+      counts.add(row);
+      if (row.table->group == Table::Group::agents) {
+        salt.add(load<AgentHead>(row.bytes.data()).id);
+        has_id_in_full |= !row.spelling.has_numbered_id;
+      }
+      take(row);
+    });
+  }
+  std::string where(const Table& table, uint64_t number) const override {
+    return rows_->where(table, number);
   }
 
-  const std::optional<Provenance>& provenance() const { return provenance_; }
-  const std::string& hash() const { return hash_; }
-
-  /// From the start. It must not outlive this, nor be used after the next call.
-  std::unique_ptr<RowSource> rows() const {
-    return is_hdf5_ ? hdf5_rows_() : csv_rows(tables_, csv_inputs());
-  }
-
-  void check_unchanged() const {
-    if (current_hash() != hash_) throw BadInput(fmt::format("{} changed while it was read", path_.string()));
-  }
+  InputFiles::Counts counts;
+  FreshSalt salt;
+  bool has_id_in_full = false;
 
  private:
-  /// The file of agents, and those beside it that the model has a use for.
-  std::vector<CsvInput> csv_inputs() const {
-    std::vector<CsvInput> inputs;
-    for (const Table::Group group : {Table::Group::messages, Table::Group::agents, Table::Group::grids}) {
-      if (tables_of(tables_.model->world, group).empty()) continue;
-      const auto called_after = [group](const fs::path& name) { return beside(name, name_of(group)); };
-      const auto file = group == Table::Group::agents ? path_ : find_beside(path_, called_after);
-      if (file) inputs.push_back({group, *file, open_input(*file)});
-    }
-    return inputs;
-  }
-
-  std::string current_hash() const {
-    if (is_hdf5_) return fmt::format("{:016x}", checksum_of_file(path_));
-    std::string hash;
-    for (const CsvInput& input : csv_inputs()) hash += fmt::format("{:016x}", checksum_of_file(input.name));
-    if (const auto file = find_beside(path_, provenance_beside))
-      hash += fmt::format("{:016x}", checksum_of_file(*file));
-    return hash;
-  }
-
-  fs::path path_;
-  bool is_hdf5_;
-  ImportTables tables_;
-  std::string hash_;
-  std::optional<Provenance> provenance_;
-  std::function<std::unique_ptr<RowSource>()> hdf5_rows_;
+  std::unique_ptr<RowSource> rows_;
 };
 
-uint64_t fresh_salt_of(const InputFiles& files) {
-  FreshSalt salt;
-  const RowSource::Take take = [&](const RowSource::Row& row) {
-    if (row.table->group == Table::Group::agents) salt.add(load<AgentHead>(row.bytes.data()).id);
+/// Agents that a user has taken out of an export lose their messages, as if they had died.
+ParcelMaker::Strays strays_of(const InputFiles& files) {
+  return files.are_agents_edited() ? ParcelMaker::Strays::drop : ParcelMaker::Strays::refuse;
+}
+
+/// For a run that starts at a later step than 0 from files that are not the whole state of that step. Returns
+/// a warning if the user can have meant that, and otherwise throws BadInput, unless they are taken as is.
+std::string explain_new_start(const World& world, const InputFiles& files, const Survey& survey,
+                              const fs::path& path, uint64_t step, Incomplete incomplete) {
+  const std::optional<Provenance>& origin = files.provenance();
+  if (!origin && survey.salt.value() == 0 && world.readings.empty()) return "";
+  const bool of_this_step = origin && origin->step == step;
+  const bool has_readings = of_this_step && !(origin->observed.empty() && origin->conditions.empty());
+  const auto cause = [&] {
+    if (!origin) return "has no provenance";
+    if (!of_this_step) return "is an export of another step";
+    if (!origin->salt) return "is from an earlier release, and its origin is unknown";
+    return "does not have the digest of its step (it is partial or edited, or the model differs)";
   };
-  for (const std::unique_ptr<RowSource> rows = files.rows(); rows->read(take);) continue;
-  return salt.value();
+  const std::string text = fmt::format(
+      "{} {}, so a run from it at step {} continues no other: it may draw other random numbers{}.",
+      path.string(), cause(), step,
+      world.readings.empty() || has_readings ? "" : ", and it starts with no readings and no condition met");
+  const bool is_users_own = !origin && !survey.has_id_in_full;
+  const bool is_knowingly_changed = of_this_step && files.belong_together() && !origin->digest.empty();
+  if (is_users_own || is_knowingly_changed) return text;
+  refuse_unless_as_is(incomplete, origin && !of_this_step
+                                      ? fmt::format("{} Give --from-step {}", text, origin->step)
+                                      : text + " Go on with --from the run's folder or an archive");
+  return text;
 }
 
 /// Gives a parcel's kinds, messages and grids the numbers that they have in `world`. Leaves out its globals.
@@ -191,7 +138,7 @@ std::function<Bytes()> parcels_of(const ModelPtr& model, const std::shared_ptr<c
   return [model, reading] {
     if (!reading->maker) {
       reading->rows = reading->files->rows();
-      reading->maker.emplace(*model, *reading->rows);
+      reading->maker.emplace(*model, *reading->rows, strays_of(*reading->files));
     }
     Bytes parcel = reading->maker->next();
     if (parcel.empty()) reading->files->check_unchanged();
@@ -228,9 +175,10 @@ std::string digest_of(const World& world, const std::function<Bytes()>& next_par
 
 }  // namespace
 
-Import import_file(const ModelPtr& model, const fs::path& path, uint64_t seed, uint64_t step) {
+Import import_file(const ModelPtr& model, const fs::path& path, uint64_t seed, uint64_t step,
+                   Incomplete incomplete) {
   const World& world = model->world;
-  const auto files = std::make_shared<const InputFiles>(model, path);
+  const auto files = std::make_shared<const InputFiles>(model, path, incomplete);
   const std::optional<Provenance>& origin = files->provenance();
   const bool of_this_step = origin && origin->step == step;
   Import import{.hash = files->hash(), .meter_reach = origin ? origin->meter_reach : 0};
@@ -242,18 +190,17 @@ Import import_file(const ModelPtr& model, const fs::path& path, uint64_t seed, u
   import.read_again = read;
   import.meter_reach = std::max(import.meter_reach, reach_of_meters(*model, parcels_of(model, files)));
 
-  const bool whole =
-      of_this_step && origin->salt &&
-      origin->digest == digest_of(world, with_globals(model, import.globals, parcels_of(model, files)));
-  import.salt = whole ? origin->salt : fresh_salt_of(*files);
-  if (!whole && step != 0 && (origin || import.salt != 0 || !world.readings.empty())) {
-    import.warning = fmt::format(
-        "{} is not known to be a whole, unchanged export of step {}, so this run does not continue that one: "
-        "it may draw other random numbers{}. `--from` an archive or a run's folder continues a run.",
-        path.string(), step,
-        of_this_step || world.readings.empty() ? ""
-                                               : ", and it starts with no readings and no condition met");
+  Survey survey(*files);
+  bool whole = false;
+  if (of_this_step && origin->salt) {
+    ParcelMaker maker(*model, survey, strays_of(*files));
+    whole =
+        origin->digest == digest_of(world, with_globals(model, import.globals, [&] { return maker.next(); }));
   }
+  while (survey.read([](const RowSource::Row&) {})) continue;
+  import.summary = files->describe(survey.counts);
+  import.salt = whole ? *origin->salt : survey.salt.value();
+  if (!whole && step != 0) import.warning = explain_new_start(world, *files, survey, path, step, incomplete);
   return import;
 }
 

@@ -9,6 +9,7 @@
 #include <filesystem>
 
 #include "base/checksum.hpp"
+#include "output/import/input_files.hpp"
 #include "output/saved_run.hpp"
 
 namespace halo {
@@ -38,14 +39,15 @@ struct Import {
   std::optional<uint64_t> salt;      ///< for RunDefinition
   std::string warning;               ///< if it seems meant to continue a run, and does not
   double meter_reach = 0;            ///< as in Provenance
+  std::string summary;               ///< of what was read from files, for the user
 };
 
 /// For a run with this seed that starts at this step. Reads HDF5 if the file is that, and otherwise CSV, once
 /// now and again for the parcels. It holds about 200 MB, all messages, and a bit for each voxel. To find
-/// duplicate ids it writes 32 bytes for each agent to a temporary file, and the rows of HDF5 to another. Call
+/// duplicate ids it writes 40 bytes for each agent to a temporary file, and the rows of HDF5 to another. Call
 /// it before any key is read. Throws BadInput.
 Import import_file(const ModelPtr& model, const std::filesystem::path& path, uint64_t seed = 0,
-                   uint64_t step = 0);
+                   uint64_t step = 0, Incomplete incomplete = Incomplete::refuse);
 
 /// `model` may have other parameters or rules than the run's, and declare things in another order. Throws
 /// BadInput unless it has the same kinds, messages, grids and space.

@@ -26,9 +26,11 @@ Box box_around(Vec3 point) {
 
 }  // namespace
 
-ParcelMaker::ParcelMaker(const Model& model, RowSource& source)
+ParcelMaker::ParcelMaker(const Model& model, RowSource& source, Strays strays)
     : model_(model),
       source_(source),
+      strays_(strays),
+      ids_(source),
       voxels_seen_(model.world.grids.size()),
       substances_(substance_rules(model.world)) {}
 
@@ -46,6 +48,7 @@ Bytes ParcelMaker::next() {
 
 void ParcelMaker::read_rows() {
   ended_ = !source_.read([this](const RowSource::Row& row) {
+    ids_.add(row);
     if (row.table->group == Table::Group::messages) return take_letter(row);
     if (row.table->group == Table::Group::agents) return take_agent(row);
     take_voxel(row);
@@ -69,14 +72,12 @@ void ParcelMaker::take_letter(const RowSource::Row& row) {
 
 void ParcelMaker::take_agent(const RowSource::Row& row) {
   const Origin origin{row.table, row.number};
-  const auto [id, position] = load<AgentHead>(row.bytes.data());
-  if (!id) fail(origin, "the id is 0 or missing; every agent needs one of its own");
+  const Vec3 position = load<AgentHead>(row.bytes.data()).position;
   for (size_t axis = 0; axis < 3; ++axis) {
     if (position[axis] >= 0 && position[axis] <= model_.world.size[axis]) continue;
     fail(origin, fmt::format("{} is {}, which is not from 0 to {}", "xyz"[axis], position[axis],
                              model_.world.size[axis]));
   }
-  duplicates_.add({id, row.number, row.table});
   held_.push_back({model_.domain.place(position).value(), row.table, rows_.size()});
   rows_.append(row.bytes);
 }
@@ -86,6 +87,7 @@ void ParcelMaker::take_voxel(const RowSource::Row& row) {
   const uint32_t grid = row.table->index;
   const auto& voxels = model_.world.grids[grid].voxels;
   const auto given = load<VoxelRow>(row.bytes.data());
+  if (std::isnan(given.value)) return;  // not given, as outside an export's box or under a mask
   size_t index = 0;
   for (const size_t axis : {2, 1, 0}) {
     if (given.voxel[axis] < 0 || given.voxel[axis] >= voxels[axis]) {
@@ -139,12 +141,8 @@ void ParcelMaker::add_voxel(uint32_t grid, Voxel voxel, double value) {
 }
 
 void ParcelMaker::check_the_whole() {
-  if (const auto twice = std::move(duplicates_).find()) {
-    const auto& [first, second] = *twice;
-    fail({second.table, second.number}, fmt::format("id {} is also that of {}", to_string(first.id),
-                                                    source_.where(*first.table, first.number)));
-  }
-  if (!letters_.empty())
+  std::move(ids_).finish();
+  if (!letters_.empty() && strays_ == Strays::refuse)
     fail(letters_.begin()->second.origin, "the message is to an agent that is not there");
 }
 

@@ -6,15 +6,18 @@
 #include <map>
 
 #include "agents/substance_rule.hpp"
-#include "output/import/duplicate_finder.hpp"
+#include "output/import/id_check.hpp"
 #include "output/import/row_source.hpp"
 
 namespace halo {
 
 class ParcelMaker {
  public:
-  /// Both must outlive this.
-  ParcelMaker(const Model& model, RowSource& source);
+  /// What becomes of a message to an agent that is not there.
+  enum class Strays : uint8_t { refuse, drop };
+
+  /// `model` and `source` must outlive this.
+  ParcelMaker(const Model& model, RowSource& source, Strays strays = Strays::refuse);
 
   /// At least one parcel, then no bytes. Throws BadInput.
   Bytes next();
@@ -49,11 +52,12 @@ class ParcelMaker {
 
   const Model& model_;
   RowSource& source_;
+  Strays strays_;
   std::deque<Bytes> ready_;
   bool ended_ = false;
 
   std::map<std::tuple<Id, Id, uint32_t>, Waiting> letters_;  ///< by recipient, sender and sequence
-  DuplicateFinder duplicates_;
+  IdCheck ids_;
   Array<Held> held_;
   Bytes rows_;
   std::vector<std::span<Held>> unpacked_;  ///< parts of `held_`; no rows are read until all are packed

@@ -1,11 +1,13 @@
 #include "output/import/row_source.hpp"
 
+#include <cmath>
+
 #include "agents/float_mode.hpp"
 
 namespace halo {
 
 ImportTables::ImportTables(ModelPtr imported) : model(std::move(imported)) {
-  for (const Table::Group group : {Table::Group::messages, Table::Group::agents, Table::Group::grids}) {
+  for (const Table::Group group : reading_order) {
     for (Table& table : tables_of(model->world, group)) tables.push_back(std::move(table));
   }
 }
@@ -24,6 +26,7 @@ void ImportTables::number_messages_as(const std::vector<std::string>& types) {
 
 Bytes ImportTables::default_row(const Table& table) const {
   Bytes row(table.row_bytes, std::byte{});
+  if (table.group == Table::Group::grids) store(row.data(), VoxelRow{.value = NAN});  // not given
   if (table.group != Table::Group::agents) return row;
   // Field by field, so that the padding stays zero and an import always gives the same bytes.
   Bytes made = row;
@@ -31,14 +34,6 @@ Bytes ImportTables::default_row(const Table& table) const {
   check_float_mode();
   for (const Field& field : table.fields) std::copy_n(&made[field.offset], field.bytes, &row[field.offset]);
   return row;
-}
-
-bool ImportTables::needs(const Table& table, const Column& column) const {
-  const Field& last_of_head = table.fields[table.head_fields - 1];
-  if (column.offset >= last_of_head.offset + last_of_head.bytes) return false;
-  if (table.group != Table::Group::agents) return true;
-  return column.scalar != Scalar::id &&
-         model->world.size[(column.offset - last_of_head.offset) / sizeof(double)] > 0;
 }
 
 }  // namespace halo

@@ -5,10 +5,13 @@
 #include <istream>
 #include <memory>
 
+#include "output/import/columns.hpp"
 #include "output/tables/provenance.hpp"
-#include "output/tables/table.hpp"
 
 namespace halo {
+
+inline constexpr std::array reading_order = {Table::Group::messages, Table::Group::agents,
+                                             Table::Group::grids};
 
 class RowSource {
  public:
@@ -16,6 +19,7 @@ class RowSource {
     const Table* table = nullptr;
     ByteView bytes;       ///< valid during the call
     uint64_t number = 0;  ///< for `where`
+    Spelling spelling;
   };
   using Take = std::function<void(const Row&)>;
 
@@ -35,8 +39,6 @@ struct ImportTables {
 
   /// A row with every field at its default.
   Bytes default_row(const Table& table) const;
-  /// Whether a file must give this column. A position is not needed on a flat axis, nor is an id.
-  bool needs(const Table& table, const Column& column) const;
 
   ModelPtr model;
   std::vector<Table> tables;
@@ -46,7 +48,15 @@ struct CsvInput {
   Table::Group group = Table::Group::agents;
   std::string name;
   std::shared_ptr<std::istream> text;
+  std::string export_name;  ///< unless it is empty, a row whose export_column has another is refused
 };
+
+/// What the first rows of a file of agents tell of its origin.
+struct CsvHead {
+  std::string export_name;
+  std::optional<IdSpelling> first_id;
+};
+CsvHead peek_at_csv(CsvInput input);
 
 /// `tables` must outlive these. The inputs are read in the order given.
 std::unique_ptr<RowSource> csv_rows(const ImportTables& tables, std::vector<CsvInput> inputs);

@@ -68,6 +68,12 @@ H5T_conv_ret_t refuse_loss(H5T_conv_except_t what, hid_t, hid_t to, void*, void*
   return H5Tget_class(to) == H5T_FLOAT && !too_large ? H5T_CONV_UNHANDLED : H5T_CONV_ABORT;
 }
 
+Handle lossless_transfer() {
+  Handle transfer(H5Pcreate(H5P_DATASET_XFER));
+  checked(H5Pset_type_conv_cb(transfer, refuse_loss, nullptr));
+  return transfer;
+}
+
 /// Access properties of the class `kind` that follow no link to another file, even by way of a soft link.
 /// `met_link` is set if one is met.
 Handle within_file(hid_t kind, bool& met_link) {
@@ -241,22 +247,37 @@ void Dataset::write(const Shape& start, const Shape& count, const void* values) 
                    values));
 }
 
-void Dataset::read(uint64_t first_row, uint64_t rows, void* values) {
+void Dataset::read_stored(int64_t type, uint64_t first_row, uint64_t rows, void* values) {
   Shape size = shape(), start(size.size());
-  const Handle native = native_type_of(handle_), wanted(H5Tcopy(type_of(scalar_)));
   if (checked_rows_ < first_row + rows)
     checked_rows_ = check_stored(handle_, size, checked_rows_, first_row + rows);
   start[0] = first_row;
   size[0] = rows;
-  const Handle space = space_of(size), transfer(H5Pcreate(H5P_DATASET_XFER));
-  checked(H5Pset_type_conv_cb(transfer, refuse_loss, nullptr));
+  checked(H5Dread(handle_, type, space_of(size), part_of(handle_, start, size), lossless_transfer(), values));
+}
+
+void Dataset::read_as(Scalar scalar, uint64_t first_row, uint64_t rows, void* values) {
+  Shape size = shape();
+  size[0] = rows;
+  const Handle native = native_type_of(handle_), wanted(H5Tcopy(type_of(scalar)));
   // In two steps, since only the conversions between this processor's own types see every loss.
-  const auto count = static_cast<size_t>(checked(H5Sget_simple_extent_npoints(space)));
+  const auto count = static_cast<size_t>(checked(H5Sget_simple_extent_npoints(space_of(size))));
   std::vector<std::byte> numbers(count * std::max(H5Tget_size(native), H5Tget_size(wanted)));
   if (numbers.empty()) return;
-  checked(H5Dread(handle_, native, space, part_of(handle_, start, size), transfer, numbers.data()));
-  checked(H5Tconvert(native, wanted, count, numbers.data(), nullptr, transfer));
+  read_stored(native, first_row, rows, numbers.data());
+  checked(H5Tconvert(native, wanted, count, numbers.data(), nullptr, lossless_transfer()));
   std::copy_n(numbers.data(), count * H5Tget_size(wanted), static_cast<std::byte*>(values));
+}
+
+void Dataset::read_text(uint64_t first_row, uint64_t rows, char* texts) {
+  read_stored(Handle(H5Dget_type(handle_)), first_row, rows, texts);
+}
+
+bool Dataset::holds_floats() const { return H5Tget_class(Handle(H5Dget_type(handle_))) == H5T_FLOAT; }
+
+size_t Dataset::text_bytes() const {
+  const Handle type(H5Dget_type(handle_));
+  return H5Tget_class(type) == H5T_STRING && H5Tis_variable_str(type) == 0 ? H5Tget_size(type) : 0;
 }
 
 Group Group::create_file(const PendingPath& path) {

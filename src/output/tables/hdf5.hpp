@@ -51,9 +51,19 @@ class Dataset {
   void write(const Shape& start, const Shape& count, const void* values);
   /// Converts to this dataset's scalar, and fails for a number that does not fit. Also fails unless the file
   /// holds or defines every byte, since the library would give whatever is in memory for the rest.
-  void read(uint64_t first_row, uint64_t rows, void* values);
+  void read(uint64_t first_row, uint64_t rows, void* values) { read_as(scalar_, first_row, rows, values); }
+  void read_as(Scalar scalar, uint64_t first_row, uint64_t rows, void* values);
+  /// Gives `text_bytes` for each text, padded with zeros or spaces.
+  void read_text(uint64_t first_row, uint64_t rows, char* texts);
+
+  bool holds_floats() const;
+  /// 0 unless it holds texts of a fixed length.
+  size_t text_bytes() const;
 
  private:
+  /// Reads without converting, once the file is known to hold those rows.
+  void read_stored(int64_t type, uint64_t first_row, uint64_t rows, void* values);
+
   Handle handle_;
   Scalar scalar_;
   uint64_t checked_rows_ = 0;  ///< their chunks are known to be whole

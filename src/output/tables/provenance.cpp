@@ -7,7 +7,6 @@
 
 #include "base/checksum.hpp"
 #include "output/tables/scalars.hpp"
-#include "output/tables/table.hpp"
 
 namespace halo {
 namespace {
@@ -121,11 +120,18 @@ Provenance Provenance::of(SavedRun& run, const Manifest& state) {
   return provenance;
 }
 
+std::string Provenance::checksum_of(Table::Group group) const {
+  return files.contains(group) ? files.at(group).checksum : "";
+}
+
 std::string Provenance::json() const {
   Json all{{"step", as_text(step)}, {"seed", as_text(seed)}};
   if (salt) all["salt"] = as_text(*salt);
   all["digest"] = digest;
   all["check"] = check_of(*this);
+  if (!export_name.empty()) all["export"] = export_name;
+  for (const auto& [group, file] : files)
+    all["files"][name_of(group)] = {{"name", file.name}, {"checksum", file.checksum}};
   if (meter_reach > 0) all["meter_reach"] = as_text(meter_reach);
   all["messages"] = messages;
   all["observed"] = all["conditions"] = Json::array();
@@ -152,6 +158,14 @@ Provenance Provenance::parse(std::string_view json, const std::string& file) {
     if (all.contains("salt")) provenance.salt = number_at<uint64_t>(all, "salt");
     all.at("digest").get_to(provenance.digest);
     if (all.at("check") != check_of(provenance)) provenance.digest.clear();
+    provenance.export_name = all.value("export", "");
+    for (const Table::Group group : all_groups) {
+      if (!all.contains("files") || !all.at("files").contains(name_of(group))) continue;
+      const Json& listed = all.at("files").at(name_of(group));
+      const File file{listed.at("name").get<std::string>(), listed.at("checksum").get<std::string>()};
+      if (file.name.find('/') != std::string::npos) throw BadInput("it lists a file of another folder");
+      provenance.files.emplace(group, file);
+    }
     if (all.contains("meter_reach")) provenance.meter_reach = number_at<double>(all, "meter_reach");
     all.at("messages").get_to(provenance.messages);
     for (const Json& one : all.at("observed")) {

@@ -3,9 +3,15 @@
 // order.
 #pragma once
 
+#include <map>
+
 #include "output/saved_run.hpp"
+#include "output/tables/table.hpp"
 
 namespace halo {
+
+/// The last column of a CSV export's agents, if they are not all of the state. No field has a keyword's name.
+inline constexpr std::string_view export_column = "export";
 
 struct Provenance {
   struct Observed {
@@ -20,6 +26,11 @@ struct Provenance {
     std::optional<uint64_t> met_in;
   };
 
+  struct File {
+    std::string name;      ///< in the provenance's own folder
+    std::string checksum;  ///< a FileChecksum
+  };
+
   uint64_t seed = 0, step = 0;
   /// Absent in some exports of earlier releases. Their ids may be made again by any run that is not freshly
   /// salted, so no run continues them.
@@ -31,6 +42,13 @@ struct Provenance {
   std::vector<std::string> messages;  ///< the names of their types, in order
   std::vector<Observed> observed;
   std::vector<Condition> conditions;
+
+  /// These two are only in a CSV export of 0.2.0 or later.
+  std::string export_name;  ///< as in the `export_column`; all exports of one state have the same
+  std::map<Table::Group, File> files;
+
+  /// Empty if no such file is listed.
+  std::string checksum_of(Table::Group group) const;
 
   static Provenance of(SavedRun& run, const Manifest& state);
   /// Throws BadInput, which names `file`.

@@ -10,30 +10,67 @@
 namespace halo {
 namespace {
 
+constexpr size_t id_digits = 32;
+
 template <class Number, class... Base>
-bool parse(std::string_view text, Number& number, Base... base) {
+bool parse_all(std::string_view text, Number& number, Base... base) {
   const char* const end = text.data() + text.size();
   const auto [stop, error] = std::from_chars(text.data(), end, number, base...);
   return error == std::errc() && stop == end;
 }
 
+/// pandas and R hold a column of whole numbers as doubles if it has gaps, and write it so.
+template <class Whole>
+bool parse_from_double(std::string_view text, Whole& whole) {
+  const double limit =
+      text.find_first_of("eE") == std::string_view::npos ? 0x1p53 : least_rounded_whole_number;
+  double number = 0;
+  if (!parse_all(text, number) || !(std::abs(number) < limit) || number != std::trunc(number)) return false;
+  if (number < static_cast<double>(std::numeric_limits<Whole>::min())) return false;
+  if (number > static_cast<double>(std::numeric_limits<Whole>::max())) return false;
+  whole = static_cast<Whole>(number);
+  return true;
+}
+
+template <class Number>
+bool parse(std::string_view text, Number& number) {
+  if (text.starts_with('+') && !text.starts_with("+-")) text.remove_prefix(1);
+  if (parse_all(text, number)) return true;
+  if constexpr (std::is_integral_v<Number>) return parse_from_double(text, number);
+  return false;
+}
+
 bool parse(std::string_view text, bool& flag) {
   flag = text == "1" || text == "true" || text == "True" || text == "TRUE";
-  return flag || text == "0" || text == "false" || text == "False" || text == "FALSE";
+  return flag || text == "0" || text == "false" || text == "False" || text == "FALSE" ||
+         parse_from_double(text, flag);
 }
 
 bool parse(std::string_view text, Id& id) {
-  if (text.size() != 32) return parse(text, id.low);
-  return parse(text.substr(0, 16), id.high, 16) && parse(text.substr(16), id.low, 16);
+  if (spelling_of_id(text) == IdSpelling::number) return parse(text, id.low);
+  text = text.substr(text.size() - id_digits);
+  return parse_all(text.substr(0, 16), id.high, 16) && parse_all(text.substr(16), id.low, 16);
 }
 
 }  // namespace
+
+std::string text_of_id(Id id) {
+  std::string text;
+  append_scalar(text, detail::Scalar::id, reinterpret_cast<const std::byte*>(&id));
+  return text;
+}
+
+IdSpelling spelling_of_id(std::string_view text) {
+  if (text.size() == id_prefix.size() + id_digits && text.starts_with(id_prefix)) return IdSpelling::full;
+  return text.size() == id_digits ? IdSpelling::bare : IdSpelling::number;
+}
 
 void append_scalar(std::string& out, detail::Scalar scalar, const std::byte* value) {
   with_type(scalar, [&]<class T>(T) {
     const auto number = load<T>(value);
     std::array<char, 40> text;
     if constexpr (std::is_same_v<T, Id>) {
+      out += id_prefix;
       out.append(text.data(),
                  fmt::format_to(text.data(), FMT_COMPILE("{:016x}{:016x}"), number.high, number.low));
     } else if (std::isnan(number)) {
@@ -55,7 +92,7 @@ bool parse_scalar(std::string_view text, detail::Scalar scalar, std::byte* value
 std::string describe_scalar(detail::Scalar scalar) {
   return with_type(scalar, []<class T>(T) -> std::string {
     if constexpr (std::is_same_v<T, Id>) {
-      return "an id: a whole number, or 32 hexadecimal digits";
+      return "an id: a whole number, or id_ and 32 hexadecimal digits";
     } else if constexpr (std::is_floating_point_v<T>) {
       return fmt::format("a number that fits in {} bits", 8 * sizeof(T));
     } else {

@@ -32,11 +32,25 @@ auto with_type(detail::Scalar scalar, Visit visit) {
   return visit(Id{});
 }
 
-/// A bool is 0 or 1, an id has 32 hexadecimal digits, and every NaN is "nan".
+/// Stands before an id's 32 hexadecimal digits, so that no reader takes them for a number. R reads "0x".
+inline constexpr std::string_view id_prefix = "id_";
+std::string text_of_id(Id id);
+
+enum class IdSpelling : uint8_t {
+  full,    ///< as text_of_id writes it
+  bare,    ///< only the digits, as releases before 0.2.0 wrote it
+  number,  ///< decimal, as users write it
+};
+IdSpelling spelling_of_id(std::string_view text);
+
+/// A spreadsheet writes whole numbers from here on with an exponent, and only their first digits.
+inline constexpr double least_rounded_whole_number = 1e11;
+
+/// A bool is 0 or 1, an id is written in full, and every NaN is "nan".
 void append_scalar(std::string& out, detail::Scalar scalar, const std::byte* value);
 
-/// Also takes "true" and "false" for a bool, and a shorter decimal number for an id.
-/// False unless all of `text` is such a value.
+/// Also takes a leading plus, "true" and "false" for a bool, an id in any spelling, and "7.0" or "1e+05" for
+/// a whole number unless digits may have been lost. False unless all of `text` is such a value.
 bool parse_scalar(std::string_view text, detail::Scalar scalar, std::byte* value);
 
 /// What parse_scalar takes, such as "a whole number from 0 to 255".

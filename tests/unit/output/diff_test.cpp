@@ -61,7 +61,7 @@ TEST_F(Diff, NamesAMessage) {
   ASSERT_FALSE(state.letters.empty());
   flip(&state.letters[offsetof(Letter, sequence)]);
   EXPECT_THAT(compared().first,
-              HasSubstr("a message to " + to_string(load<Letter>(state.letters.data()).to)));
+              HasSubstr("a message to id_" + to_string(load<Letter>(state.letters.data()).to)));
 }
 
 TEST_F(Diff, NamesAVoxel) {

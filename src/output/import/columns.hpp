@@ -1,0 +1,62 @@
+// The rules by which an import's columns fill a model's rows. CSV, HDF5 and so Python all follow these.
+//
+// What these throw is BadInput that names no place; the caller adds the file and the row.
+#pragma once
+
+#include "output/tables/scalars.hpp"
+#include "output/tables/table.hpp"
+
+namespace halo {
+
+/// What the bytes of a row do not show of how it was written.
+struct Spelling {
+  bool has_numbered_id = false;    ///< the agent's own id is a plain number, or is not given
+  bool has_numbered_link = false;  ///< any other id is a plain number above 0
+  bool has_bare_id = false;        ///< any id is IdSpelling::bare
+  bool has_gap = false;            ///< a cell is empty, and its field has the default
+};
+
+/// The part of a row that one column of a file gives, or one dataset.
+struct Target {
+  Field field;          ///< a whole field, or one number of it under its column's name
+  bool needed = false;  ///< a file must have it
+  bool takes_gaps = false;
+  bool is_own_id = false;
+
+  /// Reads the `index`th number of the field into `row`. A gap leaves the row as it is.
+  void read(std::string_view text, size_t index, std::byte* row, Spelling& spelling) const;
+  /// For an id that was given as one number.
+  void note_numbered(Id id, Spelling& spelling) const;
+};
+
+class Columns {
+ public:
+  Columns(const World& world, const Table& table);
+
+  /// The column of this name, such as "x" or "heading.x". The case may differ if that leaves no doubt.
+  std::optional<Target> column(const std::string& name) const;
+  std::optional<Target> whole_field(const std::string& name) const;
+  /// Throws unless these give all that is needed, and nothing twice. The id is not needed, nor a flat axis.
+  void check(std::span<const Target> given) const;
+
+  const std::vector<Target>& all() const { return columns_; }
+
+ private:
+  const Table& table_;
+  std::vector<Target> columns_;
+};
+
+/// Whether a cell holds no value: it is empty, or R's NA.
+bool is_gap(std::string_view text);
+/// Whether a column holds only the row numbers that pandas and R write.
+bool is_index_column(std::string_view name);
+
+/// The start of a file's text for a message, without what a terminal would not show.
+std::string printable(std::string_view text);
+
+inline constexpr std::string_view advice_on_bare_ids =
+    "Earlier releases wrote ids as 32 bare digits, which pandas, R and spreadsheets take for decimal "
+    "numbers. "
+    "Export the step again, or read every column of ids as text (dtype=str)";
+
+}  // namespace halo

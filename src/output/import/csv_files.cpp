@@ -1,0 +1,249 @@
+#include "output/import/csv_files.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/case_conv.hpp>
+#include <fstream>
+
+#include "output/output_file.hpp"
+#include "output/tables/file_checksum.hpp"
+
+namespace halo {
+namespace {
+
+namespace fs = std::filesystem;
+using Group = Table::Group;
+using File = CsvFiles::File;
+
+bool is_there(const fs::path& path) {
+  std::error_code absent;
+  return fs::exists(path, absent);
+}
+
+/// `path`, and the file that it leads to if it is a link.
+std::vector<fs::path> names_of(const fs::path& path) {
+  if (!fs::is_symlink(path)) return {path};
+  return {path, fs::canonical(path)};
+}
+
+/// `path` itself first. A table's text may be called .csv, .tsv or .txt, in any case.
+std::vector<fs::path> with_any_suffix(const fs::path& path) {
+  std::vector<fs::path> paths{path};
+  const std::string own = boost::to_lower_copy(path.extension().string());
+  if (own != ".csv" && own != ".tsv" && own != ".txt") return paths;
+  for (const std::string& suffix : {own, std::string(".csv")}) {
+    for (unsigned capitals = 0; capitals < 8; ++capitals) {
+      std::string spelt = suffix;
+      for (size_t letter = 0; letter < 3; ++letter) {
+        if ((capitals >> letter & 1) != 0) spelt[letter + 1] += 'A' - 'a';
+      }
+      paths.push_back(fs::path(path).replace_extension(spelt));
+    }
+  }
+  return paths;
+}
+
+/// The file that is `named_after` the agents' file, or after the one that it leads to.
+std::optional<File> find_beside(const fs::path& agents,
+                                const std::function<fs::path(const fs::path&)>& named_after) {
+  std::optional<File> found;
+  for (const fs::path& name : names_of(agents)) {
+    const std::vector<fs::path> spellings = with_any_suffix(name);
+    const auto spelling = std::ranges::find_if(spellings, is_there, named_after);
+    if (spelling == spellings.end()) continue;
+    const File file{named_after(*spelling), checksum_of_file(named_after(*spelling))};
+    if (found && found->checksum != file.checksum) {
+      throw BadInput(fmt::format("{} and {} differ; remove the one that does not belong to {}",
+                                 found->path.string(), file.path.string(), agents.string()));
+    }
+    found = file;
+  }
+  return found;
+}
+
+Provenance read_provenance(const fs::path& path) {
+  return Provenance::parse(std::string(std::istreambuf_iterator<char>(*open_input(path)), {}), path);
+}
+
+/// Each provenance of that name in the agents' folder.
+std::map<fs::path, Provenance> exports_beside(const fs::path& agents, const std::string& export_name) {
+  std::map<fs::path, Provenance> found;
+  for (const fs::path& name : names_of(agents)) {
+    std::error_code unlisted;
+    for (const fs::path& entry : fs::directory_iterator(fs::absolute(name).parent_path(), unlisted)) {
+      if (!entry.native().ends_with(".provenance.json") && entry.extension() != ".provenance") continue;
+      try {
+        Provenance provenance = read_provenance(entry);
+        if (provenance.export_name == export_name)
+          found.emplace(name.parent_path() / entry.filename(), std::move(provenance));
+      } catch (const BadInput&) {
+        continue;  // Another program's file, or another user's.
+      }
+    }
+  }
+  return found;
+}
+
+/// The provenance of agents that were saved under another name than their export's.
+std::optional<File> find_export(const File& agents, const std::string& export_name, Incomplete incomplete) {
+  const std::map<fs::path, Provenance> found = exports_beside(agents.path, export_name);
+  if (found.empty()) return std::nullopt;
+  for (const auto& [path, provenance] : found) {
+    if (provenance.checksum_of(Group::agents) == agents.checksum) return File{path, checksum_of_file(path)};
+  }
+  const auto& [first_path, first] = *found.begin();
+  for (const auto& [path, other] : found) {
+    if (other.checksum_of(Group::grids) == first.checksum_of(Group::grids) &&
+        other.checksum_of(Group::messages) == first.checksum_of(Group::messages))
+      continue;
+    refuse_unless_as_is(
+        incomplete,
+        fmt::format(
+            "the agents of {} may belong to {} or to {}, whose grids or messages differ. Move them to "
+            "a folder with only their own export",
+            agents.path.string(), first_path.string(), path.string()));
+    return std::nullopt;
+  }
+  return File{first_path, checksum_of_file(first_path)};
+}
+
+class Finder {
+ public:
+  Finder(const World& world, CsvFiles& files, Incomplete incomplete)
+      : world_(world),
+        files_(files),
+        incomplete_(incomplete),
+        agents_(files.tables.at(Group::agents)),
+        head_(peek_at_csv({Group::agents, agents_.path, open_input(agents_.path)})) {}
+
+  void find_all() {
+    find_provenance();
+    for (const Group group : {Group::messages, Group::grids}) {
+      if (!tables_of(world_, group).empty()) find_table(group);
+    }
+    check_export_without_list();
+    if (incomplete_ == Incomplete::refuse) files_.export_name = head_.export_name;
+    const std::string exported = files_.provenance ? files_.provenance->checksum_of(Group::agents) : "";
+    files_.are_agents_edited = !exported.empty() && exported != agents_.checksum;
+  }
+
+ private:
+  template <class... Values>
+  void refuse(fmt::format_string<Values...> reason, Values&&... values) const {
+    refuse_unless_as_is(incomplete_, fmt::format(reason, std::forward<Values>(values)...));
+  }
+
+  void take_provenance(const std::optional<File>& file) {
+    files_.provenance_file = file;
+    files_.provenance = file ? std::optional(read_provenance(file->path)) : std::nullopt;
+  }
+
+  void find_provenance() {
+    const std::optional<File> own = find_beside(agents_.path, provenance_beside);
+    has_own_provenance_ = own.has_value();
+    take_provenance(own);
+    if (head_.export_name.empty() || (own && files_.provenance->export_name == head_.export_name)) return;
+    take_provenance(find_export(agents_, head_.export_name, incomplete_));
+    if (files_.provenance) return;
+    if (own) {
+      refuse("{} is of another export than {}. Copy all the files of one export", own->path.string(),
+             agents_.path.string());
+    } else if (!world_.grids.empty() || !world_.messages.empty()) {
+      refuse(
+          "{} is a part of an export whose provenance, NAME.provenance.json, is not in its folder. Copy all "
+          "the export's files there, or drop the column 'export' to make these agents a file of your own",
+          agents_.path.string());
+    }
+  }
+
+  void find_table(Group group) {
+    std::optional<File> file =
+        find_beside(agents_.path, [group](const fs::path& name) { return beside(name, name_of(group)); });
+    // Every export has a provenance, so a file that is named after agents without one is the user's own.
+    const bool is_users_own = file && !has_own_provenance_;
+    if (files_.provenance && !files_.provenance->files.empty() && !is_users_own) {
+      const fs::path& list = files_.provenance_file->path;
+      const auto listed = files_.provenance->files.find(group);
+      if (listed == files_.provenance->files.end()) {
+        if (file && !head_.export_name.empty())
+          refuse("{} is not among the files that {} lists. Remove it", file->path.string(), list.string());
+      } else {
+        const fs::path path = list.parent_path() / listed->second.name;
+        if (!file && is_there(path)) file = File{path, checksum_of_file(path)};
+        if (!file) {
+          refuse("{} is missing, which {} lists as the {} of this export. Copy it there", path.string(),
+                 list.string(), name_of(group));
+        } else if (file->checksum != listed->second.checksum) {
+          refuse(
+              "{} is not the file that {} lists: it is of another export, cut short or edited. Copy it again",
+              file->path.string(), list.string());
+        }
+      }
+    }
+    if (file) files_.tables.emplace(group, *file);
+  }
+
+  /// Earlier releases listed no files. They wrote ids as bare digits, always the grids, and the messages
+  /// unless kinds or a sample were chosen.
+  void check_export_without_list() const {
+    if (files_.provenance && !files_.provenance->files.empty()) return;
+    if (files_.provenance && head_.first_id == IdSpelling::number) {
+      refuse("{} has plain numbers for ids, but the export that {} is of had 32 hexadecimal digits. {}",
+             agents_.path.string(), files_.provenance_file->path.string(), advice_on_bare_ids);
+    }
+    if (head_.first_id != IdSpelling::bare) return;
+    const bool is_alone = files_.tables.size() == 1 && !files_.provenance;
+    const bool lacks_grids = !world_.grids.empty() && !files_.tables.contains(Group::grids);
+    if (!lacks_grids && (!is_alone || world_.messages.empty())) return;
+    const char* const lacking = name_of(lacks_grids ? Group::grids : Group::messages);
+    refuse("{} has the ids of an export, and this model has {}, but there is no {}. Copy that file there",
+           agents_.path.string(), lacking, beside(agents_.path, lacking).string());
+  }
+
+  const World& world_;
+  CsvFiles& files_;
+  Incomplete incomplete_;
+  File agents_;
+  CsvHead head_;
+  bool has_own_provenance_ = false;  ///< one is named after the agents, be it stale or not
+};
+
+}  // namespace
+
+void refuse_unless_as_is(Incomplete incomplete, const std::string& reason) {
+  if (incomplete == Incomplete::take_as_is) return;
+  throw BadInput(reason + ". Or give --as-is, to start a run of its own from the files as they are");
+}
+
+CsvFiles::CsvFiles(const World& world, const fs::path& agents, Incomplete incomplete)
+    : tables{{Group::agents, {agents, checksum_of_file(agents)}}} {
+  Finder(world, *this, incomplete).find_all();
+}
+
+std::vector<CsvInput> CsvFiles::open() const {
+  std::vector<CsvInput> inputs;
+  for (const Group group : reading_order) {
+    if (const auto file = tables.find(group); file != tables.end())
+      inputs.push_back({group, file->second.path, open_input(file->second.path), export_name});
+  }
+  return inputs;
+}
+
+std::shared_ptr<std::istream> open_input(const fs::path& path) {
+  std::error_code error;
+  auto file = std::make_shared<std::ifstream>();
+  if (fs::is_regular_file(path, error)) file->open(path, std::ios::binary);
+  if (!file->is_open()) throw BadInput(fmt::format("cannot read the file {}", path.string()));
+  return file;
+}
+
+std::string checksum_of_file(const fs::path& path) {
+  const std::shared_ptr<std::istream> file = open_input(path);
+  std::string block(size_t{1} << 20, '\0');
+  FileChecksum sum;
+  while (file->read(block.data(), std::ssize(block)).gcount() != 0)
+    sum.add(std::string_view(block).substr(0, file->gcount()));
+  return sum.hex();
+}
+
+}  // namespace halo

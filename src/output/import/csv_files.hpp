@@ -1,0 +1,44 @@
+// Which files belong to a CSV file of agents: its grids, its messages and its provenance.
+//
+// The `export` column of the agents names their export, and the provenance with that name lists the other
+// files with their checksums. The column outlives pandas, R and spreadsheets, so edited agents are told from
+// those of another export, and find their files under any name in the same folder. A file without the column
+// is a user's own or an earlier release's, and goes with the files that are named after it.
+#pragma once
+
+#include <map>
+
+#include "output/import/row_source.hpp"
+
+namespace halo {
+
+/// What to do with files that are not one whole export.
+enum class Incomplete : uint8_t { refuse, take_as_is };
+
+/// Throws BadInput with `reason`, and names the option that overrides it, unless the files are taken as is.
+void refuse_unless_as_is(Incomplete incomplete, const std::string& reason);
+
+struct CsvFiles {
+  struct File {
+    std::filesystem::path path;
+    std::string checksum;
+  };
+
+  /// Looks only for the groups that `world` has. Throws BadInput.
+  CsvFiles(const World& world, const std::filesystem::path& agents, Incomplete incomplete);
+
+  /// In the order of RowSource.
+  std::vector<CsvInput> open() const;
+
+  std::map<Table::Group, File> tables;
+  std::optional<File> provenance_file;
+  std::optional<Provenance> provenance;
+  std::string export_name;  ///< that all agents must have, if they have one; empty if that is not checked
+  bool are_agents_edited = false;  ///< since the export that `provenance` lists
+};
+
+/// Both throw BadInput if the file cannot be read.
+std::shared_ptr<std::istream> open_input(const std::filesystem::path& path);
+std::string checksum_of_file(const std::filesystem::path& path);
+
+}  // namespace halo

@@ -1,0 +1,84 @@
+#include "output/import/input_files.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+namespace halo {
+namespace {
+
+using Group = Table::Group;
+
+bool is_hdf5(const std::filesystem::path& path) {
+  std::string start(4, '\0');
+  open_input(path)->read(start.data(), std::ssize(start));
+  return start == "\x89HDF";
+}
+
+uint64_t voxels_in(const World& world) {
+  uint64_t voxels = 0;
+  for (const GridSettings& grid : world.grids)
+    voxels += static_cast<uint64_t>(grid.voxels[0]) * grid.voxels[1] * grid.voxels[2];
+  return voxels;
+}
+
+}  // namespace
+
+InputFiles::InputFiles(const ModelPtr& model, const std::filesystem::path& path, Incomplete incomplete)
+    : tables_(model) {
+  if (is_hdf5(path)) {
+    files_.push_back({path, checksum_of_file(path)});
+    provenance_ = hdf5_provenance(path);
+  } else {
+    csv_.emplace(model->world, path, incomplete);
+    for (const Group group : reading_order) {
+      if (csv_->tables.contains(group)) files_.push_back(csv_->tables.at(group));
+    }
+    if (csv_->provenance_file) files_.push_back(*csv_->provenance_file);
+    provenance_ = csv_->provenance;
+  }
+  for (const CsvFiles::File& file : files_) hash_ += file.checksum;
+  if (provenance_) tables_.number_messages_as(provenance_->messages);
+  if (!csv_) hdf5_rows_ = hdf5_rows(tables_, path);
+}
+
+std::unique_ptr<RowSource> InputFiles::rows() const {
+  return csv_ ? csv_rows(tables_, csv_->open()) : hdf5_rows_();
+}
+
+void InputFiles::check_unchanged() const {
+  for (const CsvFiles::File& file : files_) {
+    if (checksum_of_file(file.path) != file.checksum)
+      throw BadInput(fmt::format("{} changed while it was read", file.path.string()));
+  }
+}
+
+void InputFiles::Counts::add(const RowSource::Row& row) {
+  if (row.table->group == Group::grids && std::isnan(load<VoxelRow>(row.bytes.data()).value)) return;
+  ++rows[static_cast<size_t>(row.table->group)];
+  if (row.table->group == Group::agents && row.spelling.has_gap) ++agents_with_gaps;
+}
+
+std::string InputFiles::describe(const Counts& counts) const {
+  const auto count = [&](Group group) { return counts.rows[static_cast<size_t>(group)]; };
+  const auto from = [&](Group group) {
+    return csv_ && csv_->tables.contains(group) ? " from " + csv_->tables.at(group).path.string() : "";
+  };
+  const World& world = tables_.model->world;
+  const uint64_t voxels = voxels_in(world);
+  std::string text = fmt::format("Read {} agents{}", count(Group::agents),
+                                 csv_ ? from(Group::agents) : " from " + files_[0].path.string());
+  if (are_agents_edited()) text += " (changed since the export)";
+  if (!world.messages.empty())
+    text += fmt::format(", {} messages{}", count(Group::messages), from(Group::messages));
+  if (voxels != 0)
+    text += fmt::format(", {} of {} voxels{}", count(Group::grids), voxels, from(Group::grids));
+  text += '.';
+  if (count(Group::grids) < voxels) text += " The other voxels have the model's first values.";
+  if (counts.agents_with_gaps != 0)
+    text +=
+        fmt::format(" {} agents have empty cells, which take the model's defaults.", counts.agents_with_gaps);
+  return text;
+}
+
+}  // namespace halo

@@ -1,0 +1,47 @@
+// What `--import` reads: an HDF5 file, or a CSV file with those that belong to it.
+#pragma once
+
+#include "output/import/csv_files.hpp"
+
+namespace halo {
+
+class InputFiles {
+ public:
+  /// Throws BadInput.
+  InputFiles(const ModelPtr& model, const std::filesystem::path& path, Incomplete incomplete);
+  InputFiles(const InputFiles&) = delete;
+
+  const std::optional<Provenance>& provenance() const { return provenance_; }
+  /// Whether the tables are known to be of the provenance's export, or edited from it, and not of another.
+  bool belong_together() const {
+    return provenance_ && provenance_->salt && (!csv_ || !provenance_->files.empty());
+  }
+  bool are_agents_edited() const { return csv_ && csv_->are_agents_edited; }
+  /// Of the contents of all files.
+  const std::string& hash() const { return hash_; }
+
+  /// From the start. It must not outlive this, nor be used after the next call.
+  std::unique_ptr<RowSource> rows() const;
+  /// Throws BadInput if a file is no longer what `hash` is of.
+  void check_unchanged() const;
+
+  /// What a reading of the rows has found.
+  struct Counts {
+    std::array<uint64_t, all_groups.size()> rows{};  ///< of each group
+    uint64_t agents_with_gaps = 0;
+
+    void add(const RowSource::Row& row);
+  };
+  /// Tells the user what was read from which file, and what comes from the model instead.
+  std::string describe(const Counts& counts) const;
+
+ private:
+  std::vector<CsvFiles::File> files_;
+  ImportTables tables_;
+  std::optional<CsvFiles> csv_;
+  std::function<std::unique_ptr<RowSource>()> hdf5_rows_;
+  std::optional<Provenance> provenance_;
+  std::string hash_;
+};
+
+}  // namespace halo
