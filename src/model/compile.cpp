@@ -8,9 +8,6 @@
 #include <algorithm>
 #include <cstdlib>
 #include <future>
-#include <iomanip>
-#include <set>
-#include <sstream>
 #include <string>
 #include <system_error>
 
@@ -25,6 +22,7 @@
 #include "model/plain_build.hpp"
 #include "model/purity.hpp"
 #include "model/run_compiler.hpp"
+#include "model/sources.hpp"
 #include "model/zero_subtraction.hpp"
 
 namespace halo {
@@ -57,13 +55,6 @@ std::string environment(const char* name) {
   return value == nullptr ? "" : value;
 }
 
-fs::path cache_folder() {
-  if (!environment("HALO_CACHE").empty()) return environment("HALO_CACHE");
-  if (!environment("XDG_CACHE_HOME").empty()) return fs::path(environment("XDG_CACHE_HOME")) / "halo";
-  if (!environment("HOME").empty()) return fs::path(environment("HOME")) / ".cache/halo";
-  throw BadInput("there is nowhere to keep its plug-in: set HALO_CACHE to a folder");
-}
-
 /// Whoever could write there could have their code run.
 bool is_only_ours_to_write(const struct stat& status) {
   return status.st_uid == geteuid() && (status.st_mode & (S_IWGRP | S_IWOTH)) == 0;
@@ -86,25 +77,6 @@ bool is_fit_to_reuse(const fs::path& plugin) {
     return false;
   const Bytes bytes = read_file(plugin);
   return text_of(bytes).starts_with(ELFMAG) && !is_cut_short(bytes);
-}
-
-ScratchFolder scratch_in(const fs::path& cache) {
-  try {
-    if (fs::create_directories(cache)) fs::permissions(cache, fs::perms::owner_all);
-    refuse_shared_cache(cache);
-    return ScratchFolder(fs::absolute(cache));
-  } catch (const std::system_error&) {
-    throw BadInput(fmt::format("cannot write in {}: set HALO_CACHE to another folder", cache.string()));
-  }
-}
-
-/// A source's path is in its plug-in, which tells runs apart. ".." stays, since it may follow a link.
-fs::path absolute_without_dots(const fs::path& source) {
-  fs::path path;
-  for (const fs::path& part : fs::absolute(source)) {
-    if (part != ".") path /= part;
-  }
-  return path;
 }
 
 /// Writes the model to `text`, without its settings for the optimiser. Returns it with them.
@@ -170,65 +142,43 @@ std::string build_plugin(const Compiler& compiler, const fs::path& source, const
                                text.parent_path());
 }
 
-enum class Files : uint8_t { own, system };
-
-/// Reads the line markers of preprocessed text, `# LINE "FILE" FLAGS`. Flag 3 marks a system header.
-std::vector<fs::path> files_in(ByteView text, Files wanted) {
-  std::set<fs::path> files;
-  std::istringstream lines{std::string(text_of(text))};
-  for (std::string line; std::getline(lines, line);) {
-    if (!line.starts_with("# ")) continue;
-    std::istringstream marker(line.substr(2));
-    int number = 0;
-    std::string name, flags;
-    marker >> number >> std::quoted(name);
-    std::getline(marker, flags);
-    if ((flags.find('3') == std::string::npos ? Files::own : Files::system) == wanted) files.insert(name);
-  }
-  return {files.begin(), files.end()};
-}
-
-bool lies_in_any(const fs::path& file, const std::vector<fs::path>& folders) {
-  std::error_code error;
-  const std::string home = fs::canonical(fs::absolute(file, error).parent_path(), error) / "";
-  return std::ranges::any_of(folders, [&](const fs::path& folder) {
-    const std::string start = fs::canonical(folder, error) / "";
-    return !error && home.starts_with(start);
-  });
-}
-
-/// Where the headers of halo and of the compiler are. With -v, it lists its folders, each after a space.
-/// One that the command names is the user's.
-std::vector<fs::path> standard_folders(const Compiler& compiler) {
-  std::vector<fs::path> folders{installation().headers / "halo"};
-  std::istringstream lines;
-  try {
-    lines.str(run_compiler("CPATH= CPLUS_INCLUDE_PATH= " + compiler.command, "-E -v -x c++ /dev/null"));
-  } catch (const BadInput&) {
-    return folders;  // A wrapper may not answer that. All other headers then count as the user's.
-  }
-  for (std::string line; std::getline(lines, line);) {
-    if (line.starts_with(" ") && compiler.command.find(line.substr(1)) == std::string::npos)
-      folders.emplace_back(line.substr(1));
-  }
-  return folders;
-}
-
-/// Compilers mark a user's headers as the system's if $CPLUS_INCLUDE_PATH or a pragma leads to them.
-std::vector<fs::path> files_of_include_path(const Compiler& compiler, ByteView text) {
-  const std::vector<fs::path> standard = standard_folders(compiler);
-  std::vector<fs::path> files = files_in(text, Files::system);
-  std::erase_if(files, [&](const fs::path& file) { return lies_in_any(file, standard); });
-  return files;
+/// The stored files must be those that were compiled. So if one may have been saved while the compiler read
+/// it, `text` is made again.
+stored::Source source_behind(const Compiler& compiler, const fs::path& file, ByteView text,
+                             fs::file_time_type began, const ScratchFolder& scratch) {
+  stored::Source source = read_source(compiler.command, file, text);
+  if (is_changed_since(source, began) &&
+      !std::ranges::equal(text, preprocess(compiler, compiler.fast_flags(), file, scratch / "again.ii")))
+    throw BadInput("it changed while it was being compiled; give the command again");
+  return source;
 }
 
 }  // namespace
 
+fs::path cache_folder() {
+  if (!environment("HALO_CACHE").empty()) return environment("HALO_CACHE");
+  if (!environment("XDG_CACHE_HOME").empty()) return fs::path(environment("XDG_CACHE_HOME")) / "halo";
+  if (!environment("HOME").empty()) return fs::path(environment("HOME")) / ".cache/halo";
+  throw BadInput("there is nowhere to keep its plug-in: set HALO_CACHE to a folder");
+}
+
+ScratchFolder scratch_in_cache() {
+  const fs::path cache = cache_folder();
+  try {
+    if (fs::create_directories(cache)) fs::permissions(cache, fs::perms::owner_all);
+    refuse_shared_cache(cache);
+    return ScratchFolder(fs::absolute(cache));
+  } catch (const std::system_error&) {
+    throw BadInput(fmt::format("cannot write in {}: set HALO_CACHE to another folder", cache.string()));
+  }
+}
+
+bool is_compiler_chosen() { return !environment("HALO_CXX").empty(); }
+
 std::string usual_compiler() {
-  if (!environment("HALO_CXX").empty()) return environment("HALO_CXX");
+  if (is_compiler_chosen()) return environment("HALO_CXX");
   const fs::path own = installation().libraries / "halo/compiler/c++";
-  if (fs::exists(own)) return for_shell(own);
-  return environment("CXX").empty() ? "c++" : environment("CXX");
+  return fs::exists(own) ? for_shell(own) : "g++";
 }
 
 std::optional<std::string> other_compiler() {
@@ -244,15 +194,16 @@ std::optional<std::string> other_compiler() {
 BuiltModel compile_model(const fs::path& source, const std::string& command) {
   const Compiler compiler(command);
   const fs::path cache = cache_folder();
-  const ScratchFolder scratch = scratch_in(cache);
+  const ScratchFolder scratch = scratch_in_cache();
+  // By the clock of files, which lags.
+  const fs::file_time_type began = fs::last_write_time(scratch / ".");
 
   // The very texts that name the cache's entry are compiled, so an edit meanwhile cannot poison it.
   auto plain_text = std::async(std::launch::async, preprocess, compiler, compiler.plain_flags(), source,
                                scratch / "plain.ii");
   Bytes identity = preprocess(compiler, compiler.fast_flags(), source, scratch / "model.ii");
   refuse_loose_arithmetic(text_of(identity));
-  BuiltModel built{.sources = checksums_of(files_in(identity, Files::own)),
-                   .searched_sources = checksums_of(files_of_include_path(compiler, identity))};
+  BuiltModel built{.source = source_behind(compiler, source, identity, began, scratch)};
   identity.append(plain_text.get());
   identity.append(view_of(fmt::format("{} {} {} {} {}", command, compiler.fast_flags(),
                                       compiler.plain_flags(), line_tables, compiler.version)));

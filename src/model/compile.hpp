@@ -5,30 +5,37 @@
 #include <optional>
 #include <string>
 
+#include "base/scratch_folder.hpp"
+#include "model/description.pb.h"
 #include "model/files.hpp"
 
 namespace halo {
 
 struct BuiltModel {
   std::filesystem::path plugin;
-  /// The user's files that it was made from: a source and its own headers, or a plug-in that was given.
-  Checksums sources;
-  /// Those found through $CPLUS_INCLUDE_PATH. They are apart, since earlier Slurm jobs listed only `sources`.
-  Checksums searched_sources;
+  stored::Source source;
   std::string warnings;  ///< in the compiler's words
 };
 
-/// The command that compiles models. It is the first that exists of $HALO_CXX, the g++ that a package brings,
-/// $CXX and c++. A cluster's modules set $CXX for other software, often to a compiler too old for models.
+/// $HALO_CACHE, or else halo/ in the user's cache folder.
+std::filesystem::path cache_folder();
+/// Makes the cache if need be. Throws BadInput if it cannot be written, or if another user could write there.
+ScratchFolder scratch_in_cache();
+
+/// Whether $HALO_CXX is set.
+bool is_compiler_chosen();
+
+/// The command that compiles models: $HALO_CXX, or else the g++ that a package brings, or else the machine's.
+/// $CXX does not count: a site's modules set it for other software, and compilers may give a model other
+/// bits.
 std::string usual_compiler();
 
 /// Whichever of g++ and clang++ the usual compiler is not, if it is installed.
 std::optional<std::string> other_compiler();
 
-/// The plug-in, with its plain build (plain_build.hpp), is in the cache: $HALO_CACHE, or else halo/ in the
-/// user's cache folder. It is built again only if the source, anything that it includes, or the compiler has
-/// changed. Many processes may do this at once. Throws BadInput, with the compiler's words, if the model does
-/// not compile, and if it is impure (purity.hpp).
+/// The plug-in, with its plain build (plain_build.hpp), is in the cache. It is built again only if the
+/// source, anything that it includes, or the compiler has changed. Many processes may do this at once. Throws
+/// BadInput, with the compiler's words, if the model does not compile, and if it is impure (purity.hpp).
 BuiltModel compile_model(const std::filesystem::path& source, const std::string& command);
 
 }  // namespace halo

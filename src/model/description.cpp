@@ -4,6 +4,8 @@
 
 #include <halo/detail/plugin.hpp>
 
+#include "model/installation.hpp"
+
 namespace halo {
 namespace {
 
@@ -26,7 +28,7 @@ ByteView frame_in(ByteView model) {
 
 stored::Release this_release() {
   stored::Release release;
-  release.set_version(HALO_VERSION);
+  release.set_version(halo_version);
   release.set_abi(detail::abi_stamp);
   release.set_results(results_version);
   return release;
@@ -55,6 +57,16 @@ std::optional<stored::Description> description_in(ByteView model) {
       !description.ParseFromString(plain))
     throw_damaged();
   return description;
+}
+
+stored::Description description_of_run(ByteView model) {
+  std::optional<stored::Description> description = description_in(model);
+  if (!description || !description->has_schema()) {
+    throw BadInput(
+        "an earlier version of halo stored this run: give its folder, or its cluster's file, to `halo "
+        "migrate`");
+  }
+  return std::move(*description);
 }
 
 ByteView plugin_in(ByteView model) {

@@ -21,6 +21,9 @@ Bytes with_description(ByteView plugin, const stored::Description& description);
 /// Nothing if `model` is a bare plug-in. Throws Corrupt.
 std::optional<stored::Description> description_in(ByteView model);
 
+/// For what a run has stored. Throws BadInput, which names `halo migrate`, if that is a bare plug-in.
+stored::Description description_of_run(ByteView model);
+
 /// `model` without its description.
 ByteView plugin_in(ByteView model);
 

@@ -5,8 +5,6 @@
 #include <fstream>
 #include <system_error>
 
-#include "base/checksum.hpp"
-
 namespace halo {
 
 Bytes read_file(const std::filesystem::path& path) {
@@ -29,17 +27,12 @@ void write_file(const std::filesystem::path& path, ByteView bytes) {
   if (!out) throw std::system_error(errno, std::generic_category(), "cannot write " + path.string());
 }
 
-Checksums checksums_of(const std::vector<std::filesystem::path>& files) {
-  Checksums all;
-  for (const std::filesystem::path& file : files) {
-    try {
-      const uint64_t sum = checksum(read_file(file));
-      all[std::filesystem::absolute(file).string()] = sum;
-    } catch (const BadInput&) {
-      continue;
-    }
+std::filesystem::path absolute_without_dots(const std::filesystem::path& path) {
+  std::filesystem::path plain;
+  for (const std::filesystem::path& part : std::filesystem::absolute(path)) {
+    if (part != ".") plain /= part;
   }
-  return all;
+  return plain;
 }
 
 }  // namespace halo

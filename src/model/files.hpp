@@ -2,9 +2,6 @@
 #pragma once
 
 #include <filesystem>
-#include <map>
-#include <string>
-#include <vector>
 
 #include "base/bytes.hpp"
 
@@ -16,10 +13,7 @@ Bytes read_file(const std::filesystem::path& path);
 /// Replaces the contents, with no promise of durability. Throws std::system_error.
 void write_file(const std::filesystem::path& path, ByteView bytes);
 
-/// By each file's absolute path.
-using Checksums = std::map<std::string, uint64_t>;
-
-/// Leaves out files that cannot be read.
-Checksums checksums_of(const std::vector<std::filesystem::path>& files);
+/// ".." stays, since it may follow a link.
+std::filesystem::path absolute_without_dots(const std::filesystem::path& path);
 
 }  // namespace halo

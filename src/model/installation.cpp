@@ -2,6 +2,8 @@
 
 namespace halo {
 
+const char* const halo_version = HALO_VERSION;
+
 const Installation& installation() {
   static const Installation found = [] {
     const std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe");
@@ -10,6 +12,7 @@ const Installation& installation() {
                         .headers = root / "include",
                         .libraries = root / "lib",
                         .models = root / "lib/halo/models",
+                        .model_sources = root / "lib/halo/model_sources",
                         .shared_files = root / "share/halo"};
   }();
   return found;

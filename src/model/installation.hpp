@@ -5,9 +5,11 @@
 
 namespace halo {
 
+extern const char* const halo_version;
+
 struct Installation {
   std::filesystem::path program;  ///< the running executable
-  std::filesystem::path headers, libraries, models, shared_files;
+  std::filesystem::path headers, libraries, models, model_sources, shared_files;
 };
 
 /// Found from the running executable, so the whole folder may be moved.

@@ -8,6 +8,7 @@
 
 #include "agents/float_mode.hpp"
 #include "agents/model_life.hpp"
+#include "model/description.hpp"
 #include "model/files.hpp"
 #include "model/isolation.hpp"
 #include "model/library.hpp"
@@ -136,6 +137,11 @@ ModelPtr load_model(const std::filesystem::path& plugin, const Settings& setting
 }
 
 ModelPtr load_model(ByteView plugin, const Settings& settings) {
+  if (const auto description = description_in(plugin); description && !is_for_this_release(*description)) {
+    throw BadInput(fmt::format(
+        "the plug-in was built for halo {}: build it again from its source, as `halo resume` does for a run",
+        description->release().version()));
+  }
   try {
     refuse_outside_input(plugin);
     refuse_thread_locals(plugin);

@@ -5,11 +5,13 @@
 #include <algorithm>
 
 #include "model/compile.hpp"
+#include "model/description.hpp"
 #include "model/files.hpp"
 #include "model/installation.hpp"
 #include "model/isolation.hpp"
 #include "model/parameters.hpp"
 #include "model/purity.hpp"
+#include "model/sources.hpp"
 
 namespace halo {
 namespace {
@@ -21,6 +23,19 @@ namespace fs = std::filesystem;
   throw BadInput(fmt::format("there is no model '{}'{} Give a .cpp file, a built plug-in, or one of: {}",
                              model, near.empty() ? "." : fmt::format("; did you mean '{}'?", near),
                              fmt::join(shipped, ", ")));
+}
+
+void refuse_unfit(ByteView plugin) {
+  refuse_impure(plugin);
+  refuse_outside_input(plugin);
+}
+
+BuiltModel resolve_plugin(const fs::path& file) {
+  const Bytes plugin = read_file(file);
+  refuse_unfit(plugin);
+  BuiltModel built{file, description_in(plugin).value_or(stored::Description()).source()};
+  *built.source.mutable_given_plugin() = file_at(absolute_without_dots(file), plugin);
+  return built;
 }
 
 }  // namespace
@@ -39,17 +54,19 @@ bool is_source(const fs::path& model) {
   return model.extension() == ".cpp" || model.extension() == ".cc" || model.extension() == ".cxx";
 }
 
+BuiltModel resolve_source(const fs::path& file, const std::string& compiler) {
+  BuiltModel built = compile_model(file, compiler);
+  refuse_unfit(read_file(built.plugin));
+  return built;
+}
+
 BuiltModel resolve_model(const std::string& model, const std::string& compiler) {
   const std::vector<std::string> shipped = shipped_models();
-  if (std::ranges::binary_search(shipped, model)) return {installation().models / (model + ".so")};
+  if (std::ranges::binary_search(shipped, model))
+    return {installation().models / (model + ".so"), source_of_shipped(model)};
   if (std::error_code unreadable; !fs::is_regular_file(model, unreadable)) refuse_name(model, shipped);
   try {
-    BuiltModel built =
-        is_source(model) ? compile_model(model, compiler) : BuiltModel{model, checksums_of({model})};
-    const Bytes plugin = read_file(built.plugin);
-    refuse_impure(plugin);
-    refuse_outside_input(plugin);
-    return built;
+    return is_source(model) ? resolve_source(model, compiler) : resolve_plugin(model);
   } catch (const BadInput& error) {
     throw BadInput(fmt::format("{} is refused, because {}", model, error.what()));
   }

@@ -101,7 +101,7 @@ SavedRun open_archive(const fs::path& folder) {
 }
 
 void write_archive(SavedRun& run, const Manifest& state, const fs::path& folder) {
-  const Bytes model = run.blob(run.files().model);
+  const Bytes& model = run.stored_model();
   ArchiveWriter writer(folder, run.record().id());
   const UnfinishedArchive unfinished{folder};
   RunFiles files{.model = writer.add_blob(model)};

@@ -7,8 +7,10 @@
 #include <set>
 
 #include "checkpoint/fetch.hpp"
+#include "model/description.hpp"
 #include "model/files.hpp"
 #include "model/load.hpp"
+#include "model/schema.hpp"
 #include "output/local_vaults.hpp"
 
 namespace halo {
@@ -58,8 +60,22 @@ SavedRun SavedRun::in_folders(const std::vector<std::filesystem::path>& folders,
   return run;
 }
 
+const Bytes& SavedRun::stored_model() {
+  if (!stored_model_.empty()) return stored_model_;
+  Bytes model = blob(files_.model);
+  if (!description_in(model)) {
+    model_ = load_model_to_read(model, settings_of(definition()));
+    stored::Description description;
+    *description.mutable_schema() = schema_of(*model_);
+    *description.mutable_release() = this_release();
+    model = with_description(model, description);
+  }
+  return stored_model_ = std::move(model);
+}
+
 const ModelPtr& SavedRun::model() {
-  if (!model_) model_ = load_model_to_read(blob(files_.model), settings_of(definition()));
+  stored_model();
+  if (!model_) model_ = model_to_read(description_of_run(stored_model()).schema());
   return model_;
 }
 

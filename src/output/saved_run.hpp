@@ -46,7 +46,9 @@ class SavedRun {
   const std::string& remedy() const { return remedy_; }
   /// The run as it is now, if it no longer lists one of `chapters`. Otherwise null.
   std::shared_ptr<SavedRun> reopen_without(std::span<const Piece> chapters) const;
-  /// Loaded from the run's own plug-in, with its settings.
+  /// The plug-in with its description: see model/description.hpp.
+  const Bytes& stored_model();
+  /// From the stored schema, so no code is loaded: see model_to_read.
   const ModelPtr& model();
   /// The states that are held, by rising step: an imported one, and the saves.
   std::vector<const Manifest*> states() const;
@@ -74,6 +76,7 @@ class SavedRun {
   Access access_;
   RunRecord record_;
   RunFiles files_;
+  Bytes stored_model_;
   ModelPtr model_;
   std::filesystem::path spare_model_;
   std::function<std::shared_ptr<SavedRun>()> reopen_;

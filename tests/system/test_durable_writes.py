@@ -31,7 +31,7 @@ def synced_by(trace, *arguments):
 def test_a_run_syncs_its_definition_and_every_new_folders_name(tmp_path):
     folder = tmp_path / "runs/a"
     synced = synced_by(tmp_path / "trace", "run", *SMALL.arguments(), "--threads=1", "--dir", folder)
-    files = {folder / name for name in ("run.json", "model.so", "sources.json", "nodes")}
+    files = {folder / name for name in ("run.json", "model.so", "nodes")}
     assert {tmp_path, folder.parent, folder, *files} <= synced
 
 

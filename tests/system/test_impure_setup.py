@@ -118,7 +118,7 @@ def test_a_table_can_be_included_and_then_is_part_of_the_model(run_dir, tmp_path
     right = digest_in(tmp_path, Scenario(source, 4))
     (tmp_path / "speeds.csv").write_text("0.1, 0.9,")
     assert "another model" in run(Scenario(source, 2), run_dir, "--reuse", code=REFUSED).errors
-    assert halo("resume", run_dir, "--steps", 4, "--json").done["digest"] == right
+    assert halo("resume", run_dir, "--steps", 4, "--stored-model", "--json").done["digest"] == right
 
 
 @pytest.mark.long

@@ -90,5 +90,5 @@ def test_questions_that_need_no_order_have_the_references_answers(density, optio
 
 
 def test_clang_spares_the_sort_without_changing_an_answer(run_dir):
-    done = run(Scenario(ROOT / "tests/models/curious.cpp", 6), run_dir, env={"CXX": "clang++"}).done
+    done = run(Scenario(ROOT / "tests/models/curious.cpp", 6), run_dir, env={"HALO_CXX": "clang++"}).done
     assert done["digest"] == reference(Scenario(plugin_for_tests("curious"), 6)).done["digest"]

@@ -48,7 +48,9 @@ COMPILERS = ["g++", pytest.param("clang++", marks=pytest.mark.long)]
 def errors_of(mistake, compiler, folder):
     source = folder / "dots.cpp"
     source.write_text(TEMPLATE.format(**SOUND | mistake))
-    return halo("describe", source, env={"CXX": compiler, "LC_ALL": "C.UTF-8"}, code=2).errors.splitlines()
+    return halo(
+        "describe", source, env={"HALO_CXX": compiler, "LC_ALL": "C.UTF-8"}, code=2
+    ).errors.splitlines()
 
 
 @pytest.mark.parametrize("compiler", COMPILERS)
@@ -154,7 +156,7 @@ def check_names_the_line(crash, errors):
 @pytest.mark.parametrize("compiler", COMPILERS)
 @pytest.mark.parametrize("crash", CRASHES)
 def test_a_crash_names_the_models_line(crash, compiler, run_dir):
-    scenario, env = Scenario(CHATTY, 9, f"crash={crash}"), {"CXX": compiler}
+    scenario, env = Scenario(CHATTY, 9, f"crash={crash}"), {"HALO_CXX": compiler}
     check_names_the_line(crash, run(scenario, run_dir, "--threads", 2, env=env, code=1).errors)
     alone = halo("reference", *scenario.arguments(), env=env, code=None, prefix=("prlimit", "--core=0"))
     assert alone.code == 1

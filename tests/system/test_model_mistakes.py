@@ -44,7 +44,7 @@ def test_the_models_that_users_copy_agree_between_compilers_and_draw_no_warning(
     source = tmp_path / "model.cpp"
     source.write_text(block[1] if block else text)
     arguments = ["reference", source, "--seed=1", "--steps=30", "--json"]
-    first, second = (halo(*arguments, env={"CXX": compiler}) for compiler in ("g++", "clang++"))
+    first, second = (halo(*arguments, env={"HALO_CXX": compiler}) for compiler in ("g++", "clang++"))
     assert first.done["digest"] == second.done["digest"]
     assert first.errors == second.errors == ""
 
@@ -70,8 +70,9 @@ def test_an_edited_model_is_never_taken_for_the_one_that_ran(tmp_path, run_dir):
     refused = run(scenario, run_dir, code=2).errors
     assert "another model" in refused
     assert "halo resume" not in refused
-    (warning,) = warnings_of(halo("resume", run_dir, "--steps=6", "--json"))
-    assert re.search(r"gain.hpp changed .* OLD model", warning)
+    assert re.search(
+        r"gain.hpp changed .* --stored-model", halo("resume", run_dir, "--steps=6", code=2).errors
+    )
 
 
 def test_nobody_is_advised_to_resume_a_run_that_will_fail_again(run_dir):
@@ -118,7 +119,9 @@ def test_a_bad_term_that_no_rule_reads_is_no_error(slip, run_dir):
 def test_the_compilers_warnings_are_shown_every_time(compiler, tmp_path):
     scenario = write_model(tmp_path, "double speed; self.move_by({speed * gain, 0, 0});")
     for _ in range(2):  # the second time, the plug-in comes from the cache
-        outcome = halo("reference", scenario.model, "--seed=1", "--steps=0", "--json", env={"CXX": compiler})
+        outcome = halo(
+            "reference", scenario.model, "--seed=1", "--steps=0", "--json", env={"HALO_CXX": compiler}
+        )
         (warning,) = warnings_of(outcome)
         assert re.search(r"dots.cpp:11:.*speed.*uninitialized", warning)
 

@@ -75,7 +75,7 @@ def test_one_node(scenario, options, run_dir):
 @pytest.mark.parametrize("scenario", SHIPPED + ON_LIBRARIES, ids=str)
 def test_compiled_by_clang(scenario, run_dir):
     from_source = dataclasses.replace(scenario, model=ROOT / f"models/{scenario.model}/{scenario.model}.cpp")
-    check_equals_reference(scenario, run(from_source, run_dir, "--threads", 2, env={"CXX": "clang++"}))
+    check_equals_reference(scenario, run(from_source, run_dir, "--threads", 2, env={"HALO_CXX": "clang++"}))
 
 
 @every_scenario

@@ -68,7 +68,10 @@ def test_a_model_that_does_not_compile_is_shown_with_its_line(tmp_path):
 
 
 def test_a_missing_compiler_is_named(tmp_path):
-    assert "set CXX" in halo("describe", write_model(tmp_path), env={"CXX": "no-such-c++"}, code=2).errors
+    assert (
+        "set HALO_CXX"
+        in halo("describe", write_model(tmp_path), env={"HALO_CXX": "no-such-c++"}, code=2).errors
+    )
 
 
 @pytest.mark.parametrize("compiler", ["g++", "clang++"])
@@ -79,7 +82,7 @@ def test_every_impurity_is_refused_with_its_replacement(compiler, tmp_path):
             + std::time(nullptr) + std::uniform_real_distribution<double>()(engine)
             + std::chrono::steady_clock::now().time_since_epoch().count();"""
     source = write_model(tmp_path, rule, "#include <chrono>\n#include <ctime>\n#include <random>")
-    errors = halo("describe", source, env={"CXX": compiler}, code=2).errors
+    errors = halo("describe", source, env={"HALO_CXX": compiler}, code=2).errors
     for advice in [
         "exp, use halo::exp",
         "sin, use halo::sin",  # which an optimiser folds away
@@ -96,7 +99,7 @@ def test_every_impurity_is_refused_with_its_replacement(compiler, tmp_path):
 def test_exact_functions_are_allowed(tmp_path):
     rule = "self->value = halo::exp(std::fmod(std::sqrt(std::abs(std::floor(self->value) + 2)), 1.0));"
     source = write_model(tmp_path, rule)
-    assert digest_of(source, env={"CXX": "g++"}) == digest_of(source, env={"CXX": "clang++"})
+    assert digest_of(source, env={"HALO_CXX": "g++"}) == digest_of(source, env={"HALO_CXX": "clang++"})
 
 
 @pytest.mark.parametrize(
@@ -154,8 +157,8 @@ def test_a_vector_that_is_narrowed_and_widened_is_rounded(tmp_path):
     """g++ 12 skips that unless it is told not to. A plug-in that was built so is refused."""
     source = tmp_path / "dots.cpp"
     source.write_text(ROUND_TRIP)
-    expected = digest_of(source, env={"CXX": "clang++"})
-    assert digest_of(source, env={"CXX": "g++"}) == expected
+    expected = digest_of(source, env={"HALO_CXX": "clang++"})
+    assert digest_of(source, env={"HALO_CXX": "g++"}) == expected
     plugin = build_by_hand(source, "-O3", "-ffp-contract=off")[1]
     described = halo("describe", plugin, code=None)
     assert "-fno-tree-slp-vectorize" in described.errors or digest_of(plugin) == expected

@@ -9,6 +9,7 @@
 #include "cli/opened_run.hpp"
 #include "cli/options/run_options.hpp"
 #include "keeper/cluster_file.hpp"
+#include "model/description.hpp"
 
 namespace halo::cli {
 namespace {
@@ -40,10 +41,11 @@ uint64_t fingerprint_of(const SubmitOptions& options, const Submission& submissi
   const auto text = [](std::optional<uint64_t> number) { return number ? fmt::to_string(*number) : "-"; };
   RunDefinition engine;
   options.engine.write_to(engine);
-  const std::string given = fmt::format(
-      "{} {} {} {} {} {} {} {} {}", scenario.model.model.empty() ? "-" : sha256_hex(submission.plugin),
-      scenario.model.settings(), text(scenario.seed), text(scenario.from_step), scenario.steps,
-      text(scenario.save_every), options.wait_for_nodes, canonical_bytes(engine), options.name);
+  const std::string given =
+      fmt::format("{} {} {} {} {} {} {} {} {}",
+                  scenario.model.model.empty() ? "-" : sha256_hex(plugin_in(submission.plugin)),
+                  scenario.model.settings(), text(scenario.seed), text(scenario.from_step), scenario.steps,
+                  text(scenario.save_every), options.wait_for_nodes, canonical_bytes(engine), options.name);
   return checksum(view_of(given + '\0' + place_of_origin(scenario))) | 1;
 }
 

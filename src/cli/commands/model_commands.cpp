@@ -2,12 +2,17 @@
 #include <fmt/format.h>
 
 #include "cli/commands/commands.hpp"
+#include "cli/local/run_folder.hpp"
+#include "cli/opened_run.hpp"
 #include "cli/options/model_options.hpp"
+#include "model/description.hpp"
 #include "model/files.hpp"
 #include "model/installation.hpp"
 #include "model/load.hpp"
 #include "model/parameters.hpp"
 #include "model/plain_build.hpp"
+#include "model/resolve.hpp"
+#include "output/archive.hpp"
 #include "output/output_file.hpp"
 
 namespace halo::cli {
@@ -15,9 +20,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-void copy_whole(const fs::path& from, const fs::path& to) {
+void write_whole(ByteView content, const fs::path& to) {
   OutputFile copy(to);
-  copy.write(text_of(read_file(from)));
+  copy.write(text_of(content));
   copy.commit();
 }
 
@@ -31,7 +36,7 @@ void write_starter(const NewOptions& options) {
   if (file.extension() != ".cpp") throw BadInput(fmt::format("{} must end in .cpp", file.string()));
   if (fs::exists(fs::symlink_status(file)))
     throw BadInput(fmt::format("{} exists already; choose another name", file.string()));
-  copy_whole(installation().shared_files / "starter.cpp", file);
+  write_whole(read_file(installation().shared_files / "starter.cpp"), file);
   fmt::print("Wrote {0}. Run it with:\n  halo run {0} --seed 1 --steps 500 --dir runs/{1}\n", file.string(),
              file.stem().string());
 }
@@ -42,23 +47,18 @@ struct DescribeOptions {
   bool all_sources = false;
 };
 
-void describe(const DescribeOptions& options) {
-  Reporter reporter(false);
-  const BuiltModel built = options.model.build(reporter);
-  if (options.sources || options.all_sources) {
-    Checksums files = built.sources;
-    if (options.all_sources) files.insert(built.searched_sources.begin(), built.searched_sources.end());
-    for (const auto& [file, sum] : files) fmt::print("{:016x} {}\n", sum, file);
-    return;
-  }
-  const ModelPtr model = load_model(built.plugin, options.model.settings());
-  const World& world = model->world;
-  fmt::print("{}: a world of {} x {} x {}, radius {}\n", model->rules->name(), world.size.x, world.size.y,
-             world.size.z, world.radius);
-  for (const detail::Parameter& parameter : model->parameters) {
-    fmt::print("parameter {} = {}: {} ({})\n", parameter.name, value_text(parameter), parameter.help,
-               allowed_text(parameter));
-  }
+void print_sources(const stored::Source& source) {
+  for (const stored::File& file : source.files()) fmt::print("{:016x} {}\n", file.checksum(), file.path());
+  if (const stored::File& given = source.given_plugin(); !given.path().empty())
+    fmt::print("{:016x} {}\n", given.checksum(), given.path());
+}
+
+void print_title(std::string_view name, const World& world) {
+  fmt::print("{}: a world of {} x {} x {}, radius {}\n", name, world.size.x, world.size.y, world.size.z,
+             world.radius);
+}
+
+void print_tables(const World& world) {
   for (const Schema& kind : world.kinds) {
     fmt::print("kind {}, {} bytes:", kind.name, kind.bytes);
     for (const detail::Field& field : kind.fields) {
@@ -72,6 +72,40 @@ void describe(const DescribeOptions& options) {
   for (const auto& observable : world.observables) fmt::print("observable {}\n", observable.name);
 }
 
+/// From what the run has stored, so no code is loaded.
+void describe_run(const DescribeOptions& options) {
+  if (!options.model.settings().empty())
+    throw BadInput("a run has its own parameters: leave out --set and --config");
+  const std::shared_ptr<SavedRun> run = OpenedRun({.place = {options.model.model}}).saved();
+  const stored::Description description = description_of_run(run->stored_model());
+  const stored::Source& source = description.source();
+  if (options.sources || options.all_sources) return print_sources(source);
+  print_title(run->definition().model_name(), run->model()->world);
+  fmt::print("built for halo {}", description.release().version());
+  if (!source.compiler().empty()) fmt::print(" by {}, as {}", source.compiler(), source.compiler_command());
+  fmt::print("\n");
+  for (const stored::Parameter& parameter : description.schema().parameters())
+    fmt::print("parameter {} = {}\n", parameter.name(), parameter.value());
+  print_tables(run->model()->world);
+}
+
+void describe(const DescribeOptions& options) {
+  const std::string& name = options.model.model;
+  std::error_code unreadable;
+  const bool is_run = fs::is_directory(name, unreadable) && (is_archive(name) || RunFolder::holds_run(name));
+  if (is_run && std::ranges::count(shipped_models(), name) == 0) return describe_run(options);
+  Reporter reporter(false);
+  const BuiltModel built = options.model.build(reporter);
+  if (options.sources || options.all_sources) return print_sources(built.source);
+  const ModelPtr model = load_model(built.plugin, options.model.settings());
+  print_title(model->rules->name(), model->world);
+  for (const detail::Parameter& parameter : model->parameters) {
+    fmt::print("parameter {} = {}: {} ({})\n", parameter.name, value_text(parameter), parameter.help,
+               allowed_text(parameter));
+  }
+  print_tables(model->world);
+}
+
 struct CompileOptions {
   std::string source, out;
 };
@@ -79,7 +113,11 @@ struct CompileOptions {
 void compile(const CompileOptions& options) {
   if (fs::path(options.out).extension() != ".so") throw BadInput("--out must end in .so");
   Reporter reporter(false);
-  copy_whole(ModelOptions{options.source}.build(reporter).plugin, options.out);
+  const BuiltModel built = ModelOptions{options.source}.build(reporter);
+  stored::Description description;
+  *description.mutable_source() = built.source;
+  *description.mutable_release() = this_release();
+  write_whole(with_description(read_file(built.plugin), description), options.out);
 }
 
 struct LauncherOptions {
@@ -98,9 +136,9 @@ void add_model_commands(CLI::App& app) {
       add_command(app, "new", "Write a small model to start from", "halo new colony.cpp", write_starter);
   starter.add_option("file", starter_options.file, "The .cpp file to make")->required();
 
-  auto [description, described] =
-      add_command(app, "describe", "List a model's parameters, kinds and observables",
-                  "halo describe spheres --set side=60", describe);
+  auto [description, described] = add_command(
+      app, "describe", "List the parameters, kinds and observables of a model, or of a stored run",
+      "halo describe spheres --set side=60", describe);
   described.model.add_to(description);
   // Off, since it replaces the description. It lets a script see that a model or one of its headers was
   // edited; nothing was measured. Turn it on for that, as the Slurm job does. See

@@ -11,9 +11,12 @@
 #include "cli/local/local_cluster.hpp"
 #include "cli/local/printed_lines.hpp"
 #include "cli/local/private_files.hpp"
+#include "cli/opened_run.hpp"
 #include "cli/options/run_options.hpp"
+#include "cli/stored_model.hpp"
 #include "cluster/model_cache.hpp"
 #include "keeper/real_etcd.hpp"
+#include "model/description.hpp"
 
 namespace halo::cli {
 namespace {
@@ -23,6 +26,13 @@ constexpr int most_looks = 24;  ///< at a folder that another command holds; eac
 /// Long, because LocalCluster notices sooner if the nodes cannot run at all.
 constexpr auto local_patience = std::chrono::minutes(10);
 constexpr auto printing_interval = std::chrono::milliseconds(250);
+
+void replace_model(Connection& connection, uint64_t run, Bytes model) {
+  const auto catalogue =
+      connection.ask<RunCatalogue>([&](Client& client, auto done) { client.catalogue(run, done); });
+  connection.ask<RunStatus>(
+      [&](Client& client, auto done) { client.replace_model(catalogue, std::move(model), done); });
+}
 
 class LocalRun {
  public:
@@ -42,6 +52,8 @@ class LocalRun {
     return connection_.ask<RunStatus>(
         [&](Client& client, auto done) { client.submit(std::move(submission), done); });
   }
+
+  Connection& connection() { return connection_; }
 
   RunStatus resume(uint64_t steps, uint64_t past_ending = 0) {
     return connection_.ask<RunStatus>(
@@ -113,6 +125,8 @@ struct ResumeOptions {
   LocalResources resources;
   uint64_t run = 0;
   uint64_t steps = 0;
+  std::string model;
+  bool stored_model = false;
   bool watch = false;
   bool json = false;
 };
@@ -130,18 +144,43 @@ Submission from_the_start(const RunFolder& folder, uint64_t steps) {
   return submission;
 }
 
-/// A run keeps its model for life. A user who has edited the source, or hopes for a cure, must hear that.
-void tell_what_resumes(const RunStatus& run, const std::vector<std::string>& edited, Reporter& reporter) {
-  const std::string& model = run.definition().model_name();
-  if (edited.empty()) {
-    reporter.note(fmt::format("Going on with the model '{}' as it was when the run began.", model));
-  } else {
-    reporter.warning(fmt::format(
-        "{} changed after this run began, and the run goes on with the OLD model.\n"
-        "For the new one, use `halo run` with another --dir; with --from, it starts at this run's "
-        "last saved step.",
-        fmt::join(edited, " and ")));
+/// A run keeps its model for life, so one whose source has been edited goes on only if the user says so.
+/// Returns the model built again, if `stored` is for another release.
+std::optional<Bytes> settle_model(ByteView stored, const RunStatus& run, const ResumeOptions& options,
+                                  Reporter& reporter) {
+  const bool steps_on =
+      !run.has_saved_step() || std::max(options.steps, run.definition().steps()) > run.saved_step();
+  if (steps_on && options.model.empty() && !options.stored_model) {
+    refuse_if_edited(
+        description_of_run(stored),
+        "Give --stored-model to go on with the run's own. For the new one, `halo run MODEL --from` "
+        "this run starts another at its last saved step");
   }
+  return renewed_model(stored, run.definition(), options.model, reporter);
+}
+
+/// The same for a run that its nodes have accepted.
+std::optional<Bytes> settle_model(const SourceOptions& place, const RunStatus& run,
+                                  const ResumeOptions& options, Reporter& reporter) {
+  Bytes stored;
+  try {
+    stored = OpenedRun(place).saved()->stored_model();
+  } catch (const BadInput&) {
+    throw;
+  } catch (const std::runtime_error& error) {
+    if (options.stored_model) return std::nullopt;  // The nodes refuse a plug-in of another release.
+    throw std::runtime_error(
+        fmt::format("the run's model cannot be read, to see if its source has been edited: {}. With "
+                    "--stored-model the run waits for it",
+                    error.what()));
+  }
+  return settle_model(stored, run, options, reporter);
+}
+
+/// A user who hopes for a cure must hear that the model is the same.
+void tell_what_resumes(const RunStatus& run, Reporter& reporter) {
+  reporter.note(fmt::format("Going on with the model '{}' as it was when the run began.",
+                            run.definition().model_name()));
   if (run.phase() != RUN_FAILED) return;
   reporter.warning(fmt::format(
       "this run has failed before: {}.\nIf that was the model's mistake, it will fail again.", run.reason()));
@@ -171,13 +210,29 @@ void resume_here(const ResumeOptions& options) {
   if (resources.nodes > 1) keeping::find_etcd();
 
   Reporter reporter(options.json);
-  tell_what_resumes(folder.status_at_rest(), folder.edited_sources(), reporter);
+  const RunStatus before = folder.status_at_rest();
+  const auto write_model = [&](const Bytes& model) {
+    const Submission renewed{.definition = before.definition(), .plugin = model};
+    folder.change(lock, [&](const RunFolder& locked) { locked.write_definition(renewed); });
+  };
   if (const std::optional<RunRecord> record = folder.record()) {
+    const std::optional<Bytes> renewed =
+        settle_model({.place = {.cluster = options.folder}}, before, options, reporter);
+    tell_what_resumes(before, reporter);
     const uint64_t ending = warn_of_passed_ending(record->definition(), options.steps, reporter);
     LocalRun local(folder, lock, resources, options.json);
+    if (renewed) {
+      replace_model(local.connection(), record->id(), *renewed);
+      write_model(*renewed);
+    }
     return local.follow(local.resume(options.steps, ending), status_of(*record).announcements());
   }
   Submission submission = from_the_start(folder, options.steps);
+  if (std::optional<Bytes> renewed = settle_model(submission.plugin, before, options, reporter)) {
+    write_model(*renewed);
+    submission.plugin = std::move(*renewed);
+  }
+  tell_what_resumes(before, reporter);
   LocalRun local(folder, lock, resources, options.json);
   local.follow(local.submit(std::move(submission)), 0);
 }
@@ -381,10 +436,13 @@ void resume_on_cluster(const ResumeOptions& options) {
   Reporter reporter(options.json);
   Connection connection(options.cluster, reporter);
   const RunStatus before = connection.status_of_run(options.run);
+  if (std::optional<Bytes> renewed =
+          settle_model({.place = options.cluster, .run = before.run()}, before, options, reporter))
+    replace_model(connection, before.run(), std::move(*renewed));
   const uint64_t ending = warn_of_passed_ending(before.definition(), options.steps, reporter);
   const auto run = connection.ask<RunStatus>(
       [&](Client& client, auto done) { client.resume(before.run(), options.steps, done, ending); });
-  tell_what_resumes(before, {}, reporter);
+  tell_what_resumes(before, reporter);
   reporter.submitted(run);
   reporter.expect(run.definition());
   if (!options.watch) return;
@@ -441,6 +499,14 @@ void add_run_commands(CLI::App& app) {
   resumer.add_option("dir", resumed.folder, "The --dir of `halo run`; on a cluster, give --cluster instead");
   add_number(resumer, "--steps", resumed.steps, "A new last step, counted from the run's start", 1,
              most_steps);
+  resumer
+      .add_option("--model", resumed.model,
+                  "The run's model, if it must be built again and has no stored sources")
+      ->type_name("MODEL");
+  resumer
+      .add_flag("--stored-model", resumed.stored_model,
+                "Go on with the run's own model, though its source has been edited")
+      ->excludes("--model");
   add_resources(resumer, resumed.resources, "as before");
   resumed.cluster.add_to(resumer);
   resumer.get_option("--cluster")->required(false);

@@ -7,7 +7,6 @@
 
 #include <algorithm>
 #include <charconv>
-#include <nlohmann/json.hpp>
 #include <set>
 
 #include "base/checksum.hpp"
@@ -15,8 +14,10 @@
 #include "checkpoint/splice.hpp"
 #include "cli/local/folder_lock.hpp"
 #include "cli/reporter.hpp"
+#include "cluster/client/model_replacer.hpp"
 #include "cluster/record_merge.hpp"
 #include "keeper/keepers.hpp"
+#include "model/description.hpp"
 #include "model/files.hpp"
 #include "output/archive.hpp"
 #include "platform/real/files.hpp"
@@ -26,8 +27,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::array own_names = {"run.json",     "nodes", "model.so", "sources.json",
-                                  "cluster.toml", "keys",  "logs"};
+constexpr std::array own_names = {"run.json", "nodes", "model.so", "cluster.toml", "keys", "logs"};
 
 /// The definition has this name while the model is written. It tells that those files are not a user's.
 constexpr const char* unfinished_definition = "run.json.unfinished";
@@ -165,7 +165,7 @@ RunFolder RunFolder::unused(const fs::path& path) {
   if (is_archive(path)) throw BadInput(fmt::format("{} is an archive; choose another --dir", path.string()));
   const bool was_begun = is_there(path / unfinished_definition);
   for (const std::string_view name : own_names) {
-    if (!is_there(path / name) || (was_begun && (name == "model.so" || name == "sources.json"))) continue;
+    if (!is_there(path / name) || (was_begun && name == "model.so")) continue;
     throw BadInput(fmt::format("{} would be overwritten; choose another --dir", (path / name).string()));
   }
   return RunFolder(path);
@@ -260,11 +260,10 @@ void RunFolder::change(const FolderLock& lock, const std::function<void(const Ru
 }
 
 void RunFolder::write_definition(const Submission& submission) const {
-  replace_file(path_ / unfinished_definition, view_of(json_of(submission.definition, /*indented=*/true)));
+  RunDefinition definition = submission.definition;
+  note_model(submission.plugin, definition);
+  replace_file(path_ / unfinished_definition, view_of(json_of(definition, /*indented=*/true)));
   replace_file(plugin(), submission.plugin);
-  const nlohmann::json sources = submission.sources;
-  replace_file(sources_file(),
-               view_of(sources.dump(2, ' ', false, nlohmann::json::error_handler_t::replace)));
   fs::rename(path_ / unfinished_definition, definition_file());
   sync_path(path_);
 }
@@ -277,20 +276,6 @@ Submission RunFolder::read_definition() const {
     throw BadInput(fmt::format("{} is damaged: {}", definition_file().string(), status.ToString()));
   }
   return submission;
-}
-
-std::vector<std::string> RunFolder::edited_sources() const {
-  if (!is_there(sources_file())) return {};
-  const auto then =
-      nlohmann::json::parse(text_of(read_file(sources_file())), nullptr, /*allow_exceptions=*/false);
-  if (!then.is_object()) return {};
-  std::vector<std::string> edited;
-  for (const auto& source : then.items()) {
-    for (const auto& [file, now] : checksums_of({source.key()})) {
-      if (source.value() != now) edited.push_back(file);
-    }
-  }
-  return edited;
 }
 
 std::string RunFolder::advice() const {
@@ -306,7 +291,8 @@ std::vector<std::string> RunFolder::differences_from(const Submission& wanted) c
   const Submission held = read_definition();
   const std::optional<RunRecord> run = record();
   std::vector<std::string> differences = differences_between(held.definition, wanted.definition);
-  if ((run ? run->definition().model_hash() : sha256_hex(held.plugin)) != sha256_hex(wanted.plugin))
+  if ((run ? run->definition().model_hash() : sha256_hex(plugin_in(held.plugin))) !=
+      sha256_hex(plugin_in(wanted.plugin)))
     differences.emplace(differences.begin(), "model or version of it");
   return differences;
 }
@@ -330,8 +316,9 @@ void RunFolder::refuse(const Submission& wanted) const {
 
 fs::path RunFolder::named_after(const Submission& wanted, const fs::path& parent) {
   const RunDefinition& run = wanted.definition;
-  const std::string identity = fmt::format("{} {} {} {} {} {}", checksum(wanted.plugin), settings_of(run),
-                                           run.seed(), run.import_hash(), run.first_step(), steps_text(run));
+  const std::string identity =
+      fmt::format("{} {} {} {} {} {}", checksum(plugin_in(wanted.plugin)), settings_of(run), run.seed(),
+                  run.import_hash(), run.first_step(), steps_text(run));
   const std::string name = fmt::format("{}-{:08x}", run.model_name(), checksum(view_of(identity)) >> 32);
   for (size_t number = 1;; ++number) {
     fs::path path = parent / (number == 1 ? name : fmt::format("{}-{}", name, number));
@@ -416,7 +403,7 @@ std::vector<fs::path> RunFolder::own_files(const std::string& suffix) const {
   const auto add_if = [&](const fs::path& found, const fs::path& own) {
     if (found == own.string() + suffix) files.push_back(own);
   };
-  for (const fs::path& own : {definition_file(), plugin(), sources_file()}) {
+  for (const fs::path& own : {definition_file(), plugin()}) {
     if (is_there(own.string() + suffix)) files.push_back(own);
   }
   for (const fs::path& found : paths_in(path_ / "nodes"))

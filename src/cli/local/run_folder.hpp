@@ -1,8 +1,7 @@
 // The folder of a run on one machine.
 //
-//   run.json       the definition: model, settings, seed, steps and halo's version
-//   model.so       the model as it was run
-//   sources.json   the checksums of the files that it was built from
+//   run.json       the definition: model, settings, seed, steps, the compiler and halo's version
+//   model.so       the model as it was run, with its description: see model/description.hpp
 //   cluster.toml   the nodes' addresses, and keys/, both made anew at each start
 //   nodes/<i>/     the data folder of the node named node<i>
 //   logs/          one file for each node
@@ -57,8 +56,6 @@ class RunFolder {
   /// Has no imported state. Throws BadInput.
   Submission read_definition() const;
 
-  /// Those of the model's files that have been edited since the run began.
-  std::vector<std::string> edited_sources() const;
   /// A sentence on what can be done with the run. It names `halo resume` only where that would help.
   std::string advice() const;
   /// Whether the run that is here has, or will have, the same states as `wanted`, and keeps the same ones.
@@ -101,7 +98,6 @@ class RunFolder {
   /// The run's files and its nodes' folders, with run.json first: those that exist with this suffix.
   std::vector<std::filesystem::path> own_files(const std::string& suffix = "") const;
   std::filesystem::path definition_file() const { return path_ / "run.json"; }
-  std::filesystem::path sources_file() const { return path_ / "sources.json"; }
 
   std::filesystem::path path_;
 };

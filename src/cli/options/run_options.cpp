@@ -8,7 +8,9 @@
 #include "base/utf8.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/opened_run.hpp"
+#include "cli/stored_model.hpp"
 #include "cluster/history_size.hpp"
+#include "model/description.hpp"
 #include "model/files.hpp"
 #include "model/load.hpp"
 #include "output/import/import.hpp"
@@ -22,30 +24,43 @@ const std::map<std::string, RunDefinition::Codec> codecs = {
 const std::map<std::string, RunDefinition::Instructions> instruction_sets = {
     {"scalar", RunDefinition::SCALAR}, {"avx2", RunDefinition::AVX2}, {"avx512", RunDefinition::BEST}};
 
-/// What `options` do not give is taken from `origin`, which may be null.
-Submission with_model(const ModelOptions& options, SavedRun* origin, ScenarioOptions::Purpose purpose,
-                      Reporter& reporter) {
-  Settings settings = options.settings();
-  if (origin != nullptr) settings.merge(settings_of(origin->definition()));
-  Submission submission;
-  std::filesystem::path file;
-  if (options.model.empty()) {
-    submission.plugin = origin->blob(origin->files().model);
-    submission.definition.set_model_name(origin->definition().model_name());
-  } else {
-    const BuiltModel built = options.build(reporter);
-    submission.plugin = read_file(built.plugin);
-    submission.sources = built.sources;
-    submission.sources.insert(built.searched_sources.begin(), built.searched_sources.end());
-    file = built.plugin;
-    submission.definition.set_model_name(to_utf8(std::filesystem::path(options.model).stem().string()));
+/// Nothing if the plug-in that `origin` has stored is to be run.
+std::optional<BuiltModel> build_model(const ScenarioOptions& options, SavedRun* origin, Reporter& reporter) {
+  if (origin == nullptr) return options.model.build(reporter);
+  const stored::Description description = description_of_run(origin->stored_model());
+  const bool is_named = !options.model.model.empty();
+  if (!is_named && !options.stored_model) {
+    refuse_if_edited(
+        description,
+        "Name the model's file to go on with it as it is now, or give --stored-model for the run's own");
   }
+  if (is_for_this_release(description))
+    return is_named ? std::optional(options.model.build(reporter)) : std::nullopt;
+  BuiltModel built = is_named ? options.model.build(reporter)
+                              : rebuild(description, "`halo run MODEL --from ...`", reporter);
+  tell_if_results_may_differ(description, built, reporter);
+  return built;
+}
+
+/// What `options` do not give is taken from `origin`, which may be null.
+Submission with_model(const ScenarioOptions& options, SavedRun* origin, ScenarioOptions::Purpose purpose,
+                      Reporter& reporter) {
+  Settings settings = options.model.settings();
+  if (origin != nullptr) settings.merge(settings_of(origin->definition()));
+  const std::optional<BuiltModel> built = build_model(options, origin, reporter);
+  const Bytes plugin = built ? read_file(built->plugin) : origin->stored_model();
+  Submission submission;
   if (purpose == ScenarioOptions::Purpose::reference) {
-    submission.model = load_for_reference(submission.plugin, settings, reporter);
+    submission.model = load_for_reference(plugin, settings, reporter);
   } else {
-    submission.model = file.empty() ? load_model(submission.plugin, settings) : load_model(file, settings);
+    submission.model = load_model(plugin, settings);
     require_savable(submission.model->world);
   }
+  submission.plugin =
+      model_to_store(plugin, built ? built->source : description_of_run(plugin).source(), *submission.model);
+  const std::filesystem::path named = options.model.model;
+  submission.definition.set_model_name(named.empty() ? origin->definition().model_name()
+                                                     : to_utf8(named.stem().string()));
   submission.definition.mutable_settings()->insert(settings.begin(), settings.end());
   return submission;
 }
@@ -128,6 +143,12 @@ void ScenarioOptions::add_to(CLI::App& command) {
       ->check(refuse_empty)
       ->excludes(file)
       ->group(start);
+  command
+      .add_flag("--stored-model", stored_model,
+                "With --from: that run's own model, though its source has been edited")
+      ->needs("--from")
+      ->excludes("model")
+      ->group(start);
   add_number(command, "--from-step", from_step, "Which step that is (default: the last saved; 0 for a file)",
              0, most_steps)
       ->group(start);
@@ -143,7 +164,7 @@ Submission ScenarioOptions::prepare(Reporter& reporter, Purpose purpose) const {
   if (!origin && !seed) throw BadInput("--seed is required");
   if (from_step && !origin && import_path.empty()) throw BadInput("--from-step needs --from or --import");
 
-  Submission submission = with_model(model, origin.get(), purpose, reporter);
+  Submission submission = with_model(*this, origin.get(), purpose, reporter);
   if (opened && opened->on_cluster()) submission.origin = origin->record().id();
   RunDefinition& definition = submission.definition;
   definition.set_seed(seed ? *seed : origin->definition().seed());

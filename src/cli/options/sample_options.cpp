@@ -7,6 +7,7 @@
 #include "cli/commands/commands.hpp"
 #include "cli/local/machine.hpp"
 #include "cli/options/model_options.hpp"
+#include "cli/stored_model.hpp"
 
 namespace halo::cli {
 namespace {
@@ -71,6 +72,8 @@ void SampleOptions::add_to(CLI::App& command) {
            command
                .add_option("--margin", order.margin, "Quicker, but weaker, than all that influence can cross")
                ->check(CLI::NonNegativeNumber),
+           command.add_option("--model", model,
+                              "The run's model, if it must be built again and has no stored sources"),
            add_number(command, "--threads", order.threads, "Windows at a time (default: the cores)", 1,
                       most_threads),
            add_bytes(command, "--memory-limit", order.memory_bytes,
@@ -95,14 +98,17 @@ void SampleOptions::check(SavedRun& run, std::optional<uint64_t> step, bool json
 
   std::string failure;
   Reporter reporter(json);
+  const std::optional<Bytes> renewed = renewed_model(run.stored_model(), run.definition(), model, reporter);
   const ModelPtr rules =
-      load_for_reference(run.blob(run.files().model), settings_of(run.definition()), reporter);
+      load_for_reference(renewed ? *renewed : run.stored_model(), settings_of(run.definition()), reporter);
   check_sample(run, rules, complete, [&](const SampledWindow& sampled) {
     fmt::print("{}\n", json ? event_of(sampled) : sentence_of(sampled));
     std::fflush(stdout);
     if (sampled.result.difference.empty()) return;
-    failure = sampled.full_margin ? "the saved step differs from the reference; try `halo check` on the model"
-                                  : "a window differs, which may be only because --margin is too narrow";
+    failure = renewed ? "the saved step differs from what this version of halo computes"
+              : sampled.full_margin
+                  ? "the saved step differs from the reference; try `halo check` on the model"
+                  : "a window differs, which may be only because --margin is too narrow";
   });
   if (!failure.empty()) throw std::runtime_error(failure);
 }

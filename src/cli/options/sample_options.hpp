@@ -15,6 +15,7 @@ namespace halo::cli {
 
 struct SampleOptions {
   bool wanted = false;
+  std::string model;                                   ///< as renewed_model takes it
   SampleOrder order{.threads = 0, .memory_bytes = 0};  ///< zeros stand for what the machine has
   std::vector<std::array<double, 3>> centres;
 

@@ -4,6 +4,7 @@
 
 #include "base/utf8.hpp"
 #include "checkpoint/hold.hpp"
+#include "cluster/client/model_replacer.hpp"
 #include "cluster/client/submitter.hpp"
 
 namespace halo {
@@ -70,6 +71,7 @@ class Client::Parts {
   Caller caller;
   Vault vault;
   std::list<std::optional<Submitter>> submitters;
+  std::list<std::optional<ModelReplacer>> replacers;
 
  private:
   /// Any callback may destroy the client, and then no other is made.
@@ -165,6 +167,17 @@ void Client::catalogue(uint64_t run, Done<RunCatalogue> done, bool with_history)
     if (answer.refusal) return done({answer.refusal});
     done({.value = {answer.value.run_record(), wire::decode(answer.value.holders())}});
   });
+}
+
+void Client::replace_model(const RunCatalogue& run, Bytes model, Done<RunStatus> done) {
+  if (model.size() > max_blob_bytes) return done({Refusal{true, "the model's plug-in is too large"}});
+  auto& replacers = parts_->replacers;
+  const auto place = replacers.emplace(replacers.end());
+  place->emplace(parts_->caller, parts_->vault, run, std::move(model),
+                 [&replacers, place, done = std::move(done)](Answer<RunStatus> answer) {
+                   replacers.erase(place);
+                   done(std::move(answer));
+                 });
 }
 
 Vault& Client::vault() { return parts_->vault; }

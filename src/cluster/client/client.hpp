@@ -30,8 +30,7 @@ struct Answer {
 
 struct Submission {
   RunDefinition definition;
-  Bytes plugin;
-  std::map<std::string, uint64_t> sources;  ///< checksums of the user's files behind it; not sent
+  Bytes plugin;  ///< with its description: see model/description.hpp
   /// With an import_hash: the model, and a source of the first state's parcels, which ends with no bytes.
   /// Voxels that no parcel has are generated. The source may throw BadInput or Corrupt.
   ModelPtr model;
@@ -118,6 +117,10 @@ class Client {
   /// This coordinator deletes no save that is listed while the client is connected. A Hold binds the next
   /// too. `with_history` waits until any part of the history that is lost has been recomputed.
   void catalogue(uint64_t run, Done<RunCatalogue> done, bool with_history = false);
+  /// For a run whose plug-in is for another release, and so is loaded nowhere: `model` takes its place. If
+  /// somebody else has replaced it since `run` was read, theirs stays. A run that has no salt gets that of
+  /// `run`.
+  void replace_model(const RunCatalogue& run, Bytes model, Done<RunStatus> done);
   Vault& vault();
 
  private:

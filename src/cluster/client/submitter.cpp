@@ -1,6 +1,7 @@
 #include "cluster/client/submitter.hpp"
 
 #include "base/checksum.hpp"
+#include "cluster/client/model_replacer.hpp"
 
 namespace halo {
 namespace {
@@ -22,7 +23,7 @@ Submitter::Submitter(Loop& loop, Caller& caller, Vault& vault, Submission submis
       submission_(std::move(submission)),
       done_(std::move(done)) {
   RunDefinition& definition = *run_.mutable_definition() = submission_.definition;
-  definition.set_model_hash(sha256_hex(submission_.plugin));
+  note_model(submission_.plugin, definition);
   run_.set_fingerprint(checksum(view_of(canonical_bytes(definition))));
   run_.set_command(submission_.command);
   run_.set_origin(submission_.origin);

@@ -113,6 +113,7 @@ const RunRecord* Admission::find_same(const Request::Prepare& request) const {
 bool Admission::ask_for_model(const Request::Prepare& request, Response& response) {
   for (const RunRecord& run : registry_.record().runs()) {
     if (run.definition().model_hash() != request.definition().model_hash() ||
+        settings_of(run.definition()) != settings_of(request.definition()) ||
         std::ranges::count(request.supplied(), run.id()) != 0)
       continue;
     Piece model = parse_piece(view_of(run.model()));

@@ -52,6 +52,8 @@ class Reception {
   Outcome resume(Held& held, const RunRecord& run, wire::Response& response);
   Outcome bring_forward(Held& held, const RunRecord& run, wire::Response& response);
   Outcome stay_latest(Held& held, const RunRecord& run, wire::Response& response);
+  Outcome replace_model(const wire::Request::ReplaceModel& request, const RunRecord& run,
+                        wire::Response& response);
   Outcome forget(const RunRecord& run, wire::Response& response);
   Outcome drain(const std::string& node, wire::Response& response);
   Outcome catalogue(const Address& client, const RunRecord& run, wire::Response& response);

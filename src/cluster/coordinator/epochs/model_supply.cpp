@@ -31,7 +31,7 @@ bool ModelSupply::load(const RunRecord& run, std::string& waiting, std::string& 
     fetched_plugin_ = {};
     return true;
   }
-  if (fetched_run_ != run.id()) {
+  if (fetched_run_ != run.id() || fetched_blob_ != run.model()) {
     fetch(run, waiting);
     return false;
   }
@@ -75,20 +75,21 @@ void ModelSupply::fetch(const RunRecord& run, std::string& waiting) {
     waiting = awaiting_model;
     return;
   }
-  fetching_ =
-      services_.vault.fetch_blob(std::move(blob), custodian_.holders(),
-                                 [this, id = run.id()](const RestoreResult& result, const Bytes& plugin) {
-                                   fetch_failure_ = result.failure;
-                                   if (!failing_since_) failing_since_ = services_.loop.now();
-                                   if (result.failure.empty()) {
-                                     failing_since_.reset();
-                                     fetched_run_ = id;
-                                     fetched_plugin_ = string_of(plugin);
-                                     has_failed_ = false;
-                                     changed_();
-                                   }
-                                   fetching_.reset();
-                                 });
+  fetching_ = services_.vault.fetch_blob(
+      std::move(blob), custodian_.holders(),
+      [this, id = run.id(), listing = run.model()](const RestoreResult& result, const Bytes& plugin) {
+        fetch_failure_ = result.failure;
+        if (!failing_since_) failing_since_ = services_.loop.now();
+        if (result.failure.empty()) {
+          failing_since_.reset();
+          if (std::exchange(fetched_blob_, listing) != listing) trials_.clear();
+          fetched_run_ = id;
+          fetched_plugin_ = string_of(plugin);
+          has_failed_ = false;
+          changed_();
+        }
+        fetching_.reset();
+      });
 }
 
 void ModelSupply::retry_members(const RunRecord& run) {

@@ -56,6 +56,7 @@ class ModelSupply {
 
   Vault::JobPtr fetching_;
   uint64_t fetched_run_ = 0;
+  std::string fetched_blob_;               ///< its listing, which changes if the run's model is built again
   std::string fetched_plugin_;             ///< until it is loaded
   bool has_failed_ = false;                ///< to load that
   std::optional<Duration> failing_since_;  ///< to fetch the model

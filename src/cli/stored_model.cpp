@@ -1,0 +1,129 @@
+#include "cli/stored_model.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <google/protobuf/util/message_differencer.h>
+
+#include "cli/options/model_options.hpp"
+#include "model/description.hpp"
+#include "model/load.hpp"
+#include "model/rebuild.hpp"
+#include "model/schema.hpp"
+#include "model/sources.hpp"
+#include "output/tables/table.hpp"
+
+namespace halo::cli {
+namespace {
+
+/// Nothing if there is no way to tell.
+std::optional<std::vector<std::string>> compare(const stored::Description& description, ByteView plugin,
+                                                const BuiltModel& named) {
+  using Phrases = std::vector<std::string>;
+  const stored::Source &then = description.source(), &now = named.source;
+  if (!then.shipped().empty() && !now.shipped().empty())
+    return then.shipped() == now.shipped() ? Phrases() : Phrases{"the run's model is " + then.shipped()};
+  if (has_files(then) && has_files(now)) return differences_between(then, now);
+  if (std::ranges::equal(plugin_in(plugin), plugin_in(read_file(named.plugin)))) return Phrases();
+  if (is_for_this_release(description)) return Phrases{"its plug-in differs"};
+  if (!then.shipped().empty()) return Phrases{"the run's model is " + then.shipped()};
+  if (has_files(then) && !now.shipped().empty()) return Phrases{"the run's model is not a shipped one"};
+  return std::nullopt;
+}
+
+/// Why the saved steps and the history of one model cannot be those of another. Empty if they can.
+std::string misfit(const stored::Schema& then, const stored::Schema& now) {
+  std::string shape = difference_in_shape(model_to_read(then)->world, model_to_read(now)->world);
+  if (!shape.empty()) return shape;
+  const auto same = [](const auto& a, const auto& b) {
+    return std::ranges::equal(a, b, google::protobuf::util::MessageDifferencer::Equals);
+  };
+  if (then.fixed_point_bits() != now.fixed_point_bits()) return "their positions differ in precision";
+  if (!same(then.observables(), now.observables())) return "their observables differ";
+  if (!same(then.readings(), now.readings()) || !same(then.conditions(), now.conditions()))
+    return "their readings or conditions differ";
+  return "";
+}
+
+}  // namespace
+
+Bytes model_to_store(ByteView plugin, const stored::Source& source, const Model& model) {
+  stored::Description description;
+  *description.mutable_schema() = schema_of(model);
+  *description.mutable_source() = source;
+  *description.mutable_release() = this_release();
+  return with_description(plugin, description);
+}
+
+std::vector<std::string> differences_in_model(SavedRun& run, const BuiltModel& named) {
+  const Bytes& model = run.stored_model();
+  return compare(description_of_run(model), model, named).value_or(std::vector<std::string>());
+}
+
+void refuse_if_edited(const stored::Description& description, const std::string& choices) {
+  const std::vector<std::string> edited = edited_files(description.source());
+  if (edited.empty()) return;
+  throw BadInput(fmt::format("{} changed after the run began, so either model may be meant. {}",
+                             fmt::join(edited, " and "), choices));
+}
+
+void tell_if_results_may_differ(const stored::Description& description, const BuiltModel& built,
+                                Reporter& reporter) {
+  const stored::Source &then = description.source(), &now = built.source;
+  std::vector<std::string> reasons;
+  if (description.release().results() != results_version)
+    reasons.emplace_back("this version computes some models differently (see CHANGELOG.md)");
+  if (!has_files(then) || !has_files(now)) {
+    reasons.emplace_back("the model's sources cannot be compared");
+  } else if (!differences_between(then, now).empty()) {
+    reasons.emplace_back("the model's sources have changed");
+  }
+  if (!then.compiler().empty() && then.compiler() != now.compiler())
+    reasons.push_back(fmt::format("the compiler was {}", then.compiler()));
+  const std::string origin =
+      fmt::format("the run's plug-in was for halo {}, so its model has been built again",
+                  description.release().version());
+  if (reasons.empty()) return reporter.note(fmt::format("Note: {}. Its results stay the same.", origin));
+  reporter.warning(fmt::format("{}. Results may differ from those of that version, since {}.", origin,
+                               fmt::join(reasons, ", and ")));
+}
+
+BuiltModel rebuild(const stored::Description& description, const std::string& how_to_name,
+                   Reporter& reporter) {
+  if (!can_rebuild(description.source())) {
+    throw BadInput(fmt::format(
+        "the run's plug-in is for halo {}, and cannot be built again from what the run has stored. Name the "
+        "model's source, or a plug-in that is built for this version: {}",
+        description.release().version(), how_to_name));
+  }
+  BuiltModel built = rebuild_model(description.source());
+  if (!built.warnings.empty()) reporter.warning(built.warnings);
+  return built;
+}
+
+std::optional<Bytes> renewed_model(ByteView model, const RunDefinition& run, const std::string& named,
+                                   Reporter& reporter) {
+  const stored::Description description = description_of_run(model);
+  const std::string branch =
+      "`halo run MODEL --from` this run starts a new one with it, at the last saved step";
+  std::optional<BuiltModel> built;
+  if (!named.empty()) {
+    built = ModelOptions{named}.build(reporter);
+    if (const auto differences = compare(description, model, *built); differences && !differences->empty()) {
+      throw BadInput(fmt::format("{} is not the run's model: {}. A run keeps its model, but {}", named,
+                                 fmt::join(*differences, ", "), branch));
+    }
+  }
+  if (is_for_this_release(description)) return std::nullopt;
+  if (!built) built = rebuild(description, "give --model FILE", reporter);
+  const Bytes plugin = read_file(built->plugin);
+  const ModelPtr loaded = load_model(plugin, settings_of(run));
+  if (const std::string why = misfit(description.schema(), schema_of(*loaded)); !why.empty()) {
+    throw BadInput(fmt::format(
+        "the model, as it is built now, does not fit the saved one: {}. Export the run, and --import that",
+        why));
+  }
+  tell_if_results_may_differ(description, *built, reporter);
+  return model_to_store(plugin, built->source, *loaded);
+}
+
+}  // namespace halo::cli

@@ -1,0 +1,40 @@
+// Decides which model goes on from a stored run, and makes it fit for this release.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/reporter.hpp"
+#include "model/compile.hpp"
+#include "output/saved_run.hpp"
+
+namespace halo::cli {
+
+/// What a run stores: `plugin` with its description. `model` is that plug-in, loaded with the run's settings.
+Bytes model_to_store(ByteView plugin, const stored::Source& source, const Model& model);
+
+/// How `named` differs from the run's model, as phrases such as "cell.hpp differs" or "-DRATE=2 is new".
+/// Parameters and the compiler do not count. Empty if it is the same, and also if the run, being of an old
+/// release, has nothing to compare with.
+std::vector<std::string> differences_in_model(SavedRun& run, const BuiltModel& named);
+
+/// Throws BadInput, which ends with `choices`, if the model's files have been edited on this machine.
+void refuse_if_edited(const stored::Description& description, const std::string& choices);
+
+/// Warns if `built` may compute other bits than the stored model would have. For a run of another release.
+void tell_if_results_may_differ(const stored::Description& description, const BuiltModel& built,
+                                Reporter& reporter);
+
+/// From the stored sources. If there are none, throws BadInput, which ends with `how_to_name`.
+BuiltModel rebuild(const stored::Description& description, const std::string& how_to_name,
+                   Reporter& reporter);
+
+/// Nothing if the plug-in in `model`, which a run has stored, is for this release. Otherwise what is to take
+/// its place: built from the stored sources, or from the model that the user has `named`, unless that is
+/// empty. Throws BadInput if `named` is another model, if there are no sources, or if the saved steps do not
+/// fit.
+std::optional<Bytes> renewed_model(ByteView model, const RunDefinition& run, const std::string& named,
+                                   Reporter& reporter);
+
+}  // namespace halo::cli

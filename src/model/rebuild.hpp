@@ -1,0 +1,20 @@
+// Builds a model again from the sources that are stored with a run.
+#pragma once
+
+#include "model/compile.hpp"
+
+namespace halo {
+
+/// Whether rebuild_model has what it needs.
+bool can_rebuild(const stored::Source& source);
+
+/// A shipped model is this release's. For another, the files are written to a folder in the cache, and this
+/// machine's compiler builds them there. The result keeps the paths that they had.
+///
+/// A run may be somebody else's. So no stored path is written to, and no stored command is run. The compiler
+/// is given only the macros, and the flags that are known to do nothing but set what the source means.
+/// The result's warnings name any others. Throws BadInput, also if it has read anything else than the stored
+/// files.
+BuiltModel rebuild_model(const stored::Source& source);
+
+}  // namespace halo

@@ -1,0 +1,263 @@
+#include "model/sources.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <regex>
+#include <set>
+#include <sstream>
+
+#include "base/checksum.hpp"
+#include "model/files.hpp"
+#include "model/installation.hpp"
+#include "model/run_compiler.hpp"
+
+namespace halo {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// A line of preprocessed text, `# LINE "FILE" FLAGS`.
+struct Marker {
+  std::string file;
+  bool enters = false;  ///< the compiler has opened the file, so the name is not one from #line
+};
+
+/// clang++ writes each byte that is not ASCII in octal.
+std::string unescaped(std::string_view name) {
+  std::string plain;
+  for (size_t at = 0; at < name.size(); ++at) {
+    if (name[at] != '\\' || ++at == name.size()) {
+      plain += name[std::min(at, name.size() - 1)];
+    } else if (name[at] >= '0' && name[at] <= '3') {
+      plain += static_cast<char>(std::stoi(std::string(name.substr(at, 3)), nullptr, 8));
+      at += 2;
+    } else {
+      plain += name[at] == 'n' ? '\n' : name[at] == 't' ? '\t' : name[at];
+    }
+  }
+  return plain;
+}
+
+std::optional<Marker> marker_in(std::string_view line) {
+  if (!line.starts_with("# ")) return std::nullopt;
+  const size_t open = line.find('"'), close = line.rfind('"');
+  if (open == close) return std::nullopt;
+  return Marker{.file = unescaped(line.substr(open + 1, close - open - 1)),
+                .enters = line.substr(close + 1).starts_with(" 1")};
+}
+
+std::vector<std::string> lines_of(std::string_view text) {
+  std::vector<std::string> lines;
+  std::istringstream stream{std::string(text)};
+  for (std::string line; std::getline(stream, line);) lines.push_back(std::move(line));
+  return lines;
+}
+
+/// What the compiler says of an empty file. A wrapper may not answer that, and this is then empty.
+std::string probe(const std::string& command, const std::string& options) {
+  try {
+    return run_compiler(command, options + " -E -x c++ /dev/null");
+  } catch (const BadInput&) {
+    return "";
+  }
+}
+
+std::vector<fs::path> search_folders(const std::string& command) {
+  std::vector<fs::path> folders;
+  bool in_list = false;
+  for (const std::string& line : lines_of(probe(command, "-v -o /dev/null"))) {
+    in_list = line.ends_with("search starts here:") || (in_list && line.starts_with(" "));
+    if (in_list && line.starts_with(" ")) folders.emplace_back(line.substr(1));
+  }
+  return folders;
+}
+
+bool lies_in(const fs::path& file, const fs::path& folder) {
+  std::error_code error;
+  const std::string home = fs::canonical(file.parent_path(), error) / "";
+  const std::string start = fs::canonical(folder, error) / "";
+  return !error && home.starts_with(start);
+}
+
+/// The compiler's own folders. It is asked with -nostdinc for the others, whatever has added them.
+std::vector<fs::path> system_folders(const std::string& command, std::vector<fs::path> all) {
+  const std::vector<fs::path> added = search_folders(command + " -nostdinc");
+  std::erase_if(all, [&](const fs::path& folder) {
+    return folder == "/usr/local/include" ||
+           (folder != "/usr/include" && std::ranges::count(added, folder) != 0);
+  });
+  return all;
+}
+
+/// Of folders that lie in each other, the innermost decides.
+bool is_of_system(const fs::path& file, const std::vector<fs::path>& all,
+                  const std::vector<fs::path>& system) {
+  const fs::path* innermost = nullptr;
+  for (const fs::path& folder : all) {
+    if (lies_in(file, folder) && (innermost == nullptr || lies_in(folder / "file", *innermost)))
+      innermost = &folder;
+  }
+  return innermost != nullptr && std::ranges::count(system, *innermost) != 0;
+}
+
+/// Adds the macros and the forced includes of the command. The compiler tells them, since a wrapper may add
+/// some.
+void add_command_line(const std::string& command, const std::set<fs::path>& files, stored::Unit& unit) {
+  static const std::regex directive(R"(#(define|undef) (\w+)(\([^)]*\))? ?)");
+  std::map<std::string, std::string> macros;
+  std::string file;
+  for (const std::string& line : lines_of(probe(command, "-dD"))) {
+    std::smatch parts;
+    if (const std::optional<Marker> marker = marker_in(line)) {
+      const fs::path path = absolute_without_dots(marker->file);
+      if (marker->enters && file.starts_with('<') && files.contains(path)) unit.add_forced_includes(path);
+      file = marker->file;
+    } else if (file.starts_with("<command") &&
+               std::regex_search(line, parts, directive, std::regex_constants::match_continuous)) {
+      macros[parts[2]] = parts[1] == "undef"
+                             ? "-U" + parts.str(2)
+                             : fmt::format("-D{}{}={}", parts.str(2), parts.str(3), parts.suffix().str());
+    }
+  }
+  // The compilers' drivers define these themselves.
+  for (const char* own : {"_GNU_SOURCE", "__GCC_HAVE_DWARF2_CFI_ASM"}) macros.erase(own);
+  for (const auto& [name, option] : macros) unit.add_macros(option);
+}
+
+void add_flags(const std::string& command, stored::Unit& unit) {
+  static const std::regex flag(R"((?:^|\s)['"]?(-f[^\s'"]+))");
+  for (std::sregex_iterator found(command.begin(), command.end(), flag), end; found != end; ++found)
+    unit.add_flags(found->str(1));
+}
+
+void add_file(const fs::path& name, const fs::path& place, stored::Source& source) {
+  const Bytes content = read_file(place);
+  stored::File& file = *source.add_files() = file_at(name, content);
+  file.set_content(string_of(content));
+}
+
+/// Adds the file, and then those that it includes in quotes, as a compiler would read them.
+void add_shipped(const fs::path& name, stored::Source& source) {
+  static const std::regex include(R"rx(\n#include "([^"]+)")rx");
+  if (std::ranges::count(source.files(), name.string(), &stored::File::path) != 0) return;
+  add_file(name, installation().model_sources / name, source);
+  const std::string text = source.files().rbegin()->content();
+  for (std::sregex_iterator found(text.begin(), text.end(), include), end; found != end; ++found)
+    add_shipped(name.parent_path() / found->str(1), source);
+}
+
+std::vector<std::string> options_of(const stored::Source& source) {
+  std::vector<std::string> options;
+  for (const stored::Unit& unit : source.units()) {
+    options.insert(options.end(), unit.macros().begin(), unit.macros().end());
+    options.insert(options.end(), unit.flags().begin(), unit.flags().end());
+  }
+  return options;
+}
+
+}  // namespace
+
+stored::Source read_source(const std::string& command, const fs::path& file, ByteView text) {
+  const std::vector<fs::path> folders = search_folders(command), system = system_folders(command, folders);
+  stored::Source source;
+  const std::string version = run_compiler(command, "--version");
+  source.set_compiler(version.substr(0, version.find('\n')));
+  source.set_compiler_command(command);
+  stored::Unit& unit = *source.add_units();
+  unit.set_path(absolute_without_dots(file));
+
+  std::set<fs::path> own{unit.path()};
+  add_file(unit.path(), unit.path(), source);
+  std::map<fs::path, bool> is_system_folder;
+  for (const std::string& line : lines_of(text_of(text))) {
+    const std::optional<Marker> marker = marker_in(line);
+    if (!marker || !marker->enters || marker->file.starts_with('<')) continue;
+    const fs::path path = absolute_without_dots(marker->file);
+    const auto [known, is_new] = is_system_folder.try_emplace(path.parent_path());
+    if (is_new)
+      known->second = lies_in(path, installation().headers / "halo") || is_of_system(path, folders, system);
+    if (!known->second && own.insert(path).second) add_file(path, path, source);
+  }
+  for (const fs::path& folder : folders) {
+    const std::string start = absolute_without_dots(folder) / "";
+    if (std::ranges::any_of(own, [&](const fs::path& path) { return path.native().starts_with(start); }))
+      unit.add_search_folders(start);
+  }
+  add_command_line(command, own, unit);
+  add_flags(command, unit);
+  return source;
+}
+
+bool is_changed_since(const stored::Source& source, fs::file_time_type time) {
+  return std::ranges::any_of(source.files(), [&](const stored::File& file) {
+    std::error_code error;
+    return fs::last_write_time(file.path(), error) >= time || error;
+  });
+}
+
+stored::Source source_of_shipped(const std::string& name) {
+  stored::Source source;
+  source.set_shipped(name);
+  const fs::path main = fs::path(name) / (name + ".cpp");
+  if (!fs::exists(installation().model_sources / main)) return source;
+  source.add_units()->set_path(main);
+  add_shipped(main, source);
+  return source;
+}
+
+stored::File file_at(const fs::path& path, ByteView content) {
+  stored::File file;
+  file.set_path(path);
+  file.set_checksum(checksum(content));
+  return file;
+}
+
+std::vector<std::string> edited_files(const stored::Source& source) {
+  std::vector<std::string> edited;
+  const auto look_at = [&](const stored::File& file) {
+    if (!fs::path(file.path()).is_absolute()) return;
+    try {
+      const bool has_other_size = file.has_content() && fs::file_size(file.path()) != file.content().size();
+      if (has_other_size || checksum(read_file(file.path())) != file.checksum())
+        edited.push_back(file.path());
+    } catch (const std::runtime_error&) {
+      return;  // A file that is not here offers no other model.
+    }
+  };
+  std::ranges::for_each(source.files(), look_at);
+  look_at(source.given_plugin());
+  return edited;
+}
+
+std::vector<std::string> differences_between(const stored::Source& then, const stored::Source& now) {
+  std::vector<std::string> differences;
+  const auto name_of = [](const stored::File& file) { return fs::path(file.path()).filename().string(); };
+  const auto lacks = [](const stored::Source& source, const stored::File& file) {
+    return std::ranges::count(source.files(), file.checksum(), &stored::File::checksum) == 0;
+  };
+  for (const stored::File& file : now.files()) {
+    if (lacks(then, file)) differences.push_back(name_of(file) + " differs");
+  }
+  for (const stored::File& file : then.files()) {
+    if (differences.empty() && lacks(now, file)) differences.push_back(name_of(file) + " is no longer read");
+  }
+  if (then.units().empty() || now.units().empty()) return differences;  // Nothing more was recorded.
+
+  const auto sum = &stored::File::checksum;
+  if (differences.empty() && !std::ranges::equal(then.files(), now.files(), {}, sum, sum))
+    differences.emplace_back("its files are read in another order");
+  const std::vector<std::string> before = options_of(then), after = options_of(now);
+  for (const std::string& option : after) {
+    if (std::ranges::count(before, option) == 0) differences.push_back(option + " is new");
+  }
+  for (const std::string& option : before) {
+    if (std::ranges::count(after, option) == 0) differences.push_back(option + " is missing");
+  }
+  if (differences.empty() && before != after) differences.emplace_back("its options are in another order");
+  return differences;
+}
+
+}  // namespace halo

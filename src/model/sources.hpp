@@ -1,0 +1,36 @@
+// Records what a model was built from, and compares such records.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "model/description.pb.h"
+
+namespace halo {
+
+/// `command` is a compiler with the user's options, and `text` what it has preprocessed `file` to. Reads
+/// every file that the compiler has read, but those of halo and of the system. Throws BadInput.
+stored::Source read_source(const std::string& command, const std::filesystem::path& file, ByteView text);
+
+/// Whether any of the files was written at or after `time`, or cannot be found.
+bool is_changed_since(const stored::Source& source, std::filesystem::file_time_type time);
+
+/// Its paths are relative to the folder of halo's models.
+stored::Source source_of_shipped(const std::string& name);
+
+/// Without the content.
+stored::File file_at(const std::filesystem::path& path, ByteView content);
+
+/// The paths at which this machine has a file with other bytes than the model was built from.
+std::vector<std::string> edited_files(const stored::Source& source);
+
+/// Whether anything is known of the files, with their content or without.
+inline bool has_files(const stored::Source& source) { return !source.files().empty(); }
+
+/// A phrase for each file, macro or flag in which `now` is not `then`. Where the files lie does not matter,
+/// and neither does the compiler. Both must have files.
+std::vector<std::string> differences_between(const stored::Source& then, const stored::Source& now);
+
+}  // namespace halo
