@@ -43,6 +43,6 @@ An HDF5 export of 1c83617 lacks the conditions that were met, so a trigger fired
 Now a later first step is refused unless the files are known to be of one export of that step, or are a user's own. `--as-is` asks for a run that is no continuation.
 
 A first version let a whole HDF5 export without a salt go on with a salt of 0 and a warning, since `epidemic` then gets its old bits. But if its run had
-imported agents with the same seed, ids come twice ([W2](bugs.md)), and the file cannot say. A warning is no fix, so it is refused like the rest.
+imported agents with the same seed, ids come twice ([W2](w2-ids-after-an-import.md)), and the file cannot say. A warning is no fix, so it is refused like the rest.
 
 Checked with real exports of `cortex` and `clustering` at step 50, as CSV and HDF5: all 12 of the three releases import. The four of ae355da go on to their runs' digests at step 60, and the other eight are refused there.

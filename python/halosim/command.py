@@ -60,6 +60,7 @@ def advice_in(errors: str) -> str:
     complaint = re.split(r"^halo: ", errors, maxsplit=1, flags=re.MULTILINE)[-1]
     complaint = complaint.removesuffix("Run with --help for more information.").rstrip()
     complaint = complaint.replace("another --dir, or give --overwrite", "another dir, or give overwrite=True")
+    complaint = complaint.replace("give --as-is", "give as_is=True")
     return re.sub(r"^--([a-z-]+)", lambda option: option[1].replace("-", "_"), complaint)
 
 

@@ -2,7 +2,8 @@
 
 `model` is a shipped model's name, a .cpp file, a built plug-in, or C++ source as a string or a Model.
 `parameters` are the model's own, which `halo describe MODEL` lists. `first_state` takes the place of its
-`populate`: DataFrames or arrays, or a CSV or HDF5 file.
+`populate`: DataFrames or arrays, or a CSV or HDF5 file. With `as_is`, that may be a part of an export whose
+other files are missing or have been edited.
 """
 
 from __future__ import annotations
@@ -32,10 +33,13 @@ class StartOptions(Options, total=False):
     overwrite: bool
     parameters: Parameters | None
     first_state: FirstState | PathLike | None
+    as_is: bool
     show_prints: bool
 
 
-def import_flags(first_state: FirstState | PathLike | None, keep: contextlib.ExitStack) -> list[str]:
+def import_flags(
+    first_state: FirstState | PathLike | None, as_is: bool, keep: contextlib.ExitStack
+) -> list[str]:
     """Arrays go into a file, which lasts until `keep` is closed."""
     if isinstance(first_state, FirstState):
         path = Path(keep.enter_context(tempfile.TemporaryDirectory(prefix="halosim-")), "first_state")
@@ -43,7 +47,7 @@ def import_flags(first_state: FirstState | PathLike | None, keep: contextlib.Exi
         return [f"--import={path}"]
     if first_state is not None and not isinstance(first_state, (str, Path)):
         raise BadInput("first_state must be halosim.FirstState(agents, grids), or the path of a file")
-    return [] if first_state is None else [f"--import={first_state}"]
+    return [] if first_state is None else [f"--import={first_state}", *(["--as-is"] if as_is else [])]
 
 
 def start(
@@ -57,6 +61,7 @@ def start(
     overwrite: bool = False,
     parameters: Parameters | None = None,
     first_state: FirstState | PathLike | None = None,
+    as_is: bool = False,
     show_prints: bool = True,
     **options: Unpack[Options],
 ) -> Run:
@@ -73,7 +78,7 @@ def start(
     arguments = [*scenario_flags(model, seed, steps, parameters), *where, *option_flags(options)]
     arguments += ["--overwrite"] if overwrite else []
     with contextlib.ExitStack() as keep:
-        arguments += import_flags(first_state, keep)
+        arguments += import_flags(first_state, as_is, keep)
         process = start_local("run", *arguments, keep=keep.pop_all(), show_prints=show_prints)
     folder = next(event for event in process.events() if event["event"] == "folder")
     found_id = folder.get("run")
@@ -117,6 +122,7 @@ def submit(
     cluster: PathLike,
     parameters: Parameters | None = None,
     first_state: FirstState | PathLike | None = None,
+    as_is: bool = False,
     name: str | None = None,
     **options: Unpack[Options],
 ) -> Run:
@@ -126,7 +132,7 @@ def submit(
     """
     arguments = [*scenario_flags(model, seed, steps, parameters), *option_flags(options)]
     with contextlib.ExitStack() as keep:
-        arguments += [*flags(cluster=cluster, name=name), *import_flags(first_state, keep)]
+        arguments += [*flags(cluster=cluster, name=name), *import_flags(first_state, as_is, keep)]
         return Run(cluster, events_of("submit", *arguments)[-1]["run"], submitted_steps=int(steps))
 
 
@@ -151,8 +157,9 @@ def reference(
     steps: int,
     parameters: Parameters | None = None,
     first_state: FirstState | PathLike | None = None,
+    as_is: bool = False,
 ) -> SavedStep:
     """The last state, as the plain single-threaded reference computes it. Every run must give the same."""
     with contextlib.ExitStack() as keep:
-        arguments = [*scenario_flags(model, seed, steps, parameters), *import_flags(first_state, keep)]
+        arguments = [*scenario_flags(model, seed, steps, parameters), *import_flags(first_state, as_is, keep)]
         return saved_step_of(events_of("reference", *arguments)[-1])

@@ -167,6 +167,8 @@ def test_bare_ids_are_read_unless_pandas_has_taken_some_for_numbers(dish, model,
         ("kind,x,y,big\nCell,1,1,1.2345678901234568e+18\n", "has lost digits"),
         ("kind,x,y,big\nCell,1,1,1.23457E+11\n", "has lost digits"),
         ("kind,x,y,type\nCell,1,1,1.5\n", "must be a whole number"),
+        (f"kind,id,x,y,radius\nCell,id_{'a' * 32},1,1,\n", "may stand for NaN"),
+        (",kind,x,y,parent\n0,Cell,1,1,\n1,Cell,1,1,\n2,Cell,1,1,1\n", "call that 'id'"),
         ("kind;x;y\nCell;1;1\n", "separated by commas"),
     ],
 )
@@ -177,8 +179,12 @@ def test_what_has_lost_its_meaning_is_refused(imported, tmp_path, text, words):
 
 @pytest.mark.parametrize(
     "text",
-    ["KIND,X,Y,Type\nCell,1,2,4\n", '"",kind,x,y,type,radius\n1,Cell,+1,2e0,4.0,NA\n,,,,,\n'],
-    ids=["capitals", "from_r"],
+    [
+        "KIND,X,Y,Type\nCell,1,2,4\n",
+        '"",kind,x,y,type,radius\n1,Cell,+1,2e0,4.0,NA\n,,,,,\n',
+        "kind,x,y,type\rCell,1,2,4\r",
+    ],
+    ids=["capitals", "from_r", "carriage_returns"],
 )
 def test_other_spellings_give_the_clean_files_state(imported, tmp_path, text):
     (tmp_path / "clean.csv").write_text("kind,x,y,type\nCell,1,2,4\n")
@@ -195,11 +201,14 @@ def test_an_export_that_lacks_a_file_is_refused(dish, imported, tmp_path, ending
 
 
 @pytest.mark.parametrize("release", ["this", "earlier"])
-def test_agents_that_were_copied_alone_are_refused(dish, imported, tmp_path, release):
+def test_agents_that_were_copied_alone_are_refused(dish, model, imported, tmp_path, release):
     file = export(dish, tmp_path / "export/a.csv")
     alone = shutil.copy(file if release == "this" else as_an_earlier_release_wrote(file), tmp_path)
     assert "--as-is" in imported(alone, code=2).errors
     assert "0 of 4 voxels" in imported(alone, "--as-is").errors
+    with pytest.raises(halosim.BadInput, match="as_is=True"):
+        halosim.reference(model, seed=1, steps=0, first_state=alone)
+    assert halosim.reference(model, seed=1, steps=0, first_state=alone, as_is=True).agents == 6
 
 
 @pytest.mark.parametrize("ending", ["csv", "messages.csv", "provenance.json"])

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <boost/algorithm/string/predicate.hpp>
+#include <cmath>
 #include <set>
 
 #include "output/import/row_source.hpp"
@@ -43,11 +44,24 @@ class CsvReader {
   }
 
  private:
+  /// A line ends with LF, CR LF or CR. libcsv takes each for the end of a record, so it gets one at a time.
+  bool next_line() {
+    if (unread_ >= lines_.size()) {
+      if (!std::getline(*input_.text, lines_, '\n')) return false;
+      lines_ += '\n';
+      unread_ = 0;
+    }
+    size_t end = std::min(lines_.find('\r', unread_), lines_.size() - 1);
+    if (end + 2 == lines_.size()) ++end;
+    text_ = std::string_view(lines_).substr(unread_, end + 1 - unread_);
+    unread_ = end + 1;
+    return true;
+  }
+
   bool next_record() {
     count_ = 0;
-    for (complete_ = false; !complete_ && std::getline(*input_.text, text_, '\n');) {
-      if (++line_ == 1 && text_.starts_with("\xEF\xBB\xBF")) text_.erase(0, 3);
-      text_ += '\n';
+    for (complete_ = false; !complete_ && next_line();) {
+      if (++line_ == 1 && text_.starts_with("\xEF\xBB\xBF")) text_.remove_prefix(3);
       if (csv_parse(&parser_, text_.data(), text_.size(), on_cell, on_record, this) != text_.size())
         fail("a quote is out of place, or the file is not UTF-8 text with commas between its values");
     }
@@ -65,7 +79,9 @@ class CsvReader {
 
   CsvInput input_;
   csv_parser parser_{};
-  std::string text_;
+  std::string lines_;  ///< up to the next LF
+  size_t unread_ = 0;
+  std::string_view text_;  ///< one of them
   std::vector<std::string> cells_;
   size_t count_ = 0;
   uint64_t line_ = 0;
@@ -183,8 +199,26 @@ class Sheet {
             "this agent is of another export than the first. To mix exports, drop the column 'export'");
       }
     }
+    if (row.spelling.has_gap && !row.spelling.has_numbered_id) refuse_lost_nan(kind, cells);
+    if (kind.is_numbered && row.spelling.has_numbered_link && std::ranges::count(roles_, Role::ignored) != 0)
+      throw BadInput(
+          "its links may mean the row numbers in the column without a name; call that 'id', or drop it");
     row.table = kind.table;
     row.bytes = row_;
+  }
+
+  /// An export leaves none of an agent's own cells empty, but pandas and R write its NaN so.
+  void refuse_lost_nan(const Kind& kind, std::span<const std::string> cells) const {
+    for (size_t index = 0; index < cells.size(); ++index) {
+      if (!kind.targets[index] || !is_gap(cells[index]) || kind.table->group == Table::Group::grids) continue;
+      const Field& field = kind.targets[index]->field;
+      if (field.scalar != Scalar::f32 && field.scalar != Scalar::f64) continue;
+      if (std::isnan(number_in(field.scalar, &kind.default_row[field.offset]))) continue;
+      throw BadInput(fmt::format(
+          "column '{}' is empty, which in an exported agent may stand for NaN or for the default. Write the "
+          "value; pandas writes NaN with na_rep=\"nan\"",
+          names_[index]));
+    }
   }
 
   const Kind& kind_of(std::span<const std::string> cells) const {
