@@ -61,6 +61,7 @@ def advice_in(errors: str) -> str:
     complaint = complaint.removesuffix("Run with --help for more information.").rstrip()
     complaint = complaint.replace("another --dir, or give --overwrite", "another dir, or give overwrite=True")
     complaint = complaint.replace("give --as-is", "give as_is=True")
+    complaint = complaint.replace("Give --stored-model", "Give stored_model=True")
     return re.sub(r"^--([a-z-]+)", lambda option: option[1].replace("-", "_"), complaint)
 
 

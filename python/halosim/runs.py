@@ -23,7 +23,7 @@ from halosim.command import Background, Event, call
 from halosim.display import is_watched, progress_bar
 from halosim.errors import BadInput, HaloError, HaloWarning, RunFailed
 from halosim.frames import Frame
-from halosim.options import PathLike, flags
+from halosim.options import PathLike, flags, model_argument
 from halosim.shapes import Style, check_style, fields_to_draw, slice_to_read
 from halosim.tables import AXES, AgentFrame, frame_of, plain_name
 
@@ -203,15 +203,28 @@ class Run:
         if is_active:
             call("stop", *self._where())
 
-    def resume(self, *, steps: int | None = None, nodes: int | None = None) -> Self:
-        """Goes on from the last saved step, in the background, to `steps` in all if that is given."""
+    def resume(
+        self,
+        *,
+        steps: int | None = None,
+        nodes: int | None = None,
+        model: PathLike | None = None,
+        stored_model: bool = False,
+    ) -> Self:
+        """Goes on from the last saved step, in the background, to `steps` in all if that is given.
+
+        stored_model: goes on with the run's own model, although its source has been edited since.
+        model: the run's model, if it must be built again and the run holds no sources.
+        """
+        options = flags(steps=steps, model=model and model_argument(model))
+        options += ["--stored-model"] if stored_model else []
         definition = self._record()["definition"]
         self._submitted_steps = None
         self._last_step = steps or int(definition["steps"])
         if self.number is None:
-            self._process = start_local("resume", str(self.path), *flags(steps=steps, nodes=nodes))
+            self._process = start_local("resume", str(self.path), *options, *flags(nodes=nodes))
         elif nodes is None:
-            call("resume", *flags(cluster=self.path, run=self.number, steps=steps))
+            call("resume", *options, *flags(cluster=self.path, run=self.number))
         else:
             raise BadInput("leave out nodes: a run on a cluster uses all that are there")
         return self

@@ -185,6 +185,16 @@ def test_a_run_that_somebody_stops_is_not_returned_as_finished(run_dir, monkeypa
         halosim.run("epidemic", seed=1, steps=10**9, threads=1, dir=run_dir / "run")
 
 
+def test_a_run_whose_source_was_edited_is_resumed_only_if_asked(run_dir):
+    source = write_model(run_dir / "model")
+    right = halosim.reference(source, seed=1, steps=2)
+    run = halosim.run(source, seed=1, steps=1, threads=1)
+    write_model(run_dir / "model", rule="self.die();")
+    with pytest.raises(halosim.BadInput, match="stored_model=True"):
+        run.resume(steps=2)
+    assert run.resume(steps=2, stored_model=True).wait().status().saved == right
+
+
 def test_a_sweep_is_of_one_model_although_its_file_is_edited_meanwhile(run_dir, monkeypatch):
     source = run_dir / "dots.cpp"
     source.write_text(f"#include <halo/halo.hpp>\n{MODEL}")
