@@ -61,6 +61,8 @@ def start(
     overwrite: bool = False,
     parameters: Parameters | None = None,
     first_state: FirstState | PathLike | None = None,
+    # Off, since the result is then not that of the exported run. It changes no speed. Turn it on to start
+    # from a part of an export. See journal/exports-as-one-whole.md.
     as_is: bool = False,
     show_prints: bool = True,
     **options: Unpack[Options],
