@@ -37,6 +37,10 @@ function(halo_add_model name source folder)
   add_dependencies(${fast} ${plain})
   add_custom_command(TARGET ${fast} POST_BUILD VERBATIM
     COMMAND ${CMAKE_OBJCOPY} --add-section .halo_plain=$<TARGET_FILE:${plain}> $<TARGET_FILE:${fast}>)
+  if(TARGET halo::halo)
+    add_custom_command(TARGET ${fast} POST_BUILD VERBATIM COMMAND_EXPAND_LISTS
+      COMMAND halo::halo attach-sources $<TARGET_FILE:${fast}> "$<TARGET_OBJECTS:${fast}>")
+  endif()
   cmake_language(EVAL CODE "cmake_language(DEFER CALL halo_finish_model ${fast} ${plain})")
 endfunction()
 

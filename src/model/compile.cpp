@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <deque>
 #include <future>
 #include <string>
 #include <system_error>
@@ -96,21 +97,19 @@ std::string link_flags(const fs::path& library) {
                      for_shell(installation().libraries));
 }
 
-void build_plain(const Compiler& compiler, const fs::path& text, const fs::path& library) {
+void build_plain(const Compiler& compiler, const fs::path& text) {
   const fs::path assembly = fs::path(text).replace_extension(".s");
   compile_and_inspect(
       fmt::format("{} {} {} -w {}", compiler.command, compiler.plain_flags(), line_tables, for_shell(text)),
       assembly);
-  run_linker(compiler.command,
-             fmt::format("-gz {} -Wl,-Bsymbolic {}", for_shell(assembly), link_flags(library)),
-             library.parent_path());
+  run_linker(compiler.command, fmt::format("-gz -w -c {} -o plain.o", for_shell(assembly)),
+             text.parent_path());
 }
 
-/// Makes model.o from model.ii and plain.so from plain.ii, all in `scratch`, at once. Returns the compiler's
+/// Makes model.o from model.ii and plain.o from plain.ii, all in `scratch`, at once. Returns the compiler's
 /// warnings.
 std::string build_both(const Compiler& compiler, const fs::path& source, const ScratchFolder& scratch) {
-  auto plain =
-      std::async(std::launch::async, build_plain, compiler, scratch / "plain.ii", scratch / "plain.so");
+  auto plain = std::async(std::launch::async, build_plain, compiler, scratch / "plain.ii");
   std::string warnings =
       run_compiler(compiler.command,
                    fmt::format("{} {} -Wall -c {} -o {}", compiler.fast_flags(), line_tables,
@@ -120,37 +119,77 @@ std::string build_both(const Compiler& compiler, const fs::path& source, const S
   return warnings;
 }
 
-/// Makes model.so in `scratch`. The checks run beside the builds, since few models have to be built again.
-std::string build_plugin(const Compiler& compiler, const fs::path& source, const ScratchFolder& scratch) {
-  const fs::path text = scratch / "model.ii", copy = scratch / "copy.ii", embedding = scratch / "embedding.s";
+/// The same with the checks, which run beside the builds, since few models have to be built again.
+std::string build_objects(const Compiler& compiler, const fs::path& source, const ScratchFolder& scratch) {
+  const fs::path text = scratch / "model.ii", copy = scratch / "copy.ii";
   const std::string compile = fmt::format("{} {}", compiler.command, compiler.flags());
   fs::copy_file(text, copy);
   auto purity = std::async(std::launch::async, check_purity, compile, text, scratch / "probe.o");
   auto rewritten = std::async(std::launch::async,
                               [&] { return !compiler.is_clang() && keep_zero_subtractions(compile, copy); });
-  const std::string warnings = build_both(compiler, source, scratch);
+  std::string warnings = build_both(compiler, source, scratch);
   purity.get();
   if (rewritten.get()) {
     fs::rename(copy, text);
     keep_zero_subtractions(compile, scratch / "plain.ii");
     build_both(compiler, source, scratch);
   }
-  write_file(embedding, view_of(assembly_that_embeds(scratch / "plain.so")));
-  return warnings + run_linker(compiler.command,
-                               fmt::format("-gz {} {} {}", for_shell(scratch / "model.o"),
-                                           for_shell(embedding), link_flags(scratch / "model.so")),
-                               text.parent_path());
+  return warnings;
 }
 
-/// The stored files must be those that were compiled. So if one may have been saved while the compiler read
-/// it, `text` is made again.
-stored::Source source_behind(const Compiler& compiler, const fs::path& file, ByteView text,
-                             fs::file_time_type began, const ScratchFolder& scratch) {
-  stored::Source source = read_source(compiler.command, file, text);
-  if (is_changed_since(source, began) &&
-      !std::ranges::equal(text, preprocess(compiler, compiler.fast_flags(), file, scratch / "again.ii")))
+/// One .cpp file of a model, with a folder for what is made of it.
+struct Part {
+  explicit Part(const SourceFile& file)
+      : source(file.path), compiler(file.command), scratch(scratch_in_cache()) {}
+
+  fs::path source;
+  Compiler compiler;
+  ScratchFolder scratch;
+};
+
+/// Makes model.so in the folder of the first part.
+std::string build_plugin(const std::deque<Part>& parts) {
+  std::string warnings, plain_objects, objects;
+  for (const Part& part : parts) {
+    warnings += build_objects(part.compiler, part.source, part.scratch);
+    plain_objects += for_shell(part.scratch / "plain.o") + " ";
+    objects += for_shell(part.scratch / "model.o") + " ";
+  }
+  const std::string& linker = parts.front().compiler.command;
+  const ScratchFolder& scratch = parts.front().scratch;
+  const fs::path plain = scratch / "plain.so", embedding = scratch / "embedding.s";
+  run_linker(linker, fmt::format("-gz {} -Wl,-Bsymbolic {}", plain_objects, link_flags(plain)),
+             plain.parent_path());
+  write_file(embedding, view_of(assembly_that_embeds(plain)));
+  return warnings + run_linker(linker,
+                               fmt::format("-gz {} {} {}", objects, for_shell(embedding),
+                                           link_flags(scratch / "model.so")),
+                               plain.parent_path());
+}
+
+/// Makes model.ii and plain.ii, and adds the files behind them to `source`. Returns all that decides the
+/// objects.
+Bytes read_part(const Part& part, stored::Source& source) {
+  const Compiler& compiler = part.compiler;
+  const fs::file_time_type began =
+      fs::last_write_time(part.scratch / ".");  // by the clock of files, which lags
+  auto plain_text = std::async(std::launch::async, preprocess, compiler, compiler.plain_flags(), part.source,
+                               part.scratch / "plain.ii");
+  Bytes identity = preprocess(compiler, compiler.fast_flags(), part.source, part.scratch / "model.ii");
+  refuse_loose_arithmetic(text_of(identity));
+
+  // The stored files must be those that are compiled, even if one has just been saved.
+  const stored::Source read = read_source(compiler.command, part.source, identity);
+  if (is_changed_since(read, began) &&
+      !std::ranges::equal(
+          identity, preprocess(compiler, compiler.fast_flags(), part.source, part.scratch / "again.ii")))
     throw BadInput("it changed while it was being compiled; give the command again");
-  return source;
+  add_source(read, source);
+
+  identity.append(plain_text.get());
+  identity.append(view_of(fmt::format("{} {} {} {} {}", compiler.command, compiler.fast_flags(),
+                                      compiler.plain_flags(), line_tables, compiler.version)));
+  return identity;
 }
 
 }  // namespace
@@ -191,23 +230,15 @@ std::optional<std::string> other_compiler() {
   return std::nullopt;
 }
 
-BuiltModel compile_model(const fs::path& source, const std::string& command) {
-  const Compiler compiler(command);
-  const fs::path cache = cache_folder();
-  const ScratchFolder scratch = scratch_in_cache();
-  // By the clock of files, which lags.
-  const fs::file_time_type began = fs::last_write_time(scratch / ".");
-
+BuiltModel compile_model(const std::vector<SourceFile>& files) {
   // The very texts that name the cache's entry are compiled, so an edit meanwhile cannot poison it.
-  auto plain_text = std::async(std::launch::async, preprocess, compiler, compiler.plain_flags(), source,
-                               scratch / "plain.ii");
-  Bytes identity = preprocess(compiler, compiler.fast_flags(), source, scratch / "model.ii");
-  refuse_loose_arithmetic(text_of(identity));
-  BuiltModel built{.source = source_behind(compiler, source, identity, began, scratch)};
-  identity.append(plain_text.get());
-  identity.append(view_of(fmt::format("{} {} {} {} {}", command, compiler.fast_flags(),
-                                      compiler.plain_flags(), line_tables, compiler.version)));
-  built.plugin = cache / fmt::format("{}-{:016x}.so", source.stem().string(), checksum(identity));
+  BuiltModel built;
+  std::deque<Part> parts;
+  Bytes identity;
+  for (const SourceFile& file : files) identity.append(read_part(parts.emplace_back(file), built.source));
+  const ScratchFolder& scratch = parts.front().scratch;
+  built.plugin =
+      cache_folder() / fmt::format("{}-{:016x}.so", files.front().path.stem().string(), checksum(identity));
 
   // Warnings are kept beside the plug-in, so that they are shown every time and not only the first.
   const fs::path warnings = fs::path(built.plugin).replace_extension(".warnings");
@@ -215,7 +246,7 @@ BuiltModel compile_model(const fs::path& source, const std::string& command) {
     if (fs::exists(warnings)) built.warnings = text_of(read_file(warnings));
     return built;
   }
-  built.warnings = build_plugin(compiler, source, scratch);
+  built.warnings = build_plugin(parts);
   if (!built.warnings.empty()) {
     write_file(scratch / "warnings", view_of(built.warnings));
     fs::rename(scratch / "warnings", warnings);

@@ -4,12 +4,18 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/scratch_folder.hpp"
 #include "model/description.pb.h"
 #include "model/files.hpp"
 
 namespace halo {
+
+struct SourceFile {
+  std::filesystem::path path;
+  std::string command;  ///< a compiler, with the user's options
+};
 
 struct BuiltModel {
   std::filesystem::path plugin;
@@ -36,6 +42,6 @@ std::optional<std::string> other_compiler();
 /// The plug-in, with its plain build (plain_build.hpp), is in the cache. It is built again only if the
 /// source, anything that it includes, or the compiler has changed. Many processes may do this at once. Throws
 /// BadInput, with the compiler's words, if the model does not compile, and if it is impure (purity.hpp).
-BuiltModel compile_model(const std::filesystem::path& source, const std::string& command);
+BuiltModel compile_model(const std::vector<SourceFile>& files);
 
 }  // namespace halo

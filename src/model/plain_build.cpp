@@ -15,6 +15,7 @@
 #include "model/optimiser_settings.hpp"
 #include "model/purity.hpp"
 #include "model/run_compiler.hpp"
+#include "model/sources.hpp"
 #include "model/zero_subtraction.hpp"
 
 namespace halo {
@@ -22,6 +23,8 @@ namespace {
 
 /// cmake/HaloModel.cmake and scripts/packager/elf.py know this name too.
 constexpr std::string_view section_name = ".halo_plain";
+/// Beside an object is the stored::Source of it.
+constexpr const char* source_suffix = ".source";
 
 }  // namespace
 
@@ -66,6 +69,7 @@ std::string compile_plainly(std::vector<std::string> command, const std::string&
   const std::string text = object + (is_c ? ".i" : ".ii");
   std::string compile;
   for (const std::string& word : command) compile += for_shell(word) + " ";
+  const std::string as_given = compile;
   compile += last_flags;
 
   run_compiler(compile, fmt::format("-w -E {} -o {}", for_shell(source), for_shell(text)));
@@ -77,11 +81,27 @@ std::string compile_plainly(std::vector<std::string> command, const std::string&
     auto purity = std::async(std::launch::async, check_purity, compile, text, object + ".probe.o");
     compile_and_inspect(compile_text + " -fno-lto", object + ".s");
     purity.get();
+  } else {
+    write_file(object + source_suffix,
+               view_of(read_source(as_given, source, view_of(written)).SerializeAsString()));
   }
   // Warnings are right only for the source, in which the compiler can tell what macros wrote.
   const bool is_as_written = text_of(read_file(text)) == written;
   return run_compiler(is_as_written ? compile + " " + for_shell(source) : compile_text,
                       "-c -o " + for_shell(object));
+}
+
+stored::Source source_of_objects(const std::vector<std::string>& objects) {
+  stored::Source whole;
+  bool is_complete = true;
+  for (const std::string& object : objects) {
+    stored::Source part;
+    const std::string file = object + source_suffix;
+    is_complete &= std::filesystem::exists(file) && part.ParseFromString(string_of(read_file(file)));
+    add_source(part, whole);
+  }
+  if (!is_complete) whole.clear_units();
+  return whole;
 }
 
 }  // namespace halo

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/bytes.hpp"
+#include "model/description.pb.h"
 
 namespace halo {
 
@@ -23,5 +24,8 @@ std::string assembly_that_embeds(const std::filesystem::path& plain_build);
 /// `last_flags` override its own, and the source's settings for the optimiser are left out. Returns the
 /// warnings. For the plain build, it throws BadInput as compile_and_inspect and check_purity do.
 std::string compile_plainly(std::vector<std::string> command, const std::string& last_flags);
+
+/// What compile_plainly has made the fast build's `objects` from.
+stored::Source source_of_objects(const std::vector<std::string>& objects);
 
 }  // namespace halo

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <regex>
+#include <set>
 
 #include "base/checksum.hpp"
 #include "model/resolve.hpp"
@@ -103,19 +104,24 @@ std::string command_for(const stored::Source& source, const stored::Unit& unit, 
 
 BuiltModel build_in(const fs::path& root, const stored::Source& source, const ScratchFolder& scratch) {
   stored::Source copy = unpack(source, root, scratch);
-  const stored::Unit& unit = source.units(0);
-  BuiltModel built = resolve_source(place_in(root, unit.path()), command_for(source, unit, root));
-  copy.mutable_units(0)->clear_flags();
-  built.source.mutable_units(0)->clear_flags();
+  std::vector<SourceFile> files;
+  for (const stored::Unit& unit : source.units())
+    files.push_back({place_in(root, unit.path()), command_for(source, unit, root)});
+  BuiltModel built = resolve_sources(files);
+  std::set<std::string> left_out;
+  for (stored::Unit& unit : *copy.mutable_units()) {
+    std::ranges::remove_copy_if(unit.flags(), std::inserter(left_out, left_out.end()), is_safe);
+    unit.clear_flags();
+  }
+  for (stored::Unit& unit : *built.source.mutable_units()) unit.clear_flags();
   if (const auto differences = differences_between(copy, built.source); !differences.empty()) {
     throw BadInput(fmt::format("this is not the stored model: {}. $HALO_CXX or $CPATH may be the cause",
                                fmt::join(differences, ", ")));
   }
-  built.warnings.clear();
-  for (const std::string& flag : unit.flags()) {
-    if (!is_safe(flag))
-      built.warnings += fmt::format("the stored flag {} is not passed on, so results may differ. ", flag);
-  }
+  built.warnings = left_out.empty()
+                       ? ""
+                       : fmt::format("results may differ, since the model is now built without {}",
+                                     fmt::join(left_out, " "));
   stored::Source kept = source;
   kept.set_compiler(built.source.compiler());
   kept.set_compiler_command(built.source.compiler_command());
@@ -125,7 +131,10 @@ BuiltModel build_in(const fs::path& root, const stored::Source& source, const Sc
 
 }  // namespace
 
-bool can_rebuild(const stored::Source& source) { return is_shipped(source) || source.units_size() == 1; }
+bool can_rebuild(const stored::Source& source) {
+  const auto is_c = [](const stored::Unit& unit) { return unit.path().ends_with(".c"); };
+  return is_shipped(source) || (!source.units().empty() && std::ranges::none_of(source.units(), is_c));
+}
 
 BuiltModel rebuild_model(const stored::Source& source) {
   if (is_shipped(source)) return resolve_model(source.shipped());
@@ -135,9 +144,8 @@ BuiltModel rebuild_model(const stored::Source& source) {
   try {
     return build_in(root, source, scratch);
   } catch (const std::runtime_error& error) {
-    throw BadInput(
-        fmt::format("the run's model cannot be built again from its sources, which are now in {}: {}",
-                    root.string(), error.what()));
+    throw BadInput(fmt::format("it cannot be built again from its sources, which are now in {}: {}",
+                               root.string(), error.what()));
   }
 }
 

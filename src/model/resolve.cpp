@@ -54,8 +54,8 @@ bool is_source(const fs::path& model) {
   return model.extension() == ".cpp" || model.extension() == ".cc" || model.extension() == ".cxx";
 }
 
-BuiltModel resolve_source(const fs::path& file, const std::string& compiler) {
-  BuiltModel built = compile_model(file, compiler);
+BuiltModel resolve_sources(const std::vector<SourceFile>& files) {
+  BuiltModel built = compile_model(files);
   refuse_unfit(read_file(built.plugin));
   return built;
 }
@@ -66,7 +66,7 @@ BuiltModel resolve_model(const std::string& model, const std::string& compiler) 
     return {installation().models / (model + ".so"), source_of_shipped(model)};
   if (std::error_code unreadable; !fs::is_regular_file(model, unreadable)) refuse_name(model, shipped);
   try {
-    return is_source(model) ? resolve_source(model, compiler) : resolve_plugin(model);
+    return is_source(model) ? resolve_sources({{model, compiler}}) : resolve_plugin(model);
   } catch (const BadInput& error) {
     throw BadInput(fmt::format("{} is refused, because {}", model, error.what()));
   }

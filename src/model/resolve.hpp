@@ -16,8 +16,8 @@ std::vector<std::string> shipped_models();
 /// Throws BadInput if it is none of these, does not compile, or is impure.
 BuiltModel resolve_model(const std::string& model, const std::string& compiler = usual_compiler());
 
-/// The same for a file that is a source, whatever its name.
-BuiltModel resolve_source(const std::filesystem::path& file, const std::string& compiler);
+/// The same for the .cpp files of one model.
+BuiltModel resolve_sources(const std::vector<SourceFile>& files);
 
 /// Whether resolve_model would compile it.
 bool is_source(const std::filesystem::path& model);

@@ -128,9 +128,12 @@ void add_command_line(const std::string& command, const std::set<fs::path>& file
 }
 
 void add_flags(const std::string& command, stored::Unit& unit) {
+  constexpr std::string_view own =
+      " -fPIC -fvisibility=hidden -fvisibility-inlines-hidden " HALO_MODEL_FLAGS " " HALO_FAST_FLAGS " ";
   static const std::regex flag(R"((?:^|\s)['"]?(-f[^\s'"]+))");
-  for (std::sregex_iterator found(command.begin(), command.end(), flag), end; found != end; ++found)
-    unit.add_flags(found->str(1));
+  for (std::sregex_iterator found(command.begin(), command.end(), flag), end; found != end; ++found) {
+    if (own.find(fmt::format(" {} ", found->str(1))) == std::string::npos) unit.add_flags(found->str(1));
+  }
 }
 
 void add_file(const fs::path& name, const fs::path& place, stored::Source& source) {
@@ -189,6 +192,20 @@ stored::Source read_source(const std::string& command, const fs::path& file, Byt
   add_command_line(command, own, unit);
   add_flags(command, unit);
   return source;
+}
+
+void add_source(const stored::Source& part, stored::Source& whole) {
+  if (whole.units().empty()) {
+    whole.set_compiler(part.compiler());
+    whole.set_compiler_command(part.compiler_command());
+  }
+  whole.mutable_units()->MergeFrom(part.units());
+  for (const stored::File& file : part.files()) {
+    const auto is_same = [&](const stored::File& other) {
+      return other.path() == file.path() && other.checksum() == file.checksum();
+    };
+    if (std::ranges::none_of(whole.files(), is_same)) *whole.add_files() = file;
+  }
 }
 
 bool is_changed_since(const stored::Source& source, fs::file_time_type time) {

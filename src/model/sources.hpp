@@ -14,6 +14,9 @@ namespace halo {
 /// every file that the compiler has read, but those of halo and of the system. Throws BadInput.
 stored::Source read_source(const std::string& command, const std::filesystem::path& file, ByteView text);
 
+/// For a model of several .cpp files.
+void add_source(const stored::Source& part, stored::Source& whole);
+
 /// Whether any of the files was written at or after `time`, or cannot be found.
 bool is_changed_since(const stored::Source& source, std::filesystem::file_time_type time);
 

@@ -44,7 +44,6 @@ void write_starter(const NewOptions& options) {
 struct DescribeOptions {
   ModelOptions model;
   bool sources = false;
-  bool all_sources = false;
 };
 
 void print_sources(const stored::Source& source) {
@@ -79,7 +78,7 @@ void describe_run(const DescribeOptions& options) {
   const std::shared_ptr<SavedRun> run = OpenedRun({.place = {options.model.model}}).saved();
   const stored::Description description = description_of_run(run->stored_model());
   const stored::Source& source = description.source();
-  if (options.sources || options.all_sources) return print_sources(source);
+  if (options.sources) return print_sources(source);
   print_title(run->definition().model_name(), run->model()->world);
   fmt::print("built for halo {}", description.release().version());
   if (!source.compiler().empty()) fmt::print(" by {}, as {}", source.compiler(), source.compiler_command());
@@ -96,7 +95,7 @@ void describe(const DescribeOptions& options) {
   if (is_run && std::ranges::count(shipped_models(), name) == 0) return describe_run(options);
   Reporter reporter(false);
   const BuiltModel built = options.model.build(reporter);
-  if (options.sources || options.all_sources) return print_sources(built.source);
+  if (options.sources) return print_sources(built.source);
   const ModelPtr model = load_model(built.plugin, options.model.settings());
   print_title(model->rules->name(), model->world);
   for (const detail::Parameter& parameter : model->parameters) {
@@ -106,6 +105,14 @@ void describe(const DescribeOptions& options) {
   print_tables(model->world);
 }
 
+/// So that a run of the plug-in can store them.
+Bytes with_sources(const BuiltModel& built) {
+  stored::Description description;
+  *description.mutable_source() = built.source;
+  *description.mutable_release() = this_release();
+  return with_description(read_file(built.plugin), description);
+}
+
 struct CompileOptions {
   std::string source, out;
 };
@@ -113,11 +120,16 @@ struct CompileOptions {
 void compile(const CompileOptions& options) {
   if (fs::path(options.out).extension() != ".so") throw BadInput("--out must end in .so");
   Reporter reporter(false);
-  const BuiltModel built = ModelOptions{options.source}.build(reporter);
-  stored::Description description;
-  *description.mutable_source() = built.source;
-  *description.mutable_release() = this_release();
-  write_whole(with_description(read_file(built.plugin), description), options.out);
+  write_whole(with_sources(ModelOptions{options.source}.build(reporter)), options.out);
+}
+
+struct AttachOptions {
+  std::string plugin;
+  std::vector<std::string> objects;
+};
+
+void attach_sources(const AttachOptions& options) {
+  write_file(options.plugin, with_sources({options.plugin, source_of_objects(options.objects)}));
 }
 
 struct LauncherOptions {
@@ -141,14 +153,9 @@ void add_model_commands(CLI::App& app) {
       "halo describe spheres --set side=60", describe);
   described.model.add_to(description);
   // Off, since it replaces the description. It lets a script see that a model or one of its headers was
-  // edited; nothing was measured. Turn it on for that, as the Slurm job does. See
-  // journal/l7-job-discards-results.md.
-  description.add_flag("--sources", described.sources,
+  // edited; nothing was measured. Turn it on for that. See journal/self-describing-runs.md.
+  description.add_flag("--sources,--all-sources", described.sources,
                        "List only the files that it is built from, each after its checksum");
-  // Off, for the same reason; nothing was measured. Turn it on in a new script. --sources stays as it is,
-  // since the folders of earlier jobs hold its list. See journal/w41-headers-of-the-include-path.md.
-  description.add_flag("--all-sources", described.all_sources,
-                       "As --sources, with the headers that are found through $CPLUS_INCLUDE_PATH");
 
   auto [compiler, files] =
       add_command(app, "compile", "Build a model's plug-in, for machines with no compiler",
@@ -156,13 +163,20 @@ void add_model_commands(CLI::App& app) {
   compiler.add_option("model", files.source, "The model's .cpp file")->required();
   compiler.add_option("--out", files.out, "Where to write the plug-in")->type_name("FILE.so")->required();
 
-  // Only halo_add_model calls this, so the help does not list it.
+  // Only halo_add_model calls these two, so the help does not list them.
   auto [launcher, launch] =
       add_command(app, "compile-plainly", "Compile one file of a model that CMake builds",
                   "halo compile-plainly --last=-O2 -- g++ -o a.o -c a.cpp", launch_compiler);
   launcher.group("");
   launcher.add_option("--last", launch.last_flags, "Flags that override the command's own");
   launcher.add_option("command", launch.command, "The compiler and its arguments")->required();
+
+  auto [attacher, attached] =
+      add_command(app, "attach-sources", "Add its sources to a plug-in that CMake has built",
+                  "halo attach-sources a.so a.o", attach_sources);
+  attacher.group("");
+  attacher.add_option("plugin", attached.plugin, "The plug-in")->required();
+  attacher.add_option("objects", attached.objects, "What compile-plainly has made for it")->required();
 }
 
 }  // namespace halo::cli
