@@ -77,7 +77,9 @@ void tell_if_results_may_differ(const stored::Description& description, const Bu
   } else if (!differences_between(then, now).empty()) {
     reasons.emplace_back("the model's sources have changed");
   }
-  if (!then.compiler().empty() && then.compiler() != now.compiler())
+  // g++ begins the line with the name by which it was called.
+  const auto version_in = [](const std::string& line) { return line.substr(line.find(' ') + 1); };
+  if (!then.compiler().empty() && version_in(then.compiler()) != version_in(now.compiler()))
     reasons.push_back(fmt::format("the compiler was {}", then.compiler()));
   const std::string origin =
       fmt::format("the run's plug-in was for halo {}, so its model has been built again",
@@ -89,15 +91,20 @@ void tell_if_results_may_differ(const stored::Description& description, const Bu
 
 BuiltModel rebuild(const stored::Description& description, const std::string& how_to_name,
                    Reporter& reporter) {
-  if (!can_rebuild(description.source())) {
-    throw BadInput(fmt::format(
-        "the run's plug-in is for halo {}, and cannot be built again from what the run has stored. Name the "
-        "model's source, or a plug-in that is built for this version: {}",
-        description.release().version(), how_to_name));
+  std::string obstacle = "the run has not stored all that it takes to build it again";
+  try {
+    if (can_rebuild(description.source())) {
+      BuiltModel built = rebuild_model(description.source());
+      if (!built.warnings.empty()) reporter.warning(built.warnings);
+      return built;
+    }
+  } catch (const BadInput& error) {
+    obstacle = error.what();
   }
-  BuiltModel built = rebuild_model(description.source());
-  if (!built.warnings.empty()) reporter.warning(built.warnings);
-  return built;
+  throw BadInput(
+      fmt::format("the run's plug-in is for halo {}, and {}\nName the model's source, or a plug-in that is "
+                  "built for this version: {}",
+                  description.release().version(), obstacle, how_to_name));
 }
 
 std::optional<Bytes> renewed_model(ByteView model, const RunDefinition& run, const std::string& named,

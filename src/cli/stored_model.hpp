@@ -26,7 +26,7 @@ void refuse_if_edited(const stored::Description& description, const std::string&
 void tell_if_results_may_differ(const stored::Description& description, const BuiltModel& built,
                                 Reporter& reporter);
 
-/// From the stored sources. If there are none, throws BadInput, which ends with `how_to_name`.
+/// From the stored sources. If that fails, throws BadInput, which ends with `how_to_name`.
 BuiltModel rebuild(const stored::Description& description, const std::string& how_to_name,
                    Reporter& reporter);
 

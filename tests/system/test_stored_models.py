@@ -6,7 +6,9 @@ import subprocess
 
 import pytest
 
+import halosim
 from harness import BUILD, HALO, Scenario, halo, reference, run
+from test_plain_build import build_with_cmake
 
 VERSION = halo("--version").output.split()[1]
 EARLIER = "0.0." + "9" * (len(VERSION) - 4)
@@ -181,6 +183,32 @@ def test_a_plugin_without_sources_goes_on_only_with_a_model_that_fits(earlier, t
     assert "Results may differ" in warning
 
 
+def test_a_model_of_several_files_that_cmake_has_built_is_built_again(earlier, tmp_path, run_dir):
+    project = tmp_path / "project"
+    write(project / "parts/gain.hpp", "double gain();\n")
+    write(project / "gain.cpp", "#include <gain.hpp>\ndouble gain() { return GAIN; }\n")
+    write(project / "dots.cpp", MODEL % ("#include <gain.hpp>", "", "self->value += gain();"))
+    plugin = build_with_cmake(
+        project,
+        """
+        target_sources(model_dots PRIVATE gain.cpp)
+        target_include_directories(model_dots PRIVATE parts)
+        set_source_files_properties(gain.cpp PROPERTIES COMPILE_DEFINITIONS GAIN=1)
+        """,
+    )
+    run(Scenario(plugin, 1), run_dir)
+    shutil.rmtree(project)
+    resumed = halo("resume", run_dir, "--steps=4", "--json", program=earlier)
+    assert resumed.done["digest"] == reference(Scenario(write_model(tmp_path), 4)).done["digest"]
+    assert warnings_of(resumed) == []
+
+
+def test_the_run_of_another_release_is_not_reused(earlier, run_dir):
+    scenario = Scenario("spheres", 1, "side=12")
+    run(scenario, run_dir, program=earlier)
+    assert "another version of halo" in run(scenario, run_dir, "--reuse", code=2).errors
+
+
 def test_a_cluster_resumes_the_run_of_another_release(earlier, make_cluster):
     cluster = make_cluster(3)
     for node in cluster.nodes:
@@ -203,3 +231,12 @@ def test_only_halos_own_variable_chooses_the_compiler(tmp_path):
     usual = digest_of(*words)
     assert digest_of(*words, env={"CXX": "clang++"}) == usual
     assert digest_of(*words, env={"HALO_CXX": "clang++"}) != usual
+
+
+def test_python_resumes_an_edited_model_only_when_told(tmp_path, run_dir, monkeypatch):
+    monkeypatch.setenv("HALO", str(HALO))
+    run(Scenario(write_model(tmp_path), 1), run_dir)
+    write_model(tmp_path, gain=2)
+    with pytest.raises(halosim.BadInput, match="gain.hpp changed"):
+        halosim.open_run(run_dir).resume(steps=3).wait()
+    assert set(halosim.open_run(run_dir).resume(steps=3, stored_model=True).wait().agents()["value"]) == {3}

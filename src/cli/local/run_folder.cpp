@@ -294,6 +294,8 @@ std::vector<std::string> RunFolder::differences_from(const Submission& wanted) c
   if ((run ? run->definition().model_hash() : sha256_hex(plugin_in(held.plugin))) !=
       sha256_hex(plugin_in(wanted.plugin)))
     differences.emplace(differences.begin(), "model or version of it");
+  if (differences.empty() && !is_for_this_release(description_of_run(held.plugin)))
+    differences.emplace_back("version of halo");
   return differences;
 }
 
