@@ -52,6 +52,14 @@ unpack_packages() {
   rm -rf "$scratch"
 }
 
+install_build_tools() {
+  install_listed scripts/packages.txt
+  if [[ ! -x build/bin/etcd ]] && command -v apt-get >/dev/null; then
+    unpack_packages build/unpacked etcd-server
+    install -D build/unpacked/usr/bin/etcd build/bin/etcd
+  fi
+}
+
 # configure PRESET [CMAKE_OPTION]...
 configure() {
   local launcher

@@ -8,7 +8,7 @@ foreach(source ${sources})
   target_compile_definitions(${name} PRIVATE HALO_BUILD_DIR="${PROJECT_BINARY_DIR}")
   target_link_libraries(${name} PRIVATE halo_output halo_reference)
   target_link_options(${name} PRIVATE -fsanitize=fuzzer)
-  add_dependencies(${name} test_models)
+  add_dependencies(${name} model_gossips model_medley)
   add_dependencies(fuzzers ${name})
 endforeach()
 
