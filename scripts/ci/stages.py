@@ -48,7 +48,7 @@ class Stages:
     def _build(
         self, preset: str, targets: Sequence[str], seconds: float, then: Callable[[], Iterable[Job]]
     ) -> Job:
-        stage = {"release": "build", "clang": "tidy"}.get(preset, preset)
+        stage = "build" if preset == "release" else preset
         command = [*GIVING_WAY, "scripts/ci/build-preset", preset, CORES, *targets]
         # The release build is alone, and what follows it is urgent. The others share the cores with tests.
         is_first = preset in ("release", "asan")
@@ -118,9 +118,9 @@ class Stages:
                 yield Job("tidy", path, [*GIVING_WAY, "clang-tidy", "--quiet", "-p", "build-clang", path], 5)
 
         # It needs the compiler's commands and the generated headers, but nothing compiled.
-        headers = [path.removesuffix(".proto") + ".pb.h" for path in files("*.proto", "src")]
-        command = ["scripts/ci/build-preset", "clang", CORES, *headers]
-        return [Job("tidy", "the generated headers", command, 3000, then=check_each)]
+        protoc = ["protoc", "-Isrc", "--cpp_out=build-clang/src", *files("*.proto", "src")]
+        headers = Job("tidy", "the generated headers", protoc, 3000, then=check_each)
+        return [Job("tidy", "the commands", ["cmake", "--preset", "clang"], 3000, then=lambda: [headers])]
 
     def _asan(self) -> Iterable[Job]:
         # These repeat other schedules with bounded saves, which simulation.streamed_saves has too.
