@@ -26,7 +26,7 @@ def make_wheel(package, out):
         (info,) = scratch.glob("*/*.dist-info")
         shutil.copytree(package, info.parent / "halosim_engine")
         shutil.copy(Path(__file__).with_name("halosim_engine.py"), info.parent / "halosim_engine/__init__.py")
-        # pip puts these beside the folder of its `halo` command, where job.sbatch looks for them.
+        # pip puts these beside the folder of its `halo` command, where users find them.
         scripts = "share/halo/cluster"
         shutil.copytree(package / scripts, info.with_suffix(".data") / "data" / scripts)
         (info / "entry_points.txt").write_text("[console_scripts]\nhalo = halosim_engine:main\n")

@@ -66,6 +66,7 @@ int run_command(int count, char** arguments) {
   add_status_command(app);
   add_serve_command(app);
   add_cluster_commands(app);
+  add_job_commands(app);
   add_plan_command(app);
   add_doctor_command(app);
   add_export_command(app);

@@ -57,3 +57,15 @@ def make_cluster(run_dir):
 
     with contextlib.ExitStack() as stack:
         yield lambda size: stack.enter_context(Cluster(run_dir, size))
+
+
+@pytest.fixture
+def queue(run_dir):
+    """Runs batch jobs, and waits for their nodes to end after the test."""
+    from batch_queue import Queue
+    from networks import Namespace
+
+    with contextlib.closing(Namespace()) as namespace:
+        queue = Queue(run_dir, namespace)
+        yield queue
+        queue.wait_until_idle()

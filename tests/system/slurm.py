@@ -5,6 +5,7 @@ import getpass
 import os
 import socket
 import subprocess
+import tempfile
 
 from harness import HALO, UNPACKED, free_port, wait_until
 
@@ -19,10 +20,11 @@ SlurmdUser={user}
 AuthInfo=socket={folder}/munge
 PluginDir={plugins}
 StateSaveLocation={folder}/state
-SlurmdSpoolDir={folder}/spool-%n
+SlurmdSpoolDir={spool}/%n
 SlurmctldPidFile={folder}/controller.pid
 SlurmdPidFile={folder}/%n.pid
 ProctrackType=proctrack/linuxproc
+SlurmdParameters=config_overrides
 MpiDefault=none
 MailProg=/bin/true
 ReturnToService=2
@@ -44,8 +46,9 @@ class Slurm(contextlib.ExitStack):
         folder = self.folder
         folder.mkdir(parents=True)
         names = {"machine": socket.gethostname().split(".")[0], "user": getpass.getuser()}
+        names["spool"] = self.enter_context(tempfile.TemporaryDirectory())  # a socket's path must be short
         settings = SETTINGS.format(folder=folder, plugins=PLUGINS, port=free_port(), **names)
-        nodes = [f"NodeName={host} NodeAddr={host} Port={free_port()} CPUs=1\n" for host in self.hosts]
+        nodes = [f"NodeName={host} NodeAddr={host} Port={free_port()} CPUs=2\n" for host in self.hosts]
         (folder / "slurm.conf").write_text("".join(nodes) + settings)
 
         self.command(PROGRAMS / "mungekey", f"--keyfile={folder}/key")

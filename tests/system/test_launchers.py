@@ -2,15 +2,16 @@
 
 import dataclasses
 import os
+import re
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
 from harness import (
     HALO,
-    ROOT,
     Process,
     Scenario,
     free_port,
@@ -22,7 +23,7 @@ from harness import (
 )
 from slurm import Slurm
 
-EXAMPLES = ROOT / "share" / "halo" / "cluster"
+EXAMPLES = HALO.parents[1] / "share" / "halo" / "cluster"
 HOSTS = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
 ENDLESS = Scenario("jumpers", 10**9, "side=12 jump=5")
 
@@ -32,6 +33,56 @@ def scratch(run_dir):
     """The nodes' local disk."""
     (run_dir / "scratch").mkdir(parents=True)
     return run_dir / "scratch"
+
+
+@pytest.fixture
+def slurm(run_dir, scratch):
+    with Slurm(run_dir / "slurm", HOSTS) as slurm:
+        slurm.env |= {"HALO_PORT": str(free_port()), "HALO_SCRATCH": str(scratch)}
+        slurm.start()
+        yield slurm
+
+
+def last_saved_in(output):
+    return max(map(int, re.findall(r"^Saved step (\d+)", output, re.MULTILINE)), default=0)
+
+
+def step_of_right_archive(archive):
+    (verdict,) = halo("verify", archive, "--json").events("verified")
+    assert verdict["digest"] == reference(dataclasses.replace(ENDLESS, steps=verdict["step"])).done["digest"]
+    return verdict["step"]
+
+
+@pytest.mark.long
+def test_a_requeued_slurm_job_archives_what_it_has_announced(run_dir, scratch, slurm):
+    results = run_dir / "results"
+    words = (EXAMPLES / "job.sbatch", results, *ENDLESS.arguments(), "--save-every=100", "--threads=1")
+    job = slurm.command("sbatch", "--parsable", "--nodes=3", "--ntasks=6", *words, "--archive-every=9999")
+    output = slurm.folder / f"slurm-{job}.out"
+    wait_until((results / "latest").exists, "the first archive")
+    first = step_of_right_archive(results / "latest")
+    wait_until(lambda: last_saved_in(output.read_text()) > first, "a further save")
+    nodes = {pid: command for pid, command in processes_using(scratch).items() if " node " in command}
+    for pid, command in nodes.items():
+        (machine,) = re.findall("SLURMD_NODENAME=([^\0]*)", Path(f"/proc/{pid}/environ").read_text())
+        assert f"--machine {machine} " in command
+    assert len(nodes) == 3
+    announced = last_saved_in(output.read_text())
+    slurm.command("scontrol", "requeuehold", job)
+    wait_until(lambda: slurm.command("squeue", "-h", "-o%T") == "PENDING", "the job to end")
+    assert step_of_right_archive(results / "latest") >= announced, output.read_text()
+    assert list(scratch.iterdir()) == []
+
+
+@pytest.mark.long
+def test_a_slurm_job_with_a_short_time_limit_steps_and_archives(run_dir, slurm):
+    words = (EXAMPLES / "job.sbatch", run_dir / "results", *ENDLESS.arguments(), "--threads=1")
+    job = slurm.command("sbatch", "--parsable", "--nodes=3", "--time=2", *words)
+    slurm.wait_until_idle()
+    record = slurm.command("scontrol", "show", "job", job)
+    assert "JobState=COMPLETED" in record
+    assert "RunTime=00:00:" not in record
+    assert "Out of time at step" in (slurm.folder / f"slurm-{job}.out").read_text()
 
 
 @pytest.mark.long
@@ -79,7 +130,7 @@ def test_a_second_slurm_job_leaves_a_run_that_has_ended_on_its_condition(run_dir
 
 
 @pytest.mark.long
-def test_a_cluster_from_mpirun_outlives_a_killed_node(run_dir, scratch):
+def test_a_cluster_from_mpirun_outlives_a_killed_node_and_archives_at_ctrl_c(run_dir, scratch):
     no_ssh = run_dir / "rsh"
     no_ssh.write_text(f'#!/bin/sh\nexport OMPI_MCA_orte_tmpdir_base={run_dir}/$1\nshift\nexec sh -c "$*"\n')
     no_ssh.chmod(0o755)
@@ -112,8 +163,12 @@ def test_a_cluster_from_mpirun_outlives_a_killed_node(run_dir, scratch):
                     lambda: halo("status", cluster).output.count("stepping") == 3, "the node to return"
                 )
         finally:
-            launcher.popen.terminate()
+            os.killpg(launcher.popen.pid, signal.SIGINT)
             launcher.finish(code=None)
+    assert launcher.code == 0, launcher.errors
+    (latest,) = run_dir.glob("job/run-*/latest")
+    assert step_of_right_archive(latest) >= saved["step"]
+    assert list(scratch.iterdir()) == []
     assert saved["digest"] == reference(dataclasses.replace(ENDLESS, steps=saved["step"])).done["digest"]
     wait_until(lambda: not processes_using(scratch), "the nodes to end")
 

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from bare_root import BareRoot
-from harness import BUILD, ROOT, Scenario, halo, plugin_for_tests, reference
+from harness import BUILD, ROOT, Scenario, free_port, halo, plugin_for_tests, reference
 from networks import needs_root
 
 PACKAGER = ROOT / "scripts" / "packager"
@@ -154,13 +154,17 @@ def test_the_quick_folder_needs_only_glibc(tmp_path):
     assert outcome.done["digest"] == reference(SHIPPED[0]).done["digest"]
 
 
-def test_the_slurm_job_finds_its_node_script_from_the_command_that_pip_installs(dist, tmp_path):
+def test_the_slurm_job_finds_its_task_from_the_command_that_pip_installs(dist, tmp_path):
     subprocess.run([sys.executable, "-m", "venv", tmp_path], check=True)
     subprocess.run([tmp_path / "bin/pip", "install", "--no-index", "--no-deps", wheel_in(dist)], check=True)
-    job = (ROOT / "share/halo/cluster/job.sbatch").read_text()
-    (search,) = re.findall(r"^examples=.*$", job, re.MULTILINE)
-    path = {"PATH": f"{tmp_path}/bin:/usr/bin:/bin"}
-    subprocess.run(["bash", "-c", f"{search}; [[ -x $examples/job-node ]]"], env=path, check=True)
+    srun = 'while [[ $1 == --* ]]; do shift; done; "$1" "$2" --help && touch found; exit 1'
+    for name, text in {"scontrol": "echo 127.0.0.1", "squeue": "", "srun": srun}.items():
+        (tmp_path / "bin" / name).write_text(f"#!/bin/bash\n{text}\n")
+        (tmp_path / "bin" / name).chmod(0o755)
+    env = {"PATH": f"{tmp_path}/bin:/usr/bin:/bin", "SLURM_JOB_ID": "1", "HALO_PORT": str(free_port())}
+    job = ["bash", "share/halo/cluster/job.sbatch", "results", "jumpers", "--seed=1", "--steps=1"]
+    subprocess.run(job, env=env, cwd=tmp_path)
+    assert (tmp_path / "found").exists()
 
 
 @needs_root

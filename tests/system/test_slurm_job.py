@@ -1,81 +1,23 @@
-"""What job.sbatch does with results. Scripts stand in for Slurm; test_launchers.py has the real one."""
+"""What a batch job does with results, however it ends."""
 
 import contextlib
 import dataclasses
-import itertools
 import os
+import re
+import shlex
 import shutil
 import signal
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
-from harness import HALO, ROOT, Process, Scenario, halo, plugin_for_tests, reference, wait_until
-from known_bugs import expect, known_bug
-from networks import Namespace, needs_root
+from batch_queue import ENDLESS, JOB, SHORT, SRUN, last_announced, result_of
+from harness import HALO, Process, Scenario, halo, wait_until
+from networks import Bridge, needs_root
 from small_model import write_model
 
 pytestmark = needs_root
-
-JOB = ROOT / "share" / "halo" / "cluster" / "job.sbatch"
-SHORT = Scenario("jumpers", 10, "side=12 jump=5")
-STAND_INS = {
-    "scontrol": "printf '127.0.0.%s\\n' 2 3 4",
-    "srun": 'for n in 0 1 2; do SLURM_PROCID=$n "${@: -2}" --threads=1 $NODE_OPTION & echo $! >>tasks; done\n'
-    "wait",
-    "scancel": "kill $(cat tasks); rm tasks",
-}
-
-
-class Queue:
-    def __init__(self, folder, namespace):
-        self.folder, self.results = folder, folder / "results"
-        self._namespace, self._ids = namespace, itertools.count(1)
-        (folder / "tools").mkdir(parents=True)
-        for name, text in STAND_INS.items():
-            self.add_tool(name, text)
-
-    def add_tool(self, name, text):
-        (tool := self.folder / "tools" / name).write_text(f"#!/bin/bash\n{text}\n")
-        tool.chmod(0o755)
-
-    @contextlib.contextmanager
-    def start(self, scenario, *options, node_option=""):
-        env = {
-            "PATH": f"{self.folder}/tools:{HALO.parent}:{os.environ['PATH']}",
-            "HALO_SCRATCH": str(self.folder),
-            "SLURM_JOB_ID": str(next(self._ids)),
-            "NODE_OPTION": node_option,
-        }
-        prefix = (*self._namespace.prefix, f"--wd={self.folder}")
-        words = (JOB, self.results, *scenario.arguments(), *options)
-        with Process(*words, program="bash", prefix=prefix, env=env) as job:
-            try:
-                yield job
-            finally:
-                with contextlib.suppress(ProcessLookupError):
-                    os.killpg(job.popen.pid, signal.SIGKILL)
-
-    def run(self, scenario, *options, code=0, **keywords):
-        with self.start(scenario, *options, **keywords) as job:
-            return job.finish(code)
-
-    def held_by(self, name):
-        (verdict,) = halo("verify", self.results / name, "--json").events("verified")
-        return verdict["step"], verdict["digest"]
-
-    def archives(self):
-        return sorted(path.name for path in self.results.glob("step-*"))
-
-
-@pytest.fixture
-def queue(run_dir):
-    with contextlib.closing(Namespace()) as namespace:
-        yield Queue(run_dir, namespace)
-
-
-def result_of(scenario):
-    return scenario.steps, reference(scenario).done["digest"]
 
 
 def test_another_run_that_ends_at_the_same_step_keeps_its_own_result(queue):
@@ -89,51 +31,140 @@ def test_another_run_that_ends_at_the_same_step_keeps_its_own_result(queue):
 
 def test_a_job_that_saves_nothing_new_changes_nothing(queue):
     queue.run(SHORT)
-    queue.run(dataclasses.replace(SHORT, steps=20), node_option="--memory-limit=1KiB", code=1)
-    queue.run(SHORT)
-    assert queue.archives() == [(queue.results / "latest").readlink().name] == ["step-10"]
+    queue.run(dataclasses.replace(SHORT, steps=20), "--memory-limit=1KiB", code=1)
+    assert result_of(SHORT)[1] in queue.run(SHORT).output
+    assert queue.archives() == [queue.latest()] == ["step-10"]
+    assert not list(queue.scratch.iterdir())
 
 
 def test_a_job_with_watch_archives_at_the_signal_and_leaves_a_later_step_the_latest(queue):
-    with queue.start(dataclasses.replace(SHORT, steps=10**9), "--save-every=20", "--watch") as job:
-        wait_until(
-            lambda: any("is saved" in log.read_text() for log in queue.results.glob("*/*.log")), "a save"
-        )
-        (queue.results / "latest").symlink_to("step-999999999")  # as a job of another name might
+    with queue.start(ENDLESS, "--save-every=20", "--watch", "--json") as job:
+        wait_until(queue.latest, "the first archive")
+        (queue.results / "later").symlink_to("step-999999999")
+        (queue.results / "later").rename(queue.results / "latest")
+        announced = last_announced(job)
         job.popen.send_signal(signal.SIGUSR1)
         job.finish()
     (archive,) = queue.archives()
     step, digest = queue.held_by(archive)
+    assert step >= announced
     assert (step, digest) == result_of(dataclasses.replace(SHORT, steps=step))
-    assert (queue.results / "latest").readlink().name == "step-999999999"
+    assert queue.latest() == "step-999999999"
 
 
-def test_a_job_with_an_import_can_be_repeated(queue):
-    halo("run", *SHORT.arguments(), "--threads=1", "--dir", queue.folder / "origin")
-    halo("export", queue.folder / "origin", "--format=hdf5", "--out", queue.folder / "agents.h5")
-    for steps in (20, 30):
-        queue.run(dataclasses.replace(SHORT, steps=steps), "--import", "agents.h5", "--from-step=10")
-    assert queue.held_by("latest") == result_of(dataclasses.replace(SHORT, steps=30))
+@pytest.mark.parametrize("how", ["requeue", "ctrl_c"])
+def test_a_cancelled_job_archives_every_step_that_it_has_announced(queue, how):
+    with queue.start(ENDLESS, "--save-every=20", "--json") as job:
+        wait_until(lambda: last_announced(job) >= 40, "two saves")
+        announced = last_announced(job)
+        if how == "requeue":  # Slurm may signal every process
+            for pid in (*queue.node_processes(), job.popen.pid):
+                os.kill(pid, signal.SIGTERM)
+        else:
+            os.killpg(job.popen.pid, signal.SIGINT)
+        assert "Interrupted at step" in job.finish(1).errors
+    assert queue.require_right_latest(SHORT) >= announced
+    assert queue.archives() == [queue.latest()]
+    assert not list(queue.scratch.iterdir())
 
 
-def test_a_branch_from_an_ending_that_is_archived_at_its_first_step_is_not_done(queue):
-    origin, model = queue.folder / "origin", plugin_for_tests("treatment")
-    end = halo("run", *Scenario(model, 1000).arguments(), "--dir", origin, "--json").done["step"]
-    branch = Scenario(model, end + 9, seed=99)
-    queue.run(dataclasses.replace(branch, steps=end), "--from", origin)
-    assert queue.archives() == [f"step-{end}"]
-    queue.run(branch, "--from", origin)
-    whole = halo("reference", *branch.arguments(), "--from", origin, "--json").done
-    assert queue.held_by("latest") == (end + 9, whole["digest"])
+def test_a_job_that_is_killed_leaves_a_periodic_archive_and_few_others(queue):
+    with queue.start(ENDLESS, "--save-every=20", "--keep=3", "--archive-every=1") as job:
+        wait_until(lambda: job.errors.count("Archived step") >= 5, "four periodic archives")
+    queue.wait_until_idle()
+    reached = queue.require_right_latest(SHORT)
+    assert f"step-{reached}" != re.findall(r"step-\d+", job.errors)[1]
+    assert len(queue.archives()) <= 3
+    assert len(list(queue.scratch.iterdir())) == 3, "the nodes' data stays"
+
+    whole = dataclasses.replace(SHORT, steps=reached + 5)
+    assert "job-1-0/RESCUE.txt" in queue.run(whole).errors
+    assert queue.held_by("latest") == result_of(whole)
+    assert {"step-3", f"step-{reached}", f"step-{whole.steps}"} <= set(queue.archives())
+    assert not [name for name in queue.archives() if 3 < int(name[5:]) < reached]
+    assert not list(queue.results.glob("*/periodic")), "each holds the observables of its job"
+
+
+def test_the_first_save_is_archived_with_no_option(queue):
+    with queue.start(ENDLESS, "--save-every=20"):
+        wait_until(queue.latest, "an archive")
+    assert queue.require_right_latest(SHORT) >= 20
+
+
+def test_a_result_that_the_folder_has_no_room_for_stays_with_the_nodes_and_can_be_fetched(queue):
+    queue.results.mkdir()
+    queue.namespace.run(f"mount -t tmpfs -o size=400k none {queue.results}")
+    large = Scenario("spheres", 2, "side=36")
+    errors = queue.run(large, "--archive-patience=1", code=1).errors
+    assert "No space left" in errors
+    node, stop, archive = (shlex.split(line) for line in errors.splitlines() if line.startswith("  halo "))
+    with queue.process("srun", *node) as nodes:
+        for command in (stop, [*archive[:-1], "fetched"]):
+            with queue.process(*command) as client:
+                client.finish()
+        nodes.popen.send_signal(signal.SIGUSR1)
+        nodes.finish()
+    assert queue.held_by("../fetched") == result_of(large)
+    assert len(list(queue.scratch.iterdir())) == 3
+
+
+def test_a_folder_that_takes_no_archive_is_found_at_the_first_save(queue):
+    (queue.held / "quota").touch()
+    errors = queue.run(ENDLESS, "--save-every=20", "--archive-patience=1", code=1).errors
+    assert "quota" in errors
+    assert str(queue.scratch) in errors
+    assert len(list(queue.scratch.glob("*/vault"))) == 3
+
+
+def test_a_folder_that_cannot_be_written_is_refused_before_any_node_starts(queue):
+    queue.results.mkdir()
+    queue.namespace.run(f"mount -t tmpfs -o ro none {queue.results}")
+    assert "Read-only" in queue.run(SHORT, code=2).errors
+    assert not (queue.folder / "srun-calls").exists()
+
+
+def test_a_folder_that_fills_later_holds_up_nothing_and_keeps_its_archive(queue):
+    with queue.start(ENDLESS, "--save-every=20", "--archive-every=1", "--json") as job:
+        wait_until(queue.latest, "an archive")
+        (queue.held / "quota").touch()
+        wait_until(lambda: "an archive has failed" in job.errors, "a failure")
+        before = queue.held_by("latest")[0]
+        announced = last_announced(job)
+        wait_until(lambda: last_announced(job) > announced, "a further save")
+        job.popen.send_signal(signal.SIGUSR1)
+        wait_until(lambda: "While the job tries" in job.errors, "the last archive to fail")
+        (queue.held / "quota").unlink()
+        job.finish()
+    assert queue.require_right_latest(SHORT) > max(before, announced)
+
+
+def test_a_job_whose_own_output_has_no_room_goes_on(queue):
+    words = (JOB, queue.results, *SHORT.arguments(), "--keep=3")
+    with queue.process("sh", "-c", 'exec bash "$@" >/dev/full 2>&1', "-", *words, SLURM_JOB_ID="1") as job:
+        job.finish()
+    assert queue.archives() == ["step-10", "step-3"]
+    assert queue.held_by("latest") == result_of(SHORT)
 
 
 def test_an_archive_that_fails_for_some_seconds_is_tried_again(queue):
-    fails = "{ [[ -e failed ]] || date +%s >failed; (($(date +%s) - $(cat failed) < 5)); }"
-    queue.add_tool("halo", f'[[ $1 == archive ]] && {fails} && exit 1\nexec {HALO} "$@"')
-    (queue.folder / "share").symlink_to(HALO.parents[1] / "share")
-    queue.run(SHORT)
-    assert (queue.folder / "failed").exists()
+    (queue.held / "quota").touch()
+    with queue.start(SHORT) as job:
+        wait_until(lambda: "While the job tries" in job.errors, "the last archive to fail")
+        (queue.held / "refused").unlink()
+        wait_until((queue.held / "refused").exists, "another attempt")
+        (queue.held / "quota").unlink()
+        job.finish()
     assert queue.held_by("latest") == result_of(SHORT)
+
+
+def test_a_folder_has_one_job_at_a_time_and_is_free_once_that_is_killed(queue):
+    other = dataclasses.replace(SHORT, seed=2)
+    with queue.start(ENDLESS, "--save-every=0", "--json") as job:
+        job.wait_for("submitted")
+        assert "another job is using" in queue.run(other, "--timeout=1", code=2, HALO_PORT="7500").errors
+    queue.run(other, HALO_PORT="7500")
+    assert queue.archives() == ["step-10"]
+    assert queue.held_by("latest") == result_of(other)
 
 
 def test_a_latest_that_leads_nowhere_is_not_taken_for_a_first_start(queue):
@@ -152,12 +183,13 @@ def test_kept_steps_are_archived_too(queue):
 
 
 def test_kept_steps_that_a_job_had_no_time_to_archive_are_made_by_the_next(queue):
-    hangs = '[[ $* == "archive --step 4 "* && $SLURM_JOB_ID == 1 ]] && touch late && exec sleep 600'
-    queue.add_tool("halo", f'{hangs}\nexec {HALO} "$@"')
-    (queue.folder / "share").symlink_to(HALO.parents[1] / "share")
+    (queue.held / "step-4").touch()
     with queue.start(SHORT, "--keep-every=2"):
-        wait_until((queue.folder / "late").exists, "the archive that the time limit cuts short")
-    (queue.folder / "tasks").unlink()
+        wait_until(lambda: "step-10" in queue.archives(), "the last archive")
+        wait_until((queue.held / "waiting").exists, "the archive that the time limit cuts short")
+    assert queue.latest() in (None, "step-0", "step-2")
+    queue.wait_until_idle()
+    (queue.held / "step-4").unlink()
     queue.run(SHORT, "--keep-every=2")
     for step in (2, 4, 6, 8, 10):
         assert f"step-{step}" in queue.archives()
@@ -166,13 +198,15 @@ def test_kept_steps_that_a_job_had_no_time_to_archive_are_made_by_the_next(queue
 
 
 def test_kept_steps_are_archived_while_the_run_goes_on_and_do_not_hold_up_its_stop(queue):
-    hangs = '[[ $* == "archive --step 5 "* && ! -e slow ]] && touch slow && exec sleep 600'
-    queue.add_tool("halo", f'{hangs}\nexec {HALO} "$@"')
-    (queue.folder / "share").symlink_to(HALO.parents[1] / "share")
-    with queue.start(dataclasses.replace(SHORT, steps=10**9), "--save-every=20", "--keep=3,5") as job:
-        wait_until((queue.folder / "slow").exists, "the second archive")
-        assert queue.archives() == [(queue.results / "latest").readlink().name] == ["step-3"]
+    (queue.held / "step-5").touch()
+    with queue.start(ENDLESS, "--save-every=0", "--keep=3,5", "--json") as job:
+        wait_until((queue.held / "waiting").exists, "the second archive")
+        assert queue.archives() == [queue.latest()] == ["step-3"]
+        job.wait_for("progress", lambda event: event["step"] >= 20)
         job.popen.send_signal(signal.SIGUSR1)
+        wait_until(lambda: len(queue.archives()) == 2, "the archive of the last step")
+        assert queue.latest() == "step-3"
+        (queue.held / "step-5").unlink()
         job.finish()
     step, _ = queue.held_by("latest")
     assert step >= 20
@@ -188,224 +222,129 @@ def test_a_kept_step_is_archived_while_it_is_the_last_saved_one(queue, keep):
     assert queue.held_by("step-500") == result_of(dataclasses.replace(scenario, steps=500))
 
 
-def test_a_job_goes_on_if_its_cluster_starts_just_after_the_submission_gave_up(queue):
-    queue.add_tool("halo", f'[[ $1 == submit && ! -e gave_up ]] && touch gave_up && exit 1\nexec {HALO} "$@"')
-    (queue.folder / "share").symlink_to(HALO.parents[1] / "share")
+def test_a_job_archives_although_halo_is_upgraded_under_it(queue):
+    (installed := queue.folder / "bin").mkdir()
+    shutil.copy(HALO, installed)
+    (installed / "etcd").symlink_to(HALO.with_name("etcd"))
+    (queue.folder / "tools" / "halo").symlink_to(installed / "halo")
+    for name in "include", "lib", "share":
+        (queue.folder / name).symlink_to(HALO.parents[1] / name)
+    with queue.start(ENDLESS, "--save-every=20", "--nodes=3", "--json") as job:
+        wait_until(queue.latest, "the first archive")
+        queue.add_tool("halo", "echo 'the nodes speak another protocol' >&2; exit 1")
+        (installed / "halo").unlink()
+        shutil.copy(queue.folder / "tools" / "halo", installed)
+        first = int(queue.latest().removeprefix("step-"))
+        wait_until(lambda: last_announced(job) > first, "a further save")
+        job.popen.send_signal(signal.SIGUSR1)
+        job.finish()
+    assert queue.held_by("latest")[0] > first
+
+
+@pytest.mark.parametrize(
+    ("left", "limit", "ends"),
+    [("9:59", "10:00", False), ("9:59", "1-00:00:00", True), ("0:20", "2:00", True)],
+)
+def test_a_job_leaves_a_share_of_its_time_limit_for_the_last_archive(queue, left, limit, ends):
+    queue.add_tool("squeue", f"echo 99 0:01 10:00; echo $SLURM_JOB_ID {left} {limit}")
+    job = queue.run(SHORT, code=int(ends))
+    assert ("Out of time before the first save" in job.errors) == ends
+    assert queue.archives() == ([] if ends else ["step-10"])
+    assert not list(queue.scratch.iterdir())
+
+
+def test_each_node_has_the_name_that_slurm_gives_its_machine(queue):
+    with queue.start(ENDLESS, "--nodes=3", "--json", SLURM_NTASKS="6") as job:
+        job.wait_for("progress")
+        for machine in ("127.0.0.2", "127.0.0.3", "127.0.0.4"):
+            task, _ = queue.node_processes(machine)
+            assert f"SLURMD_NODENAME={machine}\0" in Path(f"/proc/{task}/environ").read_text()
+    assert "--ntasks=3" in (queue.folder / "srun-calls").read_text()
+
+
+def test_a_job_on_one_machine(queue):
+    queue.set_machines(1)
     queue.run(SHORT)
     assert queue.held_by("latest") == result_of(SHORT)
 
 
-@pytest.mark.parametrize("by_link", [False, True])
-def test_a_job_archives_although_halo_is_upgraded_under_it(queue, by_link):
-    command, old = queue.folder / "tools" / "halo", queue.folder / ("old" if by_link else "tools")
-    old.mkdir(exist_ok=True)
-    shutil.copy(HALO, old)
-    (old / "etcd").symlink_to(HALO.with_name("etcd"))
-    if by_link:
-        command.symlink_to(old / "halo")
-    for name in "include", "lib", "share":
-        (queue.folder / name).symlink_to(HALO.parents[1] / name)
-    with queue.start(dataclasses.replace(SHORT, steps=10**9), "--save-every=20", "--keep=3") as job:
-        wait_until(queue.archives, "the first archive")
-        assert not list(queue.results.rglob("halo")), "its copy takes the results' room"
-        command.unlink()
-        queue.add_tool("halo", "echo 'the nodes speak another protocol' >&2; exit 1")
-        job.popen.send_signal(signal.SIGUSR1)
-        job.finish()
-    assert queue.held_by("latest")[0] >= 20
-    assert not list(queue.folder.rglob("engine*"))
+def test_an_interface_gives_the_nodes_their_addresses(queue):
+    """No name of a machine can be looked up here."""
+    queue.add_tool("scontrol", "printf '%s\\n' one two")
+    with contextlib.closing(Bridge()) as bridge:
+        queue.namespace = SimpleNamespace(prefix=bridge.client_prefix)
+        for name in ("one", "two"):
+            _, prefix = bridge.add_machine()
+            (queue.folder / f"prefix-{name}").write_text(" ".join(prefix))
+        assert "It has: eth0 (10.0.0.1)" in queue.run(SHORT, "--interface=ib0", code=2).errors
+        queue.run(SHORT, HALO_INTERFACE="eth0")
+    assert queue.held_by("latest") == result_of(SHORT)
 
 
-@pytest.mark.parametrize("change", [{"seed": 2}, {"settings": "side=12 jump=4"}])
-def test_another_run_does_not_go_on_from_the_latest_of_the_first(queue, change):
-    queue.run(SHORT)
-    assert "another" in queue.run(dataclasses.replace(SHORT, steps=20, **change), code=2).errors
-    assert queue.archives() == ["step-10"]
+def test_a_job_whose_nodes_cannot_start_says_why(queue):
+    queue.add_tool("srun", "echo 'srun: error: Unable to create step' >&2; exit 1")
+    assert "Unable to create step" in queue.run(SHORT, code=1).errors
 
 
-def test_a_job_whose_config_file_has_changed_does_not_go_on_from_the_latest_of_the_first(queue):
-    config, first = queue.folder / "settings.toml", Scenario("jumpers", 10, "side=12")
-    config.write_text("jump = 5\n")
-    queue.run(first, "--config", config)
-    config.write_text("jump = 4\n")
-    second = queue.run(dataclasses.replace(first, steps=20), "--config", config, code=None)
-    assert second.code in (0, 2), second.errors
-    expect(queue.archives() == ["step-10"], "steps 11 to 20 had other parameters than the first ten")
-
-
-def test_a_job_whose_model_has_an_edited_header_does_not_give_the_old_models_result(queue):
-    source = write_model(queue.folder, head='#include "speed.hpp"', rule="self.move_by(self.jitter(speed));")
-    header, first = queue.folder / "speed.hpp", Scenario(source, 10)
-    header.write_text("constexpr double speed = 0.5;\n")
-    queue.run(first)
-    header.write_text("constexpr double speed = 0.25;\n")
-    assert "another model" in queue.run(first, code=2).errors
-    header.write_text("constexpr double speed = 0.5;\n")
-    queue.run(dataclasses.replace(first, steps=20))
-    assert queue.held_by("latest") == result_of(dataclasses.replace(first, steps=20))
-
-
-@pytest.fixture
-def library(queue, monkeypatch):
-    """A model, and a header of it that only $CPLUS_INCLUDE_PATH finds."""
-    (header := queue.folder / "library" / "speed.hpp").parent.mkdir()
-    header.write_text("constexpr double speed = 0.5;\n")
-    monkeypatch.setenv("CPLUS_INCLUDE_PATH", str(header.parent))
-    source = write_model(queue.folder, head="#include <speed.hpp>", rule="self.move_by(self.jitter(speed));")
-    return source, header
-
-
-def test_a_job_sees_an_edited_header_of_cplus_include_path(queue, library):
-    source, header = library
-    queue.run(Scenario(source, 10))
-    header.write_text("constexpr double speed = 0.25;\n")
-    assert "another model" in queue.run(Scenario(source, 20), code=2).errors
-
-
-@pytest.mark.parametrize("way", ["link", "pragma", "flag"])
-def test_a_header_that_passes_for_the_systems_in_another_way_is_a_source_too(library, monkeypatch, way):
-    source, header = library
-    elsewhere = source.with_name("elsewhere.hpp")
-    header.rename(elsewhere)
-    if way == "link":
-        header.symlink_to(elsewhere)
-    elif way == "flag":
-        elsewhere = elsewhere.rename(header)
-        monkeypatch.setenv("HALO_CXX", f"g++ -isystem {header.parent}")
-        monkeypatch.delenv("CPLUS_INCLUDE_PATH")
-    else:
-        header.write_text('#pragma GCC system_header\n#include "../elsewhere.hpp"\n')
-        monkeypatch.setenv("CPATH", str(header.parent))
-        monkeypatch.delenv("CPLUS_INCLUDE_PATH")
-    before = halo("describe", "--all-sources", source).output
-    elsewhere.write_text("constexpr double speed = 0.25;\n")
-    assert halo("describe", "--all-sources", source).output != before
-
-
-@known_bug("W41")
-def test_so_is_one_whose_folder_a_wrapper_of_the_compiler_adds(library, monkeypatch):
-    source, header = library
-    wrapper = source.with_name("wrapper")
-    wrapper.write_text(f'#!/bin/sh\nexec g++ -isystem {header.parent} "$@"\n')
-    wrapper.chmod(0o755)
-    monkeypatch.setenv("HALO_CXX", str(wrapper))
-    monkeypatch.delenv("CPLUS_INCLUDE_PATH")
-    expect(header.name in halo("describe", "--all-sources", source).output, "an edit of it would be missed")
-
-
-def test_a_folder_that_does_not_list_the_headers_of_cplus_include_path_goes_on(queue, library):
-    source, header = library
-    queue.run(Scenario(source, 10))
-    (queue.results / "all-sources").unlink()
-    assert header.name not in (queue.results / "sources").read_text(), "as an earlier version wrote it"
-    assert "taken to be unchanged" in queue.run(Scenario(source, 20)).errors
-    assert queue.held_by("latest") == result_of(Scenario(source, 20))
-    assert header.name in (queue.results / "all-sources").read_text()
-
-
-def test_the_headers_of_halo_and_the_compiler_are_no_sources_of_a_model(library, monkeypatch):
-    source, header = library
-    monkeypatch.setenv("CPLUS_INCLUDE_PATH", f"{header.parent}/:/:{HALO.parents[1]}/include:")
-    lines = halo("describe", "--all-sources", source).output.splitlines()
-    assert sorted(Path(line).name for line in lines) == sorted([Path(source).name, header.name])
-
-
-def test_a_job_with_another_import_does_not_go_on_from_the_latest_of_the_first(queue):
-    file, later = queue.folder / "agents.csv", dataclasses.replace(SHORT, steps=20)
-    file.write_text("x,y,z\n1,2,3\n")
-    queue.run(SHORT, "--import", file)
-    file.write_text("x,y,z\n3,2,1\n")
-    for start in (["--import", file], [f"--import={file}"], ["--from", queue.results / "step-10"]):
-        assert "another first state" in queue.run(later, *start, code=2).errors
-    file.unlink()
-    queue.run(later, "--import", file)
-    assert queue.archives() == ["step-10", "step-20"]
-
-
-@pytest.mark.parametrize("change", ["agents.grids.csv", "agents.provenance.json", "name"])
-def test_an_import_is_known_by_all_its_files(queue, change):
-    first, file = Scenario("clustering", 0), queue.folder / "agents.csv"
-    halo("run", *first.arguments(), "--threads=1", "--dir", queue.folder / "origin")
-    halo("export", queue.folder / "origin", "--format=csv", "--out", file)
-    queue.run(dataclasses.replace(first, steps=2), "--import", file)
-    if change == "name":
-        file = queue.folder / "mistyped.csv"
-    else:
-        (queue.folder / change).write_text((queue.folder / change).read_text().replace("0", "5"))
-    errors = queue.run(dataclasses.replace(first, steps=4), "--import", file, code=2).errors
-    assert "another first state" in errors
-    assert queue.archives() == ["step-2"]
-
-
-@pytest.mark.parametrize("change", ["data/a.grids.csv", "data/a.provenance.json", "data/middle.grids.csv"])
-def test_an_import_through_links_is_known_by_the_files_beside_each(queue, change):
-    first, data = Scenario("clustering", 0), queue.folder / "data"
-    halo("run", *first.arguments(), "--threads=1", "--dir", queue.folder / "origin")
-    halo("export", queue.folder / "origin", "--format=csv", "--out", data / "a.csv")
-    (data / "middle.csv").symlink_to("a.csv")
-    (queue.folder / "first.csv").symlink_to(data / "middle.csv")
-    queue.run(dataclasses.replace(first, steps=2), "--import", "first.csv")
-    queue.run(dataclasses.replace(first, steps=3), "--import", "data/a.csv")
-    text = (queue.folder / change.replace("middle", "a")).read_text()
-    (queue.folder / change).write_text(text.replace("0", "5"))
-    errors = queue.run(dataclasses.replace(first, steps=4), "--import", "first.csv", code=2).errors
-    assert "another first state" in errors
-    assert queue.archives() == ["step-2", "step-3"]
+@pytest.mark.parametrize("words", [["--cluster=other.toml"], ["--via=host:7400"], ["--hosts=a,a"]])
+def test_a_job_makes_its_own_cluster(queue, words):
+    queue.run(SHORT, *words, code=2)
+    assert not queue.results.exists()
 
 
 @pytest.mark.parametrize("code", [1, 2], ids=["after_a_crash", "within_the_process"])
 def test_a_node_that_has_run_keeps_its_data_if_a_later_start_is_refused(tmp_path, code):
     """As when the shared disk with the cluster's file fails for a moment."""
-    (tmp_path / "addresses").write_text("127.0.0.2:7400\n")
-    (tool := tmp_path / "halo").write_text(
+    halo("cluster", "init", "127.0.0.2", "--out", tmp_path / "cluster.toml")
+    (tmp_path / "addresses").write_text("one 127.0.0.2:7400\n")
+    (tmp_path / "RESCUE.txt").touch()
+    (tmp_path / "bin").mkdir()
+    program = Path(shutil.copy(HALO, tmp_path / "bin"))
+    (tool := tmp_path / "tool").write_text(
         f"#!/bin/bash\necho >>{tmp_path}/starts\ncase $(wc -l <{tmp_path}/starts) in\n"
-        f'1) mkdir "$5/vault"; touch "$5/vault/piece"; exit {code} ;;\n'
+        f'1) mkdir -p "$5/vault"; touch "$5/vault/piece"; exit {code} ;;\n'
         f"2) exit 2 ;; *) touch {tmp_path}/third; exec sleep 600 ;; esac\n"
     )
     tool.chmod(0o755)
-    env = {"PATH": f"{tmp_path}:{os.environ['PATH']}", "SLURM_PROCID": "0", "HALO_SCRATCH": str(tmp_path)}
-    with Process(tmp_path, program=JOB.with_name("job-node"), env=env) as node:
-        wait_until(lambda: node.popen.poll() is not None or (tmp_path / "third").exists(), "a third start")
-        assert list(tmp_path.glob("halo-*/vault/piece"))
-        node.popen.terminate()
-        node.finish()
+    (tmp_path / "lib").symlink_to(HALO.parents[1] / "lib")
+    words = ("job-node", tmp_path, "--scratch", tmp_path, "--machine=one")
+    with Process(*words, program=program) as task:
+        wait_until(lambda: list(tmp_path.glob("*.log")), "the first start")
+        tool.rename(program)
+        (node,) = Path(f"/proc/{task.popen.pid}/task/{task.popen.pid}/children").read_text().split()
+        os.kill(int(node), signal.SIGKILL)
+        wait_until(lambda: task.popen.poll() is not None or (tmp_path / "third").exists(), "a third start")
+        task.popen.terminate()
+        task.finish()
+    assert list(tmp_path.glob("halo-*/vault/piece"))
 
 
-def test_a_job_must_name_its_model_first_so_that_another_is_noticed(queue):
-    words = (JOB, queue.results, "--seed=1", "--steps=1", "jumpers")
-    env = {"PATH": f"{HALO.parent}:{os.environ['PATH']}", "SLURM_JOB_ID": "1"}
-    assert "model first" in halo(*words, program="bash", env=env, code=2).errors
+def test_a_job_goes_on_if_its_cluster_starts_just_after_the_submission_gave_up(queue):
+    queue.add_tool("srun", f"until [[ -e go ]]; do sleep 0.1; done\n{SRUN}")
+    with queue.start(SHORT, "--timeout=5") as job:
+        wait_until(lambda: "submitted again" in job.errors, "the submission to give up")
+        (queue.folder / "go").touch()
+        job.finish()
+    assert queue.held_by("latest") == result_of(SHORT)
 
 
 @pytest.mark.long
 def test_a_job_goes_on_without_a_keeper_that_never_starts(queue):
-    queue.add_tool("srun", STAND_INS["srun"].replace("0 1 2", "0 2"))
-    queue.run(SHORT, "--timeout=20")
+    queue.run(SHORT, "--timeout=20", ABSENT="127.0.0.3")
     assert queue.held_by("latest") == result_of(SHORT)
 
 
 @pytest.mark.long
 @pytest.mark.parametrize("machines", [2, 4])
 def test_a_job_that_has_lost_half_its_machines_archives_at_the_signal(queue, machines):
-    queue.add_tool("scontrol", f"seq -f 127.0.0.%g 2 {machines + 1}")
-    srun = STAND_INS["srun"].replace("0 1 2", f"$(seq 0 {machines - 1})")
-    queue.add_tool("srun", srun)
-    queue.add_tool("scancel", "kill $(cat tasks) 2>/dev/null; rm tasks")
-    endless = dataclasses.replace(SHORT, steps=10**9)
-    with queue.start(
-        endless, "--save-every=20", f"--copies={machines // 2 + 1}", f"--nodes={machines}"
-    ) as job:
-        wait_until(lambda: "Saved step 20" in job.output + job.errors, "a save")
-        tasks = (queue.folder / "tasks").read_text().split()
-        # By the time of scancel, the ids of the dead may be those of other tests' processes.
-        (queue.folder / "tasks").write_text("\n".join(tasks[: machines // 2]))
-        for task in tasks[machines // 2 :]:
-            node = Path(f"/proc/{task}/task/{task}/children").read_text().split()
-            for process in (task, *node):
-                os.kill(int(process), signal.SIGKILL)
+    queue.set_machines(machines)
+    options = ("--save-every=20", f"--copies={machines // 2 + 1}", f"--nodes={machines}", "--json")
+    with queue.start(ENDLESS, *options) as job:
+        first = int(wait_until(queue.latest, "an archive").removeprefix("step-"))
+        wait_until(lambda: last_announced(job) > first, "a further save")
+        announced = last_announced(job)
+        for machine in range(machines // 2, machines):
+            queue.destroy(f"127.0.0.{machine + 2}")
         job.popen.send_signal(signal.SIGUSR1)
-        wait_until((queue.results / "latest").is_symlink, "an archive")
         job.finish()
-    step, digest = queue.held_by("latest")
-    assert step >= 20
-    assert (step, digest) == result_of(dataclasses.replace(SHORT, steps=step))
+    assert queue.require_right_latest(SHORT) >= announced

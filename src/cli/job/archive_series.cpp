@@ -1,0 +1,160 @@
+#include "cli/job/archive_series.hpp"
+
+#include <fmt/format.h>
+
+#include <charconv>
+
+#include "base/error.hpp"
+#include "base/presence.hpp"
+#include "platform/real/files.hpp"
+
+namespace halo::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view step_prefix = "step-";
+constexpr const char* latest_name = "latest";
+constexpr const char* periodic_mark = "periodic";
+constexpr std::string_view periodic_text =
+    "A later archive of the same job replaces this one, unless this file is removed.\n";
+
+std::optional<uint64_t> step_in_name(const fs::path& archive) {
+  const std::string name = archive.filename();
+  uint64_t step = 0;
+  if (!name.starts_with(step_prefix) ||
+      std::from_chars(name.data() + step_prefix.size(), name.data() + name.size(), step).ec != std::errc{})
+    return std::nullopt;
+  return step;
+}
+
+std::optional<uint64_t> step_of_latest(const fs::path& folder) {
+  std::error_code no_link;
+  return step_in_name(fs::read_symlink(folder / latest_name, no_link));
+}
+
+/// A kill leaves the whole archive or nothing of it under its name.
+void delete_archive(const fs::path& archive, const fs::path& drafts) {
+  make_folders(drafts);
+  const fs::path draft = drafts / ("old-" + archive.filename().string());
+  fs::rename(archive, draft);
+  fs::remove_all(draft);
+}
+
+void keep_for_good(const fs::path& archive) {
+  if (fs::remove(archive / periodic_mark)) sync_path(archive);
+}
+
+}  // namespace
+
+std::optional<fs::path> latest_archive_in(const fs::path& folder) {
+  const fs::path link = folder / latest_name;
+  if (!is_there(link)) return std::nullopt;
+  if (!fs::is_symlink(link))
+    throw BadInput(fmt::format("{} must be a link: name the archive step-N, and link to it", link.string()));
+  return fs::canonical(link);
+}
+
+void settle_periodic_archives(const fs::path& folder, const fs::path& drafts) {
+  const std::optional<fs::path> latest = latest_archive_in(folder);
+  const auto is_periodic = [](const fs::path& archive) { return fs::exists(archive / periodic_mark); };
+  const uint64_t latest_step = latest ? step_in_name(*latest).value_or(0) : 0;
+  for (const fs::path& archive : paths_in(folder)) {
+    const std::optional<uint64_t> step = step_in_name(archive);
+    if (!step || fs::is_symlink(archive) || !is_periodic(archive)) continue;
+    *step < latest_step ? delete_archive(archive, drafts) : keep_for_good(archive);
+  }
+}
+
+ArchiveSeries::ArchiveSeries(fs::path folder, fs::path drafts, std::string job, std::optional<uint64_t> start)
+    : folder_(std::move(folder)), drafts_(std::move(drafts)), job_(std::move(job)), latest_(start) {}
+
+void ArchiveSeries::expect(const std::vector<uint64_t>& kept_steps) {
+  const std::scoped_lock lock(mutex_);
+  kept_.insert(kept_steps.begin(), kept_steps.end());
+}
+
+std::vector<uint64_t> ArchiveSeries::due_steps() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<uint64_t> steps;
+  std::ranges::copy_if(kept_, std::back_inserter(steps), [&](uint64_t step) { return lacks_unlocked(step); });
+  return steps;
+}
+
+bool ArchiveSeries::lacks(uint64_t step) const {
+  const std::scoped_lock lock(mutex_);
+  return lacks_unlocked(step);
+}
+
+bool ArchiveSeries::lacks_unlocked(uint64_t step) const {
+  return step > latest_ && !archives_.contains(step) && !being_written_.contains(step);
+}
+
+std::optional<fs::path> ArchiveSeries::add(uint64_t step, const std::function<void(const fs::path&)>& write) {
+  std::unique_lock lock(mutex_);
+  if (!lacks_unlocked(step)) return std::nullopt;
+  delete_superseded();  // Only now, so that whoever was reading it as `latest` has had time.
+  being_written_.insert(step);
+  const bool is_kept = kept_.contains(step);
+  lock.unlock();
+
+  const std::string name = fmt::format("{}{}", step_prefix, step);
+  const fs::path draft = drafts_ / name;
+  fs::path archive = folder_ / name;
+  try {
+    write(draft);
+    if (!is_kept) replace_file(draft / periodic_mark, view_of(periodic_text));
+    make_folders(folder_);
+    if (fs::exists(fs::symlink_status(archive))) archive += "-" + job_;
+    fs::rename(draft, archive);
+  } catch (const std::exception&) {
+    std::error_code ignored;
+    fs::remove_all(draft, ignored);
+    lock.lock();
+    being_written_.erase(step);
+    throw;
+  }
+  lock.lock();
+  being_written_.erase(step);
+  return archives_[step] = archive;
+}
+
+void ArchiveSeries::advance() {
+  const std::scoped_lock lock(mutex_);
+  const auto gap =
+      std::ranges::find_if(kept_, [&](uint64_t step) { return step > latest_ && !archives_.contains(step); });
+  const auto beyond = gap == kept_.end() ? archives_.end() : archives_.upper_bound(*gap);
+  if (beyond == archives_.begin() || std::prev(beyond)->first <= latest_) return;
+  const auto& [step, archive] = *std::prev(beyond);
+  sync_path(folder_);
+  if (step >= step_of_latest(folder_)) {
+    const fs::path link = drafts_ / latest_name;
+    fs::remove(link);
+    fs::create_directory_symlink(archive.filename(), link);
+    fs::rename(link, folder_ / latest_name);
+    sync_path(folder_);
+  }
+  latest_ = step;
+}
+
+bool ArchiveSeries::conclude_at(uint64_t step) {
+  const std::scoped_lock lock(mutex_);
+  if (latest_ < step) return false;
+  if (archives_.contains(step)) keep_for_good(archives_[step]);
+  delete_superseded();
+  return true;
+}
+
+void ArchiveSeries::delete_superseded() {
+  std::vector<uint64_t> superseded;
+  for (const auto& [step, archive] : archives_) {
+    if (step != latest_ && step != archives_.rbegin()->first && !kept_.contains(step))
+      superseded.push_back(step);
+  }
+  for (const uint64_t step : superseded) {
+    const fs::path archive = archives_.extract(step).mapped();
+    if (fs::exists(archive / periodic_mark)) delete_archive(archive, drafts_);
+  }
+}
+
+}  // namespace halo::cli

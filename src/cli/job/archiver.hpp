@@ -1,0 +1,76 @@
+// Keeps the archives of a job's cluster up to date, on a thread of its own, while the runs go on.
+//
+// It archives every kept step, oldest first, and the newest save at once and then periodically. A job has no
+// operator, so it also recovers a cluster that has stopped answering.
+#pragma once
+
+#include <condition_variable>
+#include <thread>
+
+#include "cli/connection.hpp"
+#include "cli/job/allocation.hpp"
+#include "cli/job/archive_series.hpp"
+#include "cli/job/job_folder.hpp"
+
+namespace halo::cli {
+
+struct ArchiveTimes {
+  /// From one periodic archive to the next. Without it, they take a tenth of the time at most.
+  std::optional<uint64_t> period_s;
+  /// How long an archive that must succeed is tried. Without it, for as long as its steps took to compute.
+  std::optional<uint64_t> patience_s;
+
+  void add_to(CLI::App& command);
+};
+
+class Archiver {
+ public:
+  struct Plan {
+    JobFolder job;
+    std::vector<Address> nodes;
+    /// For the job's own run. Those that clients submit go to run-N in the job's folder.
+    std::filesystem::path results;
+    std::optional<uint64_t> start;  ///< as in ArchiveSeries
+    ArchiveTimes times;
+  };
+
+  explicit Archiver(Plan plan);
+
+  /// Whether no archive has succeeded yet, and attempts have failed for so long that the run should stop.
+  bool is_hopeless() const;
+  Duration longest_archive() const;
+
+  /// Stops whichever run is active, and archives all that is left, the last step first. Returns the runs as
+  /// they have ended. It calls `after_failure` before it tries again, and throws when its patience is used
+  /// up.
+  ClusterStatus finish(const std::function<void()>& after_failure);
+
+ private:
+  void work(const std::stop_token& stop);
+  std::optional<ClusterStatus> status_or_recovery(const std::stop_token& stop);
+  void keep_up_with(const RunStatus& run, const std::stop_token& stop);
+  bool conclude(const RunStatus& run);
+  void archive(uint64_t run, ArchiveSeries& series, std::optional<uint64_t> step);
+  ArchiveSeries& series_of(const RunStatus& run);
+  void tell_failure(const std::string& text);
+
+  const Plan plan_;
+  const ClusterOptions cluster_;
+  bool has_answered_ = false;  ///< only the thread uses this
+
+  mutable std::mutex mutex_;
+  std::map<uint64_t, ArchiveSeries> series_;  ///< by run
+  std::map<uint64_t, Clock::time_point> next_periodic_;
+  std::optional<Clock::time_point> hurry_from_, failing_since_;
+  Clock::time_point last_success_ = Clock::now();
+  bool has_succeeded_ = false;
+  Duration longest_archive_{};
+  std::string told_failure_;
+
+  std::jthread thread_;
+};
+
+/// Calls `check` several times a second for as long as the loop runs. It ends a wait by throwing.
+void keep_checking(Loop& loop, std::function<void()> check);
+
+}  // namespace halo::cli

@@ -1,0 +1,205 @@
+#include "cli/job/continuation.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <fstream>
+
+#include "base/presence.hpp"
+#include "cli/opened_run.hpp"
+#include "cli/stored_model.hpp"
+#include "model/description.hpp"
+#include "model/rebuild.hpp"
+#include "model/sources.hpp"
+#include "output/import/input_files.hpp"
+
+namespace halo::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::shared_ptr<SavedRun> open(const fs::path& path) {
+  return OpenedRun({.place = {.cluster = path}}).saved();
+}
+
+/// Empty for the model's own first state.
+fs::path first_state_in(const ScenarioOptions& asked) {
+  const fs::path path = asked.from.empty() ? asked.import_path : asked.from;
+  return path.empty() ? path : (fs::absolute(path) / "").lexically_normal().parent_path();
+}
+
+JobOrigin origin_of_import(const RunDefinition& run) {
+  JobOrigin origin;
+  origin.set_hash(run.import_hash());
+  origin.set_step(run.first_step());
+  return origin;
+}
+
+void add_what_is_inherited(const RunDefinition& parent, JobOrigin& origin) {
+  origin.set_model_hash(parent.model_hash());
+  *origin.mutable_settings() = parent.settings();
+}
+
+/// The archives of release 0.1 name only the state that their own job began with. That is an earlier archive
+/// in the same folder, except for the first job.
+JobOrigin origin_of(RunDefinition run, const fs::path& folder) {
+  while (!run.has_job_origin()) {
+    const std::string name = fmt::format("step-{}", run.first_step());
+    std::optional<RunDefinition> earlier;
+    for (const fs::path& path : paths_in(folder)) {
+      if (path.filename() != name && !path.filename().string().starts_with(name + "-job-")) continue;
+      const std::shared_ptr<SavedRun> archive = open(path);
+      if (archive->state().digest.hex() == run.import_hash() &&
+          archive->definition().first_step() < run.first_step())
+        earlier = archive->definition();
+    }
+    if (!earlier) return origin_of_import(run);
+    run = *earlier;
+  }
+  return run.job_origin();
+}
+
+/// The archives of release 0.1 store no sources. Its script listed their checksums beside them. A plug-in
+/// among them says nothing, since it must be built again.
+stored::Source sources_listed_in(const fs::path& folder) {
+  stored::Source source;
+  std::ifstream list(folder / (is_there(folder / "all-sources") ? "all-sources" : "sources"));
+  uint64_t checksum = 0;
+  for (std::string name; list >> std::hex >> checksum >> std::ws && std::getline(list, name);) {
+    if (name.ends_with(".so")) continue;
+    stored::File& file = *source.add_files();
+    file.set_path(name);
+    file.set_checksum(checksum);
+  }
+  return source;
+}
+
+class Comparison {
+ public:
+  Comparison(const ScenarioOptions& asked, const fs::path& latest, Reporter& reporter)
+      : asked_(asked),
+        latest_(latest),
+        reporter_(reporter),
+        archive_(open(latest)),
+        description_(description_of_run(archive_->stored_model())),
+        origin_(origin_of(archive_->definition(), latest.parent_path())),
+        parent_(asked.from.empty() || !is_there(asked.from) ? nullptr : open(asked.from)) {}
+
+  const JobOrigin& origin() const { return origin_; }
+  /// False if the archive is of another release, and lacks the sources of its model.
+  bool has_own_model() const {
+    return is_for_this_release(description_) || can_rebuild(description_.source());
+  }
+
+  void require_same_model() const {
+    if (!asked_.model.model.empty()) {
+      const BuiltModel built = asked_.model.build(reporter_);
+      std::vector<std::string> differences = differences_in_model(*archive_, built);
+      if (const stored::Source listed = sources_listed_in(latest_.parent_path());
+          differences.empty() && !has_files(description_.source()) && has_files(listed) &&
+          has_files(built.source))
+        differences = differences_between(listed, built.source);
+      if (!differences.empty()) refuse("another model", fmt::to_string(fmt::join(differences, ", ")));
+    } else if (parent_ && !origin_.model_hash().empty() &&
+               parent_->definition().model_hash() != origin_.model_hash()) {
+      refuse("another model", "it did not begin with that of " + asked_.from);
+    }
+  }
+
+  void require_same_seed() const {
+    const uint64_t seed = archive_->definition().seed();
+    if (asked_.seed.value_or(parent_ ? parent_->definition().seed() : seed) != seed)
+      refuse("another seed", fmt::format("its seed is {}", seed));
+  }
+
+  /// A parameter that is left out is the model's default, or what --from gave the first job. But a job that
+  /// names neither a model nor --from leaves all that to the archive.
+  void require_same_settings() const {
+    const Settings held = settings_of(archive_->definition());
+    Settings wanted = asked_.model.settings();
+    const auto& inherited = parent_ ? parent_->definition().settings() : origin_.settings();
+    if (asked_.model.model.empty() && asked_.from.empty()) wanted.insert(held.begin(), held.end());
+    wanted.insert(inherited.begin(), inherited.end());
+    std::vector<std::string> differences;
+    for (const auto& [key, value] : held) {
+      if (!wanted.contains(key) || wanted[key] != value)
+        differences.push_back(fmt::format("{}={}", key, value));
+    }
+    for (const auto& [key, value] : wanted) {
+      if (!held.contains(key)) differences.push_back("the default " + key);
+    }
+    if (!differences.empty())
+      refuse("another set of parameters", fmt::format("it has {}", fmt::join(differences, ", ")));
+  }
+
+  /// By its contents, or by its name once it is gone.
+  void require_same_first_state(const ModelPtr& model) const {
+    const fs::path path = first_state_in(asked_);
+    if (path.empty()) return;
+    std::string why = fmt::format("it is not known to have begun with {} as that is now", path.string());
+    try {
+      if (is_there(path)
+              ? is_origin(model)
+              : path == origin_.path() && asked_.from_step.value_or(origin_.step()) == origin_.step())
+        return;
+    } catch (const BadInput& error) {
+      why = error.what();
+    }
+    refuse("another first state",
+           why + ". To go on with it all the same, leave out --import, --from and --from-step");
+  }
+
+ private:
+  bool is_origin(const ModelPtr& model) const {
+    if (parent_) {
+      const Manifest& state = parent_->state(asked_.from_step);
+      return state.id.step == origin_.step() && state.digest.hex() == origin_.hash();
+    }
+    return asked_.from_step.value_or(0) == origin_.step() &&
+           InputFiles(model, asked_.import_path, Incomplete::take_as_is).hash() == origin_.hash();
+  }
+
+  [[noreturn]] void refuse(const std::string& what, const std::string& detail) const {
+    throw BadInput(fmt::format("{} is of a run with {}: {}. For a new run, name another folder",
+                               latest_.string(), what, detail));
+  }
+
+  const ScenarioOptions& asked_;
+  const fs::path latest_;
+  Reporter& reporter_;
+  const std::shared_ptr<SavedRun> archive_;
+  const stored::Description description_;
+  const JobOrigin origin_;
+  const std::shared_ptr<SavedRun> parent_;  ///< the run that --from names, while it is there
+};
+
+}  // namespace
+
+Submission prepare_job(const ScenarioOptions& asked, const std::optional<fs::path>& latest,
+                       Reporter& reporter) {
+  if (!latest) {
+    Submission submission = asked.prepare(reporter);
+    JobOrigin& origin = *submission.definition.mutable_job_origin() = origin_of_import(submission.definition);
+    origin.set_path(first_state_in(asked).string());
+    if (!asked.from.empty()) add_what_is_inherited(open(asked.from)->definition(), origin);
+    submission.origin = 0;  // a run of another cluster
+    return submission;
+  }
+  const Comparison comparison(asked, *latest, reporter);
+  comparison.require_same_model();
+  comparison.require_same_seed();
+  comparison.require_same_settings();
+
+  ScenarioOptions rest;
+  rest.from = *latest;
+  rest.stored_model = true;
+  if (!comparison.has_own_model()) rest.model.model = asked.model.model;
+  rest.steps = asked.steps;
+  rest.save_every = asked.save_every;
+  Submission submission = rest.prepare(reporter);
+  comparison.require_same_first_state(submission.model);
+  *submission.definition.mutable_job_origin() = comparison.origin();
+  return submission;
+}
+
+}  // namespace halo::cli

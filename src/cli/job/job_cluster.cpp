@@ -1,0 +1,159 @@
+#include "cli/job/job_cluster.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <csignal>
+#include <sstream>
+#include <thread>
+
+#include "base/error.hpp"
+#include "cli/commands/commands.hpp"
+#include "cli/reporter.hpp"
+#include "keeper/cluster_file.hpp"
+#include "model/installation.hpp"
+#include "model/run_compiler.hpp"
+#include "platform/real/file_systems.hpp"
+#include "platform/real/files.hpp"
+
+namespace halo::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+/// Tasks may have large folders to delete. A launcher waits for good for those of a lost machine.
+constexpr Duration time_to_end = 60s;
+constexpr Duration signal_interval = 2s;
+constexpr const char* launcher_name = "launcher";
+
+/// A machine that does not tell the address of the interface is left out.
+JobFolder::Addresses find_addresses(const JobFolder& folder, const Allocation& allocation,
+                                    const JobClusterOptions& options) {
+  JobFolder::Addresses addresses;
+  const auto add = [&](const std::string& machine, const std::string& host) {
+    addresses[machine] = fmt::format("{}:{}", host, options.port);
+  };
+  if (options.interface.empty()) {
+    for (const std::string& machine : allocation.machines()) add(machine, machine);
+    return addresses;
+  }
+  const std::vector<std::string> task = {installation().program, "job-node", folder.path,
+                                         "--show-address=" + options.interface};
+  for (const std::string& line :
+       lines_from(allocation.on_each_machine(folder.path, task, /*is_brief=*/true))) {
+    std::istringstream words(
+        line.substr(std::min(line.rfind(address_word), line.size())));  // after any label
+    if (std::string word, machine, ip; words >> word >> machine >> ip) add(machine, ip);
+  }
+  if (addresses.empty())
+    throw BadInput(fmt::format("no machine has told an address on the interface '{}'", options.interface));
+  for (const std::string& machine : allocation.machines()) {
+    if (!addresses.contains(machine))
+      print_warning(
+          fmt::format("{} has told no address on '{}', and is left out.", machine, options.interface));
+  }
+  return addresses;
+}
+
+/// Memory is needed for the agents, and a step in it is not saved. So a machine with no disk uses the shared
+/// folder.
+fs::path choose_scratch(const JobFolder& folder, const JobClusterOptions& options) {
+  const fs::path scratch =
+      fs::absolute(options.scratch.empty() ? variable("TMPDIR").value_or("/tmp") : options.scratch);
+  if (!fs::is_directory(scratch))
+    throw BadInput(
+        fmt::format("{} is no folder: name the machines' own disk with --scratch", scratch.string()));
+  return file_system_of(scratch).medium == Medium::memory ? folder.path : scratch;
+}
+
+std::string advice_for(const JobFolder& folder, const fs::path& scratch, const Allocation& allocation) {
+  return fmt::format(
+      "Steps that have no archive are with the job's nodes, in {0}, on the machines that {1} lists.\n"
+      "To fetch them after the job, run this on each of those machines, as with `srun --nodefile={1} "
+      "--ntasks={2}`:\n"
+      "  halo job-node {3} --scratch {4}\n"
+      "and meanwhile:\n"
+      "  halo stop {5}\n"
+      "  halo archive {5} --out FOLDER\n"
+      "Nothing deletes that data but you, or a site that wipes its scratch disks.\n",
+      folder.data_folder(scratch, "*").string(), (folder.path / "hosts").string(),
+      allocation.machines().size(), for_shell(folder.path), for_shell(scratch),
+      for_shell(folder.cluster_file()));
+}
+
+}  // namespace
+
+void JobClusterOptions::add_to(CLI::App& command) {
+  const std::string group = "The machines";
+  command.add_option("--hosts", hosts, "Start the nodes there with mpirun (default: on the Slurm job's)")
+      ->type_name("HOST,HOST,...")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->group(group);
+  command
+      .add_option("--interface", interface, "The network to use, such as ib0 (default: that of their names)")
+      ->envname("HALO_INTERFACE")
+      ->type_name("NAME")
+      ->group(group);
+  add_number(command, "--port", port, "Of each node (default 7400)", 1, UINT16_MAX)
+      ->envname("HALO_PORT")
+      ->group(group);
+  command.add_option("--scratch", scratch, "A folder on each one's own disk (default: $TMPDIR)")
+      ->envname("HALO_SCRATCH")
+      ->type_name("DIR")
+      ->group(group);
+  resources.add_to(command);
+}
+
+JobCluster::JobCluster(JobFolder folder, const Allocation& allocation, const JobClusterOptions& options)
+    : folder_(std::move(folder)),
+      lock_(std::in_place, folder_.path),
+      scratch_(choose_scratch(folder_, options)) {
+  allocation.write_hosts(folder_.path);
+  const JobFolder::Addresses addresses = find_addresses(folder_, allocation, options);
+  folder_.write_addresses(addresses);
+  for (const std::string& machine : allocation.machines()) {
+    if (addresses.contains(machine)) addresses_.push_back(addresses.at(machine));
+  }
+  init_cluster({.nodes = addresses_}, folder_.cluster_file());
+  rescue_advice_ = advice_for(folder_, scratch_, allocation);
+  replace_file(folder_.rescue_note(), view_of(rescue_advice_));
+
+  std::vector<std::string> task = {installation().program, "job-node", folder_.path, "--scratch", scratch_};
+  std::ranges::copy(options.resources.as_options(), std::back_inserter(task));
+  launcher_.emplace(allocation.on_each_machine(folder_.path, task, /*is_brief=*/false),
+                    folder_.log_of(launcher_name), ChildProcess::Environment::inherited);
+}
+
+JobCluster::~JobCluster() {
+  lock_.reset();
+  const Clock::time_point deadline = Clock::now() + time_to_end;
+  // The signal is repeated for the tasks that had not started.
+  for (Clock::time_point signal_at; !launcher_->ending() && Clock::now() < deadline;) {
+    if (Clock::now() >= signal_at) {
+      kill(launcher_->pid(), SIGUSR1);
+      signal_at = Clock::now() + signal_interval;
+    }
+    std::this_thread::sleep_for(20ms);
+  }
+  std::error_code left_over;
+  if (given_up_data_) fs::remove_all(*given_up_data_, left_over);
+}
+
+void JobCluster::require_nodes() {
+  const std::optional<std::string> ending = launcher_->ending();
+  if (!ending) return;
+  const fs::path log = folder_.log_of(launcher_name);
+  const std::string text = fmt::format("the job has no nodes: their launcher {}. {} ends with:\n{}", *ending,
+                                       log.string(), end_of_log(log, 12));
+  throw std::runtime_error(text.substr(0, text.size() - 1));
+}
+
+void JobCluster::give_up_data() {
+  if (is_shared(scratch_)) given_up_data_ = folder_.data_folder(scratch_, "");
+  fs::remove(folder_.rescue_note());
+  fs::remove_all(folder_.drafts());
+}
+
+}  // namespace halo::cli

@@ -1,0 +1,278 @@
+// halo job: a run on a cluster that lasts only as long as one batch job, with archives that outlast it.
+#include <fmt/format.h>
+
+#include "base/presence.hpp"
+#include "cli/commands/commands.hpp"
+#include "cli/job/archiver.hpp"
+#include "cli/job/continuation.hpp"
+#include "cli/job/interruption.hpp"
+#include "cli/job/job_cluster.hpp"
+#include "cli/local/private_files.hpp"
+#include "cli/opened_run.hpp"
+#include "platform/real/files.hpp"
+
+namespace halo::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+/// A file server takes up to a minute and a half to free the lock of a machine that it has lost.
+constexpr uint64_t lock_patience_s = 120;
+/// The first may give up while the cluster waits for a keeper, and the next while it goes on without that.
+constexpr int most_submissions = 4;
+
+struct Options {
+  std::string results;
+  ScenarioOptions scenario;
+  EngineOptions engine;
+  JobClusterOptions machines;
+  ArchiveTimes times;
+  std::optional<uint64_t> timeout_s;
+  std::string name;
+  uint32_t wait_for_nodes = 0;
+  bool cluster_only = false, json = false;
+  const CLI::Option* steps = nullptr;
+};
+
+/// Leaves a wait because the job is to end before its run has.
+struct Cut : std::exception {
+  explicit Cut(Interruption cause) : cause(cause) {}
+  Interruption cause;
+};
+
+/// The job's output may go to a disk that is full, or to a terminal that has gone. That must not end it.
+void tell(const std::function<void()>& report) {
+  try {
+    report();
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
+  }
+}
+
+void wait_for_other_job(const fs::path& results, const Options& options, Reporter& reporter) {
+  if (!FolderLock::is_held(results)) return;
+  reporter.note(fmt::format("Waiting: another job is using {}", results.string()));
+  const Clock::time_point deadline = Clock::now() + options.timeout_s.value_or(lock_patience_s) * 1s;
+  while (FolderLock::is_held(results)) {
+    if (Clock::now() > deadline)
+      throw BadInput(fmt::format("another job is using {}: name another folder, or wait", results.string()));
+    std::this_thread::sleep_for(250ms);
+  }
+}
+
+/// The caller has the lock of `results`, so all earlier jobs have ended.
+void tidy_up_after_earlier_jobs(const fs::path& results, Reporter& reporter) {
+  for (const fs::path& path : paths_in(results)) {
+    const JobFolder job{path};
+    if (!path.filename().string().starts_with("job") || !fs::exists(job.cluster_file())) continue;
+    fs::remove_all(job.drafts());
+    if (fs::exists(job.rescue_note()))
+      reporter.note(
+          fmt::format("An earlier job has left data with its nodes: see {}", job.rescue_note().string()));
+  }
+}
+
+JobFolder new_job_folder(const fs::path& results, const Allocation& allocation) {
+  fs::path path = results / allocation.name();
+  for (int number = 2; is_there(path); ++number)
+    path = results / fmt::format("{}.{}", allocation.name(), number);
+  return {path};
+}
+
+/// A cluster and its archiver, from the start of the nodes to the last archive.
+class Job {
+ public:
+  Job(const Options& options, Allocation& allocation, const JobFolder& folder, const fs::path& results,
+      std::optional<uint64_t> start, Reporter& reporter)
+      : allocation_(allocation),
+        reporter_(reporter),
+        place_{.cluster = folder.cluster_file(), .timeout_s = options.timeout_s},
+        cluster_(folder, allocation, options.machines),
+        archiver_({folder, cluster_.addresses(), results, start, options.times}) {}
+
+  /// Nothing that the nodes hold is of any worth until this has returned. It may throw Cut.
+  RunStatus submit(Submission submission) {
+    // A job on one machine has only its archives to outlive that.
+    submission.definition.set_share_machines(cluster_.addresses().size() == 1);
+    for (int attempt = 1;; ++attempt) {
+      try {
+        Connection connection(place_, reporter_);
+        keep_checking(connection.loop(), [this] { check(); });
+        return connection.ask<RunStatus>([&](Client& client, auto done) { client.submit(submission, done); });
+      } catch (const std::exception& error) {
+        const bool may_pass = dynamic_cast<const Cut*>(&error) == nullptr &&
+                              dynamic_cast<const BadInput*>(&error) == nullptr && cluster_.has_nodes();
+        if (!may_pass || attempt == most_submissions) {
+          cluster_.give_up_data();
+          throw;
+        }
+        note(fmt::format("The run is submitted again, since {}", error.what()));
+        if (submission.read_again) submission.next_parcel = submission.read_again();
+      }
+    }
+  }
+
+  /// Reports on the run until it ends, or with no run just waits. Returns why the job is to end first, if so.
+  Interruption follow(std::optional<uint64_t> run) {
+    try {
+      Connection connection({.cluster = place_.cluster}, reporter_);
+      keep_checking(connection.loop(), [this] { check(); });
+      while (!run) connection.loop().run();
+      connection.ask<RunStatus>([&](Client& client, auto done) {
+        client.watch(
+            {.run = *run,
+             .saved = [this](const SavedStep& saved) { tell([&] { reporter_.saved(saved); }); },
+             .recovery = [this](const Rollback& recovery) { tell([&] { reporter_.recovery(recovery); }); },
+             .progress = [this](uint64_t step) { tell([&] { reporter_.progress(step); }); },
+             .ended = done});
+      });
+    } catch (const Cut& cut) {
+      note("The job is ending. It saves and archives first.");
+      return cut.cause;
+    } catch (const std::exception& error) {
+      print_warning(error.what());
+    }
+    return Interruption::none;
+  }
+
+  /// The nodes' data goes only if this returns.
+  ClusterStatus finish() {
+    bool has_advised = false;
+    const auto after_failure = [&] {
+      cluster_.require_nodes();
+      if (std::exchange(has_advised, true)) return;
+      note(fmt::format(
+          "While the job tries, make room, or run `halo archive {} --out FOLDER`. Or later see {}",
+          place_.cluster, cluster_.folder().rescue_note().string()));
+    };
+    try {
+      cluster_.require_nodes();
+      ClusterStatus status = archiver_.finish(after_failure);
+      cluster_.give_up_data();
+      return status;
+    } catch (const std::exception& error) {
+      throw std::runtime_error(fmt::format("{}\n{}", error.what(), cluster_.rescue_advice()));
+    }
+  }
+
+ private:
+  void note(const std::string& text) {
+    tell([&] { reporter_.note(text); });
+  }
+
+  void check() {
+    if (interruption() != Interruption::none) throw Cut(interruption());
+    if (allocation_.is_time_to_end(archiver_.longest_archive())) throw Cut(Interruption::time_is_up);
+    cluster_.require_nodes();
+    if (archiver_.is_hopeless()) throw std::runtime_error("the job ends, since it cannot write any archive");
+  }
+
+  Allocation& allocation_;
+  Reporter& reporter_;
+  const ClusterOptions place_;
+  JobCluster cluster_;
+  Archiver archiver_;
+};
+
+/// `archived` is the step from which the next job goes on.
+void report_cut(Interruption cause, std::optional<uint64_t> archived, Reporter& reporter) {
+  const std::string what = cause == Interruption::time_is_up ? "Out of time" : "Interrupted";
+  if (!archived) throw std::runtime_error(what + " before the first save.");
+  const std::string text = fmt::format("{} at step {}. Submit the same job again to go on.", what, *archived);
+  if (cause == Interruption::cancelled) throw std::runtime_error(text);
+  reporter.note(text);
+}
+
+void keep_cluster_up(const Options& options, Allocation& allocation, Reporter& reporter) {
+  const JobFolder folder{fs::absolute(options.results)};
+  if (options.steps->count() != 0 || !options.scenario.model.model.empty())
+    throw BadInput("--cluster-only takes no model: submit runs with `halo submit`");
+  if (!paths_in(folder.path).empty())
+    throw BadInput(fmt::format("{} is not empty: name a new folder", folder.path.string()));
+  catch_interruptions();
+  Job job(options, allocation, folder, folder.path, std::nullopt, reporter);
+  fmt::print("Give clients --cluster {}\n", folder.cluster_file().string());
+  std::fflush(stdout);
+  const Interruption cut = job.follow(std::nullopt);
+  job.finish();
+  if (cut == Interruption::none)
+    throw std::runtime_error("the cluster has ended, with all its runs archived");
+}
+
+void run_job(const Options& options) {
+  Reporter reporter(options.json);
+  Allocation allocation(options.machines.hosts);
+  if (options.cluster_only) return keep_cluster_up(options, allocation, reporter);
+  if (options.steps->count() == 0) throw BadInput("--steps is required");
+
+  const fs::path results = fs::weakly_canonical(fs::absolute(options.results));
+  wait_for_other_job(results, options, reporter);
+  const FolderLock owner(results);
+  const std::optional<fs::path> latest = latest_archive_in(results);
+  catch_interruptions();
+  Submission submission = prepare_job(options.scenario, latest, reporter);
+  RunDefinition& definition = submission.definition;
+  options.engine.write_to(definition);
+  definition.set_name(options.name);
+  definition.set_wait_for_nodes(options.wait_for_nodes);
+  tidy_up_after_earlier_jobs(results, reporter);
+  const JobFolder folder = new_job_folder(results, allocation);
+  settle_periodic_archives(results, folder.drafts());
+
+  const std::optional<uint64_t> start = latest ? std::optional(definition.first_step()) : std::nullopt;
+  if (start == definition.steps())
+    return reporter.done(status_of(OpenedRun({.place = {.cluster = *latest}}).saved()->record()));
+
+  Job job(options, allocation, folder, results, start, reporter);
+  create_only_private_files();
+  RunStatus run;
+  try {
+    run = job.submit(std::move(submission));
+  } catch (const Cut& cut) {
+    return report_cut(cut.cause, start, reporter);
+  }
+  tell([&] { reporter.submitted(run); });
+  reporter.expect(run.definition());
+  const Interruption cut = job.follow(run.run());
+  const ClusterStatus ended = job.finish();
+  for (const RunStatus& one : ended.runs()) {
+    if (one.run() == run.run()) run = one;
+  }
+  if (run.phase() != RUN_STOPPED) return tell([&] { reporter.ended(run); });
+  tell([&] { reporter.stopped(run); });
+  if (cut == Interruption::none)
+    throw std::runtime_error("the run was stopped. Submit the same job again to go on");
+  report_cut(cut, run.has_saved_step() ? run.saved_step() : start, reporter);
+}
+
+}  // namespace
+
+void add_job_commands(CLI::App& app) {
+  auto [command, options] =
+      add_command(app, "job", "Run a model on the machines of a batch job, and go on in the next",
+                  "halo job /shared/tissue cortex --seed 1 --steps 20000 --set scale=500", run_job);
+  command.add_option("results", options.results, "A folder for the archives, which all the machines see")
+      ->required();
+  options.scenario.add_to(command);
+  options.steps = command.get_option("--steps")->required(false);
+  options.times.add_to(command);
+  // Off, since a job that has no run of its own ends only when it is told to. It lets clients submit one run
+  // after another; no time was measured. mpirun-cluster turns it on. See journal/batch-jobs.md.
+  command.add_flag("--cluster-only", options.cluster_only,
+                   "Keep a cluster up for clients, and archive their runs");
+  add_number(
+      command, "--timeout", options.timeout_s,
+      "Seconds to wait for another job to leave the folder (default 120), and for each submission (60)", 1,
+      1000000);
+  command.add_option("--name", options.name, "The run's, for people");
+  add_number(command, "--nodes", options.wait_for_nodes, "Wait for this many nodes before the first step", 1,
+             1000000);
+  // Options of `halo submit` that change nothing here: a job always watches, and has no earlier run.
+  command.add_flag("--watch,--forget-earlier")->group("");
+  options.engine.add_to(command);
+  options.machines.add_to(command);
+  add_json_flag(command, options.json);
+  add_job_node_command(app);
+}
+
+}  // namespace halo::cli

@@ -1,0 +1,50 @@
+#include "cli/job/job_folder.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <deque>
+#include <fstream>
+#include <sstream>
+
+#include "keeper/cluster_file.hpp"
+#include "model/files.hpp"
+#include "platform/real/file_systems.hpp"
+#include "platform/real/files.hpp"
+
+namespace halo::cli {
+
+void JobFolder::write_addresses(const Addresses& addresses) const {
+  std::string text;
+  for (const auto& [machine, address] : addresses) text += fmt::format("{} {}\n", machine, address);
+  replace_file(path / "addresses", view_of(text));
+}
+
+JobFolder::Addresses JobFolder::read_addresses() const {
+  std::istringstream text{std::string(text_of(read_file(path / "addresses")))};
+  Addresses addresses;
+  for (std::string machine, address; text >> machine >> address;) addresses[machine] = address;
+  return addresses;
+}
+
+std::filesystem::path JobFolder::data_folder(const std::filesystem::path& scratch,
+                                             const std::string& machine) const {
+  const std::string name = fmt::format("halo-{:.16}", read_cluster_file(cluster_file()).identity);
+  return scratch / (is_shared(scratch) ? name : name + "-" + machine);
+}
+
+bool is_shared(const std::filesystem::path& scratch) {
+  return file_system_of(scratch).medium == Medium::shared;
+}
+
+std::string end_of_log(const std::filesystem::path& log, size_t lines) {
+  std::ifstream text(log);
+  std::deque<std::string> last;
+  for (std::string line; std::getline(text, line);) {
+    last.push_back(line + '\n');
+    if (last.size() > lines) last.pop_front();
+  }
+  return fmt::to_string(fmt::join(last, ""));
+}
+
+}  // namespace halo::cli

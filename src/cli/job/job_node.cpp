@@ -1,0 +1,167 @@
+#include "cli/job/job_node.hpp"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <ifaddrs.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <csignal>
+#include <set>
+
+#include "base/error.hpp"
+#include "base/presence.hpp"
+#include "cli/commands/commands.hpp"
+#include "cli/job/allocation.hpp"
+#include "cli/job/job_folder.hpp"
+#include "cli/local/folder_lock.hpp"
+#include "cli/local/private_files.hpp"
+#include "model/installation.hpp"
+#include "platform/real/child_process.hpp"
+
+namespace halo::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr timespec check_interval{.tv_nsec = 100'000'000};
+constexpr Duration restart_delay = 1s;
+/// All machines ask one file server, and only once the end is near.
+constexpr Duration lock_check_interval = 500ms;
+constexpr int exit_bad_input = 2;
+
+struct Options {
+  std::string folder, scratch, machine, interface;
+  NodeResources resources;
+};
+
+/// Its IPv4 address, or else an IPv6 address that is good beyond the link.
+std::string ip_address_of(const std::string& interface) {
+  ifaddrs* list = nullptr;
+  if (getifaddrs(&list) != 0) throw std::system_error(errno, std::generic_category(), "getifaddrs");
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(list, freeifaddrs);
+  std::map<std::string, std::string> addresses;
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  for (const int family : {AF_INET, AF_INET6}) {
+    for (const ifaddrs* one = list; one != nullptr; one = one->ifa_next) {
+      if (one->ifa_addr == nullptr || one->ifa_addr->sa_family != family) continue;
+      if (family == AF_INET) {
+        const in_addr& ip = reinterpret_cast<const sockaddr_in*>(one->ifa_addr)->sin_addr;
+        addresses.try_emplace(one->ifa_name, inet_ntop(family, &ip, text.data(), text.size()));
+      } else if (const in6_addr& ip = reinterpret_cast<const sockaddr_in6*>(one->ifa_addr)->sin6_addr;
+                 !IN6_IS_ADDR_LINKLOCAL(&ip)) {
+        addresses.try_emplace(one->ifa_name,
+                              fmt::format("[{}]", inet_ntop(family, &ip, text.data(), text.size())));
+      }
+    }
+  }
+  if (addresses.contains(interface)) return addresses[interface];
+  std::string known;
+  for (const auto& [name, address] : addresses) known += fmt::format(" {} ({})", name, address);
+  throw BadInput(
+      fmt::format("this machine has no interface '{}' with an address. It has:{}", interface, known));
+}
+
+bool has_stored_something(const fs::path& data) {
+  std::error_code unreadable;
+  for (fs::recursive_directory_iterator file(data, unreadable), end; file != end; ++file) {
+    if (file.depth() > 0) return true;
+  }
+  return false;
+}
+
+/// The node inherits the mask. So a scheduler that sends SIGTERM to every process of a job leaves it running.
+sigset_t block_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal : {SIGUSR1, SIGTERM, SIGINT, SIGHUP}) sigaddset(&signals, signal);
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+/// Returns once the job has no more need of the node. A node that dies is started again here, since mpirun
+/// would end the whole job for it.
+void keep_node_running(const JobFolder& folder, const std::vector<std::string>& command, const fs::path& data,
+                       const fs::path& log) {
+  const sigset_t signals = block_signals();
+  prctl(PR_SET_PDEATHSIG, SIGTERM);
+  std::optional<ChildProcess> node;
+  Clock::time_point start_at;
+  std::optional<Clock::time_point> check_lock_at;
+  while (true) {
+    if (node && node->ending()) {
+      // Trying again cannot help with bad input. But what the node has stored by then may be needed.
+      if (node->exit_code() == exit_bad_input && !has_stored_something(data))
+        throw BadInput("the node cannot start: " + end_of_log(log, 1));
+      node.reset();
+      start_at = Clock::now() + restart_delay;
+    }
+    if (!node && Clock::now() >= start_at) {
+      try {
+        node.emplace(command, log, ChildProcess::Environment::inherited);
+      } catch (const std::system_error&) {  // the shared folder is full, or away
+        node.emplace(command, "/dev/null", ChildProcess::Environment::inherited);
+      }
+    }
+    if (sigtimedwait(&signals, nullptr, &check_interval) > 0) check_lock_at = Clock::now();
+    if (!check_lock_at || Clock::now() < *check_lock_at) continue;
+    if (!FolderLock::is_held(folder.path)) return;
+    check_lock_at = Clock::now() + lock_check_interval;
+  }
+}
+
+void be_task(const Options& options) {
+  const JobFolder folder{fs::absolute(options.folder)};
+  const std::string machine =
+      options.machine.empty() ? Allocation::own_machine(folder.path) : options.machine;
+  if (!options.interface.empty())
+    return fmt::print("{} {} {}\n", address_word, machine, ip_address_of(options.interface));
+  if (options.scratch.empty()) throw BadInput("--scratch is required: the job's RESCUE.txt has the command");
+  const JobFolder::Addresses addresses = folder.read_addresses();
+  if (!addresses.contains(machine))
+    throw BadInput(
+        fmt::format("{} has no node in this job: give the job's name for it with --machine", machine));
+
+  create_only_private_files();
+  const fs::path data = folder.data_folder(options.scratch, machine);
+  std::vector<std::string> command = {installation().program, "node", "--cluster", folder.cluster_file()};
+  command.insert(command.end(), {"--data", data, "--address", addresses.at(machine), "--machine", machine});
+  command.push_back(fmt::format("--expect-nodes={}", addresses.size()));
+  std::ranges::copy(options.resources.as_options(), std::back_inserter(command));
+
+  prctl(PR_SET_CHILD_SUBREAPER, 1);  // etcd dies with its node, and this process can then wait for it
+  keep_node_running(folder, command, data, folder.log_of(addresses.at(machine)));
+  while (wait(nullptr) > 0) continue;
+  const bool is_archived = is_there(folder.cluster_file()) && !is_there(folder.rescue_note());
+  if (is_archived && !is_shared(options.scratch)) fs::remove_all(data);
+}
+
+}  // namespace
+
+void NodeResources::add_to(CLI::App& command) {
+  add_number(command, "--threads", threads, "Of each node (default: one for each core)", 1, most_threads);
+  add_bytes(command, "--memory-limit", memory_limit_bytes, "Of each node (default: 90% of its machine's)");
+}
+
+std::vector<std::string> NodeResources::as_options() const {
+  std::vector<std::string> words;
+  if (threads != 0) words.push_back(fmt::format("--threads={}", threads));
+  if (memory_limit_bytes != 0) words.push_back(fmt::format("--memory-limit={}", memory_limit_bytes));
+  return words;
+}
+
+void add_job_node_command(CLI::App& app) {
+  auto [command, options] =
+      add_command(app, "job-node", "Start a job's node again, to fetch what the job could not archive",
+                  "srun halo job-node /shared/tissue/job-7-0 --scratch /tmp", be_task);
+  command.add_option("folder", options.folder, "The job's own, with its cluster.toml")->required();
+  command.add_option("--scratch", options.scratch, "Where the job's nodes had their data")->type_name("DIR");
+  command.add_option("--machine", options.machine, "The job's name for this machine (default: Slurm's)");
+  command.add_option("--show-address", options.interface)->group("");
+  options.resources.add_to(command);
+}
+
+}  // namespace halo::cli

@@ -1,0 +1,27 @@
+// `halo job-node`: the task that a job starts on each of its machines.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace CLI {
+class App;
+}
+
+namespace halo::cli {
+
+/// What a job passes on to each `halo node`. Zeros stand for that command's defaults.
+struct NodeResources {
+  uint64_t threads = 0, memory_limit_bytes = 0;
+
+  void add_to(CLI::App& command);
+  std::vector<std::string> as_options() const;
+};
+
+/// Begins the line "address MACHINE IP", which is all that the task does if it is given --show-address.
+inline constexpr std::string_view address_word = "address";
+
+void add_job_node_command(CLI::App& app);
+
+}  // namespace halo::cli
