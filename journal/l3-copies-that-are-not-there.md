@@ -104,7 +104,7 @@ and with no saved step that is the next. `watch` says "waiting for 4 nodes". The
 Three faults were left, which the author of the list and an independent tester of the operator's tools had found. A drained node was in service again with an older disk, and so was one without its mark under
 another name. A node that took such a node's name was drained unasked. The cause was that a drain was known by a name, or by a file that the operator may remove.
 
-A folder now has a random id from its first start. A drain syncs the mark and then gives the folder a new id, and the cluster lists the old one as retired (`node/drain_mark.hpp`). Nothing has to
+A folder now has a random id from its first start. A drain syncs the mark and then gives the folder a new id, and the cluster lists the old one as retired (`node/folder_id.hpp`). Nothing has to
 find out that a drain has ended, which is where fba0ccb went wrong: a wiped folder and one whose mark was removed simply have other ids. The mark holds the old id, so a restart in mid-drain does not lose it.
 
 Machines that are made from one image share an id. So an id is retired under one name, and holds under any name only while its folder lacks the mark, and only if no other member had it.

@@ -6,7 +6,6 @@
 
 #include "base/checksum.hpp"
 #include "cluster/branch.hpp"
-#include "cluster/drain_list.hpp"
 #include "cluster/id_set.hpp"
 
 namespace halo {
@@ -34,10 +33,15 @@ Entry entry_of_run(const Record& record, const RunRecord& run, uint64_t lineage)
   return entry;
 }
 
+void put_nodes(Entry& list, const NodeTable& nodes) {
+  *list.mutable_nodes() = nodes;
+  *list.mutable_head()->mutable_versions()->mutable_changes() = nodes.changes();
+}
+
 Entry entry_of_forgotten(const Record& record, uint64_t lineage) {
   Entry entry;
   *entry.mutable_head()->mutable_forgotten() = record.forgotten();
-  if (record.has_drains()) *entry.mutable_head()->mutable_drains() = record.drains();
+  if (record.has_nodes()) put_nodes(entry, record.nodes());
   entry.set_lineage(lineage);
   return entry;
 }
@@ -45,8 +49,7 @@ Entry entry_of_forgotten(const Record& record, uint64_t lineage) {
 RunRecord run_in(const Entry& entry) {
   RunRecord run;
   if (!run.ParseFromString(expand_record(entry.run())) || run.id() != entry.head().run() ||
-      entry.head().has_forgotten() || entry.head().has_drains() ||
-      !covers(run.versions(), entry.head().versions()))
+      entry.head().has_forgotten() || entry.has_nodes() || !covers(run.versions(), entry.head().versions()))
     throw Corrupt("a run's entry is damaged");
   RunFiles::of(run);
   for (const std::string& spare : run.spare_saves()) Manifest::parse(view_of(spare));
@@ -54,8 +57,7 @@ RunRecord run_in(const Entry& entry) {
 }
 
 bool covers(const EntryHead& head, const EntryHead& other) {
-  return covers(head.versions(), other.versions()) && contains(head.forgotten(), other.forgotten()) &&
-         covers(head.drains(), other.drains());
+  return covers(head.versions(), other.versions()) && contains(head.forgotten(), other.forgotten());
 }
 
 Bytes encode_entry(const Entry& entry) { return with_checksum(view_of(canonical_bytes(entry))); }

@@ -98,6 +98,16 @@ Layout Membership::by_index(Layout layout) const {
   return renumbered(std::move(layout), indices_, [this](uint32_t place) { return nodes_[place]; });
 }
 
+HoldersPtr with_leavers(HoldersPtr holders, const std::vector<uint32_t>& places) {
+  if (places.empty()) return holders;
+  auto marked = std::make_shared<Holders>(*holders);
+  for (const uint32_t place : places) {
+    if (place >= marked->size()) throw Corrupt("a plan names a node that its epoch does not have");
+    (*marked)[place].leaving = true;
+  }
+  return marked;
+}
+
 void pass_down(Network& network, const wire::Plan& plan, std::optional<NodeIndex> node,
                const Membership& tree, const Membership* next) {
   const auto send = [&](const Membership& among, const std::vector<NodeIndex>& children,

@@ -74,4 +74,7 @@ using MembershipPtr = std::shared_ptr<const Membership>;
 void pass_down(Network& network, const wire::Plan& plan, std::optional<NodeIndex> node,
                const Membership& tree, const Membership* next);
 
+/// For one save: the holders at `places` still step, but are leaving.
+HoldersPtr with_leavers(HoldersPtr holders, const std::vector<uint32_t>& places);
+
 }  // namespace halo

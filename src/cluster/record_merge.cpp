@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "cluster/branch.hpp"
-#include "cluster/drain_list.hpp"
 #include "cluster/id_set.hpp"
 #include "cluster/latest_runs.hpp"
+#include "cluster/node_table.hpp"
 #include "cluster/orders.hpp"
 
 namespace halo {
@@ -212,9 +212,9 @@ void leave_one_active(Record& record, uint64_t at_work) {
   }
 }
 
-void merge_list(Record& record, const EntryHead& list) {
-  insert(*record.mutable_forgotten(), list.forgotten());
-  if (list.has_drains()) merge(*record.mutable_drains(), list.drains());
+void merge_list(Record& record, const Entry& list) {
+  insert(*record.mutable_forgotten(), list.head().forgotten());
+  if (list.has_nodes()) merge(*record.mutable_nodes(), list.nodes());
 }
 
 }  // namespace
@@ -229,7 +229,7 @@ void merge_entries(Record& record, std::span<const Entry> entries, const IsReada
   record.set_epoch(std::max<uint64_t>(record.epoch(), 1));
   begin_branch(record, random);
   for (const Entry& entry : entries) {
-    entry.head().run() == forgotten_list ? merge_list(record, entry.head())
+    entry.head().run() == forgotten_list ? merge_list(record, entry)
                                          : merge_run(record, run_in(entry), {present_branch, is_readable});
   }
   auto& runs = *record.mutable_runs();

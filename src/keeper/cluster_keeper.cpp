@@ -25,9 +25,7 @@ class ClusterKeeper final : public Keeper {
         etcd_(loop, network.address(), file, options),
         protocol_(make_agreed_keeper(loop, network, disk_, etcd_, file, fresh_seed(), options.machine)) {}
 
-  void know_folder(const std::vector<uint64_t>& keys, const std::function<void()>& is_drained) override {
-    protocol_->know_folder(keys, is_drained);
-  }
+  void know_folder(uint64_t key) override { protocol_->know_folder(key); }
   void start(Listener listener) override {
     listener.learned = [this, also = std::move(listener.learned)](const KnownCluster& known) {
       write_down(known);

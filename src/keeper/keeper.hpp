@@ -23,10 +23,9 @@ namespace halo {
 /// Anchors are ordered by generation, then by revision.
 struct Anchor {
   uint64_t generation = 0;
-  Store::Revision revision = 0;       ///< the store's revision at which `value` was agreed
-  std::string value;                  ///< the cluster layer's own; at most 1 MiB
-  std::vector<Address> drained = {};  ///< get no duty, although they may have forgotten that they are leaving
-  std::vector<uint64_t> drained_folders = {};  ///< the same, at any address; see Keeper::know_folder
+  Store::Revision revision = 0;                ///< the store's revision at which `value` was agreed
+  std::string value;                           ///< the cluster layer's own; at most 1 MiB
+  std::vector<uint64_t> drained_folders = {};  ///< see Keeper::know_folder
 };
 
 /// The nodes that have been in a cluster.
@@ -51,10 +50,8 @@ class Keeper {
   };
   virtual ~Keeper() = default;
 
-  /// This node gets no duty while an anchor has one of `keys` in its `drained_folders`. If that keeps it from
-  /// the store, and so from the coordinator, `is_drained` is called, again and again. Call it before `start`.
-  virtual void know_folder(const std::vector<uint64_t>& /*keys*/,
-                           const std::function<void()>& /*is_drained*/) {}
+  /// This node gets no duty while an anchor has `key` in its `drained_folders`, or until it is given another.
+  virtual void know_folder(uint64_t /*key*/) {}
   virtual void start(Listener listener) = 0;
 
   /// Syncs `anchor` on enough machines that every later generation starts from it or a newer one.
@@ -81,7 +78,8 @@ class Keeper {
   virtual void heard_of_silent_disk(int /*seconds*/) {}
 
   /// Hands this node's duties to others, until it restarts. Calls `released` once it is agreed that the
-  /// node neither holds the anchor nor runs etcd, so that it and its disk may vanish. Call it once.
+  /// node neither holds the anchor nor runs etcd, so that it and its disk may vanish. Call it again only
+  /// after that.
   virtual void leave(const std::function<void()>& released) { released(); }
 };
 

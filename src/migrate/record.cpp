@@ -5,6 +5,7 @@
 #include "cluster/branch.hpp"
 #include "cluster/entry.hpp"
 #include "cluster/id_set.hpp"
+#include "cluster/node_table.hpp"
 #include "keeper/protocol/record.hpp"
 #include "migrate/record_releases.pb.h"
 #include "platform/real/files.hpp"
@@ -31,8 +32,24 @@ Message parse(std::string_view bytes) {
   return message;
 }
 
-void convert_drains(const released::DrainList& drains, DrainList& converted) {
-  converted = parse<DrainList>(drains.SerializeAsString());
+/// The list's `retired` are what folder_key_under gives. Different lists get versions that do not cover each
+/// other, so that they are merged.
+NodeTable convert_drains(const released::DrainList& drains) {
+  NodeTable rows, table;
+  const auto add = [&](uint64_t key, uint64_t name_key) {
+    NodeTable::Row& row = *rows.add_rows();
+    row.set_folder(key);
+    row.set_name(static_cast<uint32_t>(name_key));
+    row.set_state(NodeTable::RETIRED);
+  };
+  for (const uint64_t key : drains.retired()) add(key, key);
+  for (const released::DrainList::Unmarked& drain : drains.open()) {
+    add(folder_key(drain.folder_id(), drain.name()), folder_key(0, drain.name()));
+    rows.mutable_rows()->rbegin()->set_serial(1);
+  }
+  (*rows.mutable_changes())[checksum(view_of(drains.SerializeAsString()))] = 1;
+  merge(table, rows);
+  return table;
 }
 
 bool gives_each_node_one_box(const Ownership& ownership) {
@@ -101,7 +118,7 @@ Converted convert(const std::string& value, uint64_t lineage, const AmendRun& am
   const bool had_entries = record.branch() != 0;
   if (!had_entries) add_versions(record, old);
   give_up_unlisted_ids(record, old);
-  if (old.has_drains()) convert_drains(old.drains(), *record.mutable_drains());
+  if (old.has_drains()) *record.mutable_nodes() = convert_drains(old.drains());
   for (RunRecord& run : *record.mutable_runs()) convert_run(run, amend);
   record.DiscardUnknownFields();
   if (!had_entries) converted.entries = entries_of(record, lineage);
@@ -191,7 +208,7 @@ class NodeConversion {
     auto entry = parse<Entry>(*message);
     entry.set_lineage(convert_lineage(entry.lineage()));
     if (const auto old = parse<released::Entry>(*message); old.head().has_drains())
-      convert_drains(old.head().drains(), *entry.mutable_head()->mutable_drains());
+      put_nodes(entry, convert_drains(old.head().drains()));
     if (is_released(entry.run()) && was_ignored(entry.head(), list))
       return changes_.push_back({path, std::nullopt});
     if (!entry.run().empty()) {

@@ -6,7 +6,6 @@ import pytest
 
 from cluster import ENDLESS, PORT
 from harness import ROOT, Scenario, halo, start_run, wait_until
-from known_bugs import expect, known_bug
 from test_counted_copies import LEAVING
 from test_lost_record import put_back_records, run_to_end, start
 
@@ -47,7 +46,6 @@ def test_a_disk_that_goes_back_to_before_the_drain_stays_drained(cluster):
     assert state_at_return(cluster, leaver) not in LEAVING
 
 
-@known_bug("L3")
 def test_a_disk_that_goes_back_to_before_the_drain_stays_drained_under_another_name(cluster):
     leaver = cluster.nodes[3]
     in_service = leaver.copy_disk()
@@ -55,7 +53,7 @@ def test_a_disk_that_goes_back_to_before_the_drain_stays_drained_under_another_n
     switch_off(cluster, leaver)
     leaver.swap_disk(in_service)
     leaver.name = "renamed"
-    expect(state_at_return(cluster, leaver) in LEAVING, "it is in service again")
+    assert state_at_return(cluster, leaver) in LEAVING, "it is in service again"
 
 
 @pytest.mark.parametrize("is_marked", [True, False])

@@ -16,6 +16,7 @@
 #include "cli/local/machine.hpp"
 #include "cli/local/private_files.hpp"
 #include "cli/local/rule_watchdog.hpp"
+#include "cluster/entry.hpp"
 #include "cluster/node/node.hpp"
 #include "keeper/keepers.hpp"
 #include "migrate/record.hpp"
@@ -100,7 +101,9 @@ FolderFiles open_folder_files(const std::filesystem::path& data_folder, uint64_t
       return false;
     }
   };
-  return FolderFiles::open(read, write, random_bits);
+  std::error_code error;
+  const bool has_entries = !std::filesystem::is_empty(data_folder / entries_folder, error) && !error;
+  return FolderFiles::open(read, write, has_entries, random_bits);
 }
 
 /// These go into the records on the disks, which could not be read back otherwise.

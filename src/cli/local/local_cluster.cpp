@@ -1,16 +1,20 @@
 #include "cli/local/local_cluster.hpp"
+#include "base/presence.hpp"
 
 #include <fmt/format.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <fstream>
+#include <random>
 
 #include "cli/local/call_trace.hpp"
 #include "cli/local/machine.hpp"
-#include "cluster/node/drain_mark.hpp"
+#include "cluster/entry.hpp"
+#include "cluster/node/folder_id.hpp"
 #include "keeper/keepers.hpp"
 #include "model/installation.hpp"
+#include "platform/real/files.hpp"
 
 namespace halo::cli {
 namespace {
@@ -69,9 +73,13 @@ std::filesystem::path LocalCluster::pinned(const std::filesystem::path& path) co
 
 void LocalCluster::found(const RunFolder& locked) {
   const std::vector<std::filesystem::path> data_folders = locked.data_folders(seats_.size());
+  std::random_device device;
   for (const std::filesystem::path& data_folder : data_folders) {
     const FolderLock no_node_is_left(data_folder);
-    std::filesystem::remove(data_folder / drain_mark_path);  // This command chooses the nodes anew.
+    // This command chooses the nodes anew.
+    const Bytes id = new_folder_id_file(std::uniform_int_distribution<uint64_t>()(device));
+    if (is_there(data_folder / entries_folder)) replace_file(data_folder / folder_id_path, id, only_owner);
+    std::filesystem::remove(data_folder / drain_mark_path);
   }
   std::vector<Address> addresses;
   for (const Seat& seat : seats_) addresses.push_back(seat.port.address());

@@ -1,7 +1,5 @@
 #include "cluster/coordinator/coordinator.hpp"
 
-#include "cluster/coordinator/upkeep/unmarked_drains.hpp"
-
 namespace halo {
 
 Coordinator::Coordinator(const Services& services, const Office& office, size_t expected_nodes)
@@ -22,8 +20,10 @@ Coordinator::Coordinator(const Services& services, const Office& office, size_t 
       collector_(services, registry_, roster_, replicator_),
       director_(services, registry_, roster_, custodian_, replicator_, repairer_, collector_,
                 [this] { wake(); }),
-      reception_(services, registry_, roster_, custodian_, replicator_, repairer_, record_repairer_,
-                 run_search_, collector_, director_.historian(), director_.run_job(), [this] { wake(); }),
+      drains_(services, registry_, roster_, custodian_, replicator_, repairer_, director_.historian(),
+              director_.run_job()),
+      reception_(services, registry_, roster_, custodian_, replicator_, record_repairer_, run_search_,
+                 collector_, director_.historian(), director_.run_job(), drains_, [this] { wake(); }),
       ticker_(services.loop, tick_period, [this] {
         roster_.tick();
         if (director_.run_job().launcher().lacks_nodes()) invite_absentees();
@@ -108,11 +108,10 @@ void Coordinator::advance() {
   if (registry_.ready()) roster_.open(registry_.record().epoch());
   replicator_.advance();
   if (registry_.ready()) record_repairer_.advance([this] { director_.start_afresh(); });
-  if (record_repairer_.is_record_current()) renew_drains(registry_.record(), roster_);
+  if (record_repairer_.is_record_current()) drains_.advance();
   reception_.advance();
   if (!record_repairer_.is_record_current()) return;
   run_search_.advance();
-  list_unmarked_drains(registry_, roster_, services_.random);
   director_.advance();
   collector_.keep_house();
   repairer_.advance(director_.run_job().pace_of_repairs());

@@ -8,9 +8,9 @@
 #include <list>
 
 #include "cluster/coordinator/admission.hpp"
+#include "cluster/coordinator/drains.hpp"
 #include "cluster/coordinator/history/chronicle.hpp"
 #include "cluster/coordinator/jobs/run_job.hpp"
-#include "cluster/coordinator/upkeep/drain_check.hpp"
 #include "cluster/coordinator/upkeep/record_repairer.hpp"
 #include "cluster/coordinator/upkeep/run_search.hpp"
 
@@ -19,8 +19,8 @@ namespace halo {
 class Reception {
  public:
   Reception(const Services& services, Registry& registry, Roster& roster, Custodian& custodian,
-            const EntryReplicator& replicator, Repairer& repairer, const RecordRepairer& record_repairer,
-            RunSearch& run_search, GarbageCollector& collector, Historian& historian, RunJob& run_job,
+            const EntryReplicator& replicator, const RecordRepairer& record_repairer, RunSearch& run_search,
+            GarbageCollector& collector, Historian& historian, RunJob& run_job, Drains& drains,
             std::function<void()> changed);
 
   void receive(const Address& client, wire::Request request);
@@ -55,7 +55,6 @@ class Reception {
   Outcome replace_model(const wire::Request::ReplaceModel& request, const RunRecord& run,
                         wire::Response& response);
   Outcome forget(const RunRecord& run, wire::Response& response);
-  Outcome drain(const std::string& node, wire::Response& response);
   Outcome catalogue(const Address& client, const RunRecord& run, wire::Response& response);
 
   Outcome confirm_phase(const RunRecord& run, wire::Response& response);
@@ -65,24 +64,20 @@ class Reception {
   Outcome tell(const RunRecord& run, wire::Response& response);
   Outcome tell_of_cluster(wire::Response& response);
   RunStatus live_status(const RunRecord& committed);
-  std::string node_in_setup();
-  bool is_spare(const Member& member);
-  bool is_drained(const Member& member);
 
   const Services& services_;
   Registry& registry_;
   Roster& roster_;
   Custodian& custodian_;
   const EntryReplicator& replicator_;
-  Repairer& repairer_;
   const RecordRepairer& record_repairer_;
   RunSearch& run_search_;
   GarbageCollector& collector_;
   Historian& historian_;
   RunJob& run_job_;
+  Drains& drains_;
   Admission admission_;
   Chronicle chronicle_;
-  DrainCheck drain_check_{services_, registry_, roster_, custodian_};
   std::list<Held> held_;
   const uint64_t issuer_ = services_.random() | 1;  ///< of tickets
 };

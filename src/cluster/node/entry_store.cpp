@@ -130,7 +130,6 @@ void EntryStore::scan() {
     for (const Disk::Entry& file : files) paths.insert(file.path);
     for (const auto& [run, held] : entries_) paths.insert(held.path);
     std::erase_if(paths, [](const std::string& path) { return !run_of_entry_path(path); });
-    if (!loaded_) began_empty_ = !error && paths.empty();
     const auto checked = [this, error, left = std::make_shared<size_t>(paths.size() + 1)] {
       if (--*left != 0) return;
       if (!error && !std::exchange(listed_, true) && loaded_) ++version_;

@@ -24,8 +24,6 @@ class EntryStore {
   EntryStore(Loop& loop, Disk& disk, std::function<void()> changed);
 
   bool loaded() const { return loaded_; }
-  /// Whether the first listing showed that the disk had none.
-  bool began_empty() const { return began_empty_; }
   /// Null if there is none.
   const Entry* find(uint64_t run) const;
   /// Whether there is one, or a file that cannot be read may be one.
@@ -67,7 +65,6 @@ class EntryStore {
   uint64_t version_ = 1;
   uint64_t last_written_ = forgotten_list;
   bool loaded_ = false;
-  bool began_empty_ = false;
   bool listed_ = false;   ///< the folder, without an error
   bool writing_ = false;  ///< or waiting to try again
   bool disk_fails_ = false;

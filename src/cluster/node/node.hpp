@@ -10,7 +10,7 @@
 #include <string>
 
 #include "checkpoint/vault.hpp"
-#include "cluster/node/drain_mark.hpp"
+#include "cluster/node/folder_id.hpp"
 #include "cluster/services.hpp"
 #include "keeper/keeper.hpp"
 #include "platform/disk.hpp"

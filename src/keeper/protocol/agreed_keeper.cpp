@@ -24,10 +24,7 @@ class AgreedKeeper final : public Keeper {
         runner_(context_, [this] { report_to_steward(); }),
         audience_(context_) {}
 
-  void know_folder(const std::vector<uint64_t>& keys, const std::function<void()>& is_drained) override {
-    folder_keys_ = keys;
-    is_drained_ = is_drained;
-  }
+  void know_folder(uint64_t key) override { folder_key_ = key; }
 
   void start(Listener listener) override {
     follower_.emplace(context_, listener);
@@ -270,7 +267,6 @@ class AgreedKeeper final : public Keeper {
     const bool behind = witness_.synced() != witness_.record().version();
     if (!accepted) send_status(from);
     if (behind) witness_.sync([this] { report_to_steward(); });
-    if (write.dismisses() == context_.seat.incarnation() && is_drained_) is_drained_();
   }
 
   /// After `recover`, the refused steward's witnesses may be a quorum without this one. If it heard only of
@@ -306,7 +302,7 @@ class AgreedKeeper final : public Keeper {
     *status.mutable_synced() = witness_.synced();
     status.set_machine(context_.seat.machine());
     status.set_leaving(context_.leaving);
-    status.mutable_folder_keys()->Assign(folder_keys_.begin(), folder_keys_.end());
+    status.set_folder_key(folder_key_);
     status.set_blank(witness_.blank());
     status.set_disk_failed(witness_.disk_failed());
     *status.mutable_member() = runner_.status();
@@ -356,8 +352,7 @@ class AgreedKeeper final : public Keeper {
   std::optional<Campaign> campaign_;
   std::optional<Steward> steward_;
   std::optional<Leader> leader_;
-  std::vector<uint64_t> folder_keys_;
-  std::function<void()> is_drained_;
+  uint64_t folder_key_ = 0;
   bool started_ = false;
   std::set<Address> strangers_;
   uint64_t ticks_ = 0;

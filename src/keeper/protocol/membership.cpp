@@ -103,11 +103,11 @@ bool Membership::has_majority(const Record& record, Learner learner) const {
   return 2 * running > voters;
 }
 
-std::vector<Member> Membership::volunteers(const Record& record) {
+std::vector<Member> Membership::volunteers(const Record& record, bool with_leaving) {
   std::vector<Member> members;
   for (const Seat& seat : peers_.fit(record.version().ballot())) {
     const MemberStatus& status = peers_.status(seat.address()).member();
-    if (!status.has_offer() || peers_.leaving(seat.address())) continue;
+    if (!status.has_offer() || (peers_.leaving(seat.address()) && !with_leaving)) continue;
     Member& member = members.emplace_back();
     *member.mutable_seat() = seat;
     *member.mutable_urls() = status.offer();
@@ -118,6 +118,10 @@ std::vector<Member> Membership::volunteers(const Record& record) {
 
 bool Membership::found(Record& record, bool has_stalled) {
   std::vector<Member> members = volunteers(record);
+  // If `halo cluster recover` has left no other witnesses, there is a store only if the drained ones run it.
+  const auto leaves = [this](const Address& witness) { return peers_.leaving(witness); };
+  if (members.empty() && std::ranges::all_of(witnesses_of(record), leaves))
+    members = volunteers(record, /*with_leaving=*/true);
   if (members.empty()) {
     const bool was_offered = record.store_id() != 0;
     record.clear_store_id();

@@ -39,7 +39,7 @@ class Membership {
   /// No voter has committed anything for longer than patience().
   bool stalled(const Record& record) const;
   bool has_majority(const Record& record, Learner learner) const;
-  std::vector<Member> volunteers(const Record& record);
+  std::vector<Member> volunteers(const Record& record, bool with_leaving = false);
 
   bool tidy(Record& record);
   bool is_listed(const Record& record, const Member& member) const;

@@ -77,31 +77,12 @@ bool Peers::prompt(const Address& address) const {
   return found != peers_.end() && context_.since(found->second.heard_at) <= 2 * tick_interval;
 }
 
-bool Peers::has_drained_folder(const Record& record, const Address& address) const {
-  return std::ranges::any_of(status(address).folder_keys(), [&](uint64_t key) {
-    return std::ranges::count(record.anchor().drained_folders(), key) > 0;
-  });
-}
-
-/// Only a coordinator can find that an address is free again, so that must not keep a node from one. But
-/// while most witnesses are on one machine, a node on another can use the store only once it has a seat. And
-/// if `halo cluster recover` has left no other witnesses, there is a store only if the drained ones run it.
 void Peers::note_drained(const Record& record) {
-  const std::string majority = majority_machine(record);
   drained_.clear();
-  for (const Address& address : record.anchor().drained()) {
-    if (majority.empty() || status(address).machine() == majority) drained_.insert(address);
-  }
   for (const auto& [address, peer] : peers_) {
-    if (has_drained_folder(record, address)) drained_.insert(address);
+    if (std::ranges::count(record.anchor().drained_folders(), peer.status.folder_key()) > 0)
+      drained_.insert(address);
   }
-  if (std::ranges::includes(drained_, witnesses_of(record))) drained_.clear();
-}
-
-bool Peers::is_shut_out(const Record& record, const Address& address) const {
-  if (!drained_.contains(address) || !has_drained_folder(record, address)) return false;
-  const std::string majority = majority_machine(record);
-  return !majority.empty() && status(address).machine() != majority;
 }
 
 bool Peers::leaving(const Address& address) const {

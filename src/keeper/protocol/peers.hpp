@@ -29,8 +29,6 @@ class Peers {
   void note_leaver(uint64_t incarnation) { leavers_.insert(incarnation); }
   /// The nodes that the anchor of `record` calls drained count as leaving, whatever they say.
   void note_drained(const Record& record);
-  /// Whether by `record` the node has a drained folder, and cannot use the store for lack of a seat.
-  bool is_shut_out(const Record& record, const Address& address) const;
 
   std::vector<Address> addresses() const;
   /// The last thing it said; empty if it has not answered yet.
@@ -65,7 +63,6 @@ class Peers {
   };
 
   void add(const Address& address, const std::string& machine);
-  bool has_drained_folder(const Record& record, const Address& address) const;
   bool wants_spare_on(const std::string& machine) const;
 
   Context& context_;

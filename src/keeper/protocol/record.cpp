@@ -39,7 +39,6 @@ StoredAnchor to_stored(Anchor anchor) {
   stored.set_generation(anchor.generation);
   stored.set_revision(anchor.revision);
   stored.set_value(std::move(anchor.value));
-  stored.mutable_drained()->Assign(anchor.drained.begin(), anchor.drained.end());
   stored.mutable_drained_folders()->Assign(anchor.drained_folders.begin(), anchor.drained_folders.end());
   return stored;
 }
@@ -48,7 +47,6 @@ Anchor from_stored(const StoredAnchor& stored) {
   return {stored.generation(),
           stored.revision(),
           stored.value(),
-          {stored.drained().begin(), stored.drained().end()},
           {stored.drained_folders().begin(), stored.drained_folders().end()}};
 }
 

@@ -146,7 +146,6 @@ void Steward::write(const Address& to) {
   *write.mutable_ballot() = record_.version().ballot();
   const Status& status = peers_.status(to);
   if (peers_.is_vouched_for(to)) write.set_fills(status.incarnation());
-  if (peers_.is_shut_out(record_, to)) write.set_dismisses(status.incarnation());
   const bool would_refuse = status.blank() && write.fills() == 0 && record_.generation() != 0;
   if (status.accepted() != record_.version() && !would_refuse) *write.mutable_record() = record_;
   context_.send(to, &Envelope::mutable_write, std::move(write));

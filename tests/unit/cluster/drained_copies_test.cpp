@@ -1,5 +1,5 @@
 // When a drain returns, the copies that stand in for the drained node's can really be read.
-#include "cluster/node/drain_mark.hpp"
+#include "cluster/node/folder_id.hpp"
 #include "cluster/record.hpp"
 #include "small_cluster.hpp"
 
@@ -194,6 +194,7 @@ TEST_F(UnmarkedDrain, NorIsOneThatCouldNotEvenWriteItsId) {
   cluster.world.run_for(10s);
   drain_and_switch_off(machine);
   ASSERT_TRUE(machine.drive().durable().empty());
+  machine.faults.disk_fails = [](const std::string&) { return true; };  // or it would be any empty folder
   EXPECT_EQ(state_after_restart(), NodeStatus::DRAINED);
 }
 
@@ -253,6 +254,29 @@ TEST_P(LastingDrain, OutlivesAChangeOfName) {
   drain_and_switch_off();
   EXPECT_EQ(state_with(*leaver, leaver->drive().durable(), "renamed"), NodeStatus::DRAINED);
   EXPECT_EQ(state_with(*leaver, in_service), NodeStatus::DRAINED);
+}
+
+TEST_P(LastingDrain, OutlivesADiskThatGoesBackUnderAnotherName) {
+  drain_and_switch_off();
+  EXPECT_EQ(state_with(*leaver, in_service, "renamed"), NodeStatus::DRAINED);
+  EXPECT_EQ(state_with(*leaver, without_mark(*leaver), "renamed"), NodeStatus::IDLE);
+}
+
+TEST_P(LastingDrain, OutlivesADiskThatGoesBackToBeforeFoldersHadIds) {
+  drain_and_switch_off();
+  in_service.erase(std::string(folder_id_path));
+  EXPECT_EQ(state_with(*leaver, in_service), NodeStatus::DRAINED);
+  EXPECT_EQ(state_with(*leaver, without_mark(*leaver)), NodeStatus::IDLE);
+}
+
+TEST_P(LastingDrain, OfAFolderWhoseIdWasDamagedOutlivesAChangeOfName) {
+  in_service.erase(std::string(folder_id_path));
+  ASSERT_EQ(state_with(*leaver, in_service), NodeStatus::IDLE);
+  ASSERT_FALSE(leaver->drive().replace(std::string(folder_id_path), bytes_of("rot")));
+  ASSERT_EQ(state_with(*leaver, leaver->drive().durable()), NodeStatus::IDLE);
+  in_service = leaver->drive().durable();
+  drain_and_switch_off();
+  EXPECT_EQ(state_with(*leaver, in_service, "renamed"), NodeStatus::DRAINED);
 }
 
 TEST_P(LastingDrain, OutlivesAStartBeforeTheDiskWasMounted) {

@@ -1,6 +1,6 @@
 // What the real keepers and the coordinator make, together, of a node whose disk hangs or takes no writes.
 #include "cluster/entry.hpp"
-#include "cluster/node/drain_mark.hpp"
+#include "cluster/node/folder_id.hpp"
 #include "keeper/protocol/record.hpp"
 #include "keeper/recovery.hpp"
 #include "small_cluster.hpp"
@@ -224,33 +224,78 @@ TEST_P(DrainWithoutMark, GivesNoSeatToADiskThatHasGoneBack) {
   EXPECT_FALSE(cluster.world.run_until([&] { return is_witness(); }, 1min));
 }
 
-TEST_P(DrainWithoutMark, KeepsNoMachineFromTheSameImageFromASeat) {
+TEST_P(DrainWithoutMark, GivesNoSeatToADiskThatHasGoneBackAndHasANewNameAndAddress) {
   const sim::Drive::Image in_service = leaver.drive().durable();
   drain();
-  EXPECT_TRUE(gets_a_seat_at_a_new_address(in_service));
+  EXPECT_FALSE(gets_a_seat_at_a_new_address(in_service));
 }
 
-/// Expected to fail: see L3 in the README's known issues.
+TEST_P(DrainWithoutMark, KeepsNoMachineFromASeatWhoseImageIsKnownToBeShared) {
+  const sim::Drive::Image image = leaver.drive().durable();
+  sim::Machine& clone = cluster.add_node();
+  clone.cut_power();
+  clone.drive().restore(image);
+  clone.start();
+  cluster.world.run_for(1min);
+  drain();
+  EXPECT_TRUE(gets_a_seat_at_a_new_address(image));
+}
+
+TEST_P(DrainWithoutMark, GivesNoSeatToANodeWhoseIdIsMissing) {
+  drain_and_switch_off();
+  cluster.options.name = leaver.address();
+  sim::Drive::Image disk = leaver.drive().durable();
+  disk.erase(std::string(folder_id_path));
+  EXPECT_FALSE(gets_a_seat_at_a_new_address(disk));
+}
+
 TEST_P(DrainWithoutMark, GivesNoSeatToANodeThatHasLostItsIdAndKeepsItsNameAtANewAddress) {
   drain_and_switch_off();
   cluster.options.name = leaver.address();
   ASSERT_FALSE(leaver.drive().replace(std::string(folder_id_path), bytes_of("rot")));
-  if (gets_a_seat_at_a_new_address(leaver.drive().durable())) GTEST_SKIP() << "L3: it has a seat";
-  ADD_FAILURE() << "this part of L3 no longer shows: take the skip off";
+  EXPECT_FALSE(gets_a_seat_at_a_new_address(leaver.drive().durable()));
 }
 
-/// Expected to fail: see L3 in the README's known issues.
 TEST_P(DrainWithoutMark, GivesNoSeatWhileARecordThatHasGoneBackIsNotRepaired) {
   note_records();
   drain_and_switch_off();
   for (size_t node = 0; node < nodes; ++node) cluster.machine(node).faults.cut_from_store = true;
   put_back_records();
   cluster.world.run_for(1min);
-  if (is_witness()) GTEST_SKIP() << "L3: it has a seat";
-  ADD_FAILURE() << "this part of L3 no longer shows: take the skip off";
+  EXPECT_FALSE(is_witness());
 }
 
 INSTANTIATE_TEST_SUITE_P(OfEachNode, DrainWithoutMark, testing::Range<size_t>(0, 4));
+
+TEST(DrainedSurvivors, RecoverTheClusterUntilOtherMachinesComeAndTakeTheirSeats) {
+  SmallCluster cluster{5, {}, SmallCluster::Keepers::agreed};
+  cluster.expect_right_ending(cluster.run_until_saved(gossips(10), 10));
+  std::vector<Address> survivors, gone;
+  for (const size_t node : {1, 2}) {
+    survivors.push_back(cluster.machine(node).address());
+    const auto request = [&](Client& client, auto done) { client.drain(survivors.back(), done); };
+    ASSERT_FALSE(cluster.ask<ClusterStatus>(request).refusal);
+  }
+  for (const size_t node : {0, 3, 4}) {
+    cluster.machine(node).crash();
+    gone.push_back(cluster.machine(node).address());
+  }
+  bool works = false;
+  sim::Process& terminal = cluster.world.add_client("operator").process();
+  terminal.emplace<Recovery>(terminal.loop(), terminal.network(), survivors, gone,
+                             [&](const std::string& obstacle) { works = obstacle.empty(); });
+  ASSERT_TRUE(cluster.world.run_until([&] { return works; }, 3min));
+  terminal.machine().crash();
+  const auto drained = [&] {
+    const ClusterStatus status = cluster.status();
+    return std::ranges::count(status.nodes(), NodeStatus::DRAINED, &NodeStatus::state);
+  };
+  EXPECT_EQ(drained(), 0) << "they hold the only record";
+  cluster.add_node();
+  cluster.add_node();
+  cluster.world.run_for(2min);
+  EXPECT_EQ(drained(), 2);
+}
 
 }  // namespace
 }  // namespace halo

@@ -1,7 +1,7 @@
 // What `halo node` does with its data folder before it makes the node, on a simulated machine.
 #pragma once
 
-#include "cluster/node/drain_mark.hpp"
+#include "cluster/node/folder_id.hpp"
 #include "platform/sim/world.hpp"
 
 namespace halo {
@@ -16,7 +16,7 @@ inline FolderFiles open_folder_files(sim::Machine& machine, uint64_t random_bits
         machine.faults.disk_hangs || (machine.faults.disk_fails && machine.faults.disk_fails(path));
     return !fails && !machine.drive().replace(path, std::move(bytes));
   };
-  return FolderFiles::open(read, write, random_bits);
+  return FolderFiles::open(read, write, !machine.drive().list("entries").empty(), random_bits);
 }
 
 }  // namespace halo

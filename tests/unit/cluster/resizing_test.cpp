@@ -1,5 +1,5 @@
 // Nodes that join and leave an epoch while it runs. All times are simulated.
-#include "cluster/node/drain_mark.hpp"
+#include "cluster/node/folder_id.hpp"
 #include "cluster/wire.hpp"
 #include "exchange/frame.hpp"
 #include "small_cluster.hpp"
@@ -350,13 +350,24 @@ TEST_F(Resizing, TheCoordinatorCanBeDrainedWhileTheRunWaitsForMachines) {
 TEST_F(Resizing, ARunThatIsBeingHandedOnWaitsForALostMachine) {
   begin(4, tissue(100), {.memory_limit_bytes = 8 << 20});
   sim::Machine &leaver = cluster->coordinator(), &lost = *cluster->followers()[0];
-  start_draining({&leaver});
+  cluster->client().drain(leaver.address(), [](const auto&) {});
   cluster->await([&] { return !cluster->node(leaver).is_coordinator(); });
   lost.cut_power();
+  leaver.cut_power();
   cluster->world.run_for(60s);
   ASSERT_FALSE(told->ending) << told->ending->reason();
   lost.start();
   cluster->expect_right_ending(*told);
+}
+
+TEST_F(Resizing, OrGoesOnWithItsDrainingNode) {
+  begin(4, tissue(100), {.memory_limit_bytes = 8 << 20});
+  sim::Machine &leaver = cluster->coordinator(), &lost = *cluster->followers()[0];
+  start_draining({&leaver});
+  cluster->await([&] { return !cluster->node(leaver).is_coordinator(); });
+  lost.cut_power();
+  cluster->expect_right_ending(*told);
+  cluster->await([&] { return draining == 0; });
 }
 
 TEST_F(Resizing, SoDoesOneThatHasLostANodeInItsSetupToADrain) {
@@ -420,7 +431,6 @@ TEST_F(DrainThatWaitsForMemory, GoesOnWaitingWhileAMachineIsAway) {
   expect_end_with_another_machine();
 }
 
-/// Expected to fail: see H34 in the README's known issues.
 TEST_F(Resizing, ADrainThatWaitsForMemoryOutlastsAFirstStateThatDoesNotFit) {
   begin(4, tissue(400), {.memory_limit_bytes = 5000 << 10});
   start_draining({cluster->followers()[0]});
@@ -432,8 +442,10 @@ TEST_F(Resizing, ADrainThatWaitsForMemoryOutlastsAFirstStateThatDoesNotFit) {
   cluster->world.run_for(1min);
   other.start();
   cluster->await([&] { return draining == 0 || told->progress > step + 80; });
-  if (draining == 0) GTEST_SKIP() << "H34: the drain has ended";
-  ADD_FAILURE() << "this part of H34 no longer shows: take the skip off";
+  ASSERT_EQ(draining, 1);
+  cluster->add_node();
+  cluster->await([&] { return draining == 0; });
+  cluster->expect_right_ending(*told);
 }
 
 class DrainOfTheCoordinatorThatWaitsForMemory : public DrainThatWaitsForMemory {
@@ -455,14 +467,62 @@ TEST_F(DrainThatWaitsForMemory, EndsWhenOtherMachinesReplaceALostOne) {
   expect_end_with_another_machine();
 }
 
-/// Expected to fail: see H34 in the README's known issues.
 TEST_F(DrainThatWaitsForMemory, GoesOnWaitingUnderAnotherCoordinator) {
   cluster->coordinator().restart();
-  if (!goes_on_waiting()) GTEST_SKIP() << "H34: the node was let go, although the run needs its memory";
-  ADD_FAILURE() << "H34 no longer shows: take the skip off";
+  ASSERT_TRUE(goes_on_waiting());
+  expect_end_with_another_machine();
 }
 
-/// Expected to fail: see H34 in the README's known issues.
+TEST_F(Resizing, ADrainingNodeThatRestartsStepsAgainWhileTheRunNeedsItsMemory) {
+  begin(4, tissue(400), {.memory_limit_bytes = 5000 << 10});
+  sim::Machine& leaver = *cluster->followers()[0];
+  cluster->client().drain(leaver.address(), [](const auto&) {});
+  const uint64_t step = told->progress;
+  cluster->await([&] { return told->progress > step + 20; });
+  leaver.cut_power();
+  cluster->world.run_for(1min);
+  leaver.start();
+  cluster->await([&] { return told->progress > step + 80; });
+  const ClusterStatus status = cluster->status();
+  EXPECT_EQ(std::ranges::count(status.nodes(), NodeStatus::DRAINING, &NodeStatus::state), 1);
+  EXPECT_GT(agents_on(leaver), 2000);
+}
+
+TEST_F(DrainThatWaitsForMemory, GoesOnWaitingAfterASecondFaultJustAfterARollback) {
+  other->restart();
+  cluster->await([&] { return !told->rollbacks.empty(); });
+  other->restart();
+  EXPECT_TRUE(goes_on_waiting());
+}
+
+TEST_F(DrainThatWaitsForMemory, GoesOnWaitingAfterAFaultThatNoLostNodeExplains) {
+  Bytes damaged;
+  cluster->world.on_send = [&](sim::Machine& from, const Address& to, Lane lane, ByteView message) {
+    if (lane != Lane::halo || &from != other || !damaged.empty()) return;
+    damaged = Bytes(message);
+    damaged[damaged.size() - 1] ^= std::byte{1};
+    cluster->world.after({}, [&, to] { other->process().network().send(to, Lane::halo, Bytes(damaged)); });
+  };
+  cluster->await([&] { return !told->rollbacks.empty(); });
+  cluster->world.on_send = nullptr;
+  ASSERT_TRUE(goes_on_waiting());
+  expect_end_with_another_machine();
+}
+
+TEST_F(Resizing, ADrainThatBeginsDuringARecoveryWaitsForMemory) {
+  begin(3, tissue(400), {.memory_limit_bytes = 8 << 20});
+  const std::vector<sim::Machine*> followers = cluster->followers();
+  for (sim::Machine* machine : followers) machine->faults.lag[static_cast<size_t>(Lane::halo)] = 2s;
+  followers[1]->restart();
+  cluster->await([&] { return !told->rollbacks.empty(); });
+  start_draining({followers[0]});
+  cluster->world.run_for(500ms);
+  followers[1]->restart();
+  for (sim::Machine* machine : followers) machine->faults = {};
+  cluster->await([&] { return draining == 0 || told->progress > 80; });
+  EXPECT_EQ(draining, 1);
+}
+
 TEST_F(Resizing, ADrainOfTheCoordinatorGoesOnWaitingWhenTheRunOutgrowsAllNodes) {
   RunDefinition definition = tissue(2000);
   (*definition.mutable_settings())["grow_steps"] = "100";
@@ -474,8 +534,35 @@ TEST_F(Resizing, ADrainOfTheCoordinatorGoesOnWaitingWhenTheRunOutgrowsAllNodes) 
   cluster->await([&] { return !told->saved.empty() && told->saved.back().step() > step + 20; });
   cluster->world.run_for(1min);
   ASSERT_FALSE(told->ending);
-  if (draining == 0) GTEST_SKIP() << "H34: the node was let go, although the run needs its memory";
-  ADD_FAILURE() << "this part of H34 no longer shows: take the skip off";
+  EXPECT_EQ(draining, 1);
+}
+
+/// The drains last for some hundred steps, and so for many saves.
+TEST_F(Resizing, OverlappingDrainsLeaveEverySavedStepOnTwoMachinesThatStay) {
+  RunDefinition definition = tissue(2000);
+  definition.set_save_every(5);
+  begin(5, definition, {.memory_limit_bytes = 6 << 20});
+  const std::vector<sim::Machine*> followers = cluster->followers();
+  const std::vector leavers(followers.begin(), followers.begin() + 3);
+  start_draining(leavers);
+  cluster->await([&] { return !cluster->reasons_to_wait.empty(); });
+  const auto copies_on = [](sim::Machine& machine, uint64_t step) {
+    return std::ranges::count_if(
+        machine.drive().list(std::string(vault_folder)), [&](const Disk::Entry& file) {
+          return !is_blob(file.path) && id_in_name(file.path).value_or(SaveId()).step == step;
+        });
+  };
+  for (int round = 0; round < 6; ++round) {
+    const size_t saves = told->saved.size();
+    cluster->await([&] { return told->saved.size() > saves; });
+    const uint64_t step = told->saved.back().step();
+    ASSERT_EQ(draining, 3);
+    EXPECT_EQ(told->saved.back().copies(), 2);
+    EXPECT_EQ(copies_on(*followers[3], step), 5);
+    // The first may have been planned before the drains.
+    for (sim::Machine* leaver : leavers) EXPECT_TRUE(round < 2 || copies_on(*leaver, step) == 0);
+    EXPECT_GE(cluster->status().runs(0).copies(), 2);
+  }
 }
 
 TEST_F(Resizing, ANodeThatDiesWhileItLoadsTheModelCostsNothing) {

@@ -7,6 +7,7 @@
 #include "cluster/branch.hpp"
 #include "cluster/id_set.hpp"
 #include "cluster/latest_runs.hpp"
+#include "cluster/node_table.hpp"
 #include "cluster/record_merge.hpp"
 #include "cluster/run_ids.hpp"
 #include "keeper/protocol/record.hpp"
@@ -240,6 +241,29 @@ TEST(NodeConversion, GivesTheSameBytesWhereverItIsCutOffAndRepeated) {
     for (size_t done = 0; done < convert_node_records(node).size(); ++done)
       EXPECT_EQ(texts_in(converted(converted(node, done, amend), SIZE_MAX, amend)), texts_in(whole)) << done;
   }
+}
+
+TEST(NodeConversion, KeepsTheDrainsOfTheRecordAndOfANewerEntry) {
+  constexpr uint64_t marked = new_folder_id(1), unmarked = new_folder_id(2);
+  released::Record dropped;
+  dropped.mutable_drains()->add_retired(marked ^ checksum(view_of("a")));
+  Record old = branched();
+  add_fields(old, dropped);
+  NodeRecords node = witness_with(old, {});
+  released::Entry list;
+  released::DrainList& drains = *list.mutable_head()->mutable_drains();
+  drains.add_open()->set_folder_id(unmarked);
+  drains.add_open()->set_name("c");
+  node.files[entry_path(forgotten_list)] = with_checksum(view_of(list.SerializeAsString()));
+
+  node = converted(node);
+  EXPECT_THAT(convert_node_records(node), IsEmpty());
+  const Entry entry = decode_entry(node.files.at(entry_path(forgotten_list)));
+  EXPECT_FALSE(covers(entry_of_forgotten(record_in(node), 1).head(), entry.head()));
+  const NodeTable table = repaired(record_in(node), node).nodes();
+  for (const uint64_t key : {folder_key_under(marked, "a"), unmarked, folder_key(0, "c")})
+    EXPECT_EQ(state_of(table, key), NodeTable::RETIRED);
+  EXPECT_EQ(table.rows_size(), 3);
 }
 
 TEST(NodeConversion, LeavesDamagedFilesAndGivesTheListOfWitnessesItsChecksum) {

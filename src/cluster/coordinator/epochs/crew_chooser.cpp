@@ -47,7 +47,8 @@ Worth worth_of(const MemberSet& set, const std::vector<const Member*>& members, 
 
 }  // namespace
 
-Crew CrewChooser::choose(const RunRecord& run) {
+Crew CrewChooser::choose(const RunRecord& run, bool with_draining) {
+  with_draining_ = with_draining;
   const RunDefinition& definition = run.definition();
   if (std::exchange(roster_version_, roster_.version()) != roster_.version()) narrow();
   Reasons unable;
@@ -90,7 +91,7 @@ CrewChooser::Reasons CrewChooser::with_probationers(Reasons unfit) const {
     if (member.is_stranger && member.arrived > failing_nodes_heard)
       unfit.try_emplace(name, "it is new, and a node that has failed before has not been heard since");
     const auto term = probation_.term_of(name, member.joined, services_.loop.now());
-    if (!term || member.leaving) continue;
+    if (!term || !member.counts(with_draining_)) continue;
     unfit.try_emplace(
         name, fmt::format("it or its links keep failing; it gets work again once it has lasted {:.0f} s",
                           seconds_of(*term)));
@@ -109,7 +110,7 @@ Crew CrewChooser::choose_among_linked(const Crew& linked, Reasons unfit, const R
   }
 
   for (const auto& [name, member] : roster_.members()) {
-    if (!member.leaving && budget_of(&member) < cut.least_budget)
+    if (member.counts(with_draining_) && budget_of(&member) < cut.least_budget)
       unfit.try_emplace(name, "it has too little memory for its share of this run");
   }
   Crew crew = without(unfit, definition);
@@ -119,7 +120,8 @@ Crew CrewChooser::choose_among_linked(const Crew& linked, Reasons unfit, const R
 }
 
 Crew CrewChooser::without(const Reasons& left_out, const RunDefinition& definition) const {
-  return crew_without(roster_, definition, [&](const std::string& node) { return left_out.contains(node); });
+  return crew_without(
+      roster_, definition, [&](const std::string& node) { return left_out.contains(node); }, with_draining_);
 }
 
 /// Every node must reach the coordinator too, whether or not that one steps.
@@ -130,7 +132,7 @@ CrewChooser::Reasons CrewChooser::with_unlinked(Reasons left_out, const RunDefin
   MemberSet candidates, coordinator;
   for (const auto& [name, member] : roster_.members()) {
     members.push_back(&member);
-    candidates.push_back(!member.leaving && !left_out.contains(name));
+    candidates.push_back(member.counts(with_draining_) && !left_out.contains(name));
     coordinator.push_back(name == services_.name);
   }
   const Redundancy wanted = redundancy_of(definition, candidates.count());
@@ -183,7 +185,7 @@ void CrewChooser::note_launch(const Crew& crew) {
 bool CrewChooser::note_shortage(const RunRecord& run) {
   constexpr double least_gain = 1.1;
   room_needed_ = std::max(room_needed_, least_gain * room_launched_);
-  return room_of(choose(run)) > room_launched_;
+  return room_of(choose(run, with_draining_)) > room_launched_;
 }
 
 void CrewChooser::forget_run() {

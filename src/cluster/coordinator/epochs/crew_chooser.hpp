@@ -21,9 +21,10 @@ class CrewChooser {
   CrewChooser(const Services& services, const Roster& roster, Probation& probation, LinkGraph& links)
       : services_(services), roster_(roster), probation_(probation), links_(links) {}
 
-  Crew choose(const RunRecord& run);
+  /// See crew_without.
+  Crew choose(const RunRecord& run, bool with_draining);
   bool has_broken_link(const Crew& crew);
-  /// Why the last choice left the node out. Empty if it did not, or if the node is leaving.
+  /// Why the last choice left the node out. Empty if it did not, or only because it is leaving.
   std::string why_left_out(const std::string& node) const;
 
   /// Regions will be equal boxes, so the fullest of `old` tells how much room is needed.
@@ -53,6 +54,7 @@ class CrewChooser {
   Probation& probation_;
   LinkGraph& links_;
   Elimination elimination_;
+  bool with_draining_ = false;  ///< in the last choice
   double room_needed_ = 0;
   double room_launched_ = 0;
   int kinds_taken_back_ = 0;

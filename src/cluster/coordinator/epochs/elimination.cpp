@@ -7,7 +7,7 @@ namespace {
 std::set<std::string> third_of(const Roster& roster, size_t which) {
   std::map<std::string, std::vector<std::string>> machines, nodes;
   for (const auto& [name, member] : roster.members()) {
-    if (member.leaving) continue;
+    if (member.is_retired()) continue;
     machines[member.status().machine()].push_back(name);
     nodes[name] = {name};
   }

@@ -82,12 +82,14 @@ Epoch::Epoch(const Services& services, const RunRecord& run, uint64_t number, La
   for (const Capacity& node : launch.capacities) memory_budget_ += static_cast<double>(node.memory_bytes);
   if (!launch.source || model_->world.readings.empty())
     feedback_.emplace(model_->world, first_step_, std::span<const GlobalValue>());
+  vacate(launch.draining);
   wire::Begin begin = begin_message(begin_, services, launch);
   wire::Plan first;
   if (saves_first_state(run, launch)) plan_save(first, first_step_);
   *begin.mutable_plan() = next_plan();
   begin.mutable_plan()->mutable_captures()->MergeFrom(first.captures());
   begin.mutable_plan()->mutable_last_resorts()->MergeFrom(first.last_resorts());
+  begin.mutable_plan()->mutable_leavers()->MergeFrom(first.leavers());
   begin.mutable_plan()->set_serial(plans_++);
   const Bytes message = wire::seal(std::move(begin));
   for (const NodeIndex child : membership_->children_of(std::nullopt))
@@ -340,7 +342,9 @@ void Epoch::plan_save(wire::Plan& plan, uint64_t step) {
   plan.set_save_seconds(schedule_.begin(time_of_planned_step(), step, lead_.step_seconds()));
   const auto stays = [this](NodeIndex node) { return !steering_.leaving().contains(node); };
   plan.set_globals_node(*std::ranges::find_if(membership_->nodes(), stays));
-  save_ = Save{step, membership_, holders_, plan.globals_node(), membership_->size()};
+  const std::vector<uint32_t> leavers = places_without_copies();
+  plan.mutable_leavers()->Assign(leavers.begin(), leavers.end());
+  save_ = Save{step, membership_, with_leavers(holders_, leavers), plan.globals_node(), membership_->size()};
   save_cost_.begin();
   save_->state.manifest.id = {run_, step, number_};
   for (const std::string& name : node_names()) {

@@ -77,8 +77,9 @@ class Epoch {
   /// Says whether any nodes are waiting to join. While some are, it works towards `can_add_nodes`.
   void expect_newcomers(bool any);
   bool can_add_nodes() const;
-  /// These nodes are to give up their space, and no others.
+  /// These nodes are to give up their space, and no others. Later saves put no copy on them.
   void vacate(const std::set<std::string>& names);
+  bool vacates(const std::string& name) const;
   /// Whether that waits, because the others lack the memory.
   bool lacks_room_to_vacate() const { return steering_.lacks_room(); }
   bool has_resized() const { return steering_.has_resized(); }
@@ -115,6 +116,7 @@ class Epoch {
   wire::Plan next_plan();
   wire::Plan plan_of_no_steps() const;
   void plan_save(wire::Plan& plan, uint64_t step);
+  std::vector<uint32_t> places_without_copies() const;
   void extend();
   void send_down(wire::Plan plan, const Membership& tree, const Membership* next = nullptr);
   bool can_change_nodes() const;

@@ -45,6 +45,19 @@ void Epoch::vacate(const std::set<std::string>& names) {
   steering_.vacate(std::move(nodes));
 }
 
+bool Epoch::vacates(const std::string& name) const {
+  const std::optional<NodeIndex> node = membership_->find(name);
+  return node && steering_.leaving().contains(*node);
+}
+
+/// None if the other nodes are too few for the copies, as they may be on one machine.
+std::vector<uint32_t> Epoch::places_without_copies() const {
+  std::vector<uint32_t> places;
+  for (const NodeIndex node : steering_.leaving()) places.push_back(membership_->place_of(node));
+  if (membership_->size() - places.size() < membership_->copies()) places.clear();
+  return places;
+}
+
 /// A removed node gets no more plans. So it must have no save that may need hurrying, or the global values.
 std::vector<std::string> Epoch::vacated_nodes() const {
   if (steering_.leaving().empty() || !can_change_nodes() || reached_step_ < steering_.last_step() ||

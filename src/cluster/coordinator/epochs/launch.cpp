@@ -91,21 +91,24 @@ Capacity capacity_of(const Member& member) {
 }  // namespace
 
 Crew crew_without(const Roster& roster, const RunDefinition& definition,
-                  const std::function<bool(const std::string&)>& set_aside) {
+                  const std::function<bool(const std::string&)>& set_aside, bool with_draining) {
   Crew crew;
+  size_t staying = 0;
   Holders holders, others;
   std::set<std::string_view> machines;
   for (const auto& [name, member] : roster.members()) {
-    const bool left_out = member.leaving || (set_aside && set_aside(name));
+    const bool left_out = !member.counts(with_draining) || (set_aside && set_aside(name));
     (left_out ? others : holders).emplace_back(member.as_holder()).leaving = left_out;
     if (left_out) continue;
     crew.nodes.push_back(&member);
+    if (member.leaving) continue;
+    ++staying;
     machines.insert(member.status().machine());
   }
   holders.insert(holders.end(), others.begin(), others.end());
   crew.holders = std::make_shared<const Holders>(std::move(holders));
-  crew.redundancy = redundancy_of(definition, crew.nodes.size());
-  const size_t places = crew.redundancy.share_machines ? crew.nodes.size() : machines.size();
+  crew.redundancy = redundancy_of(definition, staying);
+  const size_t places = crew.redundancy.share_machines ? staying : machines.size();
   if (places >= crew.redundancy.copies) return crew;
   crew.lack = fmt::format("waiting for machines: a saved step must be on {}, and there {} {}",
                           crew.redundancy.copies, places == 1 ? "is" : "are", places);
@@ -173,6 +176,7 @@ Launch prepare_launch(const Model& model, const RunRecord& run, const Crew& crew
   std::vector<std::string> names;
   for (const Member* member : crew.nodes) {
     names.push_back(member->name());
+    if (member->leaving) launch.draining.insert(member->name());
     launch.capacities.push_back(capacity_of(*member));
     launch.send_plugin |= member->latest.loaded_run() != run.id();
   }
@@ -198,10 +202,11 @@ Launch prepare_launch(const Model& model, const RunRecord& run, const Crew& crew
   return launch;
 }
 
-double room_bytes_of(const Roster& roster, bool with_leaving) {
+double room_bytes_of(const Roster& roster, const std::function<bool(const Member&)>& counts) {
   double bytes = 0;
   for (const auto& [name, member] : roster.members()) {
-    if (with_leaving || !member.leaving) bytes += static_cast<double>(capacity_of(member).memory_bytes);
+    if (!member.leaving || (counts && counts(member)))
+      bytes += static_cast<double>(capacity_of(member).memory_bytes);
   }
   return bytes;
 }

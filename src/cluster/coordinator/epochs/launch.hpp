@@ -32,9 +32,10 @@ struct Crew {
   std::string lack;  ///< why a state could not be saved on them, if that is so
 };
 
-/// Leaves out nodes that are leaving, and those that are `set_aside`.
+/// Leaves out nodes that are leaving, and those that are `set_aside`. Draining nodes step if `with_draining`,
+/// and are no place for copies even then.
 Crew crew_without(const Roster& roster, const RunDefinition& definition,
-                  const std::function<bool(const std::string&)>& set_aside);
+                  const std::function<bool(const std::string&)>& set_aside, bool with_draining = false);
 /// The same, but takes those that are `set_aside` if they are needed.
 Crew choose_crew(const Roster& roster, const RunDefinition& definition,
                  const std::function<bool(const std::string&)>& set_aside = {});
@@ -78,6 +79,7 @@ struct Launch {
   Redundancy redundancy;
   std::vector<Capacity> capacities;
   std::optional<MachineSpeeds> speeds;
+  std::set<std::string> draining;  ///< of its nodes
   bool send_plugin = false;
   std::optional<Manifest> source;
   std::vector<Piece> last_saved, imported;  ///< see Source
@@ -94,8 +96,8 @@ struct Launch {
 Launch prepare_launch(const Model& model, const RunRecord& run, const Crew& crew, Source source,
                       const StoredState* waypoint, const SpeedMemory& speeds, const Shortages& shortages);
 
-/// The sum of memory_budget() over the members.
-double room_bytes_of(const Roster& roster, bool with_leaving = false);
+/// The sum of memory_budget() over the members that stay, and the leaving ones that `counts`.
+double room_bytes_of(const Roster& roster, const std::function<bool(const Member&)>& counts = {});
 /// Whether the run's layouts may follow its memory, and are not fixed by its options.
 bool is_balanced(const RunDefinition& definition);
 

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <numeric>
+
 #include "cluster/memory.hpp"
 
 namespace halo {
@@ -45,6 +47,13 @@ std::vector<std::string> lost_of(const Enrolments& nodes, const Roster& roster) 
 void list_members(Record& record, const Enrolments& nodes) {
   record.clear_members();
   for (const auto& [name, enrolment] : nodes) record.add_members(name);
+}
+
+void set_states(Registry& registry, const std::vector<const Member*>& members, NodeTable::State state) {
+  registry.change([&](Record& record) {
+    for (const Member* member : members)
+      raise_state(*record.mutable_nodes(), record.branch(), member->folder_key(), member->name(), state);
+  });
 }
 
 void begin_epoch(Record& record, const Enrolments& nodes) {
@@ -111,9 +120,7 @@ void Launcher::note_shortage(const RunRecord& run, Shortage shortage, bool has_r
   // The handing over of space in a join or a drain may have caused it.
   if (chooser_.note_shortage(run) || has_resized) return shortages_.excuse();
   // Nodes that are too small for an equal share can still take a smaller one.
-  if (can_lay_out && shortages_.is_exhausted(room_bytes_of(roster_)) && !std::exchange(has_widened_, true) &&
-      chooser_.widen())
-    shortages_.excuse();
+  if (can_lay_out && shortages_.is_exhausted(room_bytes(run)) && chooser_.widen()) shortages_.excuse();
 }
 
 void Launcher::note_progress(const Enrolments& nodes) {
@@ -142,34 +149,39 @@ void Launcher::forget_run() {
   fault_.reset();
   link_fault_.reset();
   may_be_left_out_.clear();
-  retained_.clear();
+  state_bytes_.reset();
+  has_lacked_memory_ = false;
   shortage_.clear();
   shortages_ = {};
-  has_widened_ = false;
 }
 
 Crew Launcher::crew(const RunRecord& run) {
   models_.retry_members(run);
-  return chooser_.choose(run);
+  return chooser_.choose(run, /*with_draining=*/false);
 }
 
-bool Launcher::retains(const std::string& node) const {
-  const auto found = retained_.find(node);
-  const Member* member = roster_.find(node);
-  return found != retained_.end() && member && member->enrolment == found->second;
+void Launcher::note_memory(double bytes) {
+  state_bytes_ = bytes;
+  has_lacked_memory_ = false;
 }
 
-Crew Launcher::with_retained(Crew crew, const RunDefinition& definition) {
-  if (retained_.empty() || !crew.lack.empty()) return crew;
-  for (const auto& [name, enrolment] : retained_) {
-    if (retains(name)) crew.nodes.push_back(roster_.find(name));
-  }
-  std::vector<std::string> names(crew.nodes.size());
-  std::ranges::transform(crew.nodes, names.begin(), &Member::name);
-  const Team team = team_of(names, roster_, definition, roster_.speeds());
-  crew.holders = team.holders;
-  crew.redundancy = team.redundancy;
-  return crew;
+/// A new coordinator knows nothing of the size of a run that has yet to save.
+bool Launcher::needs_draining_nodes(const RunRecord& run) const {
+  const auto& saved = run.ownership().memory_bytes();
+  if (has_lacked_memory_ || (!state_bytes_ && saved.empty())) return has_lacked_memory_ || run.stepping();
+  const double bytes = state_bytes_.value_or(std::accumulate(saved.begin(), saved.end(), 0.0));
+  return bytes > comfortable_fill * room_bytes_of(roster_);
+}
+
+double Launcher::room_bytes(const RunRecord& run) const {
+  return needs_draining_nodes(run) ? room_bytes_of(roster_, &Member::is_draining) : room_bytes_of(roster_);
+}
+
+/// The nodes of the crew lack the memory. Returns whether there are others to try.
+bool Launcher::takes_draining_nodes(const RunRecord& run) {
+  const double before = room_bytes(run);
+  has_lacked_memory_ = true;
+  return room_bytes(run) > before;
 }
 
 void Launcher::supply_model(const RunRecord& run, const Enrolments& newcomers) {
@@ -212,7 +224,8 @@ Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* wa
                  source.step == run.definition().steps() && source.manifest && source.manifest->id.epoch != 0;
   if (run.definition().balance_off())
     chooser_.expect_equal_boxes(source.is_waypoint ? waypoint->ownership : run.ownership());
-  const Crew chosen = with_retained(crew(run), run.definition());
+  models_.retry_members(run);
+  const Crew chosen = chooser_.choose(run, needs_draining_nodes(run));
   tell_of_left_out(std::exchange(may_be_left_out_, {}));
   verdict.waiting = chosen.lack.empty() ? source.lack : chosen.lack;
   if (verdict.done) return verdict;
@@ -223,7 +236,8 @@ Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* wa
     if (std::ranges::any_of(roster_.members(), has_failed)) models_.load(run, verdict.waiting, verdict.fatal);
     return verdict;
   }
-  if (shortages_.is_exhausted(room_bytes_of(roster_))) {
+  if (shortages_.is_exhausted(room_bytes(run))) {
+    if (takes_draining_nodes(run)) return consider(run, waypoint, orderly);
     wait_or_fail_for_memory(run, shortage_, verdict);
     note_lack_of_nodes(true);
     return verdict;
@@ -241,7 +255,8 @@ Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* wa
   }
   Launch launch = prepare_launch(*services_.models.model(), run, chosen, std::move(source), waypoint,
                                  roster_.speeds(), shortages_);
-  if (!launch.lack.empty() && chooser_.widen()) return consider(run, waypoint, orderly);
+  if (!launch.lack.empty() && (takes_draining_nodes(run) || chooser_.widen()))
+    return consider(run, waypoint, orderly);
   note_lack_of_nodes(!launch.lack.empty() || chooser_.has_broken_link(chosen));
   if (!launch.lack.empty()) {
     // One that a leaving coordinator has halted is not stepping, but has had its room.
@@ -257,7 +272,7 @@ Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* wa
   for (const Member* member : chosen.nodes) verdict.nodes[member->name()] = member->enrolment;
   launch.single_steps = finding.single_steps;
   if (!launch.only_maps) shortage_.clear();
-  shortages_.note_launch(room_bytes_of(roster_));
+  shortages_.note_launch(room_bytes(run));
   verdict.launch = std::move(launch);
   verdict.suspicions = {run.unexplained_faults() + (unexplained_epoch_ == registry_.record().epoch() ? 1 : 0),
                         std::move(finding.vanishings)};
@@ -293,7 +308,6 @@ void Launcher::judge(const Fault& fault) {
   Probation& probation = chooser_.probation();
   for (const std::string& node : lost) set_aside(probation.note_loss(node, now), lost.size() == 1);
   if (!lost.empty()) return doubtful_faults_.push_back(lost);
-  retained_.clear();  // One of them may be the cause.
   if (trouble.kind() == wire::Trouble::TOO_SMALL) return;
   if (trouble.kind() == wire::Trouble::CANNOT_LOAD || trouble.kind() == wire::Trouble::NO_MEMORY) {
     // A node forgets that it failed when it restarts.

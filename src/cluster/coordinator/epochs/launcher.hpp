@@ -29,6 +29,8 @@ using Enrolments = std::map<std::string, uint64_t>;
 std::vector<std::string> lost_of(const Enrolments& nodes, const Roster& roster);
 /// An edit of the record, which tells a new coordinator whom to wait for.
 void list_members(Record& record, const Enrolments& nodes);
+/// Begins a change of the table of nodes. Only when the registry is idle.
+void set_states(Registry& registry, const std::vector<const Member*>& members, NodeTable::State state);
 /// An edit of the record, which fences every earlier epoch.
 void begin_epoch(Record& record, const Enrolments& nodes);
 /// One that the next epoch may well not have.
@@ -53,10 +55,11 @@ class Launcher {
   /// These nodes have saved a step.
   void note_progress(const Enrolments& nodes);
   void forget_run();
-  /// These leaving nodes have regions for which the others lack the memory. They step in the next epoch too,
-  /// unless a fault comes that no lost node explains. None may be called drained while it is retained.
-  void retain(Enrolments leavers) { retained_ = std::move(leavers); }
-  bool retains(const std::string& node) const;
+  /// The running epoch's state takes so much memory.
+  void note_memory(double bytes);
+  /// Whether the next epoch is to step on the draining nodes too, since the others may lack the memory. Its
+  /// balancer empties them once they do not.
+  bool needs_draining_nodes(const RunRecord& run) const;
 
   /// What the record must keep of the faults, since the coordinator may change. See RunRecord.
   struct Suspicions {
@@ -75,7 +78,8 @@ class Launcher {
   /// `orderly` is whether the last epoch ended by storing its state, and not by a fault.
   Verdict consider(const RunRecord& run, const StoredState* waypoint, bool orderly);
 
-  /// The nodes that an epoch would have now. Those that could not load the model are asked again when due.
+  /// The staying nodes that an epoch would have now. Those that could not load the model are asked again when
+  /// due.
   Crew crew(const RunRecord& run);
   /// Has these members load the model, so that they can join the running epoch.
   void supply_model(const RunRecord& run, const Enrolments& newcomers);
@@ -88,6 +92,8 @@ class Launcher {
   /// Whether the members have long been too few, too small or too badly linked for the run, or lack its
   /// files.
   bool lacks_nodes() const { return lacks_nodes_; }
+  /// The same, for however short a time.
+  bool waits_for_nodes() const { return lacking_nodes_since_.has_value(); }
   /// Whether part of the last saved step is on no member.
   bool lacks_saved_step() const { return missing_since_.has_value(); }
   bool needs_other_coordinator() const { return models_.needs_other_coordinator() || passes_role_on_; }
@@ -102,7 +108,8 @@ class Launcher {
     wire::Trouble trouble;
   };
 
-  Crew with_retained(Crew crew, const RunDefinition& definition);
+  double room_bytes(const RunRecord& run) const;
+  bool takes_draining_nodes(const RunRecord& run);
   void judge(const Fault& fault);
   void search_for_cause(const Fault& fault, const std::string& peer);
   bool note_damaged_messages();
@@ -130,12 +137,12 @@ class Launcher {
   Relay relay_;
   VanishingWatch vanishing_watch_;
   Shortages shortages_;
-  std::string shortage_;             ///< until the next launch that is to step
-  bool has_widened_ = false;         ///< for a shortage
-  std::optional<Fault> fault_;       ///< until the roll call tells whose it was
-  std::optional<Fault> link_fault_;  ///< from then until the links have been tested
-  Enrolments may_be_left_out_;       ///< for the last fault, which clients are yet to be told
-  Enrolments retained_;
+  std::string shortage_;               ///< until the next launch that is to step
+  std::optional<double> state_bytes_;  ///< in the last epoch that had a state
+  bool has_lacked_memory_ = false;     ///< since then
+  std::optional<Fault> fault_;         ///< until the roll call tells whose it was
+  std::optional<Fault> link_fault_;    ///< from then until the links have been tested
+  Enrolments may_be_left_out_;         ///< for the last fault, which clients are yet to be told
   std::string cause_;
   bool has_launched_ = false;
   uint32_t faults_without_loss_ = 0;                  ///< since the last save

@@ -109,12 +109,12 @@ std::set<uint64_t> Custodian::runs_with_spare_saves(uint64_t except_run) {
   return runs;
 }
 
-CopyCount Custodian::count(const Piece& piece) const {
+CopyCount Custodian::count(const Piece& piece, bool with_draining) const {
   CopyCount count;
   std::set<std::string_view> machines;
   for (const std::string& name : piece.holders) {
     const Member& member = *roster_.find(name);
-    if (member.leaving) continue;
+    if (!member.counts(with_draining)) continue;
     ++count.copies;
     machines.insert(member.status().machine());
   }
@@ -124,9 +124,9 @@ CopyCount Custodian::count(const Piece& piece) const {
 
 CopyCount Custodian::count(const RunRecord& run) {
   RunFiles files = files_of(run);
-  CopyCount least = count(files.model);
+  CopyCount least = count(files.model, /*with_draining=*/true);
   for (const Piece* piece : files.pieces()) {
-    const CopyCount one = count(*piece);
+    const CopyCount one = count(*piece, /*with_draining=*/true);
     least = {std::min(least.copies, one.copies), std::min(least.machines, one.machines)};
   }
   return least;

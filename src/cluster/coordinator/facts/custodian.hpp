@@ -26,9 +26,11 @@ class Custodian {
   RunFiles files_of(const RunRecord& run);
   /// The runs that have a save before their last, and could do without it.
   std::set<uint64_t> runs_with_spare_saves(uint64_t except_run = 0);
-  /// The fewest that any of the run's pieces has on members that are staying.
+  /// The fewest that any of the run's pieces has. The copies that a draining member already had count, since
+  /// it is not retired until they have been moved.
   CopyCount count(const RunRecord& run);
-  CopyCount count(const Piece& piece) const;
+  /// On members that are staying.
+  CopyCount count(const Piece& piece, bool with_draining = false) const;
   /// The most copies that a piece could have.
   CopyCount room() const;
   /// Whether the member has a copy of the located piece, readable or not, or cannot tell.

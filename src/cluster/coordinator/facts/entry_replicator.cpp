@@ -59,7 +59,7 @@ void EntryReplicator::replicate(const Record& record, std::function<void()> done
     if (is_new_branch) target.last_durable.reset();
     target.wanted = redundancy_of(run.definition(), 2);
   }
-  if (!record.forgotten().ranges().empty() || record.has_drains())
+  if (!record.forgotten().ranges().empty() || record.has_nodes())
     targets_[forgotten_list] = {entry_of_forgotten(record, lineage_), Redundancy{.copies = 1}};
   for (auto& [name, lag] : lagging_) lag.send_at = {};
   for (const auto& [name, member] : roster_.members()) note(member);
@@ -248,17 +248,11 @@ bool EntryReplicator::guards_submitted_files(const RunRecord& run, bool absent_t
   return true;
 }
 
-bool EntryReplicator::guards_drains() const {
-  const auto list = targets_.find(forgotten_list);
-  return list == targets_.end() || list->second.entry.head().drains().open().empty() ||
-         is_synced(forgotten_list, /*counts_leavers=*/false);
-}
-
 bool EntryReplicator::can_spare(const Member& leaver) const {
   const auto has_news = [this](const wire::EntryList::Item& item) { return is_news(item.head()); };
   const auto is_safe = [this](const auto& target) { return has_enough_copies(target.second, false); };
   return awaited_.empty() && std::ranges::none_of(leaver.entries.items(), has_news) &&
-         std::ranges::all_of(targets_, is_safe) && guards_drains();
+         std::ranges::all_of(targets_, is_safe);
 }
 
 }  // namespace halo

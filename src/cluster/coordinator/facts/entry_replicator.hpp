@@ -49,8 +49,6 @@ class EntryReplicator {
   bool may_tell_of(const RunRecord& run) const;
   /// Whether two machines, or the only one, have synced the very latest entry of a run or `forgotten_list`.
   bool is_synced(uint64_t run, bool counts_leavers = true) const;
-  /// Whether the unmarked drains, if there are any, would outlive the record and the nodes that are leaving.
-  bool guards_drains() const;
   /// A stale record may list the run as an upload and abandon that, and only its entry then keeps a node from
   /// deleting the run's files. So each piece of the model and the import needs a holder with the entry,
   /// before the submission is confirmed and before the run steps. A run that has saved a step has passed that

@@ -1,7 +1,7 @@
 #include "cluster/coordinator/facts/registry.hpp"
 
 #include "cluster/branch.hpp"
-#include "cluster/drain_list.hpp"
+#include "cluster/node_table.hpp"
 #include "cluster/timing.hpp"
 
 namespace halo {
@@ -186,8 +186,7 @@ void Registry::give_up(const Corrupt& error) {
 }
 
 Anchor Registry::anchor() const {
-  return {office_->term.generation(), log_.revision(), change_->value,
-          drained_addresses(change_->record.drains()), drained_folders(change_->record.drains())};
+  return {office_->term.generation(), log_.revision(), change_->value, leaving_keys(change_->record.nodes())};
 }
 
 void Registry::secure() {

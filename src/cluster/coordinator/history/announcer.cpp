@@ -58,6 +58,7 @@ Announcer::Announcer(const Services& services, Custodian& custodian, const Recor
   saved.set_machines(copies.machines);
 
   const RunRecord& run = *find_run(record);
+  move_off_leavers(services, custodian, run, redundancy, changed);
   Announcements chapter;
   *chapter.mutable_entries() = run.history().recent();
   *chapter.add_entries() = announcement_;
@@ -69,6 +70,31 @@ Announcer::Announcer(const Services& services, Custodian& custodian, const Recor
                   ChapterWriter::Order{state_.manifest.id, bytes_of(chapter.SerializeAsString()),
                                        std::move(holders), redundancy},
                   std::move(changed));
+}
+
+/// A drain may have begun since the save was planned. If no other machine takes those copies, they count as
+/// the node's older ones do, and its drain waits.
+void Announcer::move_off_leavers(const Services& services, Custodian& custodian, const RunRecord& run,
+                                 Redundancy redundancy, std::function<void()> changed) {
+  const HoldersPtr holders = custodian.holders();
+  if (std::ranges::none_of(*holders, &Holder::leaving) || !custodian.room().meets(redundancy) ||
+      state_.manifest.pieces.empty())
+    return;
+  std::vector<Piece> pieces = state_.manifest.pieces;
+  for (Piece& piece : pieces) custodian.locate(piece);
+  if (count_copies(pieces, *holders).meets(redundancy)) return;
+  const RunFiles files = custodian.files_of(run);
+  if (!files.saves.empty())
+    redundancy.used_pairs = std::make_shared<HolderPairs>(pairs_in(files.saves.back().pieces, *holders));
+  if (files.imported)
+    redundancy.import_pairs = std::make_shared<HolderPairs>(pairs_in(files.imported->pieces, *holders));
+  const auto moved = [this, &custodian, changed = std::move(changed),
+                      ordered = services.loop.now()](RepairResult result) {
+    custodian.credit(result.pieces, ordered);
+    changed();
+    moving_.reset();
+  };
+  moving_ = services.vault.repair(std::move(pieces), holders, redundancy, moved);
 }
 
 void Announcer::apply(RunRecord& run, bool keeps_previous) const {

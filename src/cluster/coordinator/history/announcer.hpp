@@ -19,7 +19,7 @@ class Announcer {
   uint64_t step() const { return state_.manifest.id.step; }
   bool ends_run() const { return state_.ends_run; }
   const Manifest& manifest() const { return state_.manifest; }
-  bool ready() const { return !writer_ || writer_->result(); }
+  bool ready() const { return !moving_ && (!writer_ || writer_->result()); }
   /// Once ready: why the step cannot be announced, if that is so.
   std::string failure() const { return writer_ ? writer_->result().value().failure : ""; }
 
@@ -28,9 +28,13 @@ class Announcer {
   void apply(RunRecord& run, bool keeps_previous) const;
 
  private:
+  void move_off_leavers(const Services& services, Custodian& custodian, const RunRecord& run,
+                        Redundancy redundancy, std::function<void()> changed);
+
   StoredState state_;
   Announcement announcement_;
   std::optional<ChapterWriter> writer_;
+  Vault::JobPtr moving_;
 };
 
 void announce_rollback(RunRecord& run, uint64_t from_step, const std::string& reason);

@@ -43,13 +43,17 @@ std::vector<const Member*> Job::nodes_in_setup() {
 bool Job::end_if_held_up_by_leavers(const Epoch& epoch) {
   const std::vector<const Member*> awaited = nodes_in_setup();
   const Duration now = services_.loop.now();
-  const bool waits = !awaited.empty() && std::ranges::all_of(awaited, &Member::leaving);
+  const auto can_go = [&](const Member* member) {
+    return member->leaving && !(epoch.vacates(member->name()) && launcher_.needs_draining_nodes(run()));
+  };
+  const bool waits = !awaited.empty() && std::ranges::all_of(awaited, can_go);
   awaits_leavers_since_ = waits ? std::optional(awaits_leavers_since_.value_or(now)) : std::nullopt;
-  if (now - awaits_leavers_since_.value_or(now) < time_for_leavers_to_load) return false;
+  if (now - awaits_leavers_since_.value_or(now) < time_for_leavers_to_load || !registry_.idle()) return false;
   awaits_leavers_since_.reset();
   if (!launcher_.crew(run()).lack.empty()) return false;
   services_.log("epoch {} ends, since it waits only for the setup of nodes that are leaving", epoch.number());
   control_.end_epoch();
+  set_states(registry_, awaited, NodeTable::RETIRED);
   return true;
 }
 

@@ -89,7 +89,8 @@ class Job {
   /// The epoch has stored that step, which is dealt with. Ends the epoch if it halts there, and returns
   /// whether.
   bool end_if_halted(Epoch& epoch, uint64_t step);
-  /// Ends an epoch that has long waited only for the `setup` of leaving nodes, and returns whether.
+  /// Ends an epoch that has long waited only for the `setup` of nodes whose drain began in it, retires those,
+  /// and returns whether.
   bool end_if_held_up_by_leavers(const Epoch& epoch);
 
   const Services& services_;

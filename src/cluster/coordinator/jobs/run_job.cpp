@@ -13,14 +13,6 @@ constexpr Duration room_period = 1s;
 constexpr Duration time_for_deletions = 10s;
 constexpr const char* mending_history = "a client is waiting for lost history, which is being recomputed";
 
-Enrolments leavers_of(Enrolments nodes, const Roster& roster) {
-  std::erase_if(nodes, [&](const auto& node) {
-    const Member* member = roster.find(node.first);
-    return !member || !member->leaving;
-  });
-  return nodes;
-}
-
 }  // namespace
 
 RunJob::RunJob(const JobContext& context, Historian& historian)
@@ -124,7 +116,7 @@ void RunJob::record_launch(Record& record, uint64_t step, const std::string& rol
   run.set_unexplained_faults(suspicions_.unexplained_faults);
   *run.mutable_vanishings() = suspicions_.vanishings;
   // Until a state has been measured, nothing shows that the run can do without a machine that it once had.
-  if (!run.ownership().nodes().empty() || room_bytes_of(roster_) > run.most_room_bytes()) note_room(run);
+  if (!run.ownership().nodes().empty() || room_bytes() > run.most_room_bytes()) note_room(run);
   if (rollback.empty()) return;
   // Clients know of no waypoint, so they are told the step that is safe.
   const uint64_t safe_step = last_saved_step(run).value_or(run.definition().first_step());
@@ -134,8 +126,13 @@ void RunJob::record_launch(Record& record, uint64_t step, const std::string& rol
 
 /// With no machine absent the figure may fall, so that one which is being drained is not waited for.
 void RunJob::note_room(RunRecord& run) const {
-  if (room_bytes_of(roster_, /*with_leaving=*/true) >= run.most_room_bytes())
-    run.set_most_room_bytes(room_bytes_of(roster_));
+  if (room_bytes_of(roster_, &Member::leaving) >= run.most_room_bytes())
+    run.set_most_room_bytes(room_bytes());
+}
+
+double RunJob::room_bytes() const {
+  return room_bytes_of(roster_,
+                       [this](const Member& leaver) { return control_.nodes().contains(leaver.name()); });
 }
 
 std::string RunJob::describe_launch(const Launch& launch) {
@@ -157,11 +154,9 @@ bool RunJob::gives_way_to_history() {
 void RunJob::watch_members(Epoch& epoch) {
   if (end_if_held_up_by_leavers(epoch)) {
     orderly_ = true;
-    launcher_.retain({});
     return;
   }
-  if (epoch.reached_step())
-    launcher_.retain(epoch.lacks_room_to_vacate() ? leavers_of(control_.nodes(), roster_) : Enrolments());
+  if (epoch.reached_step()) launcher_.note_memory(epoch.memory_bytes());
   const RunRecord& run = this->run();
   if (is_leaving() && epoch.reached_step() >= last_saved_step(run) && epoch.reached_step()) {
     const Duration now = services_.loop.now();
@@ -417,10 +412,17 @@ bool RunJob::is_leaving() const {
   return self && self->leaving;
 }
 
-bool RunJob::needs(const std::string& node) const {
+bool RunJob::needs(const Member& member) const {
   if (!registry_.active_run()) return false;
-  if (launcher_.retains(node)) return true;
-  return step() ? control_.nodes().contains(node) : epoch() || waiting_.empty();
+  return step() ? control_.nodes().contains(member.name())
+                : epoch() || waiting_.empty() || needs_memory_of(member);
+}
+
+bool RunJob::needs_memory_of(const Member& leaver) const {
+  const RunRecord* run = registry_.active_run();
+  if (!run || !leaver.is_draining) return false;
+  if (step()) return epoch()->lacks_room_to_vacate() && control_.nodes().contains(leaver.name());
+  return !waiting_.empty() && launcher_.needs_draining_nodes(*run);
 }
 
 Repairer::Pace RunJob::pace_of_repairs() const {
@@ -436,8 +438,8 @@ bool RunJob::is_in_own_setup() const {
 
 bool RunJob::is_at_rest() const {
   const RunRecord* run = registry_.active_run();
-  const bool can_go = launcher_.lacks_nodes() && !launcher_.retains(services_.name);
-  return registry_.idle() && !epoch() && (!run || !run->stepping() || can_go || is_in_own_setup());
+  return registry_.idle() && !epoch() &&
+         (!run || !run->stepping() || launcher_.lacks_nodes() || is_in_own_setup());
 }
 
 }  // namespace halo

@@ -32,9 +32,10 @@ class RunJob final : public Job {
   }
   std::string why_left_out(const std::string& node) const { return launcher_.why_left_out(node); }
   /// Whether the node has a region, or may be restored from although no saved step needs it.
-  bool needs(const std::string& node) const;
+  bool needs(const Member& member) const;
   /// Whether a leaving node keeps its region, because the others lack the memory.
-  bool lacks_room_for(const std::string& leaver) const { return launcher_.retains(leaver); }
+  bool needs_memory_of(const Member& leaver) const;
+  bool waits_for_machines() const { return !epoch() && launcher_.waits_for_nodes(); }
   Repairer::Pace pace_of_repairs() const;
   /// Whether the run waits for the coordinator to load its model.
   bool is_in_own_setup() const;
@@ -43,6 +44,7 @@ class RunJob final : public Job {
 
  private:
   void note_room(RunRecord& run) const;
+  double room_bytes() const;
   struct DeletionWait {
     Duration until{}, next_look{};
   };

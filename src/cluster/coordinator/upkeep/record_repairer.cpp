@@ -19,9 +19,7 @@ uint64_t size_of(const IdSet& set) {
 uint64_t changes_in(const EntryHead& head) {
   uint64_t sum = 0;
   for (const auto& [branch, changes] : head.versions().changes()) sum += changes;
-  const DrainList& drains = head.drains();
-  return sum + size_of(head.forgotten()) + drains.retired_size() + drains.open_size() +
-         2 * size_of(drains.ended());
+  return sum + size_of(head.forgotten());
 }
 
 }  // namespace

@@ -1,0 +1,50 @@
+// Keeps the table of nodes (cluster/node_table.hpp), and answers `halo drain`.
+//
+// A drain is a row in the record, so it outlives restarts, faults and coordinators. The other parts only read
+// it from the Roster: the balancer empties the node's region, and the Repairer moves its copies. When nothing
+// depends on the node any more, its row is retired, and only then does the command return.
+#pragma once
+
+#include "cluster/coordinator/jobs/run_job.hpp"
+#include "cluster/coordinator/upkeep/drain_check.hpp"
+
+namespace halo {
+
+class Drains {
+ public:
+  Drains(const Services& services, Registry& registry, Roster& roster, Custodian& custodian,
+         const EntryReplicator& replicator, Repairer& repairer, Historian& historian, RunJob& run_job);
+
+  /// Call it after every change, before members are given anything, and only while the record is current.
+  void advance();
+  /// `node` is a name or an address. Grants the request once the node may be wiped.
+  wire::Response::Outcome drain(const std::string& node, wire::Response& response);
+
+  /// Whether the member may be wiped.
+  bool is_drained(const Member& member);
+  /// Whether the copies of a leaving member have stand-ins that have been read.
+  bool has_stand_ins(const Member& member);
+
+ private:
+  void issue_folder_ids();
+  std::string why_refused(const Member& member) const;
+  void begin(const Member& member);
+  std::string obstacle(const Member& member);
+  std::string node_in_setup();
+  bool is_spare(const Member& member);
+  bool awaits_retirement(const Member& member) const;
+  bool is_listed_safely(const Member& member) const;
+
+  const Services& services_;
+  Registry& registry_;
+  Roster& roster_;
+  Custodian& custodian_;
+  const EntryReplicator& replicator_;
+  Repairer& repairer_;
+  Historian& historian_;
+  RunJob& run_job_;
+  DrainCheck check_{services_, registry_, roster_, custodian_};
+  Duration next_look_at_ids_{};
+};
+
+}  // namespace halo
