@@ -27,9 +27,6 @@ struct Model {
   World world;
   Domain domain;
   std::set<uint32_t> unseen_kinds;  ///< no rule or pair term can look at these, so they need no ghosts
-  /// Those of an earlier plug-in, which does not know where they are. The schemas of a model that is loaded
-  /// to be read leave them out, as its digests did.
-  std::vector<std::string> bit_fields;
 };
 
 using ModelPtr = std::shared_ptr<const Model>;

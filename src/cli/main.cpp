@@ -72,6 +72,7 @@ int run_command(int count, char** arguments) {
   add_export_command(app);
   add_verify_command(app);
   add_saved_step_commands(app);
+  add_migrate_command(app);
   app.footer("Example:\n  halo run epidemic --seed 1 --steps 1000 --dir runs/measles");
   try {
     app.parse(count, arguments);

@@ -1,8 +1,8 @@
 #include "cli/opened_run.hpp"
 
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 
+#include <mutex>
 #include <set>
 #include <thread>
 
@@ -10,7 +10,9 @@
 #include "cli/commands/commands.hpp"
 #include "cli/local/run_folder.hpp"
 #include "keeper/cluster_file.hpp"
+#include "migrate/folders.hpp"
 #include "output/archive.hpp"
+#include "output/stamp.hpp"
 
 namespace halo::cli {
 namespace {
@@ -108,6 +110,14 @@ std::shared_ptr<SavedRun> open_on_cluster(const SourceOptions& options, bool wit
   }
 }
 
+/// A command may open a run many times.
+void warn_once(const std::string& caution) {
+  static std::mutex mutex;
+  static std::set<std::string> given;
+  const std::scoped_lock lock(mutex);
+  if (!caution.empty() && given.insert(caution).second) Reporter(/*json=*/false).warning(caution + ".");
+}
+
 }  // namespace
 
 void SourceOptions::add_to(CLI::App& command) {
@@ -119,6 +129,7 @@ void SourceOptions::add_to(CLI::App& command) {
 
 OpenedRun::OpenedRun(const SourceOptions& options, bool with_history) {
   const std::string& path = options.place.cluster;
+  migrate::Clues clues = options.clues;
   std::error_code unreadable;
   if (is_archive(path)) {
     if (RunFolder::holds_run(path)) {
@@ -126,11 +137,13 @@ OpenedRun::OpenedRun(const SourceOptions& options, bool with_history) {
           "{} holds both an archive and a run: move archive.record and vault/ to a folder of their own",
           path));
     }
-    saved_ = std::make_shared<SavedRun>(open_archive(path));
+    saved_ = std::make_shared<SavedRun>(has_present_stamp(path) ? open_archive(path)
+                                                                : migrate::open_released_archive(path));
   } else if (!std::filesystem::is_regular_file(path, unreadable)) {
     const RunFolder folder = RunFolder::existing(path);
     saved_ = std::make_shared<SavedRun>(open_folder(folder));
     nodes_ = nodes_of(folder, *saved_);
+    clues.folder = folder.path();
   } else {
     on_cluster_ = true;
     saved_ = open_on_cluster(options, with_history);
@@ -142,6 +155,7 @@ OpenedRun::OpenedRun(const SourceOptions& options, bool with_history) {
   }
   if (options.run != 0 && saved_->record().id() != options.run)
     throw BadInput(fmt::format("{} holds run {}, and not run {}", path, saved_->record().id(), options.run));
+  warn_once(migrate::describe(*saved_, clues));
   SourceOptions same = options;
   same.run = saved_->record().id();
   saved_->set_reopen([same] { return OpenedRun(same).saved(); });
@@ -155,11 +169,6 @@ uint32_t OpenedRun::copies() const {
 void OpenedRun::report_faults() const {
   for (const CopyFault& fault : saved_->faults())
     fmt::print(stderr, "halo: {}; another copy was read\n", fault.text());
-  if (const std::vector<std::string>& fields = saved_->model()->bit_fields; !fields.empty()) {
-    fmt::print(stderr,
-               "halo: the bit-fields {} are left out, since the run's plug-in does not know where they are\n",
-               fmt::join(fields, ", "));
-  }
 }
 
 }  // namespace halo::cli

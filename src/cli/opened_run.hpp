@@ -5,6 +5,7 @@
 #include <string>
 
 #include "cli/connection.hpp"
+#include "migrate/released_run.hpp"
 #include "output/saved_run.hpp"
 
 namespace halo::cli {
@@ -13,6 +14,7 @@ struct SourceOptions {
   ClusterOptions place;  ///< `place.cluster` is the path
   uint64_t run = 0;
   bool despite_doubt = false;  ///< 0 is the cluster's last run even if others may be the latest
+  migrate::Clues clues;
 
   /// The path is the command's first argument, and may also be given as --cluster.
   void add_to(CLI::App& command);
@@ -20,7 +22,7 @@ struct SourceOptions {
 
 class OpenedRun {
  public:
-  /// Throws BadInput.
+  /// What an earlier release has stored is converted in memory. Throws BadInput.
   /// `with_history` has a cluster recompute any part of the history that it has lost, and waits for that.
   explicit OpenedRun(const SourceOptions& options, bool with_history = false);
 
@@ -28,7 +30,7 @@ class OpenedRun {
   bool on_cluster() const { return on_cluster_; }
   /// How many there should be of each piece.
   uint32_t copies() const;
-  /// Warns of the damaged copies that reading has met, and of the fields that it has had to leave out.
+  /// Warns of the damaged copies that reading has met.
   void report_faults() const;
 
  private:

@@ -66,6 +66,10 @@ void refuse_if_edited(const stored::Description& description, const std::string&
                              fmt::join(edited, " and "), choices));
 }
 
+void refuse_if_defective(const stored::Description& description) {
+  if (description.is_defective()) throw BadInput("the run cannot go on: " + description.caution());
+}
+
 void tell_if_results_may_differ(const stored::Description& description, const BuiltModel& built,
                                 Reporter& reporter) {
   const stored::Source &then = description.source(), &now = built.source;
@@ -110,6 +114,7 @@ BuiltModel rebuild(const stored::Description& description, const std::string& ho
 std::optional<Bytes> renewed_model(ByteView model, const RunDefinition& run, const std::string& named,
                                    Reporter& reporter) {
   const stored::Description description = description_of_run(model);
+  refuse_if_defective(description);
   const std::string branch =
       "`halo run MODEL --from` this run starts a new one with it, at the last saved step";
   std::optional<BuiltModel> built;

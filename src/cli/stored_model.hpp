@@ -22,6 +22,9 @@ std::vector<std::string> differences_in_model(SavedRun& run, const BuiltModel& n
 /// Throws BadInput, which ends with `choices`, if the model's files have been edited on this machine.
 void refuse_if_edited(const stored::Description& description, const std::string& choices);
 
+/// Throws BadInput if a migration has found that the run cannot go on.
+void refuse_if_defective(const stored::Description& description);
+
 /// Warns if `built` may compute other bits than the stored model would have. For a run of another release.
 void tell_if_results_may_differ(const stored::Description& description, const BuiltModel& built,
                                 Reporter& reporter);

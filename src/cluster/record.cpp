@@ -55,7 +55,8 @@ std::string compress_record(const std::string& plain) {
 
 std::string expand_record(const std::string& value) {
   if (value.empty()) return {};
-  if (value[0] > format_version) throw Corrupt("the cluster's record was written by another version");
+  if (value[0] != format_version)
+    throw Corrupt("the record is of another release of halo; `halo migrate` converts an earlier one's");
   return decompress_record(value);
 }
 

@@ -245,6 +245,8 @@ class NodeConversion {
   std::vector<FileChange> changes_;
 };
 
+}  // namespace
+
 NodeRecords read_node_records(const std::filesystem::path& data_folder) {
   const auto inside = [&](const std::filesystem::path& file) {
     return file.lexically_relative(data_folder).string();
@@ -265,8 +267,6 @@ NodeRecords read_node_records(const std::filesystem::path& data_folder) {
   }
   return node;
 }
-
-}  // namespace
 
 std::string convert_record(const std::string& value, const AmendRun& amend) {
   if (value.empty()) return value;

@@ -32,6 +32,9 @@ struct NodeRecords {
   std::set<uint64_t> stored_runs;      ///< of which the vault has any file
 };
 
+/// Throws BadInput if a file cannot be read.
+NodeRecords read_node_records(const std::filesystem::path& data_folder);
+
 struct FileChange {
   std::string path;
   std::optional<Bytes> content;  ///< nothing: the file is removed

@@ -36,8 +36,7 @@ std::unique_ptr<detail::Plugin> make_plugin(void* library) {
   if (plugin->fuses_multiply_add()) {
     throw BadInput("the plug-in fuses multiplications with additions; build it with -ffp-contract=off");
   }
-  const auto vectorises_loops = reinterpret_cast<bool (*)()>(dlsym(library, "halo_vectorises_loops"));
-  if (plugin->skips_rounding() || (vectorises_loops != nullptr && vectorises_loops())) {
+  if (plugin->skips_rounding() || plugin->vectorises_loops()) {
     throw BadInput(
         "the plug-in was built with a vectoriser, which gets some plain C++ wrong; "
         "build it with -fno-tree-vectorize -fno-tree-slp-vectorize");
@@ -45,11 +44,10 @@ std::unique_ptr<detail::Plugin> make_plugin(void* library) {
   return plugin;
 }
 
-std::set<uint32_t> unseen_kinds(void* library, const World& world) {
-  const auto looks_at = reinterpret_cast<bool (*)(uint32_t)>(dlsym(library, "halo_looks_at"));
+std::set<uint32_t> unseen_kinds(const detail::Plugin& rules, const World& world) {
   std::set<uint32_t> unseen;
-  for (uint32_t kind = 0; looks_at != nullptr && kind < world.kinds.size(); ++kind) {
-    if (!looks_at(kind)) unseen.insert(kind);
+  for (uint32_t kind = 0; kind < world.kinds.size(); ++kind) {
+    if (!rules.looks_at(kind)) unseen.insert(kind);
   }
   for (const detail::PairSumSpec& sum : world.pair_sums) {
     for (const detail::PairTerm& term : sum.terms)
@@ -58,58 +56,32 @@ std::set<uint32_t> unseen_kinds(void* library, const World& world) {
   return unseen;
 }
 
-enum class Purpose : uint8_t { run, read };
-
-/// Plug-ins of earlier versions give a bit-field an offset that is outside its struct. Returns the names.
-std::vector<std::string> remove_bit_fields(World& world) {
-  std::vector<std::string> names;
-  for (auto* schemas : {&world.kinds, &world.messages}) {
-    for (Schema& schema : *schemas) {
-      const auto is_outside = [&](const detail::Field& field) {
-        return uint64_t{field.offset} + field.bytes > schema.bytes;
-      };
-      for (const detail::Field& field : schema.fields) {
-        if (is_outside(field)) names.push_back(fmt::format("'{}' of {}", field.name, schema.name));
-      }
-      std::erase_if(schema.fields, is_outside);
-    }
-  }
-  return names;
-}
-
-Model instantiate(void* library, const Settings& settings, Purpose purpose) {
+Model instantiate(void* library, const Settings& settings) {
   std::unique_ptr<detail::Plugin> rules = make_plugin(library);
   Parameters parameters;
   World world;
-  std::vector<std::string> bit_fields;
   try {
     rules->parameters(parameters);
     validate_parameters(parameters.list);
     apply_settings(settings, parameters.list);
     rules->setup(world);
     check_float_mode();
-    bit_fields = remove_bit_fields(world);
-    if (!bit_fields.empty() && purpose == Purpose::run) {
-      throw BadInput(fmt::format(
-          "the field {} is a bit-field, a reference or static: make it an ordinary member", bit_fields[0]));
-    }
     validate_world(world);
   } catch (const std::exception& error) {
     throw BadInput(fmt::format("{}: {}", rules->name(), error.what()));
   }
   const Domain domain(world);
-  const std::set<uint32_t> unseen = unseen_kinds(library, world);
+  const std::set<uint32_t> unseen = unseen_kinds(*rules, world);
   return {.rules = std::move(rules),
           .parameters = std::move(parameters.list),
           .world = std::move(world),
           .domain = domain,
-          .unseen_kinds = unseen,
-          .bit_fields = std::move(bit_fields)};
+          .unseen_kinds = unseen};
 }
 
 struct LoadedModel {
-  LoadedModel(ByteView plugin, const Settings& settings, Purpose purpose)
-      : library(plugin), model(instantiate(library.handle(), settings, purpose)) {
+  LoadedModel(ByteView plugin, const Settings& settings)
+      : library(plugin), model(instantiate(library.handle(), settings)) {
     library.freeze();
   }
   LoadedModel(const LoadedModel&) = delete;
@@ -119,14 +91,14 @@ struct LoadedModel {
   Model model;
 };
 
-ModelPtr load(ByteView plugin, const Settings& settings, Purpose purpose) {
+ModelPtr load(ByteView plugin, const Settings& settings) {
   const ModelSetup setup;
   const FloatModeGuard float_mode;
   const auto destroy = [number = setup.number()](const LoadedModel* model) {
     const ModelTeardown teardown(number);
     delete model;
   };
-  const std::shared_ptr<const LoadedModel> loaded(new LoadedModel(plugin, settings, purpose), destroy);
+  const std::shared_ptr<const LoadedModel> loaded(new LoadedModel(plugin, settings), destroy);
   return {loaded, &loaded->model};
 }
 
@@ -148,11 +120,7 @@ ModelPtr load_model(ByteView plugin, const Settings& settings) {
   } catch (const BadInput& error) {
     throw BadInput(fmt::format("the model is refused, because {}", error.what()));
   }
-  return load(plugin, settings, Purpose::run);
-}
-
-ModelPtr load_model_to_read(ByteView plugin, const Settings& settings) {
-  return load(plugin, settings, Purpose::read);
+  return load(plugin, settings);
 }
 
 }  // namespace halo

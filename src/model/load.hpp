@@ -16,8 +16,4 @@ ModelPtr load_model(const std::filesystem::path& plugin, const Settings& setting
 /// The same from the plug-in's bytes, as a node receives them.
 ModelPtr load_model(ByteView plugin, const Settings& settings);
 
-/// For reading saved steps, and never for computing one: it also takes a plug-in that can read files or the
-/// environment, or that has bit-fields, as earlier versions did.
-ModelPtr load_model_to_read(ByteView plugin, const Settings& settings);
-
 }  // namespace halo

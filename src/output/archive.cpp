@@ -6,6 +6,7 @@
 #include "base/presence.hpp"
 #include "model/files.hpp"
 #include "output/output_file.hpp"
+#include "output/stamp.hpp"
 #include "platform/real/files.hpp"
 
 namespace halo {
@@ -163,6 +164,7 @@ void ArchiveWriter::finish(const RunRecord& run) {
   OutputFile file(folder_ / record_name);
   file.write(text_of(bytes));
   file.commit();
+  write_stamp(folder_);
   sync_name(folder_);
 }
 

@@ -1,6 +1,7 @@
 // An archive is a folder with one copy of one saved step, and all that is needed to go on from it.
 //
-//   archive.record   the run's definition, and the manifest; written last
+//   archive.record   the run's definition, and the manifest; written after the vault
+//   halo-format      the stamp
 //   vault/           the model, the history and the step, as on a node
 #pragma once
 

@@ -9,7 +9,6 @@
 #include "checkpoint/fetch.hpp"
 #include "model/description.hpp"
 #include "model/files.hpp"
-#include "model/load.hpp"
 #include "model/schema.hpp"
 #include "output/local_vaults.hpp"
 
@@ -61,16 +60,15 @@ SavedRun SavedRun::in_folders(const std::vector<std::filesystem::path>& folders,
 }
 
 const Bytes& SavedRun::stored_model() {
-  if (!stored_model_.empty()) return stored_model_;
-  Bytes model = blob(files_.model);
-  if (!description_in(model)) {
-    model_ = load_model_to_read(model, settings_of(definition()));
-    stored::Description description;
-    *description.mutable_schema() = schema_of(*model_);
-    *description.mutable_release() = this_release();
-    model = with_description(model, description);
-  }
-  return stored_model_ = std::move(model);
+  if (stored_model_.empty()) stored_model_ = blob(files_.model);
+  return stored_model_;
+}
+
+void SavedRun::amend(Bytes model, std::optional<uint64_t> salt) {
+  stored_model_ = std::move(model);
+  model_.reset();
+  if (salt) record_.mutable_definition()->set_salt(*salt);
+  is_amended_ = true;
 }
 
 const ModelPtr& SavedRun::model() {

@@ -48,6 +48,9 @@ class SavedRun {
   std::shared_ptr<SavedRun> reopen_without(std::span<const Piece> chapters) const;
   /// The plug-in with its description: see model/description.hpp.
   const Bytes& stored_model();
+  /// For a migration: from now on this object, and nothing that is stored, has that model, and any `salt`.
+  void amend(Bytes model, std::optional<uint64_t> salt);
+  bool is_amended() const { return is_amended_; }
   /// From the stored schema, so no code is loaded: see model_to_read.
   const ModelPtr& model();
   /// The states that are held, by rising step: an imported one, and the saves.
@@ -77,6 +80,7 @@ class SavedRun {
   RunRecord record_;
   RunFiles files_;
   Bytes stored_model_;
+  bool is_amended_ = false;
   ModelPtr model_;
   std::filesystem::path spare_model_;
   std::function<std::shared_ptr<SavedRun>()> reopen_;

@@ -14,6 +14,8 @@ class RuleTap::TappedRules final : public detail::Plugin {
   const char* name() const override { return rules_.name(); }
   bool fuses_multiply_add() const override { return rules_.fuses_multiply_add(); }
   bool skips_rounding() const override { return rules_.skips_rounding(); }
+  bool vectorises_loops() const override { return rules_.vectorises_loops(); }
+  bool looks_at(uint32_t kind) const override { return rules_.looks_at(kind); }
   void parameters(Parameters& parameters) override { rules_.parameters(parameters); }
   void setup(World& world) override { rules_.setup(world); }
   void populate(const World& world, uint64_t seed, uint64_t index, detail::Nursery& nursery) const override {

@@ -18,12 +18,12 @@ struct World;
 
 namespace detail {
 
-/// Changes with any change to the headers that a plug-in and the engine share. A save holds its plug-in, so
-/// earlier saves can then no longer be read.
-inline constexpr uint32_t abi_version = 11;
+/// Changes with any change to the headers that a plug-in and the engine share. Stored runs do not depend on
+/// it.
+inline constexpr uint32_t abi_version = 12;
 
-/// The instructions that the engine's kernels may use. Every level gives the same bits. Only plug-ins of
-/// earlier versions heed it: a model's code is the same on every processor.
+/// The instructions that the engine's kernels may use. Every level gives the same bits. A model's code
+/// is the same on every processor.
 enum class Simd : uint8_t { scalar, avx2, avx512 };
 
 /// A position, padded so that one vector instruction can subtract two.
@@ -139,9 +139,9 @@ struct Cursor {
 struct Batch {
   Host* host = nullptr;
   uint32_t kind = 0;
-  /// If not 0, many guesses lead into the kind's own crowd, and guesses_read_ahead more follow the batch's.
-  /// It is only a hint, and lies where earlier plug-ins have padding.
-  uint32_t links_own_kind = 0;
+  /// Many guesses lead into the kind's own crowd, and guesses_read_ahead more follow the batch's.
+  /// It is only a hint.
+  bool links_own_kind = false;
   size_t count = 0;
   uint64_t step = 0;  ///< the state that is read
   uint64_t key = 0;   ///< step_key(seed, step + salt + 1)
@@ -190,6 +190,9 @@ class Plugin {
   virtual bool fuses_multiply_add() const = 0;
   /// True if it was built so that a double that goes to a float and back may come back unrounded.
   virtual bool skips_rounding() const = 0;
+  virtual bool vectorises_loops() const = 0;
+  /// Whether a rule can ask for neighbours of a kind, or find one.
+  virtual bool looks_at(uint32_t kind) const = 0;
   virtual void parameters(Parameters& parameters) = 0;
   virtual void setup(World& world) = 0;
   /// `index` is below World::plots().count().

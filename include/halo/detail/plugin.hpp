@@ -23,12 +23,6 @@
   extern "C" [[gnu::visibility("default")]] uint32_t halo_abi_version() {                \
     return ::halo::detail::abi_stamp;                                                    \
   }                                                                                      \
-  extern "C" [[gnu::visibility("default")]] bool halo_looks_at(uint32_t kind) {          \
-    return ::halo::detail::looks_at_kind<__VA_ARGS__>(kind);                             \
-  }                                                                                      \
-  extern "C" [[gnu::visibility("default")]] bool halo_vectorises_loops() {               \
-    return ::halo::detail::vectorises_loops();                                           \
-  }                                                                                      \
   extern "C" [[gnu::visibility("default")]] ::halo::detail::Plugin* halo_make_plugin() { \
     return new ::halo::detail::PluginOf<Model, __VA_ARGS__>(                             \
         #Model, {HALO_DETAIL_EACH(HALO_DETAIL_NAME, __VA_ARGS__)});                      \
@@ -49,12 +43,6 @@ inline constexpr uint32_t abi_stamp = [] {
   return stamp;
 }();
 
-/// Whether a rule can ask for neighbours of a kind, or find one. Earlier plug-ins do not say.
-template <class... Kinds>
-bool looks_at_kind(uint32_t kind) {
-  return std::array{is_looked_at<Kinds>...}[kind];
-}
-
 template <class Kind>
 void show_each(const std::byte* records, size_t count, std::byte* visible) {
   if constexpr (visible_bytes<Kind> != 0) {
@@ -70,7 +58,7 @@ template <class Kind>
   if constexpr (sizeof(Kind) <= 512)
     prefetch(batch.records + i * sizeof(Kind), records_read_ahead_bytes, sizeof(Kind));
   if constexpr (visible_bytes<Kind> >= 16) prefetch(batch.visible, i * visible_bytes<Kind>);
-  if (batch.links_own_kind == 0) return;
+  if (!batch.links_own_kind) return;
   prefetch(batch.points, (i + 4 * guesses_read_ahead) * sizeof(Point));
   const Guesses& soon = batch.guesses[i + guesses_read_ahead];
   for (const size_t place : {soon[0], soon[1]}) {
@@ -119,6 +107,8 @@ class PluginOf final : public Plugin {
   }
 
   bool skips_rounding() const override { return detail::skips_rounding(); }
+  bool vectorises_loops() const override { return detail::vectorises_loops(); }
+  bool looks_at(uint32_t kind) const override { return std::array{is_looked_at<Kinds>...}[kind]; }
 
   void parameters(Parameters& parameters) override {
     if constexpr (requires { &Model::parameters; }) model_.parameters(parameters);

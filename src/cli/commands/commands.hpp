@@ -23,6 +23,7 @@ void add_status_command(CLI::App& app);
 void add_export_command(CLI::App& app);
 void add_verify_command(CLI::App& app);
 void add_saved_step_commands(CLI::App& app);
+void add_migrate_command(CLI::App& app);
 void add_cluster_commands(CLI::App& app);
 void add_job_commands(CLI::App& app);
 void add_serve_command(CLI::App& app);

@@ -19,7 +19,8 @@
 #include "cluster/entry.hpp"
 #include "cluster/node/node.hpp"
 #include "keeper/keepers.hpp"
-#include "migrate/record.hpp"
+#include "migrate/folders.hpp"
+#include "output/stamp.hpp"
 #include "platform/real/files.hpp"
 #include "platform/real/real_disk.hpp"
 #include "platform/real/tcp_network.hpp"
@@ -124,10 +125,11 @@ void require_utf8(const std::string& name, const char* option) {
   const std::string host = host_to_bind(options, address);
   const std::string port = address.substr(address.rfind(':'));
   create_only_private_files();
+  refuse_later_format(options.data_folder);
   const FolderLock lock(options.data_folder);
   for (const char* part : {"vault", "keeper", "entries"}) close_to_others(lock.pinned() / part);
   std::signal(SIGPIPE, SIG_IGN);
-  migrate::convert_node_records(lock.pinned());
+  migrate::migrate_data_folder_if_needed(lock.pinned());
 
   NodeOptions node_options = with_defaults(options.node);
   RuleWatchdog watchdog(options.data_folder, node_options);

@@ -11,12 +11,14 @@
 #include "cli/local/local_cluster.hpp"
 #include "cli/local/printed_lines.hpp"
 #include "cli/local/private_files.hpp"
+#include "cli/migration.hpp"
 #include "cli/opened_run.hpp"
 #include "cli/options/run_options.hpp"
 #include "cli/stored_model.hpp"
 #include "cluster/model_cache.hpp"
 #include "keeper/real_etcd.hpp"
 #include "model/description.hpp"
+#include "output/stamp.hpp"
 
 namespace halo::cli {
 namespace {
@@ -26,13 +28,6 @@ constexpr int most_looks = 24;  ///< at a folder that another command holds; eac
 /// Long, because LocalCluster notices sooner if the nodes cannot run at all.
 constexpr auto local_patience = std::chrono::minutes(10);
 constexpr auto printing_interval = std::chrono::milliseconds(250);
-
-void replace_model(Connection& connection, uint64_t run, Bytes model) {
-  const auto catalogue =
-      connection.ask<RunCatalogue>([&](Client& client, auto done) { client.catalogue(run, done); });
-  connection.ask<RunStatus>(
-      [&](Client& client, auto done) { client.replace_model(catalogue, std::move(model), done); });
-}
 
 class LocalRun {
  public:
@@ -215,9 +210,14 @@ void resume_here(const ResumeOptions& options) {
     const Submission renewed{.definition = before.definition(), .plugin = model};
     folder.change(lock, [&](const RunFolder& locked) { locked.write_definition(renewed); });
   };
+  // Only once the model is settled: until then the run's own release can still go on with it.
+  const auto migrate_if_needed = [&] {
+    if (!has_present_stamp(folder.path())) migrate_run_folder(lock, folder, "", reporter);
+  };
   if (const std::optional<RunRecord> record = folder.record()) {
     const std::optional<Bytes> renewed =
         settle_model({.place = {.cluster = options.folder}}, before, options, reporter);
+    migrate_if_needed();
     tell_what_resumes(before, reporter);
     const uint64_t ending = warn_of_passed_ending(record->definition(), options.steps, reporter);
     LocalRun local(folder, lock, resources, options.json);
@@ -228,7 +228,10 @@ void resume_here(const ResumeOptions& options) {
     return local.follow(local.resume(options.steps, ending), status_of(*record).announcements());
   }
   Submission submission = from_the_start(folder, options.steps);
-  if (std::optional<Bytes> renewed = settle_model(submission.plugin, before, options, reporter)) {
+  submission.plugin = migrate::described(submission.plugin, submission.definition, {.folder = folder.path()});
+  std::optional<Bytes> renewed = settle_model(submission.plugin, before, options, reporter);
+  migrate_if_needed();
+  if (renewed) {
     write_model(*renewed);
     submission.plugin = std::move(*renewed);
   }
@@ -436,9 +439,11 @@ void resume_on_cluster(const ResumeOptions& options) {
   Reporter reporter(options.json);
   Connection connection(options.cluster, reporter);
   const RunStatus before = connection.status_of_run(options.run);
-  if (std::optional<Bytes> renewed =
-          settle_model({.place = options.cluster, .run = before.run()}, before, options, reporter))
+  const SourceOptions place{.place = options.cluster, .run = before.run()};
+  if (std::optional<Bytes> renewed = settle_model(place, before, options, reporter)) {
+    migrate_run_on_cluster(place, "", reporter);
     replace_model(connection, before.run(), std::move(*renewed));
+  }
   const uint64_t ending = warn_of_passed_ending(before.definition(), options.steps, reporter);
   const auto run = connection.ask<RunStatus>(
       [&](Client& client, auto done) { client.resume(before.run(), options.steps, done, ending); });

@@ -5,6 +5,7 @@
 #include "cli/local/machine.hpp"
 #include "cli/local/private_files.hpp"
 #include "cli/opened_run.hpp"
+#include "model/description.hpp"
 #include "output/archive.hpp"
 #include "output/diff.hpp"
 #include "output/verify.hpp"
@@ -48,8 +49,11 @@ void diff(const DiffOptions& options) {
   require_comparable(a, b);
   require_intact(a, here, options.first);
   require_intact(b, there, options.second);
-  if (here.digest == there.digest && !(a.model()->bit_fields.empty() && b.model()->bit_fields.empty()))
-    throw std::runtime_error(subject + " are the same but for their bit-fields, which cannot be compared");
+  for (SavedRun* run : {&a, &b}) {
+    const stored::Description description = description_of_run(run->stored_model());
+    if (here.digest == there.digest && description.is_defective())
+      throw std::runtime_error(fmt::format("{} have one digest, but {}", subject, description.caution()));
+  }
   if (here.digest == there.digest)
     return fmt::print("The same: {}, with digest {}\n", subject, here.digest.hex());
 

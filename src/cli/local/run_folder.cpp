@@ -17,9 +17,12 @@
 #include "cluster/client/model_replacer.hpp"
 #include "cluster/record_merge.hpp"
 #include "keeper/keepers.hpp"
+#include "migrate/folders.hpp"
+#include "migrate/released_run.hpp"
 #include "model/description.hpp"
 #include "model/files.hpp"
 #include "output/archive.hpp"
+#include "output/stamp.hpp"
 #include "platform/real/files.hpp"
 
 namespace halo::cli {
@@ -59,7 +62,7 @@ std::vector<std::string> differences_between(const RunDefinition& one, const Run
   if (settings_of(one) != settings_of(other)) differences.emplace_back("choice of parameters");
   if (one.seed() != other.seed()) differences.emplace_back("seed");
   if (one.import_hash() != other.import_hash() || one.first_step() != other.first_step() ||
-      one.salt() != other.salt())
+      (one.has_salt() && other.has_salt() && one.salt() != other.salt()))
     differences.emplace_back("first state");
   return differences;
 }
@@ -148,6 +151,7 @@ std::vector<std::string> copies_in(const fs::path& data_folder) {
 
 RunFolder RunFolder::existing(const fs::path& path) {
   RunFolder folder(path.empty() ? "." : path);
+  refuse_later_format(folder.path_);
   if (is_archive(folder.path_)) {
     throw BadInput(fmt::format(
         "{0} is an archive; go on from it with `halo run --from {0} --steps N --dir NEW`", path.string()));
@@ -188,8 +192,11 @@ std::vector<fs::path> RunFolder::data_folders(size_t nodes) const {
 bool RunFolder::in_use() const { return FolderLock::is_held(path_); }
 
 std::optional<RunRecord> RunFolder::record() const {
-  const std::vector<Entry> entries = entries_in(data_folders());
-  const std::optional<Anchor> anchor = newest_anchor(data_folders(), !entries.empty());
+  std::optional<migrate::ConvertedRecords> converted;
+  if (!has_present_stamp(path_)) converted.emplace(data_folders());
+  const std::vector<fs::path> folders = converted ? converted->folders() : data_folders();
+  const std::vector<Entry> entries = entries_in(folders);
+  const std::optional<Anchor> anchor = newest_anchor(folders, !entries.empty());
   Record agreed = decode_record(anchor ? anchor->value : "");
   std::mt19937_64 names_of_branches(agreed.version());  // This record is never committed.
   merge_entries(
@@ -208,10 +215,8 @@ void RunFolder::require_one_run(const Record& record) const {
            !differences_between(run.definition(), latest).empty();
   };
   RunDefinition written;
-  const bool is_written =
-      is_there(definition_file()) && google::protobuf::util::JsonStringToMessage(
-                                         std::string(text_of(read_file(definition_file()))), &written)
-                                         .ok();
+  const bool is_written = is_there(definition_file()) &&
+                          google::protobuf::util::JsonStringToMessage(definition_text(), &written).ok();
   if (std::ranges::none_of(record.runs(), is_another) &&
       (!is_written || differences_between(written, latest).empty()))
     return;
@@ -264,14 +269,18 @@ void RunFolder::write_definition(const Submission& submission) const {
   note_model(submission.plugin, definition);
   replace_file(path_ / unfinished_definition, view_of(json_of(definition, /*indented=*/true)));
   replace_file(plugin(), submission.plugin);
-  fs::rename(path_ / unfinished_definition, definition_file());
-  sync_path(path_);
+  rename_durably(path_ / unfinished_definition, definition_file());
+  write_stamp(path_);
+}
+
+std::string RunFolder::definition_text() const {
+  return migrate::convert_definition(string_of(read_file(definition_file())));
 }
 
 Submission RunFolder::read_definition() const {
   Submission submission{.plugin = read_file(plugin())};
-  const std::string text(text_of(read_file(definition_file())));
-  if (const auto status = google::protobuf::util::JsonStringToMessage(text, &submission.definition);
+  if (const auto status =
+          google::protobuf::util::JsonStringToMessage(definition_text(), &submission.definition);
       !status.ok()) {
     throw BadInput(fmt::format("{} is damaged: {}", definition_file().string(), status.ToString()));
   }
@@ -405,7 +414,7 @@ std::vector<fs::path> RunFolder::own_files(const std::string& suffix) const {
   const auto add_if = [&](const fs::path& found, const fs::path& own) {
     if (found == own.string() + suffix) files.push_back(own);
   };
-  for (const fs::path& own : {definition_file(), plugin()}) {
+  for (const fs::path& own : {definition_file(), plugin(), path_ / stamp_name}) {
     if (is_there(own.string() + suffix)) files.push_back(own);
   }
   for (const fs::path& found : paths_in(path_ / "nodes"))

@@ -2,6 +2,7 @@
 //
 //   run.json       the definition: model, settings, seed, steps, the compiler and halo's version
 //   model.so       the model as it was run, with its description: see model/description.hpp
+//   halo-format    the stamp
 //   cluster.toml   the nodes' addresses, and keys/, both made anew at each start
 //   nodes/<i>/     the data folder of the node named node<i>
 //   logs/          one file for each node
@@ -97,6 +98,7 @@ class RunFolder {
   std::vector<std::string> differences_from(const Submission& wanted) const;
   /// The run's files and its nodes' folders, with run.json first: those that exist with this suffix.
   std::vector<std::filesystem::path> own_files(const std::string& suffix = "") const;
+  std::string definition_text() const;
   std::filesystem::path definition_file() const { return path_ / "run.json"; }
 
   std::filesystem::path path_;

@@ -28,6 +28,7 @@ const std::map<std::string, RunDefinition::Instructions> instruction_sets = {
 std::optional<BuiltModel> build_model(const ScenarioOptions& options, SavedRun* origin, Reporter& reporter) {
   if (origin == nullptr) return options.model.build(reporter);
   const stored::Description description = description_of_run(origin->stored_model());
+  refuse_if_defective(description);
   const bool is_named = !options.model.model.empty();
   if (!is_named && !options.stored_model) {
     refuse_if_edited(

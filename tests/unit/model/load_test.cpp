@@ -61,12 +61,10 @@ TEST(Load, ModelsThatAreGoneKeepNoDescriptorsAndFewMappings) {
   EXPECT_EQ(std::pair(descriptors(), mappings()), before);
 }
 
-/// As a node gets it from a save of an earlier version, which had no such check.
-TEST(Load, APluginThatReadsTheEnvironmentIsLoadedOnlyToReadItsSaves) {
+TEST(Load, APluginThatReadsTheEnvironmentIsRefused) {
   EXPECT_NO_THROW(load_model(read_file(HALO_BUILD_DIR "/lib/halo/test_models/runaway.so"), {}));  // is exempt
   const std::string plugin = string_of(read_file(HALO_BUILD_DIR "/lib/halo/test_models/environmental.so"));
   EXPECT_THAT([&] { load_model(view_of(plugin), {}); }, ThrowsMessage<BadInput>(HasSubstr("uses getenv")));
-  EXPECT_EQ(load_model_to_read(view_of(plugin), {})->world.size.x, 12);
 }
 
 TEST(Load, AKindIsUnseenIfNoRuleOrTermCanLookAtIt) {

@@ -1,0 +1,53 @@
+# One migration for all that the releases stored
+
+**The problem.** Readers learned a run's schema by loading its plug-in, through the current `abi.hpp`. ae355da therefore refused every run and archive of 02fc94b
+("built for another version"), and the next change of that header would have done the same to its own. To put that off, the ABI had stayed at 11 by four optional `dlsym`s and a field hidden in
+padding, and the engine stepped old plug-ins: with two older solvers kept in both the engine and the reference, and with code that guessed at the risk of repeated ids in six commands.
+It kept their mistakes too. A plug-in of 1c83617 miscomputed 84 of 200 agents, its solver gave 1.20 where the answer is 0, and ids came twice, all with exit code 0.
+
+**The rule now.** An old plug-in is asked for its schema, and for nothing else. All that knows an old format is in `src/migrate`.
+
+## Reading the schema
+
+| Option | Cost | Verdict |
+| --- | --- | --- |
+| Keep the old headers, and build a small program from each | Two more executables in every package, and two copies of `include/` | No |
+| For ABI 4, have the user name the source, and check the digest | No frozen code. But the source must still compile, 02fc94b kept no checksums of it, and many runs have outlived theirs. The digest does not cover names, observables or walls | Kept only for a plug-in that cannot be loaded |
+| Frozen copies of the structs that `setup` fills in | 230 lines for both ABIs, of which ABI 4 takes 50 | Chosen |
+
+ABI 4 was expected to be the hard one. Its `World` is a prefix of ABI 11's in all but two structs, and one template reads both. The frozen `Plugin` classes must not be in an unnamed namespace: the compiler
+would see that nothing derives from them, and could drop the calls.
+
+## Whether a command writes
+
+| Option | Against it |
+| --- | --- |
+| Refuse, and name `halo migrate` | Breaks every script that reads old results, and has no answer for a read-only archive or a colleague's folder |
+| Migrate in place at first touch | An `export` would lock the colleague's release out of its own run |
+| Convert in memory to read, and in place only to write | Loads the old plug-in at each reading, as the releases did |
+
+The third was chosen, and turned out to be the least code: the command in place is the same reading, followed by writing down what was read. So every check comes before the first write, and a folder that is
+half migrated is just another input. `resume` migrates only after it has built the model. The first plan was to do so on entry, which would have left a user with no source a run that neither release could continue.
+
+## A node cannot describe a run
+
+The record names the model's blob by its hash, length and seal, and every node must convert its record to the same bytes. A node with no copy of the blob cannot compute those for the described one, and
+no node has all the pieces to check a digest or the ids. A second blob under a name that needs no content would have needed its own rules for repair and deletion.
+So a node converts only its record, and stops the active run. A client describes the run in memory, as for any other old data, and `halo migrate CLUSTER_FILE` or `resume` stores that.
+
+## Which model is shipped
+
+The record has only the stem of the file's name. A user's edited copy of `epidemic.cpp` is `epidemic` too, and going on with the shipped one would be a wrong answer with no sign. In 1c83617 and ae355da `halo compile`
+left debugging sections, which the shipped plug-ins lack, but so does a user's CMake build, and in 02fc94b an unedited copy gave the shipped plug-in's length and symbols exactly. The builds are reproducible, though: `cortex.so` of 1c83617, built
+in another folder on another day, had the same SHA-256. So a table of 24 hashes decides, and any other plug-in must be named.
+
+## Ids
+
+Whether an unsalted run *will* repeat an id cannot be told from its ids ([w2-ids-after-an-import](w2-ids-after-an-import.md)). ae355da let the doubtful ones go on with a warning, and looked at their last step. It missed twins of which one had died.
+Now each gets a salt, a hash of all the ids that it holds, which goes into its definition. No other code then knows of the matter. The price is that a sound run which 1c83617 began with `--from` goes on with other random numbers. That is still a run of the model, which
+one with twins is not. A run whose stored first state has only plain numbers keeps its bits. Twins in the past are looked for once, in every step that is held.
+
+## Order of writes
+
+The described blob goes beside the old one, then each record file is replaced, then `model.so` and `run.json`, then the stamp. `run.json` is not given the salt: it and the records cannot change in one step, and a
+folder that was killed between the two would have seemed to hold two runs. `test_migrate.py` kills the command at each rename, and fails each sync, and requires the same files in the end as with no fault.

@@ -1,0 +1,27 @@
+// Converts stored runs in place. `src/migrate` knows the old formats; this finds the run and its model.
+#pragma once
+
+#include <string>
+
+#include "cli/local/folder_lock.hpp"
+#include "cli/local/run_folder.hpp"
+#include "cli/opened_run.hpp"
+
+namespace halo::cli {
+
+// `model` is empty, or what the user has named as the run's model. It is then built, compared with what the
+// run has stored of its sources, and stored. Each throws BadInput before it has changed anything.
+
+void migrate_archive(const FolderLock& lock, const std::filesystem::path& folder, const std::string& model,
+                     Reporter& reporter);
+
+void migrate_run_folder(const FolderLock& lock, const RunFolder& folder, const std::string& model,
+                        Reporter& reporter);
+
+/// A run of a running cluster. Returns false if it needed nothing.
+bool migrate_run_on_cluster(const SourceOptions& run, const std::string& model, Reporter& reporter);
+
+/// `model` takes the place of that of a run of a running cluster. A run with no salt gets any `salt`.
+void replace_model(Connection& connection, uint64_t run, Bytes model, std::optional<uint64_t> salt = {});
+
+}  // namespace halo::cli

@@ -1,0 +1,21 @@
+// The stamp of a run's folder, an archive or a node's data folder: a file that names their format.
+//
+// It holds a number and the release that wrote it, such as "1 halo 0.2.0". Releases before 0.2 wrote none.
+#pragma once
+
+#include <filesystem>
+
+namespace halo {
+
+inline constexpr const char* stamp_name = "halo-format";
+
+/// False if the stamp is missing, unreadable or of an earlier format: `src/migrate` takes any such folder.
+/// Throws BadInput, naming the release, if it is of a later format.
+bool has_present_stamp(const std::filesystem::path& folder);
+
+inline void refuse_later_format(const std::filesystem::path& folder) { has_present_stamp(folder); }
+
+/// Durably. Throws std::system_error.
+void write_stamp(const std::filesystem::path& folder);
+
+}  // namespace halo

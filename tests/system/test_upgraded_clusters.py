@@ -1,0 +1,102 @@
+"""A cluster that an earlier release has left goes on from its nodes' data folders."""
+
+import json
+import shutil
+
+import pytest
+
+from harness import Scenario, halo, reference, wait_until
+from networks import needs_root
+from release_bundles import NODES, RELEASES
+from release_data import Stored, needs_x86, verified
+
+pytestmark = [needs_x86, needs_root]
+
+
+@pytest.fixture(params=RELEASES)
+def stored(request, tmp_path):
+    return Stored(request.param, tmp_path / "stored")
+
+
+@pytest.fixture
+def cluster(stored, make_cluster):
+    """The last of its nodes has been drained, and the others were killed during the run `cortex`."""
+    cluster = make_cluster(NODES)
+    shutil.copy(stored / "cluster/cluster.toml", cluster.file)
+    for node in cluster.nodes:
+        shutil.copytree(stored / "cluster" / node.name, node.data)
+    return cluster
+
+
+def start(nodes):
+    for node in nodes:
+        node.start()
+
+
+def runs(cluster):
+    return {int(run["run"]): run for run in json.loads(cluster.ask("status", "--json").output)["runs"]}
+
+
+def check_pond(stored, cluster):
+    run = ["--run", stored.expected["cluster"]["pond"]]
+    stored.check_reading("cluster/pond", lambda *words: cluster.ask(*words, *run))
+
+
+def test_its_runs_are_read_and_go_on_and_then_outlive_its_record(stored, cluster):
+    ids = stored.expected["cluster"]
+    halo("migrate", cluster.nodes[0].data)  # the others do it as they start
+    start(cluster.nodes)
+    assert sorted(runs(cluster)) == sorted([ids["pond"], ids["cortex"]])
+    check_pond(stored, cluster)
+
+    last = int(runs(cluster)[ids["cortex"]]["saved_step"]) + 10
+    resumed = cluster.ask("resume", "--steps", last, "--watch", "--json")
+    assert resumed.done["digest"] == reference(Scenario("cortex", last, "scale=0.002")).done["digest"]
+    if stored.release == "ae355da":  # before which a drain ended with the node's process
+        assert cluster.nodes[-1].pieces(last) == [], "the drained node is given no copy"
+    history = cluster.ask("watch", "--json").events("saved")
+
+    assert "has been migrated" in cluster.ask("migrate").output
+    assert "has been migrated" not in cluster.ask("migrate").output
+    source = stored / "sources/pond.cpp"
+    halo("migrate", cluster.file, source, "--run", ids["pond"], prefix=cluster.network.client_prefix)
+
+    for node in cluster.nodes:
+        node.kill()
+    for node in cluster.nodes:
+        shutil.rmtree(node.data / "keeper", ignore_errors=True)
+    start(cluster.nodes)
+    cluster.ask("cluster", "recover")
+    assert sorted(runs(cluster)) == sorted([ids["pond"], ids["cortex"]])
+    assert cluster.ask("watch", "--run", ids["cortex"], "--json").events("saved") == history
+    assert sorted(verified(cluster.ask("verify", "--run", ids["cortex"], "--json"))) == [20, last]
+    resumed = cluster.ask("resume", "--run", ids["pond"], "--steps=1510", "--watch", "--json")
+    assert resumed.done["digest"] == stored.expected["runs/long"]["further"]
+
+
+def test_its_runs_outlive_a_record_that_is_replaced_before_any_commit(stored, cluster):
+    """As when `recover` has been given to other machines, whose record then overwrites that of these."""
+    for node in cluster.nodes:
+        halo("migrate", node.data)
+        shutil.rmtree(node.data / "keeper", ignore_errors=True)
+    start(cluster.nodes)
+    cluster.ask("cluster", "recover")
+    check_pond(stored, cluster)
+    assert stored.expected["cluster"]["forgotten"] not in runs(cluster)
+
+
+@pytest.mark.parametrize("stored", ["1c83617"], indirect=True)
+def test_the_files_of_a_run_that_was_forgotten_long_before_the_upgrade_need_no_operator(stored, cluster):
+    """That release remembers 32 forgotten runs. A node that was off for longer has the files of another."""
+    folder = cluster.nodes[2].data / "vault" / f"{stored.expected['cluster']['pond']:016x}"
+    shutil.copytree(folder, folder.with_name(f"{int(folder.name, 16) + 12345:016x}"))
+    start(cluster.nodes[:-1])
+
+    def all_have_joined():
+        with cluster.command("status", "--json") as client:
+            asks = "If it is lost for good"
+            wait_until(lambda: asks in client.errors or client.popen.poll() is not None, "an answer")
+            assert asks not in client.errors, client.errors
+            return len(json.loads(client.finish().output)["nodes"]) == NODES - 1
+
+    wait_until(all_have_joined, "the nodes")
