@@ -1,7 +1,11 @@
 """Which run a batch job goes on with, when its folder has an archive."""
 
 import dataclasses
+import platform
+import re
 import shutil
+import tarfile
+from pathlib import Path
 
 import pytest
 
@@ -153,3 +157,21 @@ def test_a_run_that_began_from_another_is_known_by_that_state_and_inherits_its_p
     queue.run(None, "--from=./origin/", "--steps=14")
     queue.run(Scenario("jumpers", 20))
     assert queue.held_by("latest") == result_of(LONGER)
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="the plug-in is for x86-64")
+def test_a_folder_that_the_script_of_release_ae355da_left_goes_on(queue):
+    """Two of its jobs made it, with the arguments below and 10 and 20 steps."""
+    with tarfile.open(Path(__file__).with_name("releases") / "ae355da-job.tar.xz") as bundle:
+        bundle.extractall(queue.folder)
+    scenario, start = Scenario("cells.cpp", 30), ("--import", "agents.csv")
+    for file, edit, words in [("speed.hpp", "0.25", "speed.hpp differs"), ("agents.csv", "7", "first state")]:
+        text = (queue.folder / file).read_text()
+        (queue.folder / file).write_text(re.sub(r"0\.5|6", edit, text))
+        assert words in queue.run(scenario, *start, code=2).errors
+        (queue.folder / file).write_text(text)
+    assert "another seed" in queue.run(dataclasses.replace(scenario, seed=2), *start, code=2).errors
+    queue.run(dataclasses.replace(scenario, steps=25), *start)
+    queue.run(scenario, *start)
+    assert queue.held_by("latest") == (30, "1cee354044f956fc98b994b1912cbae2")  # by that release's reference
+    assert queue.archives() == ["step-10", "step-20", "step-25", "step-30"]

@@ -174,6 +174,7 @@ def test_a_latest_that_leads_nowhere_is_not_taken_for_a_first_start(queue):
     assert (queue.results / "latest").readlink().name == "step-50"
 
 
+@pytest.mark.sample
 def test_kept_steps_are_archived_too(queue):
     queue.run(SHORT, "--keep=3", "--keep-every=5")
     queue.run(dataclasses.replace(SHORT, steps=16), "--keep=3", "--keep-every=5")

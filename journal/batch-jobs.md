@@ -1,0 +1,77 @@
+# Batch jobs: one process in place of a script
+
+**The problem.** `job.sbatch` had grown to 273 lines of bash through ten bugs ([l7](l7-job-discards-results.md), [l10](l10-job-without-quorum.md), [l13](l13-kept-steps-at-the-time-limit.md),
+[l21](l21-upgrade-under-a-job.md), [h35](h35-job-from-a-wheel.md), [h36](h36-job-with-a-late-keeper.md), [w41](w41-headers-of-the-include-path.md)). With a real Slurm it still failed in five ways:
+
+| Seen | Root |
+| --- | --- |
+| A requeue deleted every announced step. A failed last archive wiped a finished result | The nodes' data was deleted whenever a task ended, and only kept steps had an archive before the end |
+| Two jobs mixed two seeds in one folder | Nothing owned the folder |
+| A changed `-D` or header gave neither model's digest | Each job compiled the model anew, and guessed from side files whether it was the same |
+| `--ntasks=6` on three machines made false machines | A rank was taken for a machine's number |
+| `--time=10` ended after 30 s | The signal was fixed at 600 s before the limit |
+
+`halo job` (`src/cli/job`) replaces it. The script is one `exec` under its `#SBATCH` lines.
+
+## Who may delete the nodes' data
+
+Only a task can delete its machine's folder, and only the job's process knows whether that is safe. How does the task hear?
+
+| Option | Verdict |
+| --- | --- |
+| A signal that means "delete" | No: `scancel --signal` and `sbatch --signal` let users send any signal to the tasks |
+| A word on standard input, which `srun` and `mpirun` can broadcast | Not built. It dies with the launcher's process, and needs another option for each launcher |
+| A file that every task polls | 2,000 opens a second on a file server, for hours |
+| **A file and a lock, looked at only after a signal** | Chosen |
+
+`RESCUE.txt` is written at the start, while there is room, and removed after the last archive. So a full disk, a kill and a lost machine all leave it there, with the commands that fetch the data.
+A task that gets a signal goes on for as long as the job holds its folder's lock. That is what lets nodes outlast Slurm's SIGTERM.
+
+**A wrong guess.** Under `proctrack/linuxproc` a cancellation sends SIGTERM to every process, `srun` too, which then says "forcing job termination". I expected that to kill the tasks, and planned to detach `srun`.
+Tried both ways with Slurm 22.05: the tasks lived on in both, and still got a forwarded SIGUSR1. So `srun` is a plain child. In the test of a requeue, step 4,700 was the last announced and step 5,000 was archived.
+Other versions of Slurm were not tried. If one kills the tasks, the last periodic archive stands, and the data stays.
+
+The node inherits a mask that blocks SIGTERM. Starting it again after the signal would also work, but spends some of Slurm's 30 s on an election.
+
+## Periodic archives
+
+An archive goes through one thread, so its cost grows with the run, and a fixed period is wrong for somebody. The pause is nine times the last archive's duration, and a minute at least.
+The first save is archived at once, which also finds a folder that is full.
+
+A job deletes its own superseded archives. Three things shaped that:
+
+- **An archive has only its own job's observables.** So the one from which the next job goes on must stay for good, though it was periodic.
+- **A killed job cannot tidy up.** The mark is a file inside the archive, so it appears with it, and the next job finds it. A link in the job's folder was the first design: it is written a moment later, and goes when users delete the logs.
+- **Somebody may be reading `latest`.** The superseded archive goes just before the next is written, not at once. The peak is the same: two, or three while a job ends.
+
+Putting periodic archives in the job's folder would have left `step-*` unchanged in meaning, but `latest` would lead into a folder that looks like logs.
+
+## How long to insist
+
+The script tried for three minutes. Trying until the time limit never loses a result, but can idle 2,000 machines for hours. The job now tries for as long as the steps without an archive took to compute:
+the wait then never costs more than computing them again. Then it leaves the data.
+
+## Threads, not child processes
+
+`halo archive` as a child could be killed when it is in the way, as the script did. But an upgrade can replace the program and its libraries meanwhile, which is what `outlast_upgrade` was for.
+So one thread archives while the run goes on. At the end the main thread archives the last step beside it, and never waits for the other before that. `make_archive` in `archiver.cpp` is the only place that writes one.
+
+## The same run?
+
+A later job runs the plug-in that `latest` stores, so no missed edit can mix two models. The comparison only decides whether to refuse. It uses the sources and options in the archive, and `JobOrigin`,
+which each job hands on. Without that field the first state is unknown from the second job on, since a run records only the state that it began with.
+
+Archives of release 0.1 have neither. For the first state the job follows the chain of earlier archives back. For the sources it reads the script's `all-sources`, the only record that there is.
+
+## Found on the way
+
+- **Recovery by naming every machine does not found a cluster.** It is right once the cluster has worked (l10). With a keeper that never starts, the others answered "every node that held the record is declared gone". So before the first answer the job names only the absent keepers.
+  It no longer waits for the signal to recover.
+- **The job's own output is usually on the disk that is full.** A failed write of "Saved step" threw, and would have ended the job before its archive. Reports are now given up silently.
+- **`--mem=0` in a script makes `sbatch --mem-per-cpu` fatal**, in Slurm 22.05. `--mem` overrides it.
+- **An array's last job has the array's id**, so `squeue --jobs` lists all of them, and the time limit is read from the line with that id.
+- HDF5 imports need the model's defaults, so their hash cannot be had from the stored schema alone. The first state is compared after the model has been loaded.
+
+## Cost
+
+About 1,300 lines of C++ for 310 of bash. A job that finds its run done now starts no node.
