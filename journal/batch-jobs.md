@@ -74,4 +74,4 @@ Archives of release 0.1 have neither. For the first state the job follows the ch
 
 ## Cost
 
-About 1,300 lines of C++ for 310 of bash. A job that finds its run done now starts no node.
+About 1,800 lines of C++ for 310 of bash. A job that finds its run done now starts no node.

@@ -229,7 +229,7 @@ void run_job(const Options& options) {
   try {
     run = job.submit(std::move(submission));
   } catch (const Cut& cut) {
-    return report_cut(cut.cause, start, reporter);
+    return report_cut(cut.cause, std::nullopt, reporter);
   }
   tell([&] { reporter.submitted(run); });
   reporter.expect(run.definition());
