@@ -71,6 +71,8 @@ Archives of release 0.1 have neither. For the first state the job follows the ch
 - **`--mem=0` in a script makes `sbatch --mem-per-cpu` fatal**, in Slurm 22.05. `--mem` overrides it.
 - **An array's last job has the array's id**, so `squeue --jobs` lists all of them, and the time limit is read from the line with that id.
 - HDF5 imports need the model's defaults, so their hash cannot be had from the stored schema alone. The first state is compared after the model has been loaded.
+- One real job's nodes never answered, while the program was being linked anew under it. Its logs were lost, and it did not recur with a program that stayed put. That job still ended with code 0, "out of time";
+  a job whose run was never submitted now fails.
 
 ## Cost
 

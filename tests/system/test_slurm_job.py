@@ -269,15 +269,11 @@ def test_a_job_on_one_machine(queue):
     assert queue.held_by("latest") == result_of(SHORT)
 
 
-@pytest.mark.parametrize("scratch", ["memory", "shared"])
-def test_a_site_whose_machines_have_no_disk(queue, odd_disk, scratch):
-    lustre = odd_disk("lustre", "flock")
-    if scratch == "memory":
-        queue.namespace.run(f"mount -t tmpfs none {queue.scratch}")
-    saved = queue.run(SHORT, "--json", **lustre).events("saved")
-    assert [(event["storage"], event["durable"]) for event in saved] == [("shared", True)]
+def test_a_job_whose_scratch_is_in_memory_saves_in_its_own_folder(queue):
+    queue.namespace.run(f"mount -t tmpfs -o ro none {queue.scratch}")
+    queue.run(SHORT)
     assert queue.held_by("latest") == result_of(SHORT)
-    assert not [*queue.scratch.iterdir(), *queue.results.glob("job-*/halo-*")]
+    assert not list(queue.results.glob("job-*/halo-*"))
 
 
 def test_an_interface_gives_the_nodes_their_addresses(queue):

@@ -106,7 +106,8 @@ class Job {
           cluster_.give_up_data();
           throw;
         }
-        note(fmt::format("The run is submitted again, since {}", error.what()));
+        note(fmt::format("The run is submitted again, since {}. The nodes' logs are in {}", error.what(),
+                         cluster_.folder().path.string()));
         if (submission.read_again) submission.next_parcel = submission.read_again();
       }
     }
