@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from batch_queue import SHORT, result_of
-from harness import Scenario, halo, plugin_for_tests
+from harness import HALO, Scenario, halo, plugin_for_tests
 from networks import needs_root
 from small_model import write_model
 
@@ -175,3 +175,13 @@ def test_a_folder_that_the_script_of_release_ae355da_left_goes_on(queue):
     queue.run(scenario, *start)
     assert queue.held_by("latest") == (30, "1cee354044f956fc98b994b1912cbae2")  # by that release's reference
     assert queue.archives() == ["step-10", "step-20", "step-25", "step-30"]
+
+
+def test_the_headers_of_halo_and_the_compiler_are_no_sources_of_a_model(tmp_path):
+    """Or a job would be refused after an upgrade of either."""
+    (header := tmp_path / "library" / "speed.hpp").parent.mkdir()
+    header.write_text("constexpr double speed = 0.5;\n")
+    source = write_model(tmp_path, head="#include <speed.hpp>", rule="self.move_by(self.jitter(speed));")
+    env = {"CPLUS_INCLUDE_PATH": f"{header.parent}/:/:{HALO.parents[1]}/include:"}
+    lines = halo("describe", "--all-sources", source, env=env).output.splitlines()
+    assert sorted(Path(line).name for line in lines) == sorted([source.name, header.name])
