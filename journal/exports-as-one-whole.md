@@ -46,3 +46,16 @@ A first version let a whole HDF5 export without a salt go on with a salt of 0 an
 imported agents with the same seed, ids come twice ([W2](w2-ids-after-an-import.md)), and the file cannot say. A warning is no fix, so it is refused like the rest.
 
 Checked with real exports of `cortex` and `clustering` at step 50, as CSV and HDF5: all 12 of the three releases import. The four of ae355da go on to their runs' digests at step 60, and the other eight are refused there.
+
+## What a second reader found
+
+- **The checksums refused sound files.** The joined files of `--part`, and an export whose line ends a copy had changed, continued their run in ae355da and were now refused.
+  A checksum can only say that bytes differ. So the search for the files now returns a doubt, and the state's digest ends it, for one more reading that only such files pay.
+  Parts of one state are in doubt only about the files that the user has not given a name of their own.
+- An export with no agents has no cell to hold its name, and went on with fresh grids when copied alone. The header now counts there.
+- Names in another case let a field `Export` or `Kind` take the file's own column, so halo refused its own export. An exact name now wins.
+- Messages to agents that were taken out were dropped without a word, and counted as read. The import says so.
+
+**Is the column needed?** Without it, the only mark of an export is its ids, which cannot tell edited agents from those of another step (the table's third row). It stays.
+It is text, as `kind` and `id` are, so a script that drops those two by name to get a matrix must drop a third. R 4.2 and LibreOffice 7.4 keep it, and the ids, as they are.
+LibreOffice keeps 15 digits of a number, so what it saves is an edited export.

@@ -12,7 +12,7 @@
 | `_` between the halves | Python's `float` accepts that |
 | **`id_...`** | Text everywhere; 3 bytes more |
 
-Only pandas was run; the rest is from the readers' manuals. DataFrames and the names of SWC files have the same spelling, since users join them with CSV files and save them as such.
+The chosen one was run through pandas, R and LibreOffice; the rest is from the readers' manuals. DataFrames and the names of SWC files have the same spelling, since users join them with CSV files and save them as such.
 Messages about a rule keep the bare digits, which a search finds in either spelling.
 
 **Old exports** still have bare digits. If some ids of an import are bare and others plain numbers, a program has been at them, and it is refused by name.

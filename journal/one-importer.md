@@ -30,4 +30,6 @@ since the salt is taken in the pass for the digest.
 
 **Files as people save them.** 153 variants of three small files (other line ends, encodings, headers, spellings of numbers) gave no wrong state. Capitals, a leading plus, `NA`, empty rows, row numbers and CR
 are now read. Ignoring row numbers opened a hole of its own: links that meant them would have been off by one. That is refused.
+That rule and the one on [lost NaN](ids-as-text.md) were first written into the CSV reader alone. So a frame after `convert_dtypes()` or `dtype=str` got the default for each NaN, and one with
+`Unnamed: 0` got its links off by one, with no error. The readers now only note how a row was spelt, and `IdCheck` judges it for both.
 Semicolons and tabs are refused by name: libcsv does not detect a separator, and halo writes no detection of its own.

@@ -32,6 +32,7 @@ class FirstState:
     number, and a flat axis needs no column. `grids` has arrays indexed [x, y, z], or DataArrays with those
     dimensions in any order; grids that are left out start as the model says. A value that is masked, None or
     pandas's NA is left out, like an empty cell of a CSV file, and so is a voxel that is NaN.
+    Beside an id in full, a floating-point number that is left out may be a lost NaN, and is refused.
     Of a DataFrame's index, only levels called id, x, y or z are read.
     """
 

@@ -1,6 +1,7 @@
 """A file means after a round trip through pandas, a copy or a spreadsheet what it meant before."""
 
 import csv
+import itertools
 import json
 import re
 import shutil
@@ -86,7 +87,7 @@ def dish(model, tmp_path_factory):
     """A run with links, messages, a grid that differs from the model's, and a trigger that has fired."""
     folder = tmp_path_factory.mktemp("dish")
     (folder / "twig.csv").write_text(TWIG)
-    (folder / "twig.grids.csv").write_text(AIR)
+    (folder / "twig.grids.csv").write_text(AIR + "+air,1,1,0,7\n")
     words = [model, "--seed=1", "--steps", STEP, "--import", folder / "twig.csv", "--threads=1"]
     halo("run", *words, "--dir", folder / "run")
     return folder / "run"
@@ -144,6 +145,7 @@ def test_agents_may_be_taken_out_of_an_export(dish, imported, tmp_path):
     cells[cells.x != 4].to_csv(file, index=False)  # a parent, to whom messages are on their way
     edited = imported(file, step=STEP)
     assert edited.done["agents"] == len(cells) - 1
+    assert "Messages to agents that are not there are left out" in edited.errors
     assert "partial or edited" in edited.events("warning")[0]["text"]
 
 
@@ -234,6 +236,40 @@ def test_edited_agents_go_with_no_export_that_is_in_doubt(dish, imported, tmp_pa
     assert "another export than the first" in imported(tmp_path / "mixed.csv", code=2).errors
 
 
+def test_parts_may_be_joined(dish, imported, tmp_path):
+    right = digest(imported(export(dish, tmp_path / "whole/a.csv"), step=STEP))
+    parts = [export(dish, tmp_path / f"{part}.csv", f"--part={part}/2") for part in (1, 2)]
+    for ending in (".csv", ".grids.csv", ".messages.csv"):
+        first, second = (part.with_suffix(ending).read_text() for part in parts)
+        (tmp_path / f"all{ending}").write_text(first + second.partition("\n")[2])
+    assert digest(imported(tmp_path / "all.csv", step=STEP)) == right
+    shutil.copy(tmp_path / "1.provenance.json", tmp_path / "all.provenance.json")
+    assert digest(imported(tmp_path / "all.csv", step=STEP)) == right
+
+
+def test_an_export_may_get_other_line_ends(dish, imported, tmp_path):
+    right = digest(imported(file := export(dish, tmp_path / "a.csv"), step=STEP))
+    for each in tmp_path.iterdir():
+        each.write_bytes(each.read_bytes().replace(b"\n", b"\r\n"))
+    assert digest(imported(file, step=STEP)) == right
+    assert "4 of 4 voxels" in imported(file).errors
+
+
+def test_an_export_without_agents_needs_its_files_too(dish, imported, tmp_path):
+    file = export(dish, tmp_path / "export/a.csv", "--box=19.99,19.99,0,20,20,1")
+    assert "Read 0 agents" in imported(file).errors
+    assert "is not in its folder" in imported(shutil.copy(file, tmp_path), code=2).errors
+
+
+def test_a_field_may_be_a_files_own_column_in_capitals(tmp_path):
+    source = SOURCE.replace("uint64_t big = 0;", "float Export = 2; int Kind = 1, ID = 4;")
+    (model := tmp_path / "dish.cpp").write_text(source.replace("radius, big)", "radius, Export, Kind, ID)"))
+    words = [model, "--seed=1", "--steps=1", "--json"]
+    right = digest(halo("run", *words, "--threads=1", "--dir", tmp_path / "run"))
+    file = export(tmp_path / "run", tmp_path / "a.csv")
+    assert digest(halo("reference", *words, "--import", file, "--from-step=1")) == right
+
+
 @pytest.mark.parametrize("name", ["b.CSV", "b.Csv", "b.txt"])
 def test_the_grids_are_found_whatever_the_suffix(imported, tmp_path, name):
     for agents, grids in (("a.csv", AIR), (name, "voxel.0,voxel.1,value\n0,0,12.5\n1,1,\n")):
@@ -274,6 +310,39 @@ def test_swc_has_radii_and_whole_trees(dish, tmp_path):
     assert trees("halved", "--diameter-field=radius") == {root: [1, 0.75, 0.5]}
 
 
+@pytest.mark.parametrize("periodic", [False, True])
+def test_the_boxes_of_a_world_share_out_its_trees(tmp_path, periodic):
+    """Links are of any length, and some parents have died."""
+    walls = "world.walls = halo::Wall::periodic;" * periodic
+    source = SOURCE.replace("world.size = {20, 20, depth};", "world.size = {640, 20, depth};" + walls)
+    (model := tmp_path / "dish.cpp").write_text(source)
+    chains = [
+        [1, 2, 3],
+        [5, 300, 6],
+        [638, 639, 4, 30],
+        [7, 600],
+        [200, 8, 9],
+        [None, 1.5, 320],
+        [None, 100, 2],
+    ]
+    rows = ["kind,id,x,y,parent"]
+    for tree, chain in enumerate(chains, 1):
+        ids = [f"id_{0:032x}", *(f"id_{tree:016x}{point:016x}" for point in range(len(chain)))]
+        rows += [f"Cell,{ids[n + 1]},{x},1,{ids[n]}" for n, x in enumerate(chain) if x is not None]
+    (tmp_path / "a.csv").write_text("\n".join(rows))
+    run = tmp_path / "run"
+    halo("run", model, "--seed=1", "--steps=0", "--threads=1", "--import", tmp_path / "a.csv", "--dir", run)
+
+    def trees(name, *options):
+        halo("export", run, "--format=swc", "--out", tmp_path / name, *options)
+        return [(file.name, file.read_text()) for file in (tmp_path / name).iterdir()]
+
+    cuts = [0, 1.2, 4.5, 6.5, 7.5, 10, 630, 640]
+    shares = [trees(f"{low}", f"--box={low},0,0,{high},2,1") for low, high in itertools.pairwise(cuts)]
+    assert [len(share) for share in shares] == [1, 1, 1, 1, 0, 2, 1]
+    assert sorted(itertools.chain(*shares)) == sorted(trees("all"))
+
+
 def test_no_name_is_a_formula(dish, tmp_path):
     export(dish, tmp_path / "a.csv")
     halo("export", dish, "--format=observables", "--out", tmp_path / "series.csv")
@@ -285,6 +354,7 @@ def test_no_name_is_a_formula(dish, tmp_path):
 
 
 CELLS = pd.DataFrame({"x": [1.0, 2.5], "y": [4.0, 5.0]})
+EXPORTED = CELLS.assign(id=[f"id_{digit * 32}" for digit in "ab"], radius=[0.5, np.nan])
 
 
 def first_step(model, cells, grids=None, **parameters):
@@ -312,8 +382,11 @@ def test_what_is_masked_in_python_is_left_out(model):
         (CELLS.assign(parent=[0, 7]), {}, "row 1: 'parent' leads to"),
         ({"position": np.ma.masked_less([[1, 2, 0], [-9, 2, 0]], 0)}, {}, "row 1: column 'position'"),
         (CELLS, {"grids": {"+air": np.ones((1, 2, 2))}}, r"needs \(2, 2, 1\)"),
+        (EXPORTED.convert_dtypes(), {}, "row 1: column 'radius' is empty"),
+        (EXPORTED.astype(object), {}, "row 1: column 'radius' is empty"),
+        (CELLS.assign(**{"Unnamed: 0": [0, 1], "parent": [1, 0]}), {}, "call that 'id'"),
     ],
-    ids=["no_z", "numbered_twin", "nan", "rounded", "link", "masked_position", "turned_grid"],
+    ids=["no_z", "numbered_twin", "nan", "rounded", "link", "masked", "turned_grid", "na", "object", "rows"],
 )
 def test_python_is_refused_what_a_file_is(model, cells, others, advice):
     with pytest.raises(halosim.BadInput, match=advice):

@@ -26,20 +26,6 @@ bool is_tree(const std::filesystem::path& file) {
          is_hexadecimal(id.substr(id.starts_with(id_prefix) ? id_prefix.size() : 0), 32);
 }
 
-/// Leaves no parent in the roots. A joint that never had one is a soma. One whose parent has died keeps its
-/// type, and can be told only if `joints` has every agent.
-void mark_roots(Array<Joint>& joints, bool has_every_agent) {
-  std::ranges::sort(joints, {}, &Joint::id);
-  for (Joint& joint : joints) {
-    if (joint.parent == Id{} || joint.parent == joint.id) {
-      joint.parent = {};
-      joint.type = soma_type;
-    } else if (has_every_agent && !std::ranges::binary_search(joints, joint.parent, {}, &Joint::id)) {
-      joint.parent = {};
-    }
-  }
-}
-
 /// `joints` are sorted by parent.
 std::span<const Joint> children_of(const Array<Joint>& joints, Id parent) {
   return {std::ranges::lower_bound(joints, parent, {}, &Joint::parent),
@@ -54,15 +40,96 @@ std::string why_unsized(const Table& kind, const LinkFields& links) {
                            : fmt::format("has several: {}", fmt::join(names, ", "));
 }
 
-bool has_unsized_point(const Array<Joint>& joints, std::vector<const Joint*> open) {
-  while (!open.empty()) {
-    const Joint& joint = *open.back();
-    open.pop_back();
-    if (std::isnan(joint.diameter)) return true;
-    for (const Joint& child : children_of(joints, joint.id)) open.push_back(&child);
+/// The trees whose roots are in the order's box. Only agents within some margin of the box are held, and it
+/// is doubled until no tree crosses it.
+class Forest {
+ public:
+  Forest(SavedRun& run, ExportOrder order, Workers& workers)
+      : run_(run), order_(std::move(order)), workers_(workers), box_(order_.selection.box) {
+    order_.selection.box = everywhere;
+    const Box world = run.model()->domain.box();
+    const Box within = intersection(box_, world);
+    if (within.empty()) return;
+    const auto longest = [](Vec3 size) { return std::max({size.x, size.y, size.z}); };
+    double margin = std::max(longest(within.size()), longest(world.size()) / most_growth);
+    const auto is_near = [&](const Joint& joint) {
+      return run.model()->domain.near(within, {joint.position, joint.position}, margin);
+    };
+    while (!gather(is_near)) margin *= 2;
   }
-  return false;
-}
+
+  Array<Joint> joints;                         ///< sorted by parent, which is none in a root
+  std::vector<const Joint*> roots;             ///< of the trees
+  std::map<std::string, std::string> unsized;  ///< for each kind that has an agent of no known size: why
+
+  void for_each_point(const std::function<void(const Joint&)>& visit) const {
+    for (std::vector<const Joint*> open = roots; !open.empty();) {
+      const Joint& joint = *open.back();
+      open.pop_back();
+      visit(joint);
+      for (const Joint& child : children_of(joints, joint.id)) open.push_back(&child);
+    }
+  }
+
+ private:
+  static constexpr double most_growth = 256;  ///< of the margin, which bounds the number of scans
+
+  /// False if an agent that is not near is the child of a tree's point, or the parent of what seems a root.
+  bool gather(const std::function<bool(const Joint&)>& is_near) {
+    const Manifest& state = *order_.states.at(0);
+    uint64_t chosen = 0;
+    joints.clear();
+    for_each_joint(run_, state, order_, workers_, [&](const Joint& joint, const Table& kind) {
+      ++chosen;
+      if (!is_near(joint)) return;
+      joints.push_back(joint);
+      if (std::isnan(joint.diameter) && !unsized.contains(kind.name))
+        unsized[kind.name] = why_unsized(kind, order_.links);
+    });
+    const std::set<Id> dead = find_roots(chosen == state.agents);
+    if (joints.size() == chosen) return true;
+
+    std::vector<Id> points;
+    for (const Joint& root : children_of(joints, Id{})) {
+      if (box_.contains(root.position)) points.push_back(root.id);
+    }
+    for_each_point([&](const Joint& joint) { points.push_back(joint.id); });
+    std::ranges::sort(points);
+    bool is_whole = true;
+    for_each_joint(run_, state, order_, workers_, [&](const Joint& joint, const Table&) {
+      if (is_whole && !is_near(joint))
+        is_whole = !dead.contains(joint.id) && !std::ranges::binary_search(points, joint.parent);
+    });
+    return is_whole;
+  }
+
+  /// A joint that never had a parent is a soma. One whose parent has died keeps its type, and can be told
+  /// only if no kind is left out. Returns the parents that were taken for dead.
+  std::set<Id> find_roots(bool has_every_kind) {
+    std::set<Id> dead;
+    std::ranges::sort(joints, {}, &Joint::id);
+    for (Joint& joint : joints) {
+      if (joint.parent == Id{} || joint.parent == joint.id) {
+        joint.parent = {};
+        joint.type = soma_type;
+      } else if (has_every_kind && box_.contains(joint.position) &&
+                 !std::ranges::binary_search(joints, joint.parent, {}, &Joint::id)) {
+        dead.insert(std::exchange(joint.parent, {}));
+      }
+    }
+    std::ranges::sort(joints, {}, [](const Joint& joint) { return std::pair(joint.parent, joint.id); });
+    roots.clear();
+    for (const Joint& root : children_of(joints, Id{})) {
+      if (box_.contains(root.position) && !children_of(joints, root.id).empty()) roots.push_back(&root);
+    }
+    return dead;
+  }
+
+  SavedRun& run_;
+  ExportOrder order_;
+  Workers& workers_;
+  Box box_;
+};
 
 /// Lists a tree depth first. It is unwrapped at periodic walls, so it may reach outside the world.
 std::string swc_of(const Array<Joint>& joints, const Joint& root, const Domain& domain) {
@@ -97,25 +164,14 @@ Written export_swc(SavedRun& run, const ExportOrder& order, Workers& workers) {
     throw BadInput("--part and --sample would cut trees apart; --box chooses whole trees, by their roots");
   }
   const Manifest& state = *order.states.at(0);
-  Array<Joint> joints;
-  std::map<std::string, std::string> unsized;  // for each kind with such an agent: why
-  ExportOrder whole_world = order;             // A tree may reach anywhere.
-  whole_world.selection.box = everywhere;
-  for_each_joint(run, state, whole_world, workers, [&](const Joint& joint, const Table& kind) {
-    joints.push_back(joint);
-    if (std::isnan(joint.diameter) && !unsized.contains(kind.name))
-      unsized[kind.name] = why_unsized(kind, order.links);
-  });
-  mark_roots(joints, joints.size() == state.agents);
-  std::ranges::sort(joints, {}, [](const Joint& joint) { return std::pair(joint.parent, joint.id); });
-  std::vector<const Joint*> roots;
-  for (const Joint& root : children_of(joints, Id{})) {
-    if (order.selection.box.contains(root.position) && !children_of(joints, root.id).empty())
-      roots.push_back(&root);
-  }
-  if (!unsized.empty() && has_unsized_point(joints, roots)) {
+  const Forest forest(run, order, workers);
+  const std::vector<const Joint*>& roots = forest.roots;
+  bool has_unsized_point = false;
+  if (!forest.unsized.empty())
+    forest.for_each_point([&](const Joint& joint) { has_unsized_point |= std::isnan(joint.diameter); });
+  if (has_unsized_point) {
     std::string reasons;
-    for (const auto& [kind, why] : unsized) reasons += fmt::format("{} {}. ", kind, why);
+    for (const auto& [kind, why] : forest.unsized) reasons += fmt::format("{} {}. ", kind, why);
     throw BadInput(
         "SWC needs a radius for every point. " + reasons +
         "Give --diameter-field or --radius-field, or one --diameter for the kinds without such a field");
@@ -138,7 +194,7 @@ Written export_swc(SavedRun& run, const ExportOrder& order, Workers& workers) {
     OutputFile& file = files[index].emplace(order.out / (text_of_id(roots[index]->id) + ".swc"));
     file.write(fmt::format("# halo: {}, seed {}, step {}\n", run.definition().model_name(),
                            run.definition().seed(), state.id.step));
-    file.write(swc_of(joints, *roots[index], model.domain));
+    file.write(swc_of(forest.joints, *roots[index], model.domain));
     pending[index] = &file.close();
   });
   PendingPath::make_way(pending, pending);  // so that no tree is ever found beside one of another step

@@ -39,11 +39,13 @@ bool is_needed(const World& world, const Table& table, const Column& column) {
 }  // namespace
 
 void Target::read(std::string_view text, size_t index, std::byte* row, Spelling& spelling) const {
+  std::byte* const value = row + field.offset + index * (field.bytes / field.count);
   if (is_gap(text) && takes_gaps) {
     spelling.has_gap = true;
+    const bool is_float = field.scalar == Scalar::f32 || field.scalar == Scalar::f64;
+    if (is_float && !std::isnan(number_in(field.scalar, value))) spelling.float_gap = value - row;
     return;
   }
-  std::byte* const value = row + field.offset + index * (field.bytes / field.count);
   if (!parse_scalar(text, field.scalar, value)) {
     throw BadInput(fmt::format("column '{}' must be {}, not '{}'{}", field.name,
                                describe_scalar(field.scalar), printable(text),

@@ -28,19 +28,10 @@ std::vector<fs::path> names_of(const fs::path& path) {
 
 /// `path` itself first. A table's text may be called .csv, .tsv or .txt, in any case.
 std::vector<fs::path> with_any_suffix(const fs::path& path) {
-  std::vector<fs::path> paths{path};
   const std::string own = boost::to_lower_copy(path.extension().string());
-  if (own != ".csv" && own != ".tsv" && own != ".txt") return paths;
-  for (const std::string& suffix : {own, std::string(".csv")}) {
-    for (unsigned capitals = 0; capitals < 8; ++capitals) {
-      std::string spelt = suffix;
-      for (size_t letter = 0; letter < 3; ++letter) {
-        if ((capitals >> letter & 1) != 0) spelt[letter + 1] += 'A' - 'a';
-      }
-      paths.push_back(fs::path(path).replace_extension(spelt));
-    }
-  }
-  return paths;
+  if (own != ".csv" && own != ".tsv" && own != ".txt") return {path};
+  const auto with = [&](const std::string& suffix) { return fs::path(path).replace_extension(suffix); };
+  return {path, with(own), with(boost::to_upper_copy(own)), with(".csv"), with(".CSV")};
 }
 
 /// The file that is `named_after` the agents' file, or after the one that it leads to.
@@ -84,53 +75,39 @@ std::map<fs::path, Provenance> exports_beside(const fs::path& agents, const std:
   return found;
 }
 
-/// The provenance of agents that were saved under another name than their export's.
-std::optional<File> find_export(const File& agents, const std::string& export_name, Incomplete incomplete) {
-  const std::map<fs::path, Provenance> found = exports_beside(agents.path, export_name);
-  if (found.empty()) return std::nullopt;
-  for (const auto& [path, provenance] : found) {
-    if (provenance.checksum_of(Group::agents) == agents.checksum) return File{path, checksum_of_file(path)};
-  }
-  const auto& [first_path, first] = *found.begin();
-  for (const auto& [path, other] : found) {
-    if (other.checksum_of(Group::grids) == first.checksum_of(Group::grids) &&
-        other.checksum_of(Group::messages) == first.checksum_of(Group::messages))
-      continue;
-    refuse_unless_as_is(
-        incomplete,
-        fmt::format(
-            "the agents of {} may belong to {} or to {}, whose grids or messages differ. Move them to "
-            "a folder with only their own export",
-            agents.path.string(), first_path.string(), path.string()));
-    return std::nullopt;
-  }
-  return File{first_path, checksum_of_file(first_path)};
-}
-
 class Finder {
  public:
-  Finder(const World& world, CsvFiles& files, Incomplete incomplete)
+  Finder(const World& world, CsvFiles& files)
       : world_(world),
         files_(files),
-        incomplete_(incomplete),
         agents_(files.tables.at(Group::agents)),
         head_(peek_at_csv({Group::agents, agents_.path, open_input(agents_.path)})) {}
 
   void find_all() {
-    find_provenance();
+    const std::optional<File> own = find_beside(agents_.path, provenance_beside);
     for (const Group group : {Group::messages, Group::grids}) {
-      if (!tables_of(world_, group).empty()) find_table(group);
+      if (tables_of(world_, group).empty()) continue;
+      const std::optional<File> file =
+          find_beside(agents_.path, [group](const fs::path& name) { return beside(name, name_of(group)); });
+      if (file) files_.tables.emplace(group, *file);
+      // Every export has a provenance, so a file that is named after agents without one is the user's own.
+      if (!file || own) groups_.push_back(group);
     }
-    check_export_without_list();
-    if (incomplete_ == Incomplete::refuse) files_.export_name = head_.export_name;
+    find_provenance(own);
+    if (files_.provenance && !files_.provenance->files.empty()) {
+      for (const Group group : groups_) take_listed(group);
+    } else {
+      check_export_without_list();
+    }
+    files_.export_name = head_.export_name;
     const std::string exported = files_.provenance ? files_.provenance->checksum_of(Group::agents) : "";
     files_.are_agents_edited = !exported.empty() && exported != agents_.checksum;
   }
 
  private:
   template <class... Values>
-  void refuse(fmt::format_string<Values...> reason, Values&&... values) const {
-    refuse_unless_as_is(incomplete_, fmt::format(reason, std::forward<Values>(values)...));
+  void doubt(fmt::format_string<Values...> reason, Values&&... values) {
+    if (files_.doubt.empty()) files_.doubt = fmt::format(reason, std::forward<Values>(values)...);
   }
 
   void take_provenance(const std::optional<File>& file) {
@@ -138,86 +115,97 @@ class Finder {
     files_.provenance = file ? std::optional(read_provenance(file->path)) : std::nullopt;
   }
 
-  void find_provenance() {
-    const std::optional<File> own = find_beside(agents_.path, provenance_beside);
-    has_own_provenance_ = own.has_value();
+  void find_provenance(const std::optional<File>& own) {
     take_provenance(own);
-    if (head_.export_name.empty() || (own && files_.provenance->export_name == head_.export_name)) return;
-    take_provenance(find_export(agents_, head_.export_name, incomplete_));
+    if (own && (head_.export_name.empty() || files_.provenance->export_name == head_.export_name)) return;
+    if (head_.export_name.empty() && !head_.is_empty_export) return;
+    take_provenance(std::nullopt);
+    if (!head_.export_name.empty()) find_export();
     if (files_.provenance) return;
     if (own) {
-      refuse("{} is of another export than {}. Copy all the files of one export", own->path.string(),
-             agents_.path.string());
+      doubt("{} is of another export than {}. Copy all the files of one export", own->path.string(),
+            agents_.path.string());
     } else if (!world_.grids.empty() || !world_.messages.empty()) {
-      refuse(
+      doubt(
           "{} is a part of an export whose provenance, NAME.provenance.json, is not in its folder. Copy all "
           "the export's files there, or drop the column 'export' to make these agents a file of your own",
           agents_.path.string());
     }
   }
 
-  void find_table(Group group) {
-    std::optional<File> file =
-        find_beside(agents_.path, [group](const fs::path& name) { return beside(name, name_of(group)); });
-    // Every export has a provenance, so a file that is named after agents without one is the user's own.
-    const bool is_users_own = file && !has_own_provenance_;
-    if (files_.provenance && !files_.provenance->files.empty() && !is_users_own) {
-      const fs::path& list = files_.provenance_file->path;
-      const auto listed = files_.provenance->files.find(group);
-      if (listed == files_.provenance->files.end()) {
-        if (file && !head_.export_name.empty())
-          refuse("{} is not among the files that {} lists. Remove it", file->path.string(), list.string());
-      } else {
-        const fs::path path = list.parent_path() / listed->second.name;
-        if (!file && is_there(path)) file = File{path, checksum_of_file(path)};
-        if (!file) {
-          refuse("{} is missing, which {} lists as the {} of this export. Copy it there", path.string(),
-                 list.string(), name_of(group));
-        } else if (file->checksum != listed->second.checksum) {
-          refuse(
-              "{} is not the file that {} lists: it is of another export, cut short or edited. Copy it again",
-              file->path.string(), list.string());
-        }
+  /// For agents that were saved under another name than their export's.
+  void find_export() {
+    const std::map<fs::path, Provenance> found = exports_beside(agents_.path, head_.export_name);
+    if (found.empty()) return;
+    const auto same = std::ranges::find_if(
+        found, [&](const auto& one) { return one.second.checksum_of(Group::agents) == agents_.checksum; });
+    const auto& [path, chosen] = same == found.end() ? *found.begin() : *same;
+    take_provenance(File{path, checksum_of_file(path)});
+    if (same != found.end()) return;
+    for (const auto& [other_path, other] : found) {
+      for (const Group group : groups_) {
+        if (chosen.checksum_of(group) == other.checksum_of(group)) continue;
+        doubt(
+            "the agents of {} may belong to {} or to {}, whose {} differ. Move them to a folder with only "
+            "their own export, or put theirs in {}",
+            agents_.path.string(), path.string(), other_path.string(), name_of(group),
+            beside(agents_.path, name_of(group)).string());
+        files_.provenance->files.erase(group);
       }
     }
-    if (file) files_.tables.emplace(group, *file);
+  }
+
+  void take_listed(Group group) {
+    const fs::path& list = files_.provenance_file->path;
+    const auto listed = files_.provenance->files.find(group);
+    auto file = files_.tables.find(group);
+    if (listed == files_.provenance->files.end()) {
+      if (file != files_.tables.end() && !head_.export_name.empty())
+        doubt("{} is not among the files that {} lists. Remove it", file->second.path.string(),
+              list.string());
+      return;
+    }
+    const fs::path path = list.parent_path() / listed->second.name;
+    if (file == files_.tables.end() && is_there(path))
+      file = files_.tables.emplace(group, File{path, checksum_of_file(path)}).first;
+    if (file == files_.tables.end()) {
+      doubt("{} is missing, which {} lists as the {} of this export. Copy it there", path.string(),
+            list.string(), name_of(group));
+    } else if (file->second.checksum != listed->second.checksum) {
+      doubt("{} is not the file that {} lists: it is of another export, cut short or edited. Copy it again",
+            file->second.path.string(), list.string());
+    }
   }
 
   /// Earlier releases listed no files. They wrote ids as bare digits, always the grids, and the messages
   /// unless kinds or a sample were chosen.
-  void check_export_without_list() const {
-    if (files_.provenance && !files_.provenance->files.empty()) return;
+  void check_export_without_list() {
     if (files_.provenance && head_.first_id == IdSpelling::number) {
-      refuse("{} has plain numbers for ids, but the export that {} is of had 32 hexadecimal digits. {}",
-             agents_.path.string(), files_.provenance_file->path.string(), advice_on_bare_ids);
+      doubt("{} has plain numbers for ids, but the export that {} is of had 32 hexadecimal digits. {}",
+            agents_.path.string(), files_.provenance_file->path.string(), advice_on_bare_ids);
     }
     if (head_.first_id != IdSpelling::bare) return;
     const bool is_alone = files_.tables.size() == 1 && !files_.provenance;
     const bool lacks_grids = !world_.grids.empty() && !files_.tables.contains(Group::grids);
     if (!lacks_grids && (!is_alone || world_.messages.empty())) return;
     const char* const lacking = name_of(lacks_grids ? Group::grids : Group::messages);
-    refuse("{} has the ids of an export, and this model has {}, but there is no {}. Copy that file there",
-           agents_.path.string(), lacking, beside(agents_.path, lacking).string());
+    doubt("{} has the ids of an export, and this model has {}, but there is no {}. Copy that file there",
+          agents_.path.string(), lacking, beside(agents_.path, lacking).string());
   }
 
   const World& world_;
   CsvFiles& files_;
-  Incomplete incomplete_;
   File agents_;
   CsvHead head_;
-  bool has_own_provenance_ = false;  ///< one is named after the agents, be it stale or not
+  std::vector<Group>
+      groups_;  ///< those of the model, besides agents, for which the user has no file of their own
 };
 
 }  // namespace
 
-void refuse_unless_as_is(Incomplete incomplete, const std::string& reason) {
-  if (incomplete == Incomplete::take_as_is) return;
-  throw BadInput(reason + ". Or give --as-is, to start a run of its own from the files as they are");
-}
-
-CsvFiles::CsvFiles(const World& world, const fs::path& agents, Incomplete incomplete)
+CsvFiles::CsvFiles(const World& world, const fs::path& agents)
     : tables{{Group::agents, {agents, checksum_of_file(agents)}}} {
-  Finder(world, *this, incomplete).find_all();
+  Finder(world, *this).find_all();
 }
 
 std::vector<CsvInput> CsvFiles::open() const {

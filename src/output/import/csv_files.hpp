@@ -12,12 +12,6 @@
 
 namespace halo {
 
-/// What to do with files that are not one whole export.
-enum class Incomplete : uint8_t { refuse, take_as_is };
-
-/// Throws BadInput with `reason`, and names the option that overrides it, unless the files are taken as is.
-void refuse_unless_as_is(Incomplete incomplete, const std::string& reason);
-
 struct CsvFiles {
   struct File {
     std::filesystem::path path;
@@ -25,7 +19,7 @@ struct CsvFiles {
   };
 
   /// Looks only for the groups that `world` has. Throws BadInput.
-  CsvFiles(const World& world, const std::filesystem::path& agents, Incomplete incomplete);
+  CsvFiles(const World& world, const std::filesystem::path& agents);
 
   /// In the order of RowSource.
   std::vector<CsvInput> open() const;
@@ -35,6 +29,8 @@ struct CsvFiles {
   std::optional<Provenance> provenance;
   std::string export_name;  ///< that all agents must have, if they have one; empty if that is not checked
   bool are_agents_edited = false;  ///< since the export that `provenance` lists
+  /// Why these may not be the files of one export, and what to do; empty if there is no reason.
+  std::string doubt;
 };
 
 /// Both throw BadInput if the file cannot be read.

@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include <boost/algorithm/string/predicate.hpp>
-#include <cmath>
 #include <set>
 
 #include "output/import/row_source.hpp"
@@ -30,10 +29,7 @@ class CsvReader {
   }
 
   /// The place of a cell in this record, or else the number of cells.
-  size_t place_of(std::string_view name) const {
-    const auto is_it = [&](const std::string& cell) { return boost::iequals(cell, name); };
-    return std::ranges::find_if(cells(), is_it) - cells().begin();
-  }
+  size_t place_of(std::string_view name) const { return std::ranges::find(cells(), name) - cells().begin(); }
 
   std::span<const std::string> cells() const { return std::span(cells_).first(count_); }
   uint64_t line() const { return line_; }
@@ -147,21 +143,21 @@ class Sheet {
       throw BadInput("add a column 'kind', with one of " + kind_names());
   }
 
-  /// A name that any kind spells so is no other kind's name in another case.
+  /// A name that is spelt as any kind's column, or as the file's own, is no other name in another case.
   Role match_column(const std::string& name) {
-    bool is_exact = false, is_known = false;
+    bool is_exact = name == "kind" || name == export_column, is_known = false;
     for (Kind& kind : kinds_) {
       const std::optional<Target>& target = kind.targets.emplace_back(kind.columns.column(name));
-      is_known |= target.has_value();
       is_exact |= target && target->field.name == name;
     }
     for (Kind& kind : kinds_) {
       std::optional<Target>& target = kind.targets.back();
       if (is_exact && target && target->field.name != name) target.reset();
+      is_known |= target.has_value();
     }
     if (is_known) return Role::field;
     if (boost::iequals(name, "kind")) return Role::kind;
-    if (boost::iequals(name, export_column)) return Role::export_name;
+    if (name == export_column) return Role::export_name;
     if (is_index_column(name)) return Role::ignored;
     std::set<std::string> known{"kind"};
     for (const Kind& kind : kinds_) {
@@ -184,6 +180,7 @@ class Sheet {
     row_.append(kind.default_row);
     if (kind.is_numbered) store(row_.data(), Id{0, ++rows_});
     row.spelling.has_numbered_id = kind.is_numbered;
+    row.spelling.has_row_number = kind.is_numbered && std::ranges::count(roles_, Role::ignored) != 0;
     for (size_t index = 0; index < cells.size(); ++index) {
       const std::string& text = cells[index];
       if (const std::optional<Target>& target = kind.targets[index]) {
@@ -199,26 +196,8 @@ class Sheet {
             "this agent is of another export than the first. To mix exports, drop the column 'export'");
       }
     }
-    if (row.spelling.has_gap && !row.spelling.has_numbered_id) refuse_lost_nan(kind, cells);
-    if (kind.is_numbered && row.spelling.has_numbered_link && std::ranges::count(roles_, Role::ignored) != 0)
-      throw BadInput(
-          "its links may mean the row numbers in the column without a name; call that 'id', or drop it");
     row.table = kind.table;
     row.bytes = row_;
-  }
-
-  /// An export leaves none of an agent's own cells empty, but pandas and R write its NaN so.
-  void refuse_lost_nan(const Kind& kind, std::span<const std::string> cells) const {
-    for (size_t index = 0; index < cells.size(); ++index) {
-      if (!kind.targets[index] || !is_gap(cells[index]) || kind.table->group == Table::Group::grids) continue;
-      const Field& field = kind.targets[index]->field;
-      if (field.scalar != Scalar::f32 && field.scalar != Scalar::f64) continue;
-      if (std::isnan(number_in(field.scalar, &kind.default_row[field.offset]))) continue;
-      throw BadInput(fmt::format(
-          "column '{}' is empty, which in an exported agent may stand for NaN or for the default. Write the "
-          "value; pandas writes NaN with na_rep=\"nan\"",
-          names_[index]));
-    }
   }
 
   const Kind& kind_of(std::span<const std::string> cells) const {
@@ -276,12 +255,16 @@ CsvHead peek_at_csv(CsvInput input) {
   if (!reader.next()) return head;
   const size_t columns = reader.cells().size(), id = reader.place_of("id");
   const size_t export_name = reader.place_of(export_column);
+  bool has_row = reader.next();
+  head.is_empty_export = export_name < columns && !has_row;
   // Agents that a user has added have no export's name.
-  while (head.export_name.empty() && reader.next() && reader.cells().size() == columns) {
+  for (; has_row && reader.cells().size() == columns; has_row = reader.next()) {
     if (id < columns && !head.first_id) head.first_id = spelling_of_id(reader.cells()[id]);
     if (export_name == columns) break;
-    if (const std::string& text = reader.cells()[export_name]; !is_gap(text) && text != "nan")
+    if (const std::string& text = reader.cells()[export_name]; !is_gap(text) && text != "nan") {
       head.export_name = text;
+      break;
+    }
   }
   return head;
 }

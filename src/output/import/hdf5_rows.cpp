@@ -79,6 +79,7 @@ class Hdf5Reader {
     std::vector<Source> sources;
     uint64_t rows = 0, next = 0;  ///< of a grid: planes
     bool numbered = false;        ///< there are no ids, so agents get 1, 2, 3 and so on
+    bool has_index = false;       ///< a dataset holds the row numbers of pandas or R
   };
 
   [[noreturn]] void fail(const std::string& what) const {
@@ -131,6 +132,7 @@ class Hdf5Reader {
     Input input{&table};
     std::vector<Target> given;
     for (const std::string& name : group.names()) {
+      input.has_index |= is_index_column(name);
       if (name == export_column || is_index_column(name)) continue;
       place_ = fmt::format("{}/{}", path_of(table), name);
       std::optional<Target> target = columns.whole_field(name);
@@ -258,7 +260,9 @@ class Hdf5Reader {
   void read_rows(Input& input, const Take& take) {
     const Table& table = *input.table;
     const uint64_t count = std::min(input.rows - input.next, batch_bytes / table.row_bytes + 1);
-    Batch batch{table, input.next, {}, std::vector(count, Spelling{.has_numbered_id = input.numbered})};
+    const Spelling spelling{.has_numbered_id = input.numbered,
+                            .has_row_number = input.numbered && input.has_index};
+    Batch batch{table, input.next, {}, std::vector(count, spelling)};
     Bytes row = tables_.default_row(table);
     for (uint64_t index = 0; index < count; ++index) {
       if (input.numbered) store(row.data(), Id{0, ++numbered_agents_});

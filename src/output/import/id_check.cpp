@@ -16,7 +16,15 @@ void IdCheck::add(const RowSource::Row& row) {
         fmt::format("{}: an id is a plain number or is left out, while {} has one of 32 digits. {}",
                     where(*first_numbered_), where(*first_bare_), advice_on_bare_ids));
   }
-  if (row.table->group != Table::Group::agents) return;
+  const bool is_agent = row.table->group == Table::Group::agents;
+  const bool is_exported = !(is_agent ? spelling.has_numbered_id : spelling.has_numbered_link);
+  if (spelling.float_gap != 0 && is_exported) refuse_lost_nan(here, spelling.float_gap);
+  if (!is_agent) return;
+  if (spelling.has_row_number && spelling.has_numbered_link) {
+    throw BadInput(
+        where(here) +
+        ": its links may mean the row numbers in the column without a name; call that 'id', or drop it");
+  }
   const Id id = load<AgentHead>(row.bytes.data()).id;
   if (!id) {
     throw BadInput(where(here) +
@@ -57,6 +65,15 @@ void IdCheck::finish() && {
   }
   throw BadInput(
       fmt::format("{}: id {} is also that of {}", where(second), to_string(first.id), where(first)));
+}
+
+/// An export leaves none of a row's own cells empty, but pandas and R take its NaN for a gap.
+void IdCheck::refuse_lost_nan(const Place& place, size_t offset) const {
+  const std::vector<Column> columns = columns_of(*place.table);
+  throw BadInput(fmt::format(
+      "{}: column '{}' is empty, which beside an exported id may stand for NaN or for the default. Write the "
+      "value; pandas keeps NaN with to_csv(na_rep=\"nan\"), and in a column of the type float",
+      where(place), std::ranges::find(columns, offset, &Column::offset)->name));
 }
 
 void IdCheck::refuse_link(const Place& link, std::string_view why) const {

@@ -23,6 +23,7 @@ class IdCheck {
 
   void add_links(const RowSource::Row& row);
   std::string where(const Place& place) const { return source_.where(*place.table, place.number); }
+  [[noreturn]] void refuse_lost_nan(const Place& place, size_t offset) const;
   [[noreturn]] void refuse_link(const Place& link, std::string_view why) const;
 
   const RowSource& source_;

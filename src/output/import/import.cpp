@@ -45,6 +45,11 @@ ParcelMaker::Strays strays_of(const InputFiles& files) {
   return files.are_agents_edited() ? ParcelMaker::Strays::drop : ParcelMaker::Strays::refuse;
 }
 
+void refuse_unless_as_is(Incomplete incomplete, const std::string& reason) {
+  if (incomplete == Incomplete::take_as_is) return;
+  throw BadInput(reason + ". Or give --as-is, to start a run of its own from the files as they are");
+}
+
 /// For a run that starts at a later step than 0 from files that are not the whole state of that step. Returns
 /// a warning if the user can have meant that, and otherwise throws BadInput, unless they are taken as is.
 std::string explain_new_start(const World& world, const InputFiles& files, const Survey& survey,
@@ -173,12 +178,26 @@ std::string digest_of(const World& world, const std::function<Bytes()>& next_par
   return digest.hex();
 }
 
+/// Whether the files hold the state of their provenance, however they have been spelt, split or joined.
+bool hold_exported_state(const ModelPtr& model, const std::shared_ptr<const InputFiles>& files) {
+  const std::optional<Provenance>& origin = files->provenance();
+  if (!origin || !origin->salt) return false;
+  try {
+    const auto parcels = with_globals(model, origin->globals_in(model->world), parcels_of(model, files));
+    return origin->digest == digest_of(model->world, parcels);
+  } catch (const BadInput&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 Import import_file(const ModelPtr& model, const fs::path& path, uint64_t seed, uint64_t step,
                    Incomplete incomplete) {
   const World& world = model->world;
   const auto files = std::make_shared<const InputFiles>(model, path, incomplete);
+  if (!files->doubt().empty() && incomplete == Incomplete::refuse && !hold_exported_state(model, files))
+    refuse_unless_as_is(incomplete, files->doubt());
   const std::optional<Provenance>& origin = files->provenance();
   const bool of_this_step = origin && origin->step == step;
   Import import{.hash = files->hash(), .meter_reach = origin ? origin->meter_reach : 0};

@@ -30,7 +30,8 @@ InputFiles::InputFiles(const ModelPtr& model, const std::filesystem::path& path,
     files_.push_back({path, checksum_of_file(path)});
     provenance_ = hdf5_provenance(path);
   } else {
-    csv_.emplace(model->world, path, incomplete);
+    csv_.emplace(model->world, path);
+    if (incomplete == Incomplete::take_as_is) csv_->export_name.clear();
     for (const Group group : reading_order) {
       if (csv_->tables.contains(group)) files_.push_back(csv_->tables.at(group));
     }
@@ -75,6 +76,8 @@ std::string InputFiles::describe(const Counts& counts) const {
     text += fmt::format(", {} of {} voxels{}", count(Group::grids), voxels, from(Group::grids));
   text += '.';
   if (count(Group::grids) < voxels) text += " The other voxels have the model's first values.";
+  if (are_agents_edited() && count(Group::messages) != 0)
+    text += " Messages to agents that are not there are left out.";
   if (counts.agents_with_gaps != 0)
     text +=
         fmt::format(" {} agents have empty cells, which take the model's defaults.", counts.agents_with_gaps);

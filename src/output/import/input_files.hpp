@@ -5,6 +5,9 @@
 
 namespace halo {
 
+/// What to do with files that are not one whole export.
+enum class Incomplete : uint8_t { refuse, take_as_is };
+
 class InputFiles {
  public:
   /// Throws BadInput.
@@ -16,6 +19,8 @@ class InputFiles {
   bool belong_together() const {
     return provenance_ && provenance_->salt && (!csv_ || !provenance_->files.empty());
   }
+  /// As in CsvFiles.
+  std::string doubt() const { return csv_ ? csv_->doubt : ""; }
   bool are_agents_edited() const { return csv_ && csv_->are_agents_edited; }
   /// Of the contents of all files.
   const std::string& hash() const { return hash_; }

@@ -53,6 +53,7 @@ struct CsvInput {
 
 /// What the first rows of a file of agents tell of its origin.
 struct CsvHead {
+  bool is_empty_export = false;  ///< it has the export_column, and no row
   std::string export_name;
   std::optional<IdSpelling> first_id;
 };
