@@ -27,6 +27,15 @@ announced. `status` counts a node's older copies until it is retired: the node i
 **Seats.** The anchor carries the table's keys. A node that hears no coordinator for 15 s already asked the witnesses who leads. It now sends its key too, and they answer from their
 entries. That one question replaces the steward's dismissal, and also works while the keepers' record is stale.
 
+**Measured.** Six real nodes step `cortex` with a save every 100 steps, while one is drained and replaced about every 4 s, for 40 s. `status` is asked every 1.5 s. One run each, on a busy machine:
+
+| | Steps announced with 2 copies | `status` said 2, 1, 0 copies | A drain took |
+| --- | --- | --- | --- |
+| ae355da | 55 | 8, 16, 2 times | 7 to 11 s |
+| The table | 55 | 25, 0, 0 times | 3 to 18 s |
+
+The run with the table drained its coordinator three times, and each successor waits for nodes to stop arriving. The times are too few to compare.
+
 ## Options that lost
 
 | | |

@@ -65,7 +65,8 @@ void merge(NodeTable& table, const NodeTable& other) {
   std::ranges::sort(rows, std::greater(), [](const Row& row) {
     return std::tuple(row.folder(), row.state(), row.serial(), row.name());
   });
-  rows.erase(std::ranges::unique(rows, {}, &Row::folder).begin(), rows.end());
+  const auto of_one_folder = [](const Row& a, const Row& b) { return a.folder() == b.folder(); };
+  rows.erase(std::unique(rows.begin(), rows.end(), of_one_folder), rows.end());
   std::ranges::stable_sort(rows, std::greater(), &Row::serial);
   rows.resize(std::min<size_t>(rows.size(), most_node_rows));
   std::ranges::sort(rows, {}, &Row::folder);

@@ -403,7 +403,7 @@ class DrainThatWaitsForMemory : public Resizing {
 
   bool goes_on_waiting() {
     cluster->await([&] { return draining == 0 || told->progress > step + 80; });
-    return draining == 1;
+    return draining == 1 && agents_on(*leaver) > 3000;
   }
 
   void expect_end_with_another_machine() {
@@ -491,6 +491,12 @@ TEST_F(Resizing, ADrainingNodeThatRestartsStepsAgainWhileTheRunNeedsItsMemory) {
 TEST_F(DrainThatWaitsForMemory, GoesOnWaitingAfterASecondFaultJustAfterARollback) {
   other->restart();
   cluster->await([&] { return !told->rollbacks.empty(); });
+  bool has_stepped = false;
+  cluster->world.on_send = [&](sim::Machine&, const Address&, Lane lane, ByteView message) {
+    has_stepped |= lane == Lane::halo && peek_frame(message).step == 3;
+  };
+  cluster->await([&] { return has_stepped; });
+  cluster->world.on_send = nullptr;
   other->restart();
   EXPECT_TRUE(goes_on_waiting());
 }
@@ -509,18 +515,22 @@ TEST_F(DrainThatWaitsForMemory, GoesOnWaitingAfterAFaultThatNoLostNodeExplains) 
   expect_end_with_another_machine();
 }
 
-TEST_F(Resizing, ADrainThatBeginsDuringARecoveryWaitsForMemory) {
-  begin(3, tissue(400), {.memory_limit_bytes = 8 << 20});
+TEST_F(Resizing, ADrainThatBeginsDuringAnotherNodesSetupWaitsForMemory) {
+  cluster.emplace(3, NodeOptions{.memory_limit_bytes = 8 << 20});
   const std::vector<sim::Machine*> followers = cluster->followers();
-  for (sim::Machine* machine : followers) machine->faults.lag[static_cast<size_t>(Lane::halo)] = 2s;
+  cluster->options.run_load = [](const Loop::Task&, const Loop::Task&) {};
   followers[1]->restart();
-  cluster->await([&] { return !told->rollbacks.empty(); });
+  cluster->world.run_for(10s);
+  cluster->submit(tissue(400));
+  told = &cluster->watch();
+  cluster->world.run_for(10s);
   start_draining({followers[0]});
-  cluster->world.run_for(500ms);
+  cluster->world.run_for(10s);
+  cluster->options.run_load = {};
   followers[1]->restart();
-  for (sim::Machine* machine : followers) machine->faults = {};
   cluster->await([&] { return draining == 0 || told->progress > 80; });
   EXPECT_EQ(draining, 1);
+  EXPECT_GT(agents_on(*followers[0]), 3000);
 }
 
 TEST_F(Resizing, ADrainOfTheCoordinatorGoesOnWaitingWhenTheRunOutgrowsAllNodes) {
