@@ -44,6 +44,17 @@ Not chosen: storing the preprocessed text, which holds the old `abi.hpp` and the
 `-frewrite-includes`, which differ between the compilers, and leave the user nothing to edit. Nor were the files of a CMake project
 joined into one: a macro of one would reach into the next. Each is compiled by itself, as before.
 
+What it costs, on a busy machine, ae355da against this:
+
+| | Before | After |
+| --- | --- | --- |
+| `describe` of a small model that is in the cache, three times | 0.51, 0.53, 0.54 s | 0.55, 0.61, 0.44 s |
+| `run` of one step, with a header of 10 MB of digits | 6.8 s | 8.0 s |
+| Its `model.so` | 0.3 MB | 4.9 MB |
+| `verify` of that run | 0.03 s | 0.07 s |
+
+A blob holds 48 MB, so the sources and the plug-in together must compress to that.
+
 ## Going on in another release
 
 A cluster's run could have gone on as a new run, `--from` the old. It would have lost its number, its history and its kept steps. So there is
@@ -52,7 +63,8 @@ by run only after a successful load, which a plug-in of another release never ha
 the nodes refuse it, and the next `resume` replaces it again. Local runs use the same request.
 
 "Results may differ" is said only with a reason: a counter that rises when a release changes an answer, another compiler, or other shipped
-sources. A warning at every upgrade would soon be ignored.
+sources. A warning at every upgrade would soon be ignored. The first version of it fired for every CMake project, since g++ begins its
+`--version` with the name by which it was called.
 
 The test's other release is a copy of the program with another version in its bytes. That makes real folders, archives and clusters in
 a second, where a second build would take minutes.

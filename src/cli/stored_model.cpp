@@ -8,6 +8,7 @@
 #include "model/description.hpp"
 #include "model/load.hpp"
 #include "model/rebuild.hpp"
+#include "model/resolve.hpp"
 #include "model/schema.hpp"
 #include "model/sources.hpp"
 #include "output/tables/table.hpp"
@@ -96,6 +97,9 @@ void tell_if_results_may_differ(const stored::Description& description, const Bu
 BuiltModel rebuild(const stored::Description& description, const std::string& how_to_name,
                    Reporter& reporter) {
   std::string obstacle = "the run has not stored all that it takes to build it again";
+  for (const stored::File& file : description.source().files()) {
+    if (is_source(file.path())) obstacle += fmt::format(". It was built from {}", file.path());
+  }
   try {
     if (can_rebuild(description.source())) {
       BuiltModel built = rebuild_model(description.source());

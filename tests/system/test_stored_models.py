@@ -3,11 +3,12 @@
 import json
 import shutil
 import subprocess
+import tomllib
 
 import pytest
 
 import halosim
-from harness import BUILD, HALO, Scenario, halo, reference, run
+from harness import BUILD, HALO, ROOT, Scenario, halo, reference, run
 from test_plain_build import build_with_cmake
 
 VERSION = halo("--version").output.split()[1]
@@ -62,6 +63,11 @@ def earlier(tmp_path_factory):
     program.chmod(0o755)
     yield program
     program.unlink()
+
+
+def test_the_wheel_and_the_program_have_one_version_that_no_earlier_release_had():
+    wheel = tomllib.loads((ROOT / "python/pyproject.toml").read_text())["project"]["version"]
+    assert wheel == VERSION != "0.1.0"
 
 
 def test_readers_load_no_code(tmp_path, run_dir):
@@ -201,6 +207,7 @@ def test_a_model_of_several_files_that_cmake_has_built_is_built_again(earlier, t
     resumed = halo("resume", run_dir, "--steps=4", "--json", program=earlier)
     assert resumed.done["digest"] == reference(Scenario(write_model(tmp_path), 4)).done["digest"]
     assert warnings_of(resumed) == []
+    assert "has been built again" in resumed.errors + resumed.output
 
 
 def test_the_run_of_another_release_is_not_reused(earlier, run_dir):
@@ -223,6 +230,7 @@ def test_a_cluster_resumes_the_run_of_another_release(earlier, make_cluster):
     resumed = cluster.ask("resume", "--steps=8", "--watch", "--json")
     assert resumed.done["digest"] == reference(Scenario("spheres", 8, "side=12")).done["digest"]
     assert warnings_of(resumed) == []
+    assert "has been built again" in resumed.errors + resumed.output
     cluster.ask("verify")
 
 
