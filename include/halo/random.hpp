@@ -104,14 +104,22 @@ class Random {
   bool has_drawn() const { return drawn_ != 0; }
 
  protected:
-  Id next_child_id() {
-    return detail::id_from(detail::philox(owners_[index_], key_ + detail::first_child_key + children_++));
+  Id next_child_id() { return child_id(children_++); }
+  bool is_child_id(Id id) const {
+    for (uint32_t child = 0; child < children_; ++child) {
+      if (child_id(child) == id) return true;
+    }
+    return false;
   }
 
  private:
   struct Disc {
     double u, v, square;
   };
+
+  Id child_id(uint32_t child) const {
+    return detail::id_from(detail::philox(owners_[index_], key_ + detail::first_child_key + child));
+  }
 
   Disc in_disc() {
     while (true) {

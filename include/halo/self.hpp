@@ -149,6 +149,9 @@ class Agent : public Random {
     return child_id;
   }
 
+  /// Whether this call of the rule has given birth to that agent, which no search finds before the next step.
+  bool has_just_made(Id child) const { return is_child_id(child); }
+
   /// The neighbour gets `message` in the next step, wherever it has moved, unless it has died.
   template <class Other, class Message>
   void send(const Neighbour<Other>& to, Message message) {
@@ -166,9 +169,9 @@ class Agent : public Random {
     return batch_.host->concentration(checked(grid.index), position());
   }
   Vec3 gradient(Grid grid) const { return batch_.host->gradient(checked(grid.index), position()); }
-  /// Raises the concentration of the agent's voxel by `amount`.
+  /// Raises the concentration of the agent's voxel by `amount`, in equal parts over the grid's sub-steps.
   void secrete(Grid grid, double amount) { batch_.host->deposit(checked(grid.index), position(), amount, 0); }
-  /// The concentration of the agent's voxel is divided by one plus the sum of these rates.
+  /// Each sub-step divides the concentration of the agent's voxel by one plus its part of these rates.
   void take_up(Grid grid, double rate) { batch_.host->deposit(checked(grid.index), position(), 0, rate); }
 
   double concentration(Substance substance) const { return concentration(Grid{substance.index}); }

@@ -42,6 +42,7 @@ struct SubstanceSettings {
   std::function<double(Vec3)> initial;  ///< the first concentration; 0 if not given
   std::function<double(Vec3)> source;   ///< concentration added over time
   /// The concentration at which a voxel is held, as in a vessel, or nothing for an ordinary voxel.
+  /// World::hold changes it in time.
   std::function<std::optional<double>(Vec3)> fixed;
   std::function<double(Vec3)> relative_diffusion;  ///< multiplies `diffusion`
   // Off, since it adds a grid to the state, and needs `longest_move`. Turn it on if agents must know how much

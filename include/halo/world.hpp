@@ -22,8 +22,8 @@ namespace halo {
 
 class Plot;
 
-/// A signal that diffuses slowly, held as one concentration for each voxel. Agents change it once a step.
-/// For fast diffusion, or rates that act throughout a step, see SubstanceSettings.
+/// A signal that diffuses slowly, held as one concentration for each voxel. For fast diffusion, or rates
+/// that do not depend on the voxels and the step, see SubstanceSettings.
 struct GridSettings {
   std::string name;
   PerAxis<int> voxels = 1;
@@ -35,8 +35,7 @@ struct GridSettings {
   double wall_value = 0;                ///< the concentration on a fixed wall
   std::function<double(Vec3)> initial;  ///< the first concentration at a voxel's centre; 0 if not given
   std::function<double(Vec3)> source;   ///< concentration added over time at a voxel's centre
-  /// The user is warned if the uptake rates in one voxel add up to more in a step. It changes no result.
-  double uptake_warning = 0.1;
+  double uptake_warning = 0;  ///< has no effect; stored runs whose sources set it must still compile
 };
 
 /// Names a grid. World::grid makes one.
@@ -94,6 +93,12 @@ struct GridChange {
   uint32_t grid = 0;
   Box box;
   std::function<double(double, Vec3)> new_value;
+};
+
+struct Hold {
+  Trigger trigger;
+  uint32_t grid = 0;
+  std::function<double(uint64_t, Vec3)> value;
 };
 
 /// A box cut into equal plots, which are numbered along x first, then y, then z.
@@ -222,6 +227,15 @@ struct World {
                    std::function<double(double, Vec3)> new_value) {
     change_grid(trigger, Grid{substance.index}, box, std::move(new_value));
   }
+  /// From the step in which `trigger` fires until another hold's does, the substance's `fixed` voxels are
+  /// held at `value`.
+  void hold(Trigger trigger, Substance substance, double value) {
+    hold(trigger, substance, [value](uint64_t, Vec3) { return value; });
+  }
+  /// The same for a curve: each is held at value(the steps since the trigger last fired, its centre).
+  void hold(Trigger trigger, Substance substance, std::function<double(uint64_t, Vec3)> value) {
+    holds.push_back({trigger, substance.index, std::move(value)});
+  }
   /// Lets one kind move, or give birth, beyond longest_move: in every step, or in those in which `trigger`
   /// fires.
   template <class Kind>
@@ -243,6 +257,7 @@ struct World {
   std::vector<Condition> conditions;
   std::vector<detail::Addition> additions;
   std::vector<detail::GridChange> grid_changes;
+  std::vector<detail::Hold> holds;
   std::vector<Trigger> endings;
   std::vector<detail::LongMove> long_moves;
 

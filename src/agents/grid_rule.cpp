@@ -26,7 +26,6 @@ void check_settings(const World& world, const GridSettings& grid) {
   require(usable(grid.decay), grid, "decay must be finite and not negative");
   require(usable(grid.time_step) && grid.time_step > 0, grid, "time_step must be finite and positive");
   require(std::isfinite(grid.wall_value), grid, "wall_value must be finite");
-  require(grid.uptake_warning > 0, grid, "uptake_warning must be above 0");
   require(grid.sub_steps >= 0 && grid.sub_steps <= most_sub_steps, grid,
           fmt::format("sub_steps must be from 1 to {}, or 0 to have them chosen", most_sub_steps));
   for (size_t axis = 0; axis < 3; ++axis) {
@@ -95,6 +94,7 @@ GridRule grid_rule(const World& world, uint32_t grid) {
   rule.wall_value = settings.wall_value;
   rule.sub_steps = choose_sub_steps(settings, rule);
   rule.sub_step_time = settings.time_step / rule.sub_steps;
+  rule.share = 1.0 / rule.sub_steps;
   rule.kept = 1 - settings.decay * rule.sub_step_time;
   for (size_t axis = 0; axis < 3; ++axis) {
     const double spacing = rule.spacing[axis];

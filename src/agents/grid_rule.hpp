@@ -23,8 +23,9 @@ struct GridRule {
   double wall_value = 0;
   int sub_steps = 1;
   double sub_step_time = 0;
-  Vec3 coupling;    ///< diffusion * sub_step_time / spacing^2; 0 on a flat axis
-  double kept = 1;  ///< 1 - decay * sub_step_time
+  double share = 1;  ///< 1 / sub_steps: what each takes of a step's deposits
+  Vec3 coupling;     ///< diffusion * sub_step_time / spacing^2; 0 on a flat axis
+  double kept = 1;   ///< 1 - decay * sub_step_time
 
   Vec3 centre(Voxel voxel) const {
     return {(voxel[0] + 0.5) * spacing.x, (voxel[1] + 0.5) * spacing.y, (voxel[2] + 0.5) * spacing.z};

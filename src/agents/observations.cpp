@@ -63,15 +63,8 @@ void Observations::record(uint32_t observable, double value) {
   ++mine.count;
 }
 
-void Observations::record_uptake(uint32_t grid, double rate) {
-  if (!(rate > world_->grids[grid].uptake_warning)) return;
-  double& highest = excess_uptake_[grid];
-  highest = std::max(highest, rate);
-}
-
 void Observations::merge(const Observations& other) {
   if (world_ == nullptr) world_ = other.world_;
-  for (const auto& [grid, rate] : other.excess_uptake_) record_uptake(grid, rate);
   for (uint32_t i = 0; i < other.entries_.size(); ++i) {
     const Entry& theirs = other.entries_[i];
     if (theirs.count == 0) continue;
@@ -85,7 +78,6 @@ void Observations::merge(const Observations& other) {
 }
 
 void Observations::clear() {
-  excess_uptake_.clear();
   for (Entry& mine : entries_) {
     if (mine.count == 0) continue;
     mine.count = 0;
@@ -119,12 +111,6 @@ std::vector<double> Observations::numbers() const {
   return all;
 }
 
-std::vector<Observations::ExcessUptake> Observations::excess_uptake() const {
-  std::vector<ExcessUptake> all;
-  for (const auto& [grid, rate] : excess_uptake_) all.push_back({&world_->grids[grid], rate});
-  return all;
-}
-
 void Observations::write(Bytes& out) const {
   const auto used = std::ranges::count_if(entries_, [](const Entry& mine) { return mine.count != 0; });
   put(out, static_cast<uint32_t>(used));
@@ -137,11 +123,6 @@ void Observations::write(Bytes& out) const {
     if (type == Type::sum) mine.total.write(out);
     if (type == Type::histogram) write_bins(mine.bins, out);
     if (type == Type::min || type == Type::max) put(out, mine.extreme);
-  }
-  put(out, static_cast<uint32_t>(excess_uptake_.size()));
-  for (const auto& [grid, rate] : excess_uptake_) {
-    put(out, grid);
-    put(out, rate);
   }
 }
 
@@ -157,11 +138,6 @@ Observations Observations::read(const World& world, Reader& in) {
     if (type == Type::sum) mine.total = ExactTotal::read(in);
     if (type == Type::histogram) read_bins(in, mine.bins);
     if (type == Type::min || type == Type::max) mine.extreme = in.get<double>();
-  }
-  for (auto left = in.get<uint32_t>(); left > 0; --left) {
-    const auto grid = in.get<uint32_t>();
-    if (grid >= world.grids.size()) throw Corrupt("observations name an unknown grid");
-    observations.record_uptake(grid, in.get<double>());
   }
   return observations;
 }

@@ -1,7 +1,6 @@
 // What agents have observed in one step. Exact, so parts can be merged in any order.
 #pragma once
 
-#include <map>
 #include <string>
 #include <vector>
 
@@ -25,8 +24,6 @@ class Observations {
   explicit Observations(const World& world);
 
   void record(uint32_t observable, double value);
-  /// The uptake rates in some voxel of `grid` added up to `rate`.
-  void record_uptake(uint32_t grid, double rate);
   /// Either side may have been made without a world, and is then empty.
   void merge(const Observations& other);
   void clear();
@@ -34,13 +31,6 @@ class Observations {
   std::vector<Value> values() const;
   /// Those of all values, one after another, as a row of the ledger has them.
   std::vector<double> numbers() const;
-
-  /// A grid in one of whose voxels the uptake was above GridSettings::uptake_warning.
-  struct ExcessUptake {
-    const GridSettings* grid;
-    double rate;  ///< the highest of any voxel
-  };
-  std::vector<ExcessUptake> excess_uptake() const;
 
   void write(Bytes& out) const;
   /// Throws Corrupt.
@@ -58,8 +48,7 @@ class Observations {
   Entry& entry(uint32_t observable);
 
   const World* world_ = nullptr;
-  std::vector<Entry> entries_;                ///< empty until something is observed
-  std::map<uint32_t, double> excess_uptake_;  ///< by grid
+  std::vector<Entry> entries_;  ///< empty until something is observed
 };
 
 }  // namespace halo

@@ -7,6 +7,7 @@
 #include <halo/math.hpp>
 #include <stdexcept>
 
+#include "agents/feedback.hpp"
 #include "agents/model_call.hpp"
 #include "agents/thrown.hpp"
 #include "base/error.hpp"
@@ -155,11 +156,11 @@ void share_sub_steps(const World& world, std::vector<SubstanceRule>& rules) {
 }
 
 std::optional<double> evaluate(const SubstanceRule& rule, std::string_view name, Voxel voxel,
-                               const auto& function) {
+                               const auto& function, uint64_t step = 0) {
   const Vec3 at = rule.grid.centre(voxel);
   std::string problem;
   try {
-    const ModelCall call(*rule.values, 0, at);
+    const ModelCall call(*rule.values, step, at);
     const std::optional<double> value = function(at);
     check_float_mode();
     if (!value || usable(*value)) return value;
@@ -167,8 +168,9 @@ std::optional<double> evaluate(const SubstanceRule& rule, std::string_view name,
   } catch (...) {
     problem = fmt::format("threw: {}", thrown_text());
   }
-  throw ModelFailure(fmt::format("substance '{}': {}({:g}, {:g}, {:g}) {}", rule.settings->name, name, at.x,
-                                 at.y, at.z, problem));
+  throw ModelFailure(fmt::format("{}substance '{}': {}({:g}, {:g}, {:g}) {}",
+                                 step == 0 ? "" : fmt::format("step {}: ", step), rule.settings->name, name,
+                                 at.x, at.y, at.z, problem));
 }
 
 /// A(x) is at least the diagonal for a large enough constant, and for a parabola that rises from a fixed
@@ -259,6 +261,45 @@ double SubstanceRule::relative_diffusion(Voxel voxel) const {
 
 std::optional<double> SubstanceRule::fixed(Voxel voxel) const {
   return settings->fixed ? evaluate(*this, "fixed", voxel, settings->fixed) : std::nullopt;
+}
+
+double SubstanceRule::held(Voxel voxel, const Holding& holding) const {
+  const auto value = [&](Vec3 at) { return holding.hold->value(holding.steps_since, at); };
+  return evaluate(*this, "the value of world.hold at ", voxel, value, holding.state + 1).value_or(0);
+}
+
+Holding SubstanceRule::holding(const World& world, const Moment& moment) const {
+  Holding latest{.state = moment.step};
+  std::optional<uint64_t> unused;  // the steps since the earliest firing that no advance has seen yet
+  for (const detail::Hold& hold : world.holds) {
+    const std::optional<uint64_t> since = hold.trigger.steps_since(moment.step, moment.met_in.data());
+    if (hold.grid != handle.index || !since) continue;
+    if (latest.hold == nullptr || *since <= latest.steps_since) latest = {&hold, moment.step, *since};
+    if (*since < handle.every) unused = std::max(unused, since);
+  }
+  if (unused <= latest.steps_since) return latest;
+  throw ModelFailure(
+      fmt::format("step {}: a hold of substance '{}' would be lost: it began {} steps ago, and another has "
+                  "replaced it, but the substance advances only once in {} steps; lower its `every`",
+                  moment.step + 1, settings->name, *unused, handle.every));
+}
+
+void SubstanceRule::check_change(uint64_t state, double in_fixed, double in_others) const {
+  if (in_fixed <= in_others) return;
+  throw ModelFailure(fmt::format(
+      "step {}: most of the change of substance '{}' would be lost, since it is in fixed voxels, which go "
+      "back "
+      "to their values at once; set those with world.hold, and let world.change_grid leave them as they are",
+      state + 1, settings->name));
+}
+
+void SubstanceRule::check_hold(uint64_t state, bool has_fixed_voxel) const {
+  if (has_fixed_voxel) return;
+  throw ModelFailure(
+      fmt::format("step {}: world.hold would have no effect, since `fixed` gives substance '{}' no value at "
+                  "the centre of "
+                  "any voxel; use more voxels, or a wider region",
+                  state + 1, settings->name));
 }
 
 void SubstanceRule::check_rates(double mass_per_time, double clearance) const {

@@ -12,6 +12,15 @@
 
 namespace halo {
 
+struct Moment;
+
+/// The call of World::hold that is in force, if any.
+struct Holding {
+  const detail::Hold* hold = nullptr;
+  uint64_t state = 0;  ///< that the advance reads
+  uint64_t steps_since = 0;
+};
+
 struct SubstanceRule {
   /// Sums over the grid are taken over bricks of this many voxels a side, in a fixed order within each.
   static constexpr int32_t brick = 4;
@@ -68,8 +77,19 @@ struct SubstanceRule {
   double source(Voxel voxel) const;
   double relative_diffusion(Voxel voxel) const;
   std::optional<double> fixed(Voxel voxel) const;
+  /// The same for a voxel that is fixed, under a hold.
+  double held(Voxel voxel, const Holding& holding) const;
   /// Likewise, for a reaction that changes the substance.
   double law(const Reaction& reaction, std::span<const double> reactants, uint64_t state, Voxel voxel) const;
+
+  /// For the advance in that step. Throws ModelFailure if a hold has come and gone since the last.
+  Holding holding(const World& world, const Moment& moment) const;
+
+  // These throw ModelFailure if a treatment in the step that reads `state` would be lost.
+  /// The numbers are by how much a change has altered the fixed voxels and the others, in all.
+  void check_change(uint64_t state, double in_fixed, double in_others) const;
+  /// For the first advance after a hold's trigger has fired.
+  void check_hold(uint64_t state, bool has_fixed_voxel) const;
 
   /// Throws std::out_of_range unless an agent may set these rates.
   void check_rates(double mass_per_time, double clearance) const;

@@ -187,7 +187,6 @@ void Reporter::stopped(const RunStatus& run) {
 }
 
 void Reporter::ended(const RunStatus& run) {
-  warn_of_uptake(run.excess_uptake());  // of steps before those that this command has seen
   if (run.phase() == RUN_DONE) return done(run);
   if (run.phase() == RUN_FAILED) throw std::runtime_error("the run has failed: " + run.reason());
   stopped(run);
@@ -218,20 +217,6 @@ void Reporter::warn_of_result(const SavedStep& result) {
         "the first state has no agents. Check that `populate` is spelt so and adds some, or that the "
         "imported file has rows.");
   }
-  ExcessUptakes worst;
-  keep_worst_uptake(result, worst);
-  warn_of_uptake(worst);
-}
-
-// A grid is named again only when the last advice no longer holds.
-void Reporter::warn_of_uptake(const ExcessUptakes& worst) {
-  for (const ExcessUptake& excess : worst) {
-    const double advice = advised_time_step(excess);
-    const auto [earlier, is_first] = advised_time_steps_.try_emplace(excess.grid(), advice);
-    if (!is_first && advice >= earlier->second) continue;
-    earlier->second = advice;
-    warning(warning_of(excess));
-  }
 }
 
 void Reporter::emit(const Json& event, const std::string& sentence) {
@@ -250,10 +235,6 @@ void print_warning(const std::string& text) {
   std::string lines;
   for (const char letter : text) lines += letter == '\n' ? "\n  " : std::string(1, letter);
   std::fprintf(stderr, "Warning: %s\n", lines.c_str());
-}
-
-void print_warnings(const RunStatus& run) {
-  for (const ExcessUptake& excess : run.excess_uptake()) print_warning(warning_of(excess));
 }
 
 std::string json_of(const google::protobuf::Message& message, bool indented) {

@@ -5,14 +5,12 @@
 #include <sys/types.h>
 
 #include <filesystem>
-#include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
 
 #include "agents/model_output.hpp"
 #include "cli/progress_bar.hpp"
-#include "cluster/excess_uptake.hpp"
 #include "cluster/run.pb.h"
 
 namespace halo::cli {
@@ -51,12 +49,10 @@ class Reporter {
  private:
   void emit(const nlohmann::ordered_json& event, const std::string& sentence = {});
   void count_result(const SavedStep& result);
-  void warn_of_uptake(const ExcessUptakes& worst);
 
   bool json_, timed_;
   ProgressBar bar_;
   uint64_t first_step_ = 0, last_step_ = 0;
-  std::map<std::string, double> advised_time_steps_;  ///< by grid, in the warnings so far
   uint64_t updates_seen_ = 0;
   std::optional<double> last_result_seconds_;  ///< since the command's start
 };
@@ -73,8 +69,6 @@ class ReportedPrinting {
 
 /// Writes "Warning: " and the text to standard error. Lines after the first are indented.
 void print_warning(const std::string& text);
-/// Does so for each doubt that the run's record holds.
-void print_warnings(const RunStatus& run);
 
 /// With the field names of the .proto file.
 std::string json_of(const google::protobuf::Message& message, bool indented = false);

@@ -185,7 +185,6 @@ RunStatus status_of(const RunRecord& run) {
   for (const std::string& save : run.saves()) status.add_kept_steps(Manifest::parse(view_of(save)).id.step);
   *status.mutable_figures() = figures_of(run.costs());
   status.set_announcements(announcements_in(run.history()));
-  *status.mutable_excess_uptake() = run.excess_uptake();
   return status;
 }
 

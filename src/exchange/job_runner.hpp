@@ -44,7 +44,7 @@ class JobRunner {
   void receive(StepJob& job, Router& router);
   void close_far(StepJob& job);
   void deliver(const Stage& stage, const std::vector<Section>& sections, Router& router) const;
-  void solve(StepJob& job, Tally& tally);
+  void solve(StepJob& job);
 
   const StepRules& rules_;
   const World& world_;

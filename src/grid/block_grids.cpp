@@ -41,15 +41,11 @@ BlockGrids::BlockGrids(const LocalGrids& grids, Simd simd)
   for (const LocalGrids::Grid& grid : grids.all()) patches_.emplace_back(grid.rule);
 }
 
-void BlockGrids::take_deposits(std::span<const VoxelDeposit> parts, BlockVoxels& voxels,
-                               Observations& observations) {
+void BlockGrids::take_deposits(std::span<const VoxelDeposit> parts, BlockVoxels& voxels) {
   deposits_.clear();
   for (const VoxelDeposit& part : parts) deposits_.add(part, false);
   voxels.deposits.resize(deposits_.size());
-  for (size_t i = 0; i < deposits_.size(); ++i) {
-    const VoxelDeposit& total = voxels.deposits[i] = deposits_.total(i);
-    if (total.uptake > 0) observations.record_uptake(total.grid, total.uptake);
-  }
+  for (size_t i = 0; i < deposits_.size(); ++i) voxels.deposits[i] = deposits_.total(i);
 }
 
 void BlockGrids::fit(const Box& box, BlockVoxels& voxels) const {
@@ -119,8 +115,7 @@ void BlockGrids::change(uint32_t slot, const Moment& moment, const VoxelSpan& va
   }
 }
 
-std::span<const VoxelDeposit> BlockGrids::finish(const Moment& moment, VoxelStore& store,
-                                                 Observations& observations) {
+std::span<const VoxelDeposit> BlockGrids::finish(const Moment& moment, VoxelStore& store) {
   for (uint32_t slot = 0; slot < patches_.size(); ++slot) {
     std::optional<Array<double>>& sources = voxels_->grids[slot].sources;
     if (!sources) sources = patches_[slot].sources(grids_.world().grids[grids_.all()[slot].index]);
@@ -130,9 +125,7 @@ std::span<const VoxelDeposit> BlockGrids::finish(const Moment& moment, VoxelStor
   for (size_t i = 0; i < deposits_.size(); ++i) {
     const VoxelDeposit total = deposits_.total(i);
     const uint32_t slot = grids_.slot_of(total.grid);
-    if (!contains(voxels_->grids[slot].inside, total.voxel)) continue;
-    apply(total, next_[slot][total.voxel]);
-    if (total.uptake > 0) observations.record_uptake(total.grid, total.uptake);
+    if (contains(voxels_->grids[slot].inside, total.voxel)) apply(total, next_[slot][total.voxel]);
   }
   for (uint32_t slot = 0; slot < patches_.size(); ++slot)
     store.write(slot, moment.step + 1, voxels_->grids[slot].extent.owned, next_[slot].values,

@@ -34,8 +34,8 @@ class BlockGrids {
   /// `grids` must outlive this.
   BlockGrids(const LocalGrids& grids, Simd simd);
 
-  /// Sums the deposits that have come for a block, and records their uptakes.
-  void take_deposits(std::span<const VoxelDeposit> parts, BlockVoxels& voxels, Observations& observations);
+  /// Sums the deposits that have come for a block.
+  void take_deposits(std::span<const VoxelDeposit> parts, BlockVoxels& voxels);
 
   /// Gathers the values of `state` that `box`, which is not empty, holds. All below concerns that box.
   void enter(const Box& box, BlockVoxels& voxels, const VoxelStore& store, uint64_t state);
@@ -53,7 +53,7 @@ class BlockGrids {
   void capture(std::vector<Bytes>& parcels);
   /// Writes the owned voxels of the next state, and returns the deposits that other blocks must hear of.
   /// Throws ModelFailure.
-  std::span<const VoxelDeposit> finish(const Moment& moment, VoxelStore& store, Observations& observations);
+  std::span<const VoxelDeposit> finish(const Moment& moment, VoxelStore& store);
 
  private:
   void fit(const Box& box, BlockVoxels& voxels) const;

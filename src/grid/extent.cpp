@@ -31,7 +31,7 @@ Extent::Extent(const World& world, uint32_t grid, const GridRule& rule, const Bo
   for (int32_t& high : touched.high) ++high;
   held = grown(touched, 1);
 
-  const VoxelRange margin = grown(owned, rule.sub_steps);
+  const VoxelRange margin = grown(owned, 1);
   for (size_t axis = 0; axis < 3; ++axis) {
     int32_t& low = held.low[axis];
     int32_t& high = held.high[axis];

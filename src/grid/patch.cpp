@@ -35,18 +35,13 @@ void GridPatch::cover(const Extent& extent) {
   const VoxelRange all = grown(extent.held, 1);
   shape_ = VoxelLayout(all);
   for (Array<double>* values : {&present_, &next_}) values->resize(all.count());
-  if (rule_.sub_steps > 1) between_.resize(all.count());
 }
 
 Array<double> GridPatch::sources(const GridSettings& settings) const {
   if (!settings.source || extent_->owned.count() == 0) return {};
   Array<double> sources(present_.size(), 0);
-  for_each_voxel(still_exact(rule_.sub_steps - 1), [&](Voxel voxel) {
-    Voxel wrapped;
-    for (size_t axis = 0; axis < 3; ++axis)
-      wrapped[axis] = (voxel[axis] + rule_.voxels[axis]) % rule_.voxels[axis];
-    sources[shape_.index(voxel)] = source_value(settings, rule_, wrapped);
-  });
+  for_each_voxel(extent_->owned,
+                 [&](Voxel voxel) { sources[shape_.index(voxel)] = source_value(settings, rule_, voxel); });
   return sources;
 }
 
@@ -64,50 +59,32 @@ bool GridPatch::holds_whole(size_t axis) const {
   return extent_->held.high[axis] - extent_->held.low[axis] == rule_.voxels[axis];
 }
 
-/// The voxels that must be right, for the owned ones to be right after so many more sub-steps.
-VoxelRange GridPatch::still_exact(int sub_steps_left) const {
-  if (sub_steps_left == 0 || extent_->owned.count() == 0) return extent_->owned;
-  VoxelRange range = intersection(grown(extent_->owned, sub_steps_left), extent_->held);
-  for (size_t axis = 0; axis < 3; ++axis) {
-    if (extent_->period[axis] == 0 || !holds_whole(axis)) continue;
-    range.low[axis] = 0;
-    range.high[axis] = rule_.voxels[axis];
-  }
-  return range;
-}
-
 VoxelSpan GridPatch::diffuse(std::span<const double> sources, Simd simd) {
-  const Array<double>* from = &present_;
-  for (int left = rule_.sub_steps - 1; left >= 0 && extent_->owned.count() != 0; --left) {
-    Array<double>& to = left % 2 == 0 ? next_ : between_;
-    detail::with_simd(simd, [&] {
-      const Stencil stencil{rule_.kept,       rule_.coupling.x,  rule_.coupling.y,
-                            rule_.coupling.z, shape_.strides[1], shape_.strides[2]};
-      for_each_row(still_exact(left), [&](Voxel first, size_t width) {
-        const ptrdiff_t at = shape_.index(first);
-        if (sources.empty()) {
-          stencil.apply<false>(&(*from)[at], nullptr, &to[at], width);
-        } else {
-          stencil.apply<true>(&(*from)[at], &sources[at], &to[at], width);
-        }
-      });
+  detail::with_simd(simd, [&] {
+    const Stencil stencil{rule_.kept,       rule_.coupling.x,  rule_.coupling.y,
+                          rule_.coupling.z, shape_.strides[1], shape_.strides[2]};
+    for_each_row(extent_->owned, [&](Voxel first, size_t width) {
+      const ptrdiff_t at = shape_.index(first);
+      if (sources.empty()) {
+        stencil.apply<false>(&present_[at], nullptr, &next_[at], width);
+      } else {
+        stencil.apply<true>(&present_[at], &sources[at], &next_[at], width);
+      }
     });
-    if (left > 0) fill_beyond_walls(to);
-    from = &to;
-  }
+  });
   return {next_.data(), shape_};
 }
 
-void GridPatch::fill_beyond_walls(Array<double>& values) const {
+void GridPatch::close() {
   for (size_t axis = 0; axis < 3; ++axis) {
     if (extent_->period[axis] != 0 && !holds_whole(axis)) continue;
-    if (extent_->held.low[axis] == 0) fill_beyond_wall(values, axis, false);
-    if (extent_->held.high[axis] == rule_.voxels[axis]) fill_beyond_wall(values, axis, true);
+    if (extent_->held.low[axis] == 0) fill_beyond_wall(axis, false);
+    if (extent_->held.high[axis] == rule_.voxels[axis]) fill_beyond_wall(axis, true);
   }
 }
 
 /// Covers the outer layers of the other axes too, so that edges and corners are right after the last axis.
-void GridPatch::fill_beyond_wall(Array<double>& values, size_t axis, bool upper) const {
+void GridPatch::fill_beyond_wall(size_t axis, bool upper) {
   VoxelRange layer = grown(extent_->held, 1);
   layer.low[axis] = upper ? rule_.voxels[axis] : -1;
   layer.high[axis] = layer.low[axis] + 1;
@@ -115,7 +92,7 @@ void GridPatch::fill_beyond_wall(Array<double>& values, size_t axis, bool upper)
   const bool fixed = rule_.walls[axis] == GridWall::fixed;
   const double twice_wall = 2 * rule_.wall_value;
   for_each_row(layer, [&](Voxel first, size_t width) {
-    double* beyond = &values[shape_.index(first)];
+    double* beyond = &present_[shape_.index(first)];
     const double* within = beyond + inward;
     for (size_t i = 0; i < width; ++i) beyond[i] = fixed ? twice_wall - within[i] : within[i];
   });

@@ -16,27 +16,24 @@ class GridPatch {
   /// `extent` must last until the next call. Set all its held values next, and then call close().
   void cover(const Extent& extent);
   VoxelSpan values() { return {present_.data(), shape_}; }
-  void close() { fill_beyond_walls(present_); }
+  void close();
 
   double concentration(const Vec3& position) const;
   Vec3 gradient(const Vec3& position) const;
 
   /// What diffuse() needs for this extent; empty if the grid has no source. Throws ModelFailure.
   Array<double> sources(const GridSettings& settings) const;
-  /// The next values of the owned voxels. The margin shrinks by one with each sub-step.
+  /// The next values of the owned voxels.
   VoxelSpan diffuse(std::span<const double> sources, Simd simd);
 
  private:
   bool holds_whole(size_t axis) const;
-  VoxelRange still_exact(int sub_steps_left) const;
-  void fill_beyond_walls(Array<double>& values) const;
-  void fill_beyond_wall(Array<double>& values, size_t axis, bool upper) const;
+  void fill_beyond_wall(size_t axis, bool upper);
 
   GridRule rule_;
   const Extent* extent_ = nullptr;
   VoxelLayout shape_;
   Array<double> present_, next_;
-  Array<double> between_;  ///< empty with one sub-step
 };
 
 }  // namespace halo

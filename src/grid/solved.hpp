@@ -5,11 +5,10 @@
 
 namespace halo {
 
-/// With more, a margin for all of a step's sub-steps would cost more than exchanging narrower ones.
-inline constexpr int most_sub_steps_with_blocks = 4;
-
+/// A block hears of its neighbours' deposits only after it has stepped, which is too late for a second
+/// sub-step.
 inline bool is_solved(const World& world, uint32_t grid) {
-  return belongs_to_substance(world, grid) || grid_rule(world, grid).sub_steps > most_sub_steps_with_blocks;
+  return belongs_to_substance(world, grid) || grid_rule(world, grid).sub_steps > 1;
 }
 
 }  // namespace halo

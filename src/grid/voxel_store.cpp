@@ -41,9 +41,8 @@ LocalGrids::LocalGrids(const World& world) : world_(world), slots_(world.grids.s
     if (is_solved(world, grid)) continue;
     slots_[grid] = static_cast<uint32_t>(grids_.size());
     const GridRule& rule = grids_.emplace_back(Grid{grid, grid_rule(world, grid)}).rule;
-    // A box holds voxels that end up to 2 beyond it for its agents, and sub_steps + 1/2 for the stencil.
-    const double voxels = std::max(2.0, rule.sub_steps + 0.5);
-    reach_ = std::max(reach_, voxels * std::max({rule.spacing.x, rule.spacing.y, rule.spacing.z}));
+    // A box holds voxels that end up to 2 beyond it.
+    reach_ = std::max(reach_, 2 * std::max({rule.spacing.x, rule.spacing.y, rule.spacing.z}));
   }
 }
 

@@ -133,6 +133,14 @@ void validate_feedback(const World& world) {
     require(change.new_value != nullptr, "world.change_grid needs a function that gives '{}' new values",
             name);
   }
+  for (const detail::Hold& hold : world.holds) {
+    const auto is_held = [&](const detail::SubstanceSpec& substance) {
+      return substance.handle.index == hold.grid && substance.settings.fixed;
+    };
+    require(std::ranges::any_of(world.substances, is_held),
+            "world.hold needs a substance that has been made, and has `fixed` voxels");
+    require(hold.value != nullptr, "world.hold needs a value, or a function that gives one");
+  }
 }
 
 void validate_pair_sum(const World& world, size_t index) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "agents/exact_total.hpp"
 
@@ -139,7 +140,7 @@ std::pair<double, double> PlainGrid::take_deposits(Voxel voxel) {
   return {exact_sum(taken.mapped().amounts), exact_sum(taken.mapped().uptakes)};
 }
 
-double PlainGrid::sub_step(Voxel voxel) const {
+double PlainGrid::diffused(Voxel voxel) const {
   const double own = value(voxel);
   const auto inflow = [&](size_t axis) {
     return rule_.coupling[axis] * ((value(moved(voxel, axis, -1)) + value(moved(voxel, axis, 1))) - 2 * own);
@@ -148,28 +149,35 @@ double PlainGrid::sub_step(Voxel voxel) const {
   return std::abs(next) < GridRule::negligible ? 0 : next;
 }
 
-double PlainGrid::step(const World& world, const Moment& moment) {
-  std::vector<double> next;
-  for (int i = 0; i < rule_.sub_steps && substance_ == nullptr; ++i) {
-    next.clear();
-    for_each_held([&](Voxel voxel) { next.push_back(sub_step(voxel)); });
-    values_.swap(next);
-  }
+void PlainGrid::change(const World& world, const Moment& moment) {
   for (const detail::GridChange& change : world.grid_changes) {
     if (change.grid != index_ || !moment.fires(change.trigger)) continue;
+    const bool has_fixed = substance_ != nullptr && substance_->settings->fixed;
+    ExactTotal in_fixed, in_others;
     for_each_voxel(voxels_changed(world, change), [&](Voxel voxel) {
-      if (const size_t at = slot(voxel); at != not_held)
-        values_[at] = changed_value(world, change, moment.step, values_[at], rule_.centre(voxel));
+      const size_t at = slot(voxel);
+      if (at == not_held) return;
+      const double before = values_[at];
+      values_[at] = changed_value(world, change, moment.step, before, rule_.centre(voxel));
+      if (has_fixed) (substance_->fixed(voxel) ? in_fixed : in_others).add(std::abs(values_[at] - before));
     });
+    if (has_fixed) substance_->check_change(moment.step, in_fixed.rounded(), in_others.rounded());
   }
-  double highest_uptake = 0;
-  for (const auto& [at, deposits] : deposits_) {
-    const double uptake = exact_sum(deposits.uptakes);
-    values_[at] = (values_[at] + exact_sum(deposits.amounts)) / (1 + uptake);
-    highest_uptake = std::max(highest_uptake, uptake);
+}
+
+void PlainGrid::step(const World& world, const Moment& moment) {
+  if (substance_ != nullptr) return change(world, moment);
+  std::map<size_t, std::pair<double, double>> shares;
+  for (const auto& [at, deposits] : std::exchange(deposits_, {}))
+    shares[at] = {exact_sum(deposits.amounts) * rule_.share, exact_sum(deposits.uptakes) * rule_.share};
+  std::vector<double> next;
+  for (int sub_step = 1; sub_step <= rule_.sub_steps; ++sub_step) {
+    next.clear();
+    for_each_held([&](Voxel voxel) { next.push_back(diffused(voxel)); });
+    values_.swap(next);
+    if (sub_step == rule_.sub_steps) change(world, moment);
+    for (const auto& [at, share] : shares) values_[at] = (values_[at] + share.first) / (1 + share.second);
   }
-  deposits_.clear();
-  return highest_uptake;
 }
 
 }  // namespace halo

@@ -27,10 +27,9 @@ class PlainGrid {
   double concentration(Vec3 position) const;
   Vec3 gradient(Vec3 position) const;
 
-  /// Takes effect at the end of step().
+  /// Takes effect in step().
   void deposit(Vec3 position, double amount, double uptake);
-  /// Returns the highest total uptake of any voxel.
-  double step(const World& world, const Moment& moment);
+  void step(const World& world, const Moment& moment);
 
   /// For a substance, which advances before step(): removes a voxel's deposits, and gives their two sums.
   std::pair<double, double> take_deposits(Voxel voxel);
@@ -55,7 +54,8 @@ class PlainGrid {
   void for_each_held(Visit visit) const;
   template <class Read>
   double blend_along(size_t axis, const Location& at, Voxel from, Read read) const;
-  double sub_step(Voxel voxel) const;
+  double diffused(Voxel voxel) const;
+  void change(const World& world, const Moment& moment);
 
   const GridSettings* settings_;
   uint32_t index_;

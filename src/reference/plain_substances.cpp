@@ -35,8 +35,12 @@ double grid_sum(Voxel voxels, Term term) {
 /// One substance in one advance.
 class Advance {
  public:
-  Advance(const SubstanceRule& rule, uint64_t state, PlainGrid& grid)
-      : rule_(rule), state_(state), voxels_(rule.grid.voxels), source_(voxels_), production_(voxels_) {
+  Advance(const SubstanceRule& rule, const Holding& holding, PlainGrid& grid)
+      : rule_(rule),
+        state_(holding.state),
+        voxels_(rule.grid.voxels),
+        source_(voxels_),
+        production_(voxels_) {
     equations_.level = rule.levels.data();
     equations_.loss = Cells(voxels_);
     for (auto& pair : equations_.openness) pair.fill(Cells(voxels_));
@@ -46,8 +50,10 @@ class Advance {
       relative[voxel] = rule.relative_diffusion(voxel);
       has_wall_ |= relative[voxel] == 0;
       fixed_[voxel] = rule.fixed(voxel).value_or(-1);
+      if (is_fixed(voxel) && holding.hold != nullptr) fixed_[voxel] = rule.held(voxel, holding);
       source_[voxel] = rule.source(voxel);
     });
+    if (holding.hold != nullptr) rule.check_hold(state_, std::ranges::max(fixed_.values) >= 0);
     for_each_voxel(all(), [&](Voxel voxel) {
       const auto [production, clearance] = grid.take_deposits(voxel);
       if (is_fixed(voxel)) return;
@@ -357,15 +363,16 @@ Cells reacted(const World& world, const SubstanceRule& rule, uint64_t state,
 
 }  // namespace
 
-void advance_substances(const World& world, const std::vector<SubstanceRule>& rules, uint64_t state,
+void advance_substances(const World& world, const std::vector<SubstanceRule>& rules, const Moment& moment,
                         std::vector<PlainGrid>& grids) {
+  const uint64_t state = moment.step;
   std::vector<Cells> values(grids.size()), sums(grids.size());
   std::vector<std::pair<const SubstanceRule*, Advance>> due;
   int most_sub_steps = 0;
   for (const SubstanceRule& rule : rules) {
     if (!rule.handle.advances_in(state)) continue;
     const uint32_t grid = rule.handle.index;
-    due.emplace_back(&rule, Advance(rule, state, grids[grid]));
+    due.emplace_back(&rule, Advance(rule, rule.holding(world, moment), grids[grid]));
     values[grid] = sums[grid] = Cells(rule.grid.voxels);
     std::copy_n(grids[grid].whole().values, values[grid].values.size(), values[grid].values.begin());
     most_sub_steps = std::max(most_sub_steps, rule.sub_steps);

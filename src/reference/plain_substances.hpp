@@ -7,9 +7,9 @@
 
 namespace halo {
 
-/// Advances the substances that do so in the step that reads state `state`, with the deposits that their
+/// Advances the substances that do so in that step, with the deposits that their
 /// grids have taken. `grids` are all of the world's, each held whole. Throws ModelFailure.
-void advance_substances(const World& world, const std::vector<SubstanceRule>& rules, uint64_t state,
+void advance_substances(const World& world, const std::vector<SubstanceRule>& rules, const Moment& moment,
                         std::vector<PlainGrid>& grids);
 
 }  // namespace halo

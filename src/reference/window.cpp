@@ -169,13 +169,13 @@ double influence_per_step(const Model& model) {
   if (!world.substances.empty()) return std::numeric_limits<double>::infinity();
   // How far from its agent a rule has an effect. A letter goes to a neighbour, which then moves.
   double effect = model.domain.longest_move() + (world.messages.empty() ? 0 : world.radius);
-  double diffusion = 0;
+  // A deposit spreads by a voxel in each sub-step but the first. With a rule's sight, that also covers
+  // diffusion.
   for (uint32_t grid = 0; grid < world.grids.size(); ++grid) {
     const GridRule rule = grid_rule(world, grid);
-    effect = std::max(effect, 0.5 * longest_side(rule));
-    diffusion = std::max(diffusion, rule.sub_steps * longest_side(rule));
+    effect = std::max(effect, (rule.sub_steps - 0.5) * longest_side(rule));
   }
-  return std::max(sight(model) + effect, diffusion) + 4 * model.domain.slack();
+  return sight(model) + effect + 4 * model.domain.slack();
 }
 
 std::vector<Box> cube_around(const Domain& domain, Vec3 centre, double reach) {

@@ -35,9 +35,9 @@ struct Equations::Row {
         storage(all.rule_.storage),
         least_loss(all.rule_.storage + all.rule_.settings->decay),
         start(starts[tile].at(first)),
-        production(all.rates_[tile].production(first)),
-        clearance(all.rates_[tile].clearance(first)),
-        zeros(all.rates_[tile].values[0].data()),
+        production(all.rates_[tile].amounts(first)),
+        clearance(all.rates_[tile].uptakes(first)),
+        zeros(all.rates_[tile].zeros()),
         residual(all.multigrid_.finest().residual[tile].at(first)) {
     const auto row_of = [&](const TileArrays& arrays) {
       return arrays.empty() ? zeros : arrays[tile].at(first);
@@ -64,6 +64,25 @@ struct Equations::Row {
   const double *start, *production, *clearance, *zeros, *residual, *source, *to_fixed, *fixed, *reacted;
 };
 
+/// A face to a fixed voxel stays shut, and becomes a source and a rate of loss.
+void Equations::open_faces(size_t tile, Voxel voxel, const auto& relative_at) {
+  if (*fixed_[tile].at(voxel) >= 0) return;
+  for (size_t face = 0; face < 6; ++face) {
+    const size_t axis = face / 2;
+    const double link = multigrid_.finest_constants(tile).cell(axis, voxel[axis]).link[face % 2];
+    Voxel next = voxel;
+    if (link != 0) next[axis] += face % 2 == 0 ? -1 : 1;
+    const double own = relative_at(voxel), other = relative_at(next), fixed = *fixed_[tile].at(next);
+    const double openness = own == other ? own : 2 * (own * other) / (own + other);
+    if (fixed >= 0) {
+      *to_fixed_[tile].at(voxel) += link * openness;
+      *source_[tile].at(voxel) += (link * openness) * fixed;
+    } else {
+      *multigrid_.finest().openness[face][tile].at(voxel) = openness;
+    }
+  }
+}
+
 Equations::Equations(const SubstanceRule& rule, const Partition& partition, Multigrid& multigrid,
                      Processors processors)
     : rule_(rule),
@@ -78,7 +97,7 @@ Equations::Equations(const SubstanceRule& rule, const Partition& partition, Mult
     const auto fill = [&](VoxelArray& array, const auto& value) {
       for_each_voxel(processors, array.range(), [&](Voxel at) { *array.at(at) = value(mesh.wrap(at)); });
     };
-    rates_.push_back({range});
+    rates_.emplace_back(range);
     if (!rule.yields.empty()) reacted_.emplace_back(mesh, range);
     if (rule.settings->source || rule.varying)
       fill(source_.emplace_back(mesh, range), [&](Voxel at) { return rule.source(at); });
@@ -89,53 +108,33 @@ Equations::Equations(const SubstanceRule& rule, const Partition& partition, Mult
     fill(relative, [&](Voxel at) { return rule.relative_diffusion(at); });
     halo::for_each_voxel(partition.own[tile], [&](Voxel at) { has_wall_ |= *relative.at(at) == 0; });
     to_fixed_.emplace_back(mesh, range);
-    for_each_voxel(processors, range, [&](Voxel at) { open_faces(tile, at, relative); });
+    for_each_voxel(processors, range,
+                   [&](Voxel at) { open_faces(tile, at, [&](Voxel of) { return *relative.at(of); }); });
   }
 }
 
-/// A face to a fixed voxel stays shut, and becomes a source and a rate of loss.
-void Equations::open_faces(size_t tile, Voxel voxel, const VoxelArray& relative) {
-  if (*fixed_[tile].at(voxel) >= 0) return;
-  for (size_t face = 0; face < 6; ++face) {
-    const size_t axis = face / 2;
-    const double link = multigrid_.finest_constants(tile).cell(axis, voxel[axis]).link[face % 2];
-    Voxel next = voxel;
-    if (link != 0) next[axis] += face % 2 == 0 ? -1 : 1;
-    const double own = *relative.at(voxel), other = *relative.at(next), fixed = *fixed_[tile].at(next);
-    const double openness = own == other ? own : 2 * (own * other) / (own + other);
-    if (fixed >= 0) {
-      *to_fixed_[tile].at(voxel) += link * openness;
-      *source_[tile].at(voxel) += (link * openness) * fixed;
-    } else {
-      *multigrid_.finest().openness[face][tile].at(voxel) = openness;
-    }
+uint64_t Equations::hold(const Holding& holding) {
+  uint64_t count = 0;
+  const auto relative_at = [&](Voxel at) { return rule_.relative_diffusion(mesh_.wrap(at)); };
+  for (size_t tile = 0; tile < tiles_.size(); ++tile) {
+    VoxelArray& fixed = fixed_[tile];
+    for_each_voxel(processors_, fixed.range(), [&](Voxel at) {
+      if (*fixed.at(at) >= 0) *fixed.at(at) = rule_.held(mesh_.wrap(at), holding);
+    });
+    for_each_voxel(processors_, to_fixed_[tile].range(), [&](Voxel at) {
+      if (std::exchange(*to_fixed_[tile].at(at), 0) == 0) return;
+      *source_[tile].at(at) = rule_.source(mesh_.wrap(at));
+      open_faces(tile, at, relative_at);
+    });
+    halo::for_each_voxel(tiles_[tile], [&](Voxel at) { count += *fixed.at(at) >= 0 ? 1 : 0; });
   }
+  return count;
 }
 
 void Equations::set_rates(const StripedDeposits& deposits) {
   multigrid_.loss_has_changed();
-  for (Rates& rates : rates_) {
-    if (rates.range.count() == 0) continue;
-    rates.rows.assign(rates.range.count() / rates.width(), {});
-    rates.values.resize(deposits.stripes());
-    for (Array<double>& values : rates.values) values.assign(2 * rates.width(), 0);
-  }
-  deposits.for_each_total(rule_.handle.index, processors_.workers,
-                          [&](const VoxelDeposit& total, size_t stripe) {
-                            for (Rates& rates : rates_) {
-                              mesh_.for_each_copy(total.voxel, rates.range, [&](Voxel voxel) {
-                                Array<double>& values = rates.values[stripe];
-                                RowPlace& row = rates.rows[rates.row_of(voxel)];
-                                if (row.at == 0) {
-                                  row = {stripe, values.size()};
-                                  values.resize(row.at + 2 * rates.width(), 0);
-                                }
-                                const size_t at = row.at + (voxel[0] - rates.range.low[0]);
-                                values[at] = total.amount * rule_.per_volume;
-                                values[at + rates.width()] = total.uptake * rule_.per_volume;
-                              });
-                            }
-                          });
+  for (DepositRows& rates : rates_)
+    rates.set(mesh_, rule_.handle.index, deposits, rule_.per_volume, processors_.workers);
 }
 
 void Equations::react(const World& world, uint64_t state, const std::vector<SharedArrays>& values) {
@@ -179,7 +178,7 @@ void Equations::set_residual(const TileArrays& start, const TileArrays& values, 
   LevelArrays& finest = multigrid_.finest();
   for (size_t tile = 0; tile < rates_.size(); ++tile) {
     with_constant(rule_.varying, [&](auto varying) {
-      processors_.for_each_row(rates_[tile].range, [&](Voxel first, size_t width) {
+      processors_.for_each_row(rates_[tile].range(), [&](Voxel first, size_t width) {
         const Row<varying()> row(*this, tile, first, start);
         const RowAndNeighbours rows = RowAndNeighbours::in(values[tile], first);
         double *const loss = finest.loss[tile].at(first), *const residual = finest.residual[tile].at(first);
@@ -197,7 +196,7 @@ void Equations::set_residual(const TileArrays& start, const TileArrays& values, 
 void Equations::move_residual(const TileArrays& start, double length, const TileArrays& direction) {
   for (size_t tile = 0; tile < rates_.size(); ++tile) {
     with_constant(rule_.varying, [&](auto varying) {
-      processors_.for_each_row(rates_[tile].range, [&, length](Voxel first, size_t width) {
+      processors_.for_each_row(rates_[tile].range(), [&, length](Voxel first, size_t width) {
         const Row<varying()> row(*this, tile, first, start);
         const RowAndNeighbours rows = RowAndNeighbours::in(direction[tile], first);
         double* const residual = multigrid_.finest().residual[tile].at(first);
@@ -319,10 +318,7 @@ void Equations::for_each_equation(const TileArrays& start, size_t tile, const Vo
 uint64_t Equations::memory_bytes() const {
   uint64_t bytes = memory_bytes_of(source_) + memory_bytes_of(to_fixed_) + memory_bytes_of(fixed_) +
                    memory_bytes_of(reacted_);
-  for (const Rates& rates : rates_) {
-    bytes += sizeof(RowPlace) * rates.rows.size();
-    for (const Array<double>& values : rates.values) bytes += sizeof(double) * values.capacity();
-  }
+  for (const DepositRows& rates : rates_) bytes += rates.memory_bytes();
   return bytes;
 }
 

@@ -5,8 +5,8 @@
 #include <functional>
 #include <vector>
 
+#include "solver/deposit_rows.hpp"
 #include "solver/multigrid.hpp"
-#include "solver/striped_deposits.hpp"
 #include "solver/totals.hpp"
 
 namespace halo {
@@ -17,6 +17,9 @@ class Equations {
   Equations(const SubstanceRule& rule, const Partition& partition, Multigrid& multigrid,
             Processors processors);
 
+  /// Gives the fixed voxels their values under a hold, and returns how many are in our tiles. Throws
+  /// ModelFailure.
+  uint64_t hold(const Holding& holding);
   /// The rates of one advance.
   void set_rates(const StripedDeposits& deposits);
   /// Before a sub-step. `values` has each grid's. Throws ModelFailure if a reaction is unstable.
@@ -56,31 +59,10 @@ class Equations {
   uint64_t memory_bytes() const;
 
  private:
-  struct RowPlace {
-    size_t stripe = 0, at = 0;
-  };
-  /// Agents' rates over a voxel's volume. Only rows with agents take memory or time.
-  struct Rates {
-    VoxelRange range;
-    Array<RowPlace> rows;
-    /// For each stripe of the deposits: a row's production and then its clearance. The first is all zeros.
-    std::vector<Array<double>> values;
-
-    size_t width() const { return range.high[0] - range.low[0]; }
-    size_t row_of(Voxel voxel) const {
-      return (voxel[1] - range.low[1]) +
-             size_t{1} * (range.high[1] - range.low[1]) * (voxel[2] - range.low[2]);
-    }
-    const double* production(Voxel first) const {
-      const RowPlace row = rows[row_of(first)];
-      return &values[row.stripe][row.at + first[0] - range.low[0]];
-    }
-    const double* clearance(Voxel first) const { return production(first) + width(); }
-  };
   template <bool varying>
   struct Row;
 
-  void open_faces(size_t tile, Voxel voxel, const VoxelArray& relative);
+  void open_faces(size_t tile, Voxel voxel, const auto& relative_at);
   template <bool varying>
   void measure_row(const Row<varying>& row, size_t width, const double* values,
                    const RowAndNeighbours& correction, const double* direction, Scales scales,
@@ -91,7 +73,7 @@ class Equations {
   std::vector<VoxelRange> tiles_;
   Multigrid& multigrid_;
   Processors processors_;
-  std::vector<Rates> rates_;
+  std::vector<DepositRows> rates_;  ///< agents' productions and clearances, over a voxel's volume
   // There are no arrays for what a substance does not have.
   TileArrays source_;    ///< the model's, and what flows in from fixed voxels
   TileArrays to_fixed_;  ///< the rate of loss to them

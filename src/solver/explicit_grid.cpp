@@ -23,8 +23,14 @@ ExplicitGrid::ExplicitGrid(const GridSettings& settings, std::shared_ptr<const P
   }
 }
 
-Task ExplicitGrid::diffuse(Mail& mail, const TileArrays& start, std::shared_ptr<TileArrays>& result) const {
+Task ExplicitGrid::diffuse(Mail& mail, const TileArrays& start, const StripedDeposits& deposits,
+                           std::shared_ptr<TileArrays>& result) {
+  co_yield next_round;  // for the deposits
   const GridShape& shape = partition_->shape;
+  for (size_t tile = 0; tile < start.size(); ++tile) {
+    if (tile == deposits_.size()) deposits_.emplace_back(start[tile].range());
+    deposits_[tile].set(shape.mesh, shape.grid, deposits, shape.rule.share, processors_.workers);
+  }
   std::shared_ptr<TileArrays> spare = partition_->new_arrays();
   result = partition_->new_arrays();
   // Every node must count the same rounds, so only a grid that is one tile can go without.
@@ -40,7 +46,9 @@ Task ExplicitGrid::diffuse(Mail& mail, const TileArrays& start, std::shared_ptr<
             count,
             (*from)[tile],
             {&(*spare)[tile], &(*result)[tile]},
-            sources_.empty() ? nullptr : &sources_[tile]},
+            sources_.empty() ? nullptr : &sources_[tile],
+            deposits_[tile],
+            left - 1},
            processors_);
     }
     if (count % 2 == 1) result.swap(spare);
@@ -49,6 +57,24 @@ Task ExplicitGrid::diffuse(Mail& mail, const TileArrays& start, std::shared_ptr<
     co_yield next_round;
     partition_->margins.receive(mail, *result);
   }
+}
+
+void ExplicitGrid::finish(const StripedDeposits& deposits, TileArrays& result) const {
+  const GridShape& shape = partition_->shape;
+  const double share = shape.rule.share;
+  deposits.for_each_total(shape.grid, processors_.workers, [&](const VoxelDeposit& total, size_t /*stripe*/) {
+    for (VoxelArray& array : result) {
+      shape.mesh.for_each_copy(total.voxel, array.range(), [&](Voxel voxel) {
+        *array.at(voxel) = (*array.at(voxel) + total.amount * share) / (1 + total.uptake * share);
+      });
+    }
+  });
+}
+
+uint64_t ExplicitGrid::memory_bytes() const {
+  uint64_t bytes = memory_bytes_of(sources_);
+  for (const DepositRows& rows : deposits_) bytes += rows.memory_bytes();
+  return bytes;
 }
 
 }  // namespace halo

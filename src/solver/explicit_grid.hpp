@@ -1,7 +1,8 @@
-// A grid with many explicit sub-steps. A tile takes as many as its margin is wide, and then margins are
-// exchanged. The bits are those of docs/semantics.md, as for a grid that is stepped with the blocks.
+// A grid with several explicit sub-steps. A tile takes as many as its margin is wide, and then margins are
+// exchanged. Each ends with its share of the step's deposits, as docs/semantics.md says.
 #pragma once
 
+#include "solver/deposit_rows.hpp"
 #include "solver/partition.hpp"
 
 namespace halo {
@@ -18,14 +19,20 @@ class ExplicitGrid {
   /// Goes on under a partition that gives us the same tiles.
   void follow(std::shared_ptr<const Partition> partition) { partition_ = std::move(partition); }
 
-  /// Takes at least one round. `result` then has all held voxels, but not those beyond walls.
-  Task diffuse(Mail& mail, const TileArrays& start, std::shared_ptr<TileArrays>& result) const;
-  uint64_t memory_bytes() const { return memory_bytes_of(sources_); }
+  /// `deposits` must be whole after the first round. `result` then has all held voxels, but not those beyond
+  /// walls, and lacks the last sub-step's share of the deposits.
+  Task diffuse(Mail& mail, const TileArrays& start, const StripedDeposits& deposits,
+               std::shared_ptr<TileArrays>& result);
+  /// Gives it that, once the step's changes have been made.
+  void finish(const StripedDeposits& deposits, TileArrays& result) const;
+
+  uint64_t memory_bytes() const;
 
  private:
   std::shared_ptr<const Partition> partition_;
   Processors processors_;
-  TileArrays sources_;  ///< none if the grid has no source
+  TileArrays sources_;                 ///< none if the grid has no source
+  std::vector<DepositRows> deposits_;  ///< for each tile
 };
 
 }  // namespace halo

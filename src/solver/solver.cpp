@@ -58,8 +58,7 @@ Solver::Solver(ModelPtr model, const Layout& layout, NodeIndex self, Processors 
       tuning_(tuning),
       mail_(self, tuning.header_bytes),
       loaded_(world_.grids.size()),
-      workspaces_(world_.grids.size()),
-      highest_uptakes_(world_.grids.size()) {
+      workspaces_(world_.grids.size()) {
   next_.model_ = std::move(model);
   next_.substances_ = std::make_shared<const std::vector<SubstanceRule>>(substance_rules(world_));
   next_.grids_.resize(world_.grids.size());
@@ -179,13 +178,6 @@ Solver::Round Solver::proceed() {
     Round round{mail_.take_outgoing(), mail_.awaited(), !more};
     if (round.last) values_ = std::make_shared<const Values>(next_);
     if (round.last || !round.send.empty() || !round.await.empty()) return round;
-  }
-}
-
-void Solver::record_uptakes(Observations& observations) {
-  for (const GridShape& shape : shapes_) {
-    if (const double rate = std::exchange(highest_uptakes_[shape.grid], 0); rate > 0)
-      observations.record_uptake(shape.grid, rate);
   }
 }
 

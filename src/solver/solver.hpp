@@ -1,4 +1,4 @@
-// One node's part of the grids that nodes step together: substances, and grids with many sub-steps.
+// One node's part of the grids that nodes step together: substances, and grids with sub-steps.
 //
 // Each operation is a collective without I/O. It returns a Round; the caller sends its messages, and unless
 // it is the last, calls resume() with the next message from each awaited node. Messages between two nodes
@@ -6,7 +6,8 @@
 // rounds. All calls come from one thread at a time, and use all the workers.
 //
 // A step in which the solver acts:
-//   1. Deposits go to every node whose tile they are near.
+//   1. Fixed voxels take the values of the holds in force. Deposits go to every node whose tile they are
+//   near.
 //   2. Each substance takes its sub-steps (implicit_grid.hpp), and each other grid its own
 //      (explicit_grid.hpp), all in the same rounds. Then the means of metered substances go to their holders.
 //   3. Every holder of a voxel applies the changes that fire.
@@ -60,8 +61,6 @@ class Solver {
 
   /// Of the state after the last operation that has ended.
   const std::shared_ptr<const Values>& values() const { return values_; }
-  /// Records the highest uptake that each explicit grid has had since the last call.
-  void record_uptakes(Observations& observations);
   uint64_t memory_bytes() const;
 
  private:
@@ -80,9 +79,12 @@ class Solver {
   Task fill_margins();
   Task step(Moment moment, const Layout& before, const Layout& after, StripedDeposits& deposits);
   Task share_deposits(uint64_t step, StripedDeposits& deposits);
+  Task hold_fixed_voxels(const Moment& moment);
   Task advance_substances(uint64_t step);
-  void finish_grid(const GridShape& shape, const Moment& moment, const StripedDeposits& deposits);
-  void apply_deposits(const GridShape& shape, const StripedDeposits& deposits, TileArrays& arrays);
+  Task finish_grid(const GridShape& shape, const Moment& moment, const StripedDeposits& deposits);
+  /// Returns our tiles' part of the change, if the grid has fixed voxels.
+  Dose change(const GridShape& shape, const detail::GridChange& change, uint64_t step,
+              TileArrays& arrays) const;
   Task hand_over(const Layout& after);
 
   const World& world_;
@@ -94,7 +96,6 @@ class Solver {
   Values next_;
   std::shared_ptr<const Values> values_;
   std::vector<Workspace> workspaces_;  ///< by grid
-  std::vector<double> highest_uptakes_;
   Task task_;
 };
 

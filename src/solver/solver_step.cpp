@@ -101,7 +101,7 @@ Task Solver::step(Moment moment, const Layout& before, const Layout& after, Stri
           workspace.explicit_grid =
               std::make_unique<ExplicitGrid>(world_.grids[shape.grid], entry.partition, processors_);
         workspace.explicit_grid->follow(entry.partition);
-        tasks.push_back(workspace.explicit_grid->diffuse(mail_, *entry.arrays, workspace.next));
+        tasks.push_back(workspace.explicit_grid->diffuse(mail_, *entry.arrays, deposits, workspace.next));
       } else if (workspace.implicit_grid) {
         workspace.implicit_grid->follow(before, entry.partition);
       } else {
@@ -109,8 +109,11 @@ Task Solver::step(Moment moment, const Layout& before, const Layout& after, Stri
                                                                  entry.partition, processors_, tuning_);
       }
     }
+    for (Task task = hold_fixed_voxels(moment); task.run();) co_yield next_round;
     while (run_all(tasks)) co_yield next_round;
-    for (const GridShape& shape : shapes_) finish_grid(shape, moment, deposits);
+    for (const GridShape& shape : shapes_) {
+      for (Task task = finish_grid(shape, moment, deposits); task.run();) co_yield next_round;
+    }
     deposits.clear(processors_.workers);
   }
   if (&before == &after) co_return;
@@ -128,6 +131,20 @@ Task Solver::share_deposits(uint64_t step, StripedDeposits& deposits) {
     read_deposits(*next_.grids_[shape.grid].partition, mail_, deposits);
     if (workspaces_[shape.grid].implicit_grid)
       workspaces_[shape.grid].implicit_grid->equations().set_rates(deposits);
+  }
+}
+
+Task Solver::hold_fixed_voxels(const Moment& moment) {
+  for (const SubstanceRule& rule : *next_.substances_) {
+    const Holding holding = rule.handle.advances_in(moment.step) ? rule.holding(world_, moment) : Holding{};
+    if (holding.hold == nullptr) continue;
+    const uint64_t ours = workspaces_[rule.handle.index].implicit_grid->equations().hold(holding);
+    if (holding.steps_since >= rule.handle.every) continue;
+    Dose voxels;
+    voxels.in_fixed.add(static_cast<double>(ours));
+    const std::vector<NodeIndex>& nodes = next_.grids_[rule.handle.index].partition->nodes;
+    for (Task task = all_reduce(mail_, nodes, tuning_.fan_out, voxels); task.run();) co_yield next_round;
+    rule.check_hold(moment.step, voxels.in_fixed.rounded() > 0);
   }
 }
 
@@ -164,41 +181,43 @@ Task Solver::advance_substances(uint64_t step) {
   }
 }
 
-/// Applies the changes that fire, and then an explicit grid's deposits.
-void Solver::finish_grid(const GridShape& shape, const Moment& moment, const StripedDeposits& deposits) {
+/// Applies the changes that fire, and then the last share of an explicit grid's deposits.
+Task Solver::finish_grid(const GridShape& shape, const Moment& moment, const StripedDeposits& deposits) {
   Values::Entry& entry = next_.grids_[shape.grid];
   Workspace& workspace = workspaces_[shape.grid];
   std::shared_ptr<TileArrays> arrays = std::move(workspace.next);
   for (const detail::GridChange& change : world_.grid_changes) {
     if (change.grid != shape.grid || !moment.fires(change.trigger)) continue;
     if (!arrays) *(arrays = entry.partition->new_arrays()) = *entry.arrays;
-    for (VoxelArray& array : *arrays) {
-      shape.mesh.for_each_image(
-          voxels_changed(world_, change), array.range(), [&](const VoxelRange& part, Voxel) {
-            for_each_voxel(part, [&](Voxel voxel) {
-              const Vec3 centre = shape.rule.centre(shape.mesh.wrap(voxel));
-              *array.at(voxel) = changed_value(world_, change, moment.step, *array.at(voxel), centre);
-            });
-          });
-    }
+    Dose dose = this->change(shape, change, moment.step, *arrays);
+    if (entry.substance == nullptr || !entry.substance->settings->fixed) continue;
+    for (Task task = all_reduce(mail_, entry.partition->nodes, tuning_.fan_out, dose); task.run();)
+      co_yield next_round;
+    entry.substance->check_change(moment.step, dose.in_fixed.rounded(), dose.in_others.rounded());
   }
-  if (!arrays) return;
-  if (workspace.explicit_grid) apply_deposits(shape, deposits, *arrays);
+  if (!arrays) co_return;
+  if (workspace.explicit_grid) workspace.explicit_grid->finish(deposits, *arrays);
   entry.partition->fill_beyond_walls(*arrays, processors_.workers);
   entry.arrays = std::move(arrays);
 }
 
-void Solver::apply_deposits(const GridShape& shape, const StripedDeposits& deposits, TileArrays& arrays) {
-  std::vector<double> highest(deposits.stripes(), highest_uptakes_[shape.grid]);
-  deposits.for_each_total(shape.grid, processors_.workers, [&](const VoxelDeposit& total, size_t stripe) {
-    for (VoxelArray& array : arrays) {
-      shape.mesh.for_each_copy(total.voxel, array.range(), [&](Voxel voxel) {
-        *array.at(voxel) = (*array.at(voxel) + total.amount) / (1 + total.uptake);
-        if (total.uptake > highest[stripe]) highest[stripe] = total.uptake;
-      });
-    }
-  });
-  highest_uptakes_[shape.grid] = std::ranges::max(highest);
+Dose Solver::change(const GridShape& shape, const detail::GridChange& change, uint64_t step,
+                    TileArrays& arrays) const {
+  const Values::Entry& entry = next_.grids_[shape.grid];
+  const bool has_fixed = entry.substance != nullptr && entry.substance->settings->fixed;
+  Dose dose;
+  for (size_t tile = 0; tile < arrays.size(); ++tile) {
+    const auto change_voxel = [&](Voxel voxel) {
+      double& value = *arrays[tile].at(voxel);
+      const double before = value;
+      value = changed_value(world_, change, step, before, shape.rule.centre(shape.mesh.wrap(voxel)));
+      if (has_fixed && contains(entry.partition->own[tile], voxel))
+        (entry.substance->fixed(voxel) ? dose.in_fixed : dose.in_others).add(std::abs(value - before));
+    };
+    shape.mesh.for_each_image(voxels_changed(world_, change), arrays[tile].range(),
+                              [&](const VoxelRange& part, Voxel) { for_each_voxel(part, change_voxel); });
+  }
+  return dose;
 }
 
 }  // namespace halo

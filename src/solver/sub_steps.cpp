@@ -32,6 +32,11 @@ void step_row(const GridRule& rule, const VoxelArray& from, Voxel first, size_t 
   }
 }
 
+void deposit_in_row(const DepositRows& deposits, Voxel first, size_t width, double* __restrict values) {
+  const double* __restrict amounts = deposits.amounts(first), * __restrict uptakes = deposits.uptakes(first);
+  for (size_t i = 0; i < width; ++i) values[i] = (values[i] + amounts[i]) / (1 + uptakes[i]);
+}
+
 /// How far a task has come: it has done all fronts before this one.
 class alignas(64) Progress {
  public:
@@ -150,16 +155,16 @@ class Passes {
     const GridRule rule = steps_.shape.rule;  // a copy that no store can alias
     VoxelArray& to = *steps_.turns[sub_step % 2];
     for_each_row(rows, [&](Voxel first, size_t width) {
-      const auto step = [&](size_t voxels) {
-        if (steps_.sources == nullptr)
-          return step_row<false>(rule, from, first, voxels, nullptr, to.at(first));
-        step_row<true>(rule, from, first, voxels, steps_.sources->at(first), to.at(first));
+      const auto step = [&](size_t skipped, size_t voxels) {
+        const Voxel at{first[0] + static_cast<int32_t>(skipped), first[1], first[2]};
+        if (steps_.sources == nullptr) return step_row<false>(rule, from, at, voxels, nullptr, to.at(at));
+        step_row<true>(rule, from, at, voxels, steps_.sources->at(at), to.at(at));
       };
-      if (width < line_doubles) return step(width);
+      step(0, width < line_doubles ? width : width / line_doubles * line_doubles);
       // A whole vector at the row's end repeats a few voxels, which is quicker than taking the rest singly.
-      step(width / line_doubles * line_doubles);
-      first[0] += static_cast<int32_t>(width - line_doubles);
-      if (width % line_doubles != 0) step(line_doubles);
+      if (width > line_doubles && width % line_doubles != 0) step(width - line_doubles, line_doubles);
+      if (sub_step < steps_.with_deposits && steps_.deposits.has_any_in_row_of(first))
+        deposit_in_row(steps_.deposits, first, width, to.at(first));
     });
     for (size_t axis = 0; axis < 3; ++axis) {
       if (steps_.shape.mesh.periodic[axis] || to.stride(axis) == 0) continue;

@@ -14,6 +14,7 @@
 // before it, and a later strip of the pass before. Nothing is computed twice, and there is no barrier.
 #pragma once
 
+#include "solver/deposit_rows.hpp"
 #include "solver/partition.hpp"
 
 namespace halo {
@@ -25,6 +26,8 @@ struct SubSteps {
   const VoxelArray& start;           ///< with the ghosts beyond walls; may be turns[1]
   std::array<VoxelArray*, 2> turns;  ///< sub-step n, from 0, writes turns[n % 2], with those ghosts
   const VoxelArray* sources = nullptr;  ///< null if the grid has none
+  const DepositRows& deposits;          ///< what one sub-step takes of them
+  int32_t with_deposits = 0;            ///< how many of the sub-steps, from the first, end with that
 };
 
 void take(const SubSteps& steps, const Processors& processors);

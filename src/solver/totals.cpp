@@ -18,6 +18,12 @@ void read(Reader& in, Totals& totals) {
 void write(const Findings& findings, Bytes& out) { put(out, findings.maxima); }
 void read(Reader& in, Findings& findings) { findings.maxima = in.get<decltype(findings.maxima)>(); }
 
+void write(const Dose& dose, Bytes& out) {
+  dose.in_fixed.write(out);
+  dose.in_others.write(out);
+}
+void read(Reader& in, Dose& dose) { dose = {ExactTotal::read(in), ExactTotal::read(in)}; }
+
 /// One round of the reduction, for one node.
 struct Exchange {
   std::vector<NodeIndex> to, from;
@@ -61,6 +67,11 @@ void Findings::merge(const Findings& other) {
   for (size_t i = 0; i < maxima.size(); ++i) maxima[i] = std::max(maxima[i], other.maxima[i]);
 }
 
+void Dose::merge(const Dose& other) {
+  in_fixed.add(other.in_fixed);
+  in_others.add(other.in_others);
+}
+
 template <class Numbers>
 Task all_reduce(Mail& mail, const std::vector<NodeIndex>& nodes, size_t fan_out, Numbers& numbers) {
   const std::vector<Exchange> rounds =
@@ -80,5 +91,6 @@ Task all_reduce(Mail& mail, const std::vector<NodeIndex>& nodes, size_t fan_out,
 
 template Task all_reduce(Mail&, const std::vector<NodeIndex>&, size_t, Totals&);
 template Task all_reduce(Mail&, const std::vector<NodeIndex>&, size_t, Findings&);
+template Task all_reduce(Mail&, const std::vector<NodeIndex>&, size_t, Dose&);
 
 }  // namespace halo

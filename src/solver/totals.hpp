@@ -42,9 +42,16 @@ struct Findings {
   void merge(const Findings& other);
 };
 
+/// How much of a treatment falls on a substance's fixed voxels, and how much on the others.
+struct Dose {
+  ExactTotal in_fixed, in_others;
+
+  void merge(const Dose& other);
+};
+
 /// Turns each node's part into the whole. `nodes`, which include this one, form a tree in groups of
 /// `fan_out`. The top group all tell each other, so up to `fan_out` nodes take one round, and each further
-/// level two more. `Numbers` is Totals or Findings.
+/// level two more. `Numbers` is one of the above.
 template <class Numbers>
 Task all_reduce(Mail& mail, const std::vector<NodeIndex>& nodes, size_t fan_out, Numbers& numbers);
 

@@ -104,7 +104,7 @@ void settle(const StepRules& rules, Block& block, uint64_t state, StepTraits ste
   // The letters that came have taken the room of the last state's. With far moves the node held copies too.
   block.transit_bytes = lasting + arrived.letters.size() - (step.had_far_moves ? 0 : block.letters.size());
   release(arrived.letters);
-  grids.take_deposits(arrived.deposits, block.voxels, tally.observations);
+  grids.take_deposits(arrived.deposits, block.voxels);
   arrived.deposits.clear();
   tally.agents += block.agents();
   tally.memory_bytes += block.memory_bytes();

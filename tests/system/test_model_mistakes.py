@@ -21,7 +21,6 @@ struct Dots {{
 }};
 HALO_MODEL(Dots, Dot)
 """
-OXYGEN = Scenario(plugin_for_tests("oxygen"), 4, "side=200")
 
 
 def write_model(folder, rule="self->value += gain;", populate="populate"):
@@ -132,22 +131,3 @@ def test_a_first_state_with_no_agents_is_warned_of(tmp_path, run_dir):
     for outcome in (reference(scenario, 1), reference(no_steps), run(scenario, run_dir, "--save-every=1")):
         (warning,) = warnings_of(outcome)
         assert "no agents" in warning
-
-
-def test_too_large_an_uptake_is_warned_of_with_a_step_that_does(run_dir):
-    def lowest_oxygen(minutes):
-        outcome = reference(Scenario(OXYGEN.model, round(0.4 / minutes), f"side=200 minutes={minutes}"))
-        return outcome.events("state")[0]["observables"]["lowest"][-1], warnings_of(outcome)
-
-    natural, (warning,) = lowest_oxygen(0.1)
-    advice = float(re.search(r"grid 'oxygen'.*time_step of (\S+) in place of 0.1", warning, re.DOTALL)[1])
-    advised, no_warnings = lowest_oxygen(advice)
-    exact, _ = lowest_oxygen(advice / 10)
-    assert no_warnings == []
-    assert abs(natural - exact) > 0.3 * exact
-    assert abs(advised - exact) < 0.05 * exact
-
-    assert warnings_of(run(OXYGEN, run_dir, "--nodes=3", "--save-every=1")) == [warning]
-    exported = halo("export", run_dir, "--format=observables", "--out", run_dir / "out.csv")
-    for later in (exported, halo("status", run_dir), halo("watch", run_dir, "--from=100")):
-        assert warning.splitlines()[0] in later.errors

@@ -22,7 +22,7 @@ PINNED = {
     Scenario("clustering", 20, "scale=0.1"): "9ae71fe4e05afe3a5c006bf9bf410bb1",
     Scenario("cortex", 400, "scale=0.005"): "1cc1233be9155e03eee0ac971be2625c",
     Scenario("monolayer", 3000, "minutes=0.5"): "d302b29a1a17f4d814d29baa874bb48a",
-    Scenario("network", 220, "neurons=20"): "76b1c4549c1f58e5008477f6f93862df",
+    Scenario("network", 220, "neurons=20"): "b947ca2bbe2f1d75841f61ae640c89c9",
     Scenario(
         "spheroid", 120, "minutes=0.5 side=200 first_radius=50 therapy_radius=0 immune_cells=99"
     ): "fe6e9ab3986237bbcd1f9f058c24009e",

@@ -1,11 +1,17 @@
 """halo/neurite.hpp does what docs/neurites.md says. test_tissue_models.py has a whole network."""
 
-import pytest
+import textwrap
 
+import numpy as np
+import pytest
+import scipy.sparse
+
+import halosim
 from checks import joined
-from harness import Scenario, halo, plugin_for_tests, reference
+from harness import HALO, ROOT, Scenario, halo, plugin_for_tests, reference
 
 THICK_NEURITES = plugin_for_tests("thick_neurites")
+TRACT = plugin_for_tests("tract")
 
 
 def last_observed(settings):
@@ -27,3 +33,32 @@ def test_a_model_can_keep_its_own_diameters():
 def test_a_segment_too_thick_for_the_range_of_contact_fails_the_step():
     failed = halo("reference", THICK_NEURITES, "--seed", 1, "--steps", 3, "--set", "diameter=2", code=1)
     assert "thickest_segment" in failed.errors
+
+
+@pytest.mark.parametrize(
+    "settings", ["segment_length=2", "segment_length=5", "segment_length=7.5", "length=100"]
+)
+def test_a_path_is_as_long_as_its_links_and_reaches_as_far_as_asked(settings):
+    """The short world ends at a closed wall. A rule visits its children after it has made one."""
+    series = joined(reference(Scenario(TRACT, 2000, settings)).events("state"), "observables")
+    assert series["cones"][-1] == 0
+    assert series["path"][-1] == pytest.approx(series["links"][-1], rel=1e-3)
+    free = joined(reference(Scenario(TRACT, 2000, "segment_length=2")).events("state"), "observables")
+    assert 0.7 * 200 <= free["path"][-1] <= 1.3 * 200
+    assert series["path"][-1] == pytest.approx(free["path"][-1], rel=0.1)  # a wall squeezes links
+
+
+def test_a_segment_length_that_no_link_can_have_fails_by_name():
+    failed = halo("reference", *Scenario(TRACT, 50, "segment_length=20").arguments(), code=1)
+    assert "segment_length is 20" in failed.errors and "longer than 7.5" in failed.errors
+
+
+def test_the_documented_connectome_is_square(run_dir, monkeypatch):
+    monkeypatch.setenv("HALO", str(HALO))
+    recipe = (ROOT / "docs/neurites.md").read_text().partition("In Python:")[2]
+    names = {"halosim": halosim, "np": np, "scipy": scipy}
+    names["run"] = halosim.run(
+        "network", seed=1, steps=220, parameters={"neurons": 40}, dir=run_dir, threads=1
+    )
+    exec(textwrap.dedent(recipe), names)
+    assert names["matrix"].shape == (40, 40) and names["matrix"].nnz > 0

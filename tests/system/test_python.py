@@ -212,17 +212,16 @@ def test_a_rule_that_throws_fails_the_run(run_dir):
 
 
 def test_a_warning_reaches_every_kind_of_client(cluster, run_dir):
-    oxygen = Scenario(plugin_for_tests("oxygen"), 4, "side=200")
-    (expected,) = reference(oxygen).events("warning")
-    watched = halo("submit", *oxygen.arguments(), "--cluster", cluster, "--watch", "--json")
+    empty = Scenario(plugin_for_tests("hoarder"), 4)
+    (expected,) = reference(empty).events("warning")
+    watched = halo("submit", *empty.arguments(), "--cluster", cluster, "--watch", "--json")
     assert watched.events("warning") == [expected]
 
-    job = {"seed": 1, "steps": 4, "parameters": {"side": 200}}
+    job = {"seed": 1, "steps": 4}
     for action in (
-        lambda: halosim.reference(oxygen.model, **job),
-        lambda: halosim.run(oxygen.model, dir=run_dir, threads=1, **job),
-        lambda: halosim.Run(run_dir).observables(),
-        lambda: halosim.submit(oxygen.model, cluster=cluster, **job).wait(),
+        lambda: halosim.reference(empty.model, **job),
+        lambda: halosim.run(empty.model, dir=run_dir, threads=1, **job),
+        lambda: halosim.submit(empty.model, cluster=cluster, **job).wait(),
     ):
         with warnings.catch_warnings(record=True, action="always") as caught:
             action()

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <stdexcept>
+#include <utility>
 
 #include "halo/neurite/segment.hpp"
 
@@ -20,12 +21,12 @@ struct Cone {
 /// One sort of neurite.
 struct Growth {
   Type type = Type::dendrite;
-  float speed = 0.5;  ///< at most Mechanics::longest_move
-  float segment_length = 2;
-  double waver = 0.15;   ///< the largest random turn in a step, on each axis
-  double reach = 50;     ///< the mean length from the cell's centre to a tip; each gets 0.7 to 1.3 of it
-  double forking = 0;    ///< the chance in a step of splitting into two, which both go on as far
-  double branching = 0;  ///< the chance in a step that the main shaft puts out a branch to the side
+  float speed = 0.5;         ///< at most Mechanics::longest_move
+  float segment_length = 2;  ///< at most 15/16 of world.radius
+  double waver = 0.15;       ///< the largest random turn in a step, on each axis
+  double reach = 50;         ///< the mean length from the cell's centre to a tip; each gets 0.7 to 1.3 of it
+  double forking = 0;        ///< the chance in a step of splitting into two, which both go on as far
+  double branching = 0;      ///< the chance in a step that the main shaft puts out a branch to the side
   double branch_reach = 30;
 
   /// Starts a neurite from a cell body. Its first segment grows from the centre, so it is longer by the
@@ -44,6 +45,9 @@ struct Growth {
   /// Returns how far it moves by growing, for Mechanics::move.
   template <class Kind>
   Vec3 grow(Agent<Kind>& self, Vec3 guidance = {}) const {
+    // Growth that a wall, a neighbour or the link has prevented is still to come.
+    const float grown = length(self->segment.shaft);
+    self->cone.reach += std::exchange(self->segment.length, grown) - grown;
     self->cone.heading = narrow(unit(widen(self->cone.heading) + guidance + self.jitter(waver)));
     if (self->cone.reach <= 0) {
       self->segment.is_cone = false;
@@ -83,7 +87,6 @@ struct Growth {
     const Vec3f growth = speed * agent.cone.heading;
     agent.segment.shaft += growth;
     agent.segment.length += speed;
-    agent.segment.path += speed;
     agent.cone.reach -= speed;
     return widen(growth);
   }

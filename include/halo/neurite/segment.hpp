@@ -4,6 +4,7 @@
 #pragma once
 
 #include <stdexcept>
+#include <string>
 
 #include "halo/neurite/links.hpp"
 
@@ -31,12 +32,12 @@ struct Segment {
   Id parent;
   std::array<Id, 2> daughters{};
   float length = 0;    ///< that it has grown so far
-  float path = 0;      ///< along the neurite, from the cell's centre to its far end
+  float path = 0;      ///< from the cell's centre to its far end, along the links as they lie
   float strain = 0;    ///< a running mean of how far it is pulled from its shaft
   uint16_t order = 0;  ///< of branching; 0 on the main shaft
 
-  HALO_VISIBLE(neuron, shaft, diameter, tips, type, is_cone)
-  HALO_PRIVATE(parent, daughters, length, path, strain, order)
+  HALO_VISIBLE(neuron, shaft, diameter, tips, type, is_cone, path)
+  HALO_PRIVATE(parent, daughters, length, strain, order)
 };
 
 /// Calls visit(neighbour) for a segment's parent, which is of one of two kinds. A value that each segment
@@ -52,12 +53,12 @@ void visit_parent(const Agent<Kind>& self, auto visit) {
 }
 
 /// Calls visit(neighbour) for each of a segment's `daughters`, or of a cell body's `neurites`. A sum over
-/// them travels inwards.
+/// them travels inwards. One that was born in this step is not there yet.
 template <class SegmentKind, class Kind>
 void visit_children(const Agent<Kind>& self, const auto& children, auto visit) {
   for (const Id child : children) {
     if (!child) break;
-    visit(linked<SegmentKind>(self, child));
+    if (!self.has_just_made(child)) visit(linked<SegmentKind>(self, child));
   }
 }
 
@@ -89,8 +90,7 @@ struct Mechanics {
     add_contact<SegmentKind, SegmentKind>(world, thickest_segment);
   }
 
-  /// Moves a cell body by the forces on it and by `crawl`. Call it in every step, before starting any
-  /// neurite.
+  /// Moves a cell body by the forces on it and by `crawl`. Call it in every step.
   void move(Agent<SomaKind>& self, Vec3 crawl = {}) const {
     Links links;
     visit_children<SegmentKind>(self, self->soma.neurites,
@@ -101,7 +101,11 @@ struct Mechanics {
   /// Moves a segment by the forces on it and by what `grow()` returns. Call it in every step.
   void move(Agent<SegmentKind>& self, auto grow) const {
     Links links;
-    visit_parent<SomaKind>(self, [&](auto parent) { follow_parent(self->segment, parent.offset(), links); });
+    visit_parent<SomaKind>(
+        self, [&](auto parent) { follow_parent(self->segment, parent.offset(), path_of(parent), links); });
+    if constexpr (requires { self->cone.full_length; }) {
+      if (self->segment.is_cone) fit_link(self->segment, self->cone.full_length);
+    }
     int tips = 0;
     visit_children<SegmentKind>(self, self->segment.daughters, [&](auto daughter) {
       links.add(daughter.offset(), daughter->segment.shaft);
@@ -122,6 +126,22 @@ struct Mechanics {
   static float diameter_of(const Visible<SomaKind>& agent) { return agent.soma.diameter; }
   static float diameter_of(const Visible<SegmentKind>& agent) { return agent.segment.diameter; }
 
+  static float path_of(const Neighbour<SomaKind>&) { return 0; }
+  static float path_of(const Neighbour<SegmentKind>& parent) { return parent->segment.path; }
+
+  double longest_link() const { return (largest_soma + clearance) * 15 / 16; }
+
+  /// A first segment is longer by its cell's radius, and gets as much of that as fits.
+  void fit_link(const Segment& segment, float& full_length) const {
+    if (full_length <= longest_link()) return;
+    if (segment.parent != segment.neuron) {
+      throw std::range_error("segment_length is " + std::to_string(full_length) +
+                             ", but no link can be longer than " + std::to_string(longest_link()) +
+                             ": lower it, or raise largest_soma");
+    }
+    full_length = static_cast<float>(longest_link());
+  }
+
   template <class Kind, class Other>
   void add_contact(World& world, float farthest) const {
     const auto term = [gap = clearance, stiffness = contact_stiffness](const Pair<Kind, Other, float>& pair) {
@@ -130,8 +150,12 @@ struct Mechanics {
     world.add_term(contact, term, farthest + clearance);
   }
 
-  void follow_parent(Segment& segment, Vec3 offset, Links& links) const {
+  void follow_parent(Segment& segment, Vec3 offset, float parents_path, Links& links) const {
     links.add(offset, -segment.shaft);
+    const auto distance = static_cast<float>(length(offset));
+    segment.path = parents_path + distance;
+    // A cone that was held back has grown only as far as it has got.
+    if (segment.is_cone && distance < segment.length) segment.shaft = -narrow(offset);
     const Vec3f displacement = -narrow(offset) - segment.shaft;
     segment.strain += 0.1F * (std::max(length(displacement), yield_strain / 2) - segment.strain);
     if (segment.strain > yield_strain)
@@ -143,7 +167,7 @@ struct Mechanics {
   }
 
   Vec3 allowed(const Links& links, Vec3 move) const {
-    return links.allowed(move, (largest_soma + clearance) * 15 / 16, longest_move);
+    return links.allowed(move, longest_link(), longest_move);
   }
 };
 

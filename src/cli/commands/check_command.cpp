@@ -73,9 +73,9 @@ std::vector<Result> expected_results(const Submission& submission, uint64_t most
                       definition.seed());
   reference.generate(true, most_agents);
   std::vector<Result> results;
-  SavedStep steps;
-  steps.set_agents(reference.ledger().agents);
-  reporter.warn_of_result(steps);
+  SavedStep first;
+  first.set_agents(reference.ledger().agents);
+  reporter.warn_of_result(first);
   for (;; reference.step()) {
     if (reference.ledger().agents > most_agents) {
       throw BadInput(fmt::format(
@@ -83,12 +83,8 @@ std::vector<Result> expected_results(const Submission& submission, uint64_t most
           most_agents, reference.ledger().step));
     }
     results.push_back(Result::of(reference));
-    LedgerRow& row = *steps.add_ledger();
-    row.set_step(reference.ledger().step);
-    add_excess_uptake(reference.observations(), row);
-    if (row.step() == definition.steps() || reference.ended()) break;
+    if (reference.ledger().step == definition.steps() || reference.ended()) break;
   }
-  reporter.warn_of_result(steps);
   return results;
 }
 

@@ -128,7 +128,6 @@ void export_run(const ExportOptions& options) {
     for (const auto& path : written) fmt::print(stderr, "Wrote {} (step {})\n", path.string(), step);
   }
   run.report_faults();
-  print_warnings(status_of(run.saved()->record()));
 }
 
 CLI::Option* as_list(CLI::Option* option, const std::string& shape, char delimiter = ',') {

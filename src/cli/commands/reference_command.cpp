@@ -5,7 +5,6 @@
 #include "cli/commands/commands.hpp"
 #include "cli/options/run_options.hpp"
 #include "cli/reporter.hpp"
-#include "cluster/excess_uptake.hpp"
 #include "model/load.hpp"
 #include "reference/reference.hpp"
 
@@ -27,7 +26,6 @@ void append_row(const Reference& reference, SavedStep& state) {
   row.set_agents(ledger.agents);
   row.set_births(ledger.births);
   row.set_deaths(ledger.deaths);
-  add_excess_uptake(reference.observations(), row);
   for (const Observations::Value& value : reference.observations().values()) {
     row.mutable_observed()->Add(value.numbers.begin(), value.numbers.end());
     if (state.ledger_size() > 1) continue;

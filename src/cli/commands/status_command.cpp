@@ -34,8 +34,6 @@ void print_run(const RunStatus& run) {
   fmt::print("  last saved step {}: {} agents, digest {}\n", run.saved_step(), run.agents(), run.digest());
   fmt::print("  kept steps: {}\n", fmt::join(run.kept_steps(), ", "));
   if (run.copies() != 0) fmt::print("  copies: {}, machines: {}\n", run.copies(), run.machines());
-  std::fflush(stdout);
-  print_warnings(run);
 }
 
 void print_nodes(const ClusterStatus& cluster) {

@@ -131,11 +131,24 @@ class RandomModel:
                 signal = dice.choice(self.signals)
                 value = self.scope.inner([*POINT, Value("value", "double")]).tamed()
                 head = "[this]([[maybe_unused]] double value, [[maybe_unused]] halo::Vec3 at)"
-                function = f"{head} {{ return {'std::abs' * (signal.type == 'Substance')}({value}); }}"
+                value = f"{'std::abs' * (signal.type == 'Substance')}({value})"
+                if fixed := signal.settings.get("fixed"):
+                    value = f"{fixed}(at) ? value : {value}"
+                function = f"{head} {{ return {value}; }}"
                 lines.append(f"world.change_grid({trigger}, {signal.name}, {space.box()}, {function});")
             if dice.chance(0.1):
                 lines.append(f"world.end_run({trigger}.after(4));")
-        return lines
+        return lines + self.holds()
+
+    def holds(self):
+        """A substance that advances seldom could lose one of several."""
+        curve = "[](uint64_t steps, halo::Vec3 at) { return (1 + at.y) / double(1 + steps); }"
+        return [
+            f"world.hold({trigger}, {signal.name}, {'0.5' if index % 2 else curve});"
+            for signal in self.signals
+            if signal.settings.get("fixed")
+            for index, trigger in enumerate(self.triggers[: None if signal.settings["every"] == 1 else 1])
+        ]
 
     def draw_places(self):
         """Many lie on each other, or on the faces of plots."""

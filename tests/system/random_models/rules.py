@@ -231,7 +231,10 @@ class Rule:
             f"give_birth_at(child, self.position() + {offset})",
         ]
         lines += [f"hash.add({offset});", f"const auto child = {child};"]
-        lines += [f"hash.add(self.{call});" for call in dice.sample(calls, dice.one_of(1, 1, 2))]
+        lines += [
+            f"{{ const halo::Id born = self.{call}; hash.add(born); hash.add(self.has_just_made(born)); }}"
+            for call in dice.sample(calls, dice.one_of(1, 1, 2))
+        ]
         return block("if (self.chance(0.03))", lines)
 
     def death(self, scope):

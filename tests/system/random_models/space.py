@@ -122,7 +122,6 @@ def random_grid(dice, name, space, scope):
         "wall_value": dice.one_of(0, -1.5, 2),
         "initial": function_of_place(dice, scope, "$", 0.7),
         "source": function_of_place(dice, scope, "0.01 * $", 0.4),
-        "uptake_warning": 1e9,
     }
     return Signal(name, "Grid", settings)
 
@@ -132,6 +131,9 @@ def random_substance(dice, name, space, scope, mesh, may_be_steady):
     metered = mesh.may_meter and dice.chance(0.6)
     axis = dice.randrange(3)
     has_face = space.size[axis] and mesh.walls[axis] != "periodic" and dice.chance(0.3)
+    in_corner = " && ".join(
+        f"at[{n}] <= {space.size[n] / mesh.voxels[n]}" for n in range(3)
+    )  # so one is fixed
     face = f"halo::Face::{'xyz'[axis]}_{dice.one_of('low', 'high')}"
     settings = {
         "voxels": braces(mesh.voxels),
@@ -148,7 +150,7 @@ def random_substance(dice, name, space, scope, mesh, may_be_steady):
         "initial": function_of_place(dice, scope, "std::abs($)", 0.7),
         "source": function_of_place(dice, scope, "0.01 * std::abs($)", 0.4),
         "fixed": function_of_place(
-            dice, scope, "bits_of(at.x + $) < 9 ? std::optional(1.0) : std::nullopt", 0.2
+            dice, scope, f"bits_of(at.x + $) < 9 || ({in_corner}) ? std::optional(1.0) : std::nullopt", 0.2
         ),
         "relative_diffusion": function_of_place(dice, scope, "bits_of(at.y + $) % 4 / 2.0", 0.2),
         "metered": metered and "true",

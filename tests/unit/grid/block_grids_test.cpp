@@ -45,7 +45,7 @@ GridSettings random_grid(const World& world, Dice& dice, int most_voxels) {
     grid.walls[axis] = static_cast<GridWall>(dice.below(world.walls[axis] == Wall::periodic ? 3 : 2));
     finest = std::min(finest, world.size[axis] / grid.voxels[axis]);
   }
-  grid.diffusion = finest * finest * std::array{0.0, 0.05, 0.15, 0.25, 0.3}[dice.below(5)];
+  grid.diffusion = finest * finest * std::array{0.0, 0.01, 0.03, 0.05, 0.07}[dice.below(5)];  // one sub-step
   grid.initial = [](Vec3 at) { return 1 + at.x * at.y - at.z; };
   if (dice.below(2) == 0) grid.source = [](Vec3 at) { return 0.1 * at.x + 0.2 * at.y + 0.3 * at.z; };
   return grid;
@@ -152,13 +152,12 @@ void compare_with_reference(uint64_t seed, int most_voxels) {
   blocks->hear(model->domain.box(), first, 0, {});
 
   BlockGrids scratch(grids, detail::widest_simd());
-  Observations observations(world);
   for (uint64_t state = 0; state <= 4; ++state) {
     auto next = std::make_unique<Blocks>(*model, grids, random_boxes(model->domain, dice));
     const std::vector<Deposit> deposits = random_deposits(*model, dice);
     std::vector<Bytes> parcels;
     for (Blocks::Block& block : blocks->all) {
-      scratch.take_deposits(block.arrived, block.voxels, observations);
+      scratch.take_deposits(block.arrived, block.voxels);
       scratch.enter(block.box, block.voxels, block.store, state);
       scratch.capture(parcels);
       for (const auto& [grid, position, amount, uptake] : deposits) {
@@ -168,7 +167,7 @@ void compare_with_reference(uint64_t seed, int most_voxels) {
         scratch.deposit(grid, position, amount, uptake);
         plain[grid].deposit(position, amount, uptake);
       }
-      next->hear(block.box, block.store, state + 1, scratch.finish({state}, block.store, observations));
+      next->hear(block.box, block.store, state + 1, scratch.finish({state}, block.store));
     }
     Digest sum;
     for (const Bytes& parcel : parcels) sum += digest_of(world, unpack(world, parcel));

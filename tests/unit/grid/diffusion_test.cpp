@@ -43,10 +43,9 @@ class OneGrid {
   }
 
   void step(const std::vector<Deposit>& deposits = {}) {
-    Observations observations(world_);
     for (BlockGrids& grids = set(); const Deposit& one : deposits)
       grids.deposit(0, one.position, one.amount, one.uptake);
-    EXPECT_TRUE(block_.finish({state_++}, store_, observations).empty());
+    EXPECT_TRUE(block_.finish({state_++}, store_).empty());
   }
 
   BlockGrids& set() {
@@ -72,10 +71,10 @@ class OneGrid {
 };
 
 TEST(Diffusion, SpreadsADepositIntoAGaussianInAFlatWorld) {
-  OneGrid grid(world_with({.name = "spot", .voxels = {101, 101, 1}, .diffusion = 0.9}, {101, 101, 0}));
+  OneGrid grid(world_with({.name = "spot", .voxels = {101, 101, 1}, .diffusion = 0.225}, {101, 101, 0}));
   grid.step({{{50.5, 50.5, 0}, 1, 0}});
-  for (int step = 0; step < 60; ++step) grid.step();
-  const double spread = 4 * 0.9 * 60;
+  for (int step = 0; step < 240; ++step) grid.step();
+  const double spread = 4 * 0.225 * 240;
   for (const double away : {0.0, 5.0, 12.3, 25.0}) {
     const double exact = std::exp(-away * away / spread) / (pi * spread);
     EXPECT_NEAR(grid.set().concentration(0, {50.5 + away, 50.5, 0}), exact, 0.01 * exact);

@@ -71,7 +71,7 @@ TEST(Reference, GivesThePinnedDigest) {
   Reference reference(medley::Case{}.load(), 1);
   reference.generate();
   for (int step = 0; step < 20; ++step) reference.step();
-  EXPECT_EQ(reference.digest().hex(), "24fb4eef11118615ded0077dc77614dc");
+  EXPECT_EQ(reference.digest().hex(), "6afde53da0c9327fcc407963151e0aa1");
 }
 
 void run_faulty(const std::string& fault) {

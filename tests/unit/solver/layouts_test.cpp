@@ -121,6 +121,22 @@ ModelPtr faint_model(Dice& dice) {
   return model_of(world);
 }
 
+/// A grid with few sub-steps, and a substance whose fixed voxels are held at values that change.
+ModelPtr held_model(Dice& dice) {
+  World world = random_space(dice);
+  GridSettings& grid = world.grids[add_explicit_grid(world, dice).index];
+  grid.sub_steps = 2 + dice.below(5);
+  grid.diffusion /= 5;
+  const Substance drug = add_substance(world, random_mesh(world, dice), true, dice);
+  const Vec3 corner = grid_rule(world, drug.index).centre({});
+  world.substances[0].settings.fixed = [corner](Vec3 at) {
+    return at == corner || std::fmod(at.x + 2 * at.y + 3 * at.z, 7) < 1 ? std::optional(1.0) : std::nullopt;
+  };
+  world.hold(at_step(dice.below(3)), drug, [](uint64_t steps, Vec3 at) { return at.x / (1.0 + steps); });
+  if (drug.every == 1) world.hold(at_step(3), drug, 2);
+  return model_of(world);
+}
+
 ModelPtr random_model(Dice& dice) {
   World world = random_space(dice);
   const int choice = dice.below(6);
@@ -260,6 +276,14 @@ TEST(Solver, FaintRatesGiveTheReferencesBitsUnderLayoutsThatChangeAtEveryStep) {
   }
 }
 
+TEST(Solver, HoldsAndFewSubStepsGiveTheReferencesBitsUnderLayoutsThatChangeAtEveryStep) {
+  const uint64_t worlds = std::getenv("HALO_LONG") != nullptr ? 1000 : 25;
+  for (uint64_t seed = 0; seed < worlds && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    compare_with_reference(seed, held_model);
+  }
+}
+
 World oxygen_world(Voxel voxels, int every = 1) {
   World world{.size = {20.0 * voxels[0], 20.0 * voxels[1], 20.0 * voxels[2]}};
   world.substance({.name = "oxygen",
@@ -394,9 +418,9 @@ TEST(Solver, LongMovesAddAtMostTheWholeGridOfMeansToANode) {
   }
 }
 
-TEST(Solver, LeavesGridsWithFewSubStepsAlone) {
+TEST(Solver, LeavesGridsWithOneSubStepAlone) {
   World world{.size = {8, 8, 8}};
-  world.grid({.name = "slow", .voxels = 8, .sub_steps = most_sub_steps_with_blocks});
+  world.grid({.name = "slow", .voxels = 8, .sub_steps = 1});
   const ModelPtr model = model_of(world);
   const Nodes nodes(model, halved(model->domain, 1));
   EXPECT_FALSE(nodes.solvers[0].has_grids());

@@ -187,7 +187,7 @@ class PlainGrids {
   void step(uint64_t state, const std::vector<AgentDeposit>& deposits) {
     for (const auto& [grid, position, amount, uptake] : deposits)
       grids[grid].deposit(position, amount, uptake);
-    advance_substances(world_, rules_, state, grids);
+    advance_substances(world_, rules_, {state}, grids);
     for (PlainGrid& grid : grids) grid.step(world_, {state});
   }
 

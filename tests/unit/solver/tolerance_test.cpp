@@ -415,7 +415,11 @@ TEST(Tolerance, IsNoShareOfADoseThatAFixedVoxelDoesNotKeep) {
                      .steady = true,
                      .source = [](Vec3 at) { return at.x < 3 ? 1 : 0; },
                      .fixed = [](Vec3 at) { return at.x > 23 ? std::optional(0.0) : std::nullopt; }});
-    world.change_grid(at_step(0), Grid{0}, {{23, 0, 0}, world.size}, [=](double, Vec3) { return dose; });
+    // A change of fixed voxels alone would be refused. The second undoes the rest of it exactly.
+    world.change_grid(at_step(0), Grid{0}, {{}, world.size},
+                      [=](double value, Vec3 at) { return at.x > 23 ? dose : value * 0x1p60; });
+    world.change_grid(at_step(0), Grid{0}, {{}, {23, 24, 24}},
+                      [](double value, Vec3) { return value * 0x1p-60; });
     const ModelPtr model = model_of(world);
     const std::vector<AgentDeposit> agents{{0, {12, 12, 12}, 0, 1000}};
     Nodes nodes(model, halved(model->domain, 1));

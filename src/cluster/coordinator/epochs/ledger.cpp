@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "cluster/costs.hpp"
-#include "cluster/excess_uptake.hpp"
 
 namespace halo {
 
@@ -43,7 +42,6 @@ void Ledger::add_row(const StepTotal& step) {
     observable.set_name(value.name);
     observable.set_numbers(static_cast<uint32_t>(value.numbers.size()));
   }
-  add_excess_uptake(step.observations, row);
 }
 
 void Ledger::add_costs_of(const wire::StepSum& sum) {

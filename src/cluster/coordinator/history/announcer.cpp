@@ -3,7 +3,6 @@
 #include "cluster/coordinator/epochs/deaths.hpp"
 #include "cluster/coordinator/history/outline.hpp"
 #include "cluster/costs.hpp"
-#include "cluster/excess_uptake.hpp"
 
 namespace halo {
 namespace {
@@ -109,7 +108,6 @@ void Announcer::apply(RunRecord& run, bool keeps_previous) const {
   if (writer_) list_chapter(run, writer_->result().value(), step());
   *run.mutable_last_saved() = announcement_.saved();
   run.mutable_last_saved()->clear_ledger();
-  keep_worst_uptake(announcement_.saved(), *run.mutable_excess_uptake());
   *run.mutable_ownership() = state_.ownership;
   add_costs(*run.mutable_costs(), state_.pages.costs);
   run.clear_unexplained_faults();

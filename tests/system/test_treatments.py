@@ -1,0 +1,54 @@
+"""A dose is given, or its loss is named."""
+
+import pytest
+
+from checks import check_equals_reference, joined
+from harness import Scenario, halo, plugin_for_tests, reference, run
+from small_model import write_model
+
+DOSED = plugin_for_tests("dosed")
+
+
+def observed(settings, steps=20):
+    """Item n of a series is what was read in step n."""
+    return joined(reference(Scenario(DOSED, steps, settings)).events("state"), "observables")
+
+
+def test_a_hold_lasts_until_the_next_and_fills_the_tissue():
+    held = observed("route=hold")
+    assert held["in_vessel"] == [0] * 6 + [10] * 14
+    assert held["outside"][5] == 0 and held["outside"][-1] == pytest.approx(10, rel=1e-4)
+    assert observed("route=pulse")["in_vessel"] == [0] * 6 + [10] * 2 + [0] * 12
+
+
+def test_a_hold_follows_a_curve_from_its_latest_firing():
+    assert observed("route=curve again=3", 12)["in_vessel"] == [0] * 6 + [10, 5, 10 / 3] * 2
+
+
+@pytest.mark.parametrize("settings", ["route=curve reacts=true every=2", "route=everywhere"])
+def test_doses_on_changing_layouts_and_after_a_resume_equal_the_reference(settings, run_dir):
+    first = run(Scenario(DOSED, 8, settings), run_dir, "--nodes", 3, "--random-layout-every", 3)
+    check_equals_reference(Scenario(DOSED, 8, settings), first)
+    resumed = halo("resume", run_dir, "--steps", 12, "--nodes", 2, "--threads", 2, "--json")
+    assert resumed.done["digest"] == reference(Scenario(DOSED, 12, settings)).done["digest"]
+
+
+@pytest.mark.parametrize(
+    ("settings", "words"),
+    [
+        ("route=into_vessel", "step 6: most of the change of substance 'drug' would be lost"),
+        ("route=pulse every=4", "step 9: a hold of substance 'drug' would be lost"),
+        ("route=hold vessel_width=2", "step 6: world.hold would have no effect"),
+    ],
+)
+def test_a_dose_that_would_vanish_fails_by_name(settings, words, run_dir):
+    scenario = Scenario(DOSED, 12, settings)
+    assert words in halo("reference", *scenario.arguments(), code=1).errors
+    assert words in run(scenario, run_dir, "--nodes", 3, code=1).errors
+
+
+def test_a_hold_needs_fixed_voxels(tmp_path):
+    source = write_model(
+        tmp_path, setup='world.hold(halo::at_step(1), world.substance({.name = "drug"}), 1);'
+    )
+    assert "`fixed` voxels" in halo("describe", source, code=2).errors
