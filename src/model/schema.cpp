@@ -239,6 +239,11 @@ void write_triggers(const World& world, stored::Schema& out) {
   for (const detail::Addition& addition : world.additions) write_treatment(addition, out.add_additions());
   for (const detail::GridChange& change : world.grid_changes)
     write_treatment(change, out.add_grid_changes())->set_grid(change.grid);
+  for (const detail::Hold& hold : world.holds) {
+    stored::Treatment& added = *out.add_holds();
+    write(hold.trigger, *added.mutable_trigger());
+    added.set_grid(hold.grid);
+  }
   for (const Trigger& ending : world.endings) write(ending, *out.add_endings());
   for (const detail::LongMove& move : world.long_moves) {
     stored::LongMove& added = *out.add_long_moves();
@@ -256,6 +261,9 @@ void read_triggers(const stored::Schema& schema, World& world) {
                                   .grid = index_in(world.grids, change.grid()),
                                   .box = read(change.box())});
   }
+  for (const stored::Treatment& hold : schema.holds())
+    world.holds.push_back(
+        {.trigger = read(hold.trigger(), world), .grid = index_in(world.grids, hold.grid())});
   for (const stored::Trigger& ending : schema.endings()) world.endings.push_back(read(ending, world));
   for (const stored::LongMove& move : schema.long_moves()) {
     world.long_moves.push_back({.kind = index_in(world.kinds, move.kind()),

@@ -1,6 +1,7 @@
 """The models that are built on the libraries do what their READMEs and docs/validation.md say."""
 
 import dataclasses
+import itertools
 import os
 import shutil
 import signal
@@ -100,10 +101,13 @@ def test_the_therapy_begins_at_its_radius_and_clears_the_tumour(run_dir):
     assert series["living"][-1] == 0
 
 
+WIRING = range(170, 180)  # steps in which many synapses are made
+
+
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
     folder = tmp_path_factory.mktemp("network")
-    run(Scenario("network", 320, "neurons=60"), folder, "--nodes", 2)
+    run(Scenario("network", 320, "neurons=60"), folder, "--nodes", 2, "--keep", ",".join(map(str, WIRING)))
     yield folder
     shutil.rmtree(folder)
 
@@ -119,13 +123,25 @@ def test_each_synapse_joins_an_axon_to_another_neurons_dendrite(network):
         assert len(set(rows)) == len(rows), "a segment has one synapse at most"
         assert set(segments["segment.type"][rows]) == {code}
         assert np.array_equal(segments["segment.neuron"][rows], synapses[neuron])
-        assert np.array_equal(segments["segment.path"][rows], synapses[f"{end}_path"])
     assert (segments["site.used"] & (segments["segment.type"] == 3)).sum() == len(synapses["id"])
     assert np.median(np.linalg.norm(segments["position"][rows] - synapses["position"], axis=1)) < 0.1
     pre, post = (halosim.rows_of(synapses[end], neurons) for end in ("pre", "post"))
     assert (pre != post).all()
     assert not neurons["upper"][pre].any()
     assert neurons["upper"][post].mean() > 0.8
+
+
+def test_a_synapse_has_the_paths_that_its_segments_had_when_it_was_made(network):
+    """The axon makes its offer a step before the dendrite takes it."""
+    saved, count = halosim.open_run(network), 0
+    states = [(saved.agents("Neurite", step=step), saved.agents("Synapse", step=step)) for step in WIRING]
+    for (earlier, old), (later, synapses) in itertools.pairwise(states):
+        new = halosim.rows_of(synapses["id"], old) < 0
+        count += new.sum()
+        for end, segments in (("axon", earlier), ("dendrite", later)):
+            rows = halosim.rows_of(synapses[end], segments)[new]
+            assert np.array_equal(segments["segment.path"][rows], synapses[f"{end}_path"][new])
+    assert count > 30
 
 
 def test_connections_and_trees_can_be_exported(network, tmp_path):

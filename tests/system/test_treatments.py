@@ -52,3 +52,46 @@ def test_a_hold_needs_fixed_voxels(tmp_path):
         tmp_path, setup='world.hold(halo::at_step(1), world.substance({.name = "drug"}), 1);'
     )
     assert "`fixed` voxels" in halo("describe", source, code=2).errors
+
+
+def branch(origin, *settings, more=(), code=0):
+    changes = (f"--set={setting}" for setting in settings)
+    return halo("reference", *more, "--from", origin, "--steps", 12, *changes, "--json", code=code)
+
+
+@pytest.mark.parametrize("base", ["route=everywhere", "route=cells reacts=true at=4", "route=pulse at=3"])
+def test_a_branch_that_would_miss_its_treatment_is_refused(base, run_dir):
+    """Each has had its last effect in step 5."""
+    run(Scenario(DOSED, 6, f"{base} dose=0"), run_dir, "--keep", 3)
+    for settings in (["dose=10"], ["dose=10", "wander=0.5"], ["at=2"]):
+        assert "would not get its treatment" in branch(run_dir, *settings, code=2).errors
+    control = branch(run_dir).done["digest"]
+    assert branch(run_dir, "dose=10", more=["--past-treatments"]).done["digest"] == control
+    assert branch(run_dir, "wander=0.5").done["digest"] != control
+    for treated in (
+        branch(run_dir, "dose=10", more=["--from-step", 3]),
+        branch(run_dir, "dose=10", "again=4"),
+        branch(run_dir, "dose=10", "at=6"),
+    ):
+        assert treated.done["digest"] != control
+
+
+def test_a_hold_that_is_still_in_force_is_given_to_a_branch(run_dir):
+    run(Scenario(DOSED, 6, "dose=0"), run_dir)
+    assert joined(branch(run_dir, "dose=10").events("state"), "observables")["in_vessel"][-1] == 10
+
+
+def test_an_edited_source_whose_treatment_is_just_over_is_refused(run_dir, tmp_path):
+    def model(dose, trigger="halo::at_step(5)"):
+        change = f"{{{{}}, world.size}}, [](double value, halo::Vec3) {{ return value + {dose}; }}"
+        return write_model(
+            tmp_path, setup=f'world.change_grid({trigger}, world.grid({{.name = "drug"}}), {change});'
+        )
+
+    run(Scenario(model(0), 6), run_dir)
+    branch(run_dir, more=[model(0)])
+    assert (
+        "world.change_grid of 'drug' acts when self.step() is 5"
+        in branch(run_dir, more=[model(1)], code=2).errors
+    )
+    assert "self.step() is 2" in branch(run_dir, more=[model(0, "halo::at_step(2)")], code=2).errors

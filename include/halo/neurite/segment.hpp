@@ -3,8 +3,8 @@
 // A model has one kind with a visible field `soma`, and one with a visible field `segment`.
 #pragma once
 
+#include <cstdio>
 #include <stdexcept>
-#include <string>
 
 #include "halo/neurite/links.hpp"
 
@@ -135,9 +135,12 @@ struct Mechanics {
   void fit_link(const Segment& segment, float& full_length) const {
     if (full_length <= longest_link()) return;
     if (segment.parent != segment.neuron) {
-      throw std::range_error("segment_length is " + std::to_string(full_length) +
-                             ", but no link can be longer than " + std::to_string(longest_link()) +
-                             ": lower it, or raise largest_soma");
+      std::array<char, 128> text{};
+      std::snprintf(
+          text.data(), text.size(),
+          "segment_length is %g, but no link can be longer than %g: lower it, or raise largest_soma",
+          full_length, longest_link());
+      throw std::range_error(text.data());
     }
     full_length = static_cast<float>(longest_link());
   }

@@ -19,7 +19,7 @@ struct Site {
 struct Synapse {
   Id pre, post;                            ///< the two cell bodies
   Id axon, dendrite;                       ///< the two segments
-  float axon_path = 0, dendrite_path = 0;  ///< the lengths from the cell bodies, from which delays follow
+  float axon_path = 0, dendrite_path = 0;  ///< from the cell bodies when it was made; delays follow
   HALO_FIELDS(pre, post, axon, dendrite, axon_path, dendrite_path)
 };
 

@@ -8,6 +8,7 @@
 #include "base/utf8.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/opened_run.hpp"
+#include "cli/options/past_treatments.hpp"
 #include "cli/stored_model.hpp"
 #include "cluster/history_size.hpp"
 #include "model/description.hpp"
@@ -44,11 +45,11 @@ std::optional<BuiltModel> build_model(const ScenarioOptions& options, SavedRun* 
 }
 
 /// What `options` do not give is taken from `origin`, which may be null.
-Submission with_model(const ScenarioOptions& options, SavedRun* origin, ScenarioOptions::Purpose purpose,
+Submission with_model(const ScenarioOptions& options, SavedRun* origin,
+                      const std::optional<BuiltModel>& built, ScenarioOptions::Purpose purpose,
                       Reporter& reporter) {
   Settings settings = options.model.settings();
   if (origin != nullptr) settings.merge(settings_of(origin->definition()));
-  const std::optional<BuiltModel> built = build_model(options, origin, reporter);
   const Bytes plugin = built ? read_file(built->plugin) : origin->stored_model();
   Submission submission;
   if (purpose == ScenarioOptions::Purpose::reference) {
@@ -113,6 +114,20 @@ void start_from(Import import, uint64_t step, const SavedRun* origin, Submission
   heed_ending(submission, origin, import.globals, reporter);
 }
 
+/// `built` is the model, unless that is the origin's own.
+void check_treatments(const Submission& branch, SavedRun& origin, const std::optional<BuiltModel>& built,
+                      uint64_t step, const Import& import) {
+  const Settings settings = settings_of(origin.definition());
+  BranchPoint point{.model = *branch.model,
+                    .origin = origin.model()->world,
+                    .is_source_edited = built && !differences_in_model(origin, *built).empty(),
+                    .step = step,
+                    .globals = import.globals};
+  if (settings != settings_of(branch.definition))
+    point.load_control = [&] { return load_model(branch.plugin, settings); };
+  if (point.is_source_edited || point.load_control) refuse_past_treatment(point);
+}
+
 std::string refuse_empty(const std::string& path) { return path.empty() ? "the path is empty" : ""; }
 
 }  // namespace
@@ -150,6 +165,11 @@ void ScenarioOptions::add_to(CLI::App& command) {
       ->needs("--from")
       ->excludes("model")
       ->group(start);
+  command
+      .add_flag("--past-treatments", past_treatments,
+                "With --from: branch even if the only treatments that differ are over by then")
+      ->needs("--from")
+      ->group(start);
   add_number(command, "--from-step", from_step, "Which step that is (default: the last saved; 0 for a file)",
              0, most_steps)
       ->group(start);
@@ -165,7 +185,8 @@ Submission ScenarioOptions::prepare(Reporter& reporter, Purpose purpose) const {
   if (!origin && !seed) throw BadInput("--seed is required");
   if (from_step && !origin && import_path.empty()) throw BadInput("--from-step needs --from or --import");
 
-  Submission submission = with_model(*this, origin.get(), purpose, reporter);
+  const std::optional<BuiltModel> built = build_model(*this, origin.get(), reporter);
+  Submission submission = with_model(*this, origin.get(), built, purpose, reporter);
   if (opened && opened->on_cluster()) submission.origin = origin->record().id();
   RunDefinition& definition = submission.definition;
   definition.set_seed(seed ? *seed : origin->definition().seed());
@@ -174,8 +195,9 @@ Submission ScenarioOptions::prepare(Reporter& reporter, Purpose purpose) const {
   definition.set_engine_version(HALO_VERSION);
   if (origin) {
     const Manifest& state = origin->state(from_step);
-    start_from(import_state(submission.model, origin, state, definition.seed()), state.id.step, origin.get(),
-               submission, reporter);
+    Import import = import_state(submission.model, origin, state, definition.seed());
+    if (!past_treatments) check_treatments(submission, *origin, built, state.id.step, import);
+    start_from(std::move(import), state.id.step, origin.get(), submission, reporter);
   } else if (!import_path.empty()) {
     const uint64_t step = from_step.value_or(0);
     start_from(import_file(submission.model, import_path, definition.seed(), step,

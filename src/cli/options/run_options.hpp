@@ -19,8 +19,9 @@ struct ScenarioOptions {
   std::string import_path;  ///< a file with the first state
   std::string from;         ///< or a run whose saved step is that
   std::optional<uint64_t> from_step;
-  bool as_is = false;         ///< `import_path` need not be one whole export
-  bool stored_model = false;  ///< that run's own model is meant, even if its source has been edited
+  bool as_is = false;            ///< `import_path` need not be one whole export
+  bool stored_model = false;     ///< that run's own model is meant, even if its source has been edited
+  bool past_treatments = false;  ///< a branch may differ from that run in treatments that are over
   /// `from` is the cluster that is given the run, which will itself refuse if another run may be meant.
   bool from_own_cluster = false;
   std::vector<Address> from_via;  ///< this and the next: as in ClusterOptions, if `from` is a cluster
