@@ -36,8 +36,8 @@ class ClusterKeeper final : public Keeper {
   void secure(Anchor anchor, std::function<void(bool)> done) override {
     protocol_->secure(std::move(anchor), std::move(done));
   }
-  void check_generation(uint64_t generation, std::function<void(bool)> done) override {
-    protocol_->check_generation(generation, std::move(done));
+  void read_revision(uint64_t generation, Store::Reply<Store::Revision> done) override {
+    protocol_->read_revision(generation, std::move(done));
   }
   void discard_store(uint64_t generation) override { protocol_->discard_store(generation); }
   void list_nodes(const std::function<void(std::optional<NodeList>)>& done) override {

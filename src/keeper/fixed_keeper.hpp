@@ -18,10 +18,13 @@ class FixedKeeper final : public Keeper {
     loop_.after({}, lifetime_.guard([this] { offer_store(); }));
   }
 
-  void secure(Anchor, std::function<void(bool)> done) override { check_generation(1, std::move(done)); }
-
-  void check_generation(uint64_t, std::function<void(bool)> done) override {
+  void secure(Anchor, std::function<void(bool)> done) override {
     loop_.after(time_to_answer_, lifetime_.guard([done = std::move(done)] { done(true); }));
+  }
+
+  /// It keeps no anchor. The simulated store, whose reads are never stale, tells of a successor.
+  void read_revision(uint64_t, Store::Reply<Store::Revision> done) override {
+    loop_.after(time_to_answer_, lifetime_.guard([done = std::move(done)] { done(0); }));
   }
 
   void list_nodes(const std::function<void(std::optional<NodeList>)>& done) override { done(nodes); }

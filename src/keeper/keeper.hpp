@@ -59,9 +59,10 @@ class Keeper {
   /// An anchor older than one already secured changes nothing, and succeeds or fails in the same way.
   virtual void secure(Anchor anchor, std::function<void(bool secured)> done) = 0;
 
-  /// Asks a quorum whether `generation` is still the latest, and stores nothing. Always answers. A
-  /// coordinator needs this to prove its office, since its whole store may have been replaced.
-  virtual void check_generation(uint64_t generation, std::function<void(bool is_latest)> done) = 0;
+  /// Asks a quorum for the revision of the newest anchor of `generation`, which is 0 if it has none, and
+  /// stores nothing. Always answers: with nothing if too few can be reached, or if the generation has been
+  /// fenced.
+  virtual void read_revision(uint64_t generation, Store::Reply<Store::Revision> done) = 0;
 
   /// The store of `generation` holds damaged data, so the next is to be founded. The request may be lost.
   virtual void discard_store(uint64_t /*generation*/) {}

@@ -25,14 +25,16 @@ class SoloKeeper final : public Keeper {
     write([done = std::move(done)](std::error_code error) { done(!error); });
   }
 
-  void check_generation(uint64_t generation, std::function<void(bool)> done) override {
-    answer(std::move(done), generation == saved_.record().generation());
+  void read_revision(uint64_t generation, Store::Reply<Store::Revision> done) override {
+    const bool is_latest = generation == saved_.record().generation();
+    answer(std::move(done),
+           is_latest ? std::optional(revision_in(saved_.record(), generation)) : std::nullopt);
   }
 
   uint64_t lineage() const override { return local_lineage; }
 
  private:
-  void answer(std::function<void(bool)> done, bool result) {
+  void answer(auto done, auto result) {
     loop_.after({}, lifetime_.guard([done = std::move(done), result] { done(result); }));
   }
 

@@ -44,8 +44,8 @@ class AgreedKeeper final : public Keeper {
     follower_->secure(std::move(anchor), std::move(done));
   }
 
-  void check_generation(uint64_t generation, std::function<void(bool)> done) override {
-    follower_->check_generation(generation, std::move(done));
+  void read_revision(uint64_t generation, Store::Reply<Store::Revision> done) override {
+    follower_->read_revision(generation, std::move(done));
   }
 
   void discard_store(uint64_t generation) override { follower_->discard_store(generation); }

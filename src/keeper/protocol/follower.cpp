@@ -170,10 +170,12 @@ void Follower::secure(Anchor anchor, std::function<void(bool)> done) {
   request(std::move(body), [done = std::move(done)](const Secured& reply) { done(reply.secured()); });
 }
 
-void Follower::check_generation(uint64_t generation, std::function<void(bool)> done) {
+void Follower::read_revision(uint64_t generation, Store::Reply<Store::Revision> done) {
   Secure body;
   body.mutable_check()->set_generation(generation);
-  request(std::move(body), [done = std::move(done)](const Secured& reply) { done(reply.secured()); });
+  request(std::move(body), [done = std::move(done)](const Secured& reply) {
+    done(reply.secured() ? std::optional(reply.revision()) : std::nullopt);
+  });
 }
 
 void Follower::discard_store(uint64_t generation) {

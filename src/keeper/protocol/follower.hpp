@@ -26,7 +26,7 @@ class Follower {
   void broken(const Address& address);
 
   void secure(Anchor anchor, std::function<void(bool)> done);
-  void check_generation(uint64_t generation, std::function<void(bool)> done);
+  void read_revision(uint64_t generation, Store::Reply<Store::Revision> done);
   void discard_store(uint64_t generation);
   void list_nodes(std::function<void(std::optional<NodeList>)> done);
   /// Has the operator's word written into the record, unless that is under way. A steward may be heard

@@ -50,6 +50,10 @@ Anchor from_stored(const StoredAnchor& stored) {
           {stored.drained_folders().begin(), stored.drained_folders().end()}};
 }
 
+Store::Revision revision_in(const Record& record, uint64_t generation) {
+  return record.anchor().generation() == generation ? record.anchor().revision() : 0;
+}
+
 std::set<Address> witnesses_of(const Record& record) {
   std::set<Address> addresses;
   for (const Seat& seat : record.witnesses()) addresses.insert(seat.address());

@@ -26,6 +26,9 @@ Seat make_seat(const Address& address, uint64_t incarnation, const std::string& 
 StoredAnchor to_stored(Anchor anchor);
 Anchor from_stored(const StoredAnchor& stored);
 
+/// Of the record's anchor, or 0 if that is of an earlier generation than this one.
+Store::Revision revision_in(const Record& record, uint64_t generation);
+
 /// The witnesses' addresses, those of the outgoing ones included.
 std::set<Address> witnesses_of(const Record& record);
 /// Those, and all other nodes that it lists.

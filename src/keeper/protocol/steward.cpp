@@ -156,6 +156,9 @@ void Steward::answer(const Request& request, bool secured) {
   reply.set_id(request.body.id());
   reply.set_origin(request.body.origin());
   reply.set_secured(secured);
+  // The write that has granted the check may also have founded the next generation.
+  if (secured && request.body.has_check())
+    reply.set_revision(revision_in(record_, request.body.check().generation()));
   if (secured && request.body.check().with_nodes()) {
     for (const Address& node : nodes_of(record_)) reply.add_nodes(node);
     *reply.mutable_departed() = record_.departed();

@@ -100,8 +100,9 @@ Json parse(std::string_view body) {
 }
 
 std::string error_of(const Json& reply) {
+  // A stream wraps its error. Otherwise etcd 3.4 and 3.5 give the text as "error" too, and 3.6 does not.
   const Json& error = field(reply, "error");
-  return error.is_object() ? text_in(error, "message") : text_in(reply, "error");
+  return text_in(error.is_object() ? error : reply, error.is_string() ? "error" : "message");
 }
 
 uint64_t cluster_id_of(const Json& reply) {

@@ -5,6 +5,7 @@
 #include "cluster/run_ids.hpp"
 #include "cluster/timing.hpp"
 #include "keeper/fixed_keeper.hpp"
+#include "keeper/keepers.hpp"
 #include "platform/sim/store_service.hpp"
 #include "platform/sim/world.hpp"
 
@@ -38,6 +39,69 @@ TEST(Registry, ACoordinatorThatHasNotHeardOfItsSuccessorChangesNothing) {
   ASSERT_TRUE(begin_epoch(2));
   EXPECT_TRUE(registry.deposed());
   EXPECT_EQ(decode_record(store.list(record_key).entries.at(0).value).epoch(), 1);
+}
+
+/// Answers each read as it first did, as a member of etcd may that has lost touch with its leader.
+class StaleStore final : public Store {
+ public:
+  StaleStore(Loop& loop, Store& store) : loop_(loop), store_(store) {}
+
+  void list(const std::string& prefix, Reply<Listing> reply) override {
+    if (seen_.contains(prefix)) return loop_.after({}, [reply, old = seen_.at(prefix)] { reply(old); });
+    store_.list(prefix,
+                [this, prefix, reply](const std::optional<Listing>& now) { reply(seen_[prefix] = now); });
+  }
+  void commit(Transaction change, Reply<Outcome> reply) override { store_.commit(change, reply); }
+  void grant(Duration time, Reply<LeaseId> reply) override { store_.grant(time, reply); }
+  void renew(LeaseId lease, Reply<bool> reply) override { store_.renew(lease, reply); }
+  void revoke(LeaseId lease, Reply<bool> reply) override { store_.revoke(lease, reply); }
+  std::unique_ptr<Watch> watch(const std::string& prefix, std::function<void()> changed) override {
+    return store_.watch(prefix, changed);
+  }
+
+ private:
+  Loop& loop_;
+  Store& store_;
+  std::map<std::string, std::optional<Listing>> seen_;
+};
+
+TEST(Registry, AStaleReadOfTheStoreDoesNotConfirmADeposedCoordinator) {
+  sim::World world(1);
+  sim::Process& process = world.add_client("coordinators").process();
+  const std::unique_ptr<Keeper> keeper = make_solo_keeper(process.loop(), process.disk());
+  wire::Term term;
+  keeper->start(
+      {.ready = [&](uint64_t generation, Store&, const Anchor&) { term.set_generation(generation); }});
+  ASSERT_TRUE(world.run_until([&] { return term.generation() != 0; }, 10s));
+  const auto elect = [&] {
+    term.set_revision(
+        world.newest_store().state().commit({.puts = {{coordinator_key, "somebody"}}}).revision);
+    return term;
+  };
+  Vault vault(process.loop(), process.network(), nullptr, {});
+  ModelCache models(nullptr);
+  const std::string no_trouble;
+  const Services services{"coordinator", process.loop(), process.network(), vault, models, no_trouble};
+  const auto begin_epoch = [&](Registry& registry, uint64_t epoch) {
+    ASSERT_TRUE(world.run_until([&] { return registry.idle(); }, 10s));
+    registry.change([&](Record& record) { record.set_epoch(epoch); });
+  };
+  const auto is_confirmed = [&](Registry& registry) {
+    const uint64_t ticket = registry.confirm_office();
+    world.run_for(10s);
+    return registry.confirmed(ticket);
+  };
+
+  StaleStore stale(process.loop(), process.store());
+  Registry deposed(services, {stale, *keeper, elect(), ""}, [] {});
+  begin_epoch(deposed, 1);
+  EXPECT_TRUE(is_confirmed(deposed)) << "its own change must not count as a successor's";
+
+  Registry successor(services, {process.store(), *keeper, elect(), ""}, [] {});
+  begin_epoch(successor, 2);
+  EXPECT_TRUE(is_confirmed(successor));
+  EXPECT_FALSE(is_confirmed(deposed));
+  EXPECT_TRUE(deposed.deposed());
 }
 
 /// The store that it has left may be going on elsewhere, and may decide the other way.

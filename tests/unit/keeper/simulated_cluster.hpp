@@ -131,10 +131,16 @@ class SimulatedCluster {
   /// As a coordinator asks, to learn whether it has been fenced.
   void confirm(Life& life) {
     const bool fenced = carried_.rbegin()->first > life.node.generation;
-    life.keeper.check_generation(life.node.generation, [this, &life, fenced](bool done) {
-      if (done && fenced) violations.emplace_back("a fenced generation was confirmed");
-      secure_soon(life);
-    });
+    const auto newest = secured_.find(life.node.generation);
+    const Store::Revision known = newest == secured_.end() ? 0 : newest->second.revision();
+    life.keeper.read_revision(life.node.generation,
+                              [this, &life, fenced, known](std::optional<Store::Revision> read) {
+                                if (read && fenced)
+                                  violations.emplace_back("a fenced generation was confirmed");
+                                if (read && *read < known)
+                                  violations.emplace_back("a read missed a secured anchor");
+                                secure_soon(life);
+                              });
   }
 
   void founded(uint64_t generation, const StoredAnchor& carried) {

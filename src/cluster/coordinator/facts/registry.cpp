@@ -213,7 +213,10 @@ void Registry::note_unsecured() {
   };
   office_->store.list(
       coordinator_key, lifetime_.guard([this, judge](const std::optional<Store::Listing>& listing) {
-        listing ? office_->keeper.check_generation(generation(), lifetime_.guard(judge)) : judge(false);
+        if (!listing) return judge(false);
+        office_->keeper.read_revision(
+            generation(),
+            lifetime_.guard([judge](std::optional<Store::Revision> got) { judge(got.has_value()); }));
       }));
 }
 
@@ -234,18 +237,21 @@ uint64_t Registry::confirm_office() {
   return looks_wanted_;
 }
 
+/// The proof is the keepers': a successor tells nobody anything before it has secured a change. The store's
+/// answer may be stale, and only ends the office sooner.
 void Registry::look_at_office() {
   if (!has_read_) return;
   office_->store.list(coordinator_key, lifetime_.guard([this](std::optional<Store::Listing> listing) {
     if (!listing) return retry(&Registry::look_at_office);
     if (listing->entries.empty() || listing->entries.front().revision != office_->term.revision())
       return note_refusal();
-    // The store itself may have been replaced.
-    office_->keeper.check_generation(office_->term.generation(), lifetime_.guard([this](bool is_latest) {
-      if (!is_latest) return retry(&Registry::look_at_office);
-      if (++looks_ended_ < looks_wanted_) look_at_office();
-      changed_();
-    }));
+    office_->keeper.read_revision(generation(),
+                                  lifetime_.guard([this](std::optional<Store::Revision> secured) {
+                                    if (!secured) return retry(&Registry::look_at_office);
+                                    if (*secured > log_.revision()) return note_refusal();
+                                    if (++looks_ended_ < looks_wanted_) look_at_office();
+                                    changed_();
+                                  }));
   }));
 }
 
