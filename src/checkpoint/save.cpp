@@ -7,9 +7,6 @@
 namespace halo {
 namespace {
 
-/// So many holders share the work of bringing a lost node's part back: journal/placement-of-copies.md.
-constexpr uint32_t most_pieces = 4;
-
 /// Widens a box to numbers with few bits, which take less room in a manifest.
 Box coarse(Box box) {
   const Vec3 size = box.size();
@@ -103,7 +100,8 @@ void Save::hurry() {
 void Save::begin() {
   const VaultSettings& settings = calls_.settings();
   const uint64_t bytes = expected_bytes();
-  const uint64_t most = finished_ ? std::min<uint64_t>(most_pieces, early_.size()) : most_pieces;
+  const uint64_t most =
+      finished_ ? std::min<uint64_t>(order_.most_pieces, early_.size()) : order_.most_pieces;
   const auto pieces = static_cast<uint32_t>(std::clamp<uint64_t>(bytes / settings.piece_bytes, 1, most));
   const bool by_disk = goes_by_disk(bytes);
   // On one core the pieces share a window. More cores can fill a window for each link.
@@ -150,7 +148,7 @@ Holders Save::choose_targets(Piece piece, uint32_t index) const {
   if (next != nullptr && (next->leaving || next->last_resort || next->free_bytes < piece.bytes))
     next = nullptr;
   while (targets.size() < order_.redundancy.copies) {
-    const uint32_t turn = targets.empty() ? order_.part * most_pieces + index : index;
+    const uint32_t turn = targets.empty() ? order_.part * most_pieces_of_part + index : index;
     if (next == nullptr) next = place_copy(piece, *order_.holders, order_.redundancy, turn);
     if (next == nullptr) break;
     piece.holders.push_back(next->name);

@@ -76,6 +76,9 @@ struct CopyFault {
   std::string text() const;
 };
 
+/// So many holders share the work of bringing a lost node's part back: journal/placement-of-copies.md.
+constexpr uint32_t most_pieces_of_part = 4;
+
 struct SaveOrder {
   SaveId id;
   uint32_t part = 0;  ///< differs between all who save under this id, such as a node's index
@@ -85,6 +88,7 @@ struct SaveOrder {
   Redundancy redundancy;
   double seconds = 0;  ///< that it may take; 0 for as little as the limit on the pace allows
   size_t threads = 1;  ///< of this node
+  uint32_t most_pieces = most_pieces_of_part;
 
   // Only for Vault::begin_save.
   uint64_t plain_bytes = 0;            ///< about what all parcels will come to, uncompressed

@@ -2,6 +2,7 @@
 
 #include "cluster/coordinator/epochs/launch.hpp"
 #include "cluster/id_set.hpp"
+#include "cluster/record_room.hpp"
 #include "cluster/run_ids.hpp"
 
 namespace halo {
@@ -13,22 +14,6 @@ using wire::Response;
 /// A client says nothing while it reads its input, or is paused.
 constexpr Duration longest_silence_of_client = 5min;
 constexpr Duration time_to_connect_again = 15s;
-
-/// At best: a manifest takes more once each node's part has several pieces.
-uint64_t manifest_bytes(size_t nodes) { return 100 + 30 * nodes; }
-
-/// What a run adds to the record beside its kept saves: its history and costs, and its last two saves.
-uint64_t working_bytes(size_t nodes) { return max_recent_history_bytes * 3 / 2 + 2 * manifest_bytes(nodes); }
-
-uint64_t most_kept_saves(size_t nodes) {
-  return (max_record_bytes - std::min<uint64_t>(max_record_bytes, working_bytes(nodes))) /
-         manifest_bytes(nodes);
-}
-
-uint64_t kept_saves(const RunDefinition& run) {
-  return run.keep_steps_size() +
-         (run.keep_every() == 0 ? 0 : (run.steps() - run.first_step()) / run.keep_every());
-}
 
 /// For an id of which this branch makes no run.
 Response::Outcome turn_away(const Record& record, uint64_t id, Response& response) {
@@ -81,11 +66,20 @@ Response::Outcome say(Response& response, Response::Outcome outcome, std::string
   return outcome;
 }
 
-std::string excess_of_kept_saves(const RunDefinition& run, size_t nodes) {
-  const uint64_t most = most_kept_saves(nodes);
-  if (kept_saves(run) <= most) return "";
-  return fmt::format("on these nodes at most {} saved steps can be kept: keep fewer, and archive others",
-                     most);
+Response::Outcome activate_if_it_fits(Registry& registry, Custodian& custodian, size_t nodes,
+                                      const Registry::Edit& activate, Response& response) {
+  for (const bool makes_room : {false, true}) {
+    const auto edit = [&](Record& record) {
+      if (makes_room) drop_previous_saves(record, custodian.runs_with_spare_saves());
+      activate(record);
+      latest_run(record).set_most_nodes(most_nodes_for_last_run(record));
+    };
+    Record trial = registry.record();
+    edit(trial);
+    if (latest_run(trial).most_nodes() >= nodes && registry.grow(edit)) return Response::NOT_YET;
+  }
+  return say(response, Response::REFUSED,
+             "the cluster's record has no room for the run: forget earlier runs, or keep fewer steps");
 }
 
 Response::Outcome refuse_for(const RunRecord& active, Response& response) {
@@ -207,16 +201,7 @@ Response::Outcome Admission::submit(const Address& client, const Request::Submit
     activate_run(record, run, registry_.generation());
     while (!record.uploads().empty()) abandon_upload(record, record.uploads(0));
   };
-  const auto make_room_and_admit = [&](Record& record) {
-    drop_previous_saves(record, custodian_.runs_with_spare_saves());
-    admit(record);
-  };
-  const size_t nodes = crew.nodes.size();
-  const uint64_t spare_bytes = working_bytes(nodes) + kept_saves(run.definition()) * manifest_bytes(nodes);
-  if (registry_.grow(admit, {}, spare_bytes) || registry_.grow(make_room_and_admit, {}, spare_bytes))
-    return Response::NOT_YET;
-  return say(response, Response::REFUSED,
-             "the cluster's record has no room for the run: forget earlier runs, or keep fewer steps");
+  return activate_if_it_fits(registry_, custodian_, crew.nodes.size(), admit, response);
 }
 
 void Admission::broken(const Address& peer) {

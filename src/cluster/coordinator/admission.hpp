@@ -19,8 +19,10 @@ namespace halo {
 /// Sets the response's text, and returns `outcome`.
 wire::Response::Outcome say(wire::Response& response, wire::Response::Outcome outcome, std::string text);
 wire::Response::Outcome refuse_for(const RunRecord& active, wire::Response& response);
-/// Says so if the record has no room for all the steps that the run keeps. Otherwise empty.
-std::string excess_of_kept_saves(const RunDefinition& run, size_t nodes);
+/// Commits `activate`, which makes some run the latest and active, if the record has room for all that the
+/// run will add on so many nodes. Otherwise refuses. Only while the registry is idle.
+wire::Response::Outcome activate_if_it_fits(Registry& registry, Custodian& custodian, size_t nodes,
+                                            const Registry::Edit& activate, wire::Response& response);
 
 class Admission {
  public:

@@ -91,6 +91,7 @@ class Participant {
 
   SaveId save_id_;  ///< of the epoch's first state, then of its latest save
   uint64_t first_step_;
+  const RunDefinition definition_;
   Redundancy redundancy_;  ///< of the latest save, as are the next three
   HoldersPtr holders_;
   bool saves_globals_ = false;

@@ -49,6 +49,10 @@ Worth worth_of(const MemberSet& set, const std::vector<const Member*>& members, 
 
 Crew CrewChooser::choose(const RunRecord& run, bool with_draining) {
   with_draining_ = with_draining;
+  return within_record(run, choose_fit(run));
+}
+
+Crew CrewChooser::choose_fit(const RunRecord& run) {
   const RunDefinition& definition = run.definition();
   if (std::exchange(roster_version_, roster_.version()) != roster_.version()) narrow();
   Reasons unable;
@@ -117,6 +121,25 @@ Crew CrewChooser::choose_among_linked(const Crew& linked, Reasons unfit, const R
   if (!crew.lack.empty()) return linked;
   left_out_ = std::move(unfit);
   return crew;
+}
+
+/// Of the nodes that are staying, those that last saved a step come first, so that the choice does not change
+/// with each coordinator.
+Crew CrewChooser::within_record(const RunRecord& run, Crew crew) {
+  if (run.most_nodes() == 0 || crew.nodes.size() <= run.most_nodes()) return crew;
+  const std::set<std::string_view> owners(run.ownership().nodes().begin(), run.ownership().nodes().end());
+  std::vector<const Member*> nodes = crew.nodes;
+  std::ranges::sort(nodes, {}, [&](const Member* node) {
+    return std::tuple(!node->counts(/*with_draining=*/false), !owners.contains(node->name()),
+                      node->enrolment);
+  });
+  Reasons left_out = left_out_;
+  for (const Member* node : std::span(nodes).subspan(run.most_nodes()))
+    left_out[node->name()] = "the record of runs has no room to list this run's saved steps on more nodes";
+  Crew fewer = without(left_out, run.definition());
+  if (!fewer.lack.empty()) return crew;
+  left_out_ = std::move(left_out);
+  return fewer;
 }
 
 Crew CrewChooser::without(const Reasons& left_out, const RunDefinition& definition) const {

@@ -44,6 +44,8 @@ class CrewChooser {
   /// Why each node is left out, by name.
   using Reasons = std::map<std::string, std::string>;
 
+  Crew choose_fit(const RunRecord& run);
+  Crew within_record(const RunRecord& run, Crew crew);
   Crew without(const Reasons& left_out, const RunDefinition& definition) const;
   Reasons with_unlinked(Reasons left_out, const RunDefinition& definition);
   Reasons with_probationers(Reasons unfit) const;

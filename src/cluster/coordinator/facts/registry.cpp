@@ -133,11 +133,10 @@ void Registry::begin(Change change) {
   give_up(Corrupt("a change is not committed, since it could not be read back: " + why));
 }
 
-bool Registry::grow(const Edit& edit, std::function<void()> done, size_t spare_bytes) {
+bool Registry::grow(const Edit& edit, std::function<void()> done) {
   HALO_CHECK(idle());
   Change change = prepare(edit, std::move(done));
-  if (change.value.size() + spare_bytes > max_record_bytes ||
-      change.plain.size() + spare_bytes > max_grown_plain_record_bytes ||
+  if (change.value.size() > max_record_bytes || change.plain.size() > max_grown_plain_record_bytes ||
       !why_unreadable(change.value).empty())
     return false;
   change_ = std::move(change);

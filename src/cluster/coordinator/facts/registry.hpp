@@ -69,9 +69,9 @@ class Registry {
   /// Only when idle. Tries until it succeeds or is deposed. No record is committed that could not be read
   /// back: the registry counts as superseded instead.
   void change(const Edit& edit, std::function<void()> done = {});
-  /// The same, but does nothing and returns false if the record could not be read back, or would have no
-  /// room left for `spare_bytes`.
-  bool grow(const Edit& edit, std::function<void()> done = {}, size_t spare_bytes = 0);
+  /// The same, but does nothing and returns false if the record could not be read back, or would be too
+  /// large.
+  bool grow(const Edit& edit, std::function<void()> done = {});
 
  private:
   struct Change {
