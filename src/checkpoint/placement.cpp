@@ -34,20 +34,22 @@ const Holder* place_apart(const Holder& first, std::vector<const Holder*> places
   };
   // A node that sends to n others also takes from n, and two saves must not meet.
   const size_t spread = std::max<size_t>((places.size() + 1) / 4, 1);
-  for (const HolderPairs* pairs : {wanted.used_pairs.get(), wanted.import_pairs.get()}) {
-    if (pairs == nullptr) continue;
-    std::set<std::string_view> partners;
-    for (const auto& [one, other] : *pairs) {
-      if (unit(holders[one]) == unit(first)) partners.insert(unit(holders[other]));
-      if (unit(holders[other]) == unit(first)) partners.insert(unit(holders[one]));
-    }
-    const auto is_partner = [&](const Holder* place) { return partners.contains(unit(*place)); };
-    if (!std::ranges::all_of(places, is_partner)) std::erase_if(places, is_partner);
+  std::set<std::string_view> partners;
+  for (const auto& [one, other] : *wanted.used_pairs) {
+    if (unit(holders[one]) == unit(first)) partners.insert(unit(holders[other]));
+    if (unit(holders[other]) == unit(first)) partners.insert(unit(holders[one]));
   }
+  const auto is_partner = [&](const Holder* place) { return partners.contains(unit(*place)); };
+  if (!std::ranges::all_of(places, is_partner)) std::erase_if(places, is_partner);
   return places[turn % std::min(spread, places.size())];
 }
 
 }  // namespace
+
+Redundancy irreplaceable(Redundancy usual, uint32_t machines) {
+  if (!usual.share_machines) usual.copies = std::max(usual.copies, std::min(machines, 3U));
+  return usual;
+}
 
 HolderPairs pairs_in(const std::vector<Piece>& pieces, const Holders& holders) {
   std::unordered_map<std::string_view, uint32_t> places;

@@ -46,9 +46,12 @@ struct Redundancy {
   /// Those of another save, if any. Second copies avoid these pairs of machines where they can, and leave
   /// enough pairs for the next save to do the same. Then no two machines take a piece of both with them.
   std::shared_ptr<const HolderPairs> used_pairs;
-  /// Those of the run's import, which are avoided too if that leaves a place.
-  std::shared_ptr<const HolderPairs> import_pairs;
 };
+
+/// What `usual` comes to for an import, which nothing can recompute: it must outlive any two of the
+/// `machines` that are there. Copies that may share a machine would gain nothing by that.
+/// journal/copies-of-imports.md.
+Redundancy irreplaceable(Redundancy usual, uint32_t machines);
 
 /// The least that any of some pieces has, counting only holders that are listed and not leaving.
 /// With no pieces both are the largest number.

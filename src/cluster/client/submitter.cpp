@@ -1,5 +1,7 @@
 #include "cluster/client/submitter.hpp"
 
+#include <fmt/format.h>
+
 #include "base/checksum.hpp"
 #include "cluster/client/model_replacer.hpp"
 
@@ -75,6 +77,7 @@ void Submitter::ask_for_places(std::function<void()> next) {
 
 void Submitter::take_places(const wire::Response& response) {
   run_.set_id(response.run());
+  if (!files_.imported) parts_ = response.first_part();
   holders_ = wire::decode(response.holders());
   redundancy_ = {response.copies(), run_.definition().share_machines()};
 }
@@ -94,7 +97,6 @@ void Submitter::start_again() {
   run_.clear_id();
   files_ = {};
   parcels_.clear();
-  parts_ = 0;
   source_ended_ = handed_in_ = awaits_renewal_ = false;
   try_again(cause);
 }
@@ -165,7 +167,14 @@ std::vector<Bytes> Submitter::next_parcels() {
 /// The nodes may have changed since they were listed.
 void Submitter::try_again(const std::string& failure) {
   const std::string text = "the run's files were not stored: " + failure;
-  if (++failures_ > most_failures) return end({Refusal{false, text + "; submit again"}});
+  if (++failures_ > most_failures) {
+    const std::string why = fmt::format(
+        ". An import cannot be recomputed, so it must be on {} machines: make room, mend or drain the one "
+        "that fails",
+        redundancy_.copies);
+    const bool is_import = !run_.definition().import_hash().empty() && !redundancy_.share_machines;
+    return end({Refusal{false, text + (is_import ? why : "") + "; submit again"}});
+  }
   loop_.after(pause_after_failure, lifetime_.guard([this] { prepare(); }));
   caller_.tell_waiting(text);
 }

@@ -52,6 +52,13 @@ Response::Outcome refuse_repeat(const RunRecord& made, Response& response) {
                   made.id()));
 }
 
+/// With the redundancy that the run's model and import must have before it is admitted.
+Crew places_for_files(const Roster& roster, const Custodian& custodian, const RunDefinition& run) {
+  Crew crew = choose_crew(roster, run);
+  if (!run.import_hash().empty()) crew.redundancy = irreplaceable(crew.redundancy, custodian.room().machines);
+  return crew;
+}
+
 Response::Outcome offer_places(const Crew& crew, uint64_t run, Response& response) {
   response.set_run(run);
   *response.mutable_holders() = wire::encode(*crew.holders);
@@ -136,7 +143,7 @@ Response::Outcome Admission::prepare(const Address& client, uint64_t id, const R
     response.set_is_at_work(true);  // The gathering of the nodes ends by itself, within a minute.
     return Response::NOT_YET;
   }
-  const Crew crew = choose_crew(roster_, request.definition());
+  const Crew crew = places_for_files(roster_, custodian_, request.definition());
   if (!crew.lack.empty()) return say(response, Response::NOT_YET, crew.lack);
   if (std::string excess = excess_of_kept_saves(request.definition(), crew.nodes.size()); !excess.empty())
     return say(response, Response::BAD_INPUT, std::move(excess));
@@ -172,30 +179,76 @@ Admission::Upload* Admission::renew(const Address& client, uint64_t id) {
   return &upload;
 }
 
-Response::Outcome Admission::submit(const Address& client, const Request::Submit& request,
-                                    Response& response) {
-  if (const RunRecord* active = registry_.active_run()) return refuse_for(*active, response);
-  RunRecord run = request.run();
-  Upload* upload = renew(client, run.id());
-  if (!upload) return turn_away(registry_.record(), run.id(), response);
-  if (const RunRecord* made = made_by(registry_.record(), run.command()))
-    return refuse_repeat(*made, response);
-  if (!std::exchange(upload->roll_called, true)) roster_.call_roll();
+std::optional<Response::Outcome> Admission::check_files(RunRecord& run, const Crew& crew,
+                                                        Response& response) {
+  if (rolls_called_.insert(run.id()).second) roster_.call_roll();
   if (!roster_.roll_answered() || !registry_.idle()) return Response::NOT_YET;
-  const Crew crew = choose_crew(roster_, run.definition());
   if (!crew.lack.empty()) return say(response, Response::NOT_YET, crew.lack);
 
   RunFiles files = custodian_.files_of(run);
   std::vector<Piece> pieces;
   for (const Piece* piece : files.pieces()) pieces.push_back(*piece);
-  if (!count_copies(pieces, *crew.holders).meets(crew.redundancy)) {
-    if (!roster_.settled()) return Response::NOT_YET;
-    upload->roll_called = false;
+  const bool has_copies = count_copies(pieces, *crew.holders).meets(crew.redundancy);
+  if (!has_copies && !roster_.settled()) return Response::NOT_YET;
+  rolls_called_.erase(run.id());
+  if (!has_copies) {
     files.write_to(*response.mutable_run_record() = run);
     return offer_places(crew, run.id(), response);
   }
   for (Piece* piece : files.pieces()) piece->holders.clear();
   files.write_to(run);
+  return std::nullopt;
+}
+
+bool Admission::has_lost_import(const RunRecord& run) {
+  std::optional<Manifest> imported = RunFiles::of(run).imported;
+  return imported && !custodian_.locate(*imported);
+}
+
+std::optional<Response::Outcome> Admission::ask_for_import(const RunRecord& run, uint64_t id,
+                                                           const Request::Prepare& request,
+                                                           Response& response) {
+  if (run.fingerprint() != request.fingerprint() || (id != 0 && id != run.id()) || !has_lost_import(run))
+    return std::nullopt;
+  if (id == 0 && !(roster_.settled() && roster_.roll_answered())) return Response::NOT_YET;
+  const Crew crew = places_for_files(roster_, custodian_, run.definition());
+  if (!crew.lack.empty()) return std::nullopt;
+  // The source may give its parcels in another order now, so the new pieces take none of the old names.
+  constexpr uint32_t least_part = 1 << 30;
+  response.set_first_part(least_part + services_.random() % least_part);
+  return offer_places(crew, run.id(), response);
+}
+
+std::optional<Response::Outcome> Admission::replace_import(const RunRecord& run, RunRecord offered,
+                                                           Response& response) {
+  if (offered.id() != run.id() || offered.imported().empty() || !has_lost_import(run)) return std::nullopt;
+  const Manifest lost = *RunFiles::of(run).imported, anew = *RunFiles::of(offered).imported;
+  if (std::ranges::equal(lost.pieces, anew.pieces, {}, &Piece::name, &Piece::name)) return std::nullopt;
+  if (anew.id != lost.id || anew.agents != lost.agents || anew.digest != lost.digest) {
+    return say(response, Response::BAD_INPUT,
+               fmt::format("run {} has lost its imported state, and this one differs from it: give another "
+                           "--name for a new run",
+                           run.id()));
+  }
+  const Crew crew = places_for_files(roster_, custodian_, run.definition());
+  if (const std::optional<Outcome> outcome = check_files(offered, crew, response)) return outcome;
+  const auto replace = [&](Record& record) {
+    std::ranges::find(*record.mutable_runs(), offered.id(), &RunRecord::id)->set_imported(offered.imported());
+  };
+  if (registry_.grow(replace, {}, 0)) return Response::NOT_YET;
+  return say(response, Response::REFUSED,
+             "the cluster's record has no room for the import: forget other runs");
+}
+
+Response::Outcome Admission::submit(const Address& client, const Request::Submit& request,
+                                    Response& response) {
+  if (const RunRecord* active = registry_.active_run()) return refuse_for(*active, response);
+  RunRecord run = request.run();
+  if (!renew(client, run.id())) return turn_away(registry_.record(), run.id(), response);
+  if (const RunRecord* made = made_by(registry_.record(), run.command()))
+    return refuse_repeat(*made, response);
+  const Crew crew = places_for_files(roster_, custodian_, run.definition());
+  if (const std::optional<Outcome> outcome = check_files(run, crew, response)) return *outcome;
   const auto admit = [&](Record& record) {
     while (request.forget_earlier_runs() && !record.runs().empty()) forget_run(record, record.runs(0).id());
     activate_run(record, run, registry_.generation());

@@ -7,6 +7,9 @@
 // 3. The client *submits*. The run enters the record only if the nodes, asked anew, list enough copies of
 //    every file. Otherwise the client is told which copies there are, and makes more.
 //
+// A run with an import needs three copies of its files, or one on each machine if there are fewer. If it has
+// lost that import, the same submission goes through the same stages with the run's own id, and replaces it.
+//
 // If the record begins a new branch meanwhile, the client starts again with a new id (run_ids.hpp says why).
 #pragma once
 
@@ -15,6 +18,8 @@
 #include "cluster/coordinator/facts/custodian.hpp"
 
 namespace halo {
+
+struct Crew;
 
 /// Sets the response's text, and returns `outcome`.
 wire::Response::Outcome say(wire::Response& response, wire::Response::Outcome outcome, std::string text);
@@ -36,6 +41,10 @@ class Admission {
   const RunRecord* find_same(const wire::Request::Prepare& request) const;
   /// If some run has lost every copy of the model that the client brings, tells it where to store that again.
   bool ask_for_model(const wire::Request::Prepare& request, wire::Response& response);
+  /// The two stages for a `run` that the record has already. Both give nothing unless its import is lost.
+  std::optional<Outcome> ask_for_import(const RunRecord& run, uint64_t id,
+                                        const wire::Request::Prepare& request, wire::Response& response);
+  std::optional<Outcome> replace_import(const RunRecord& run, RunRecord offered, wire::Response& response);
 
   /// `id` is 0 until the client has been given one.
   Outcome prepare(const Address& client, uint64_t id, const wire::Request::Prepare& request,
@@ -52,9 +61,12 @@ class Admission {
     Duration heard{};
     bool hung_up = false;
     bool untold = false;  ///< this coordinator reserved the id, and has not yet told the client
-    bool roll_called = false;
   };
 
+  /// Nothing once the nodes, asked anew, list enough copies of the run's files; their holders are then taken
+  /// off.
+  std::optional<Outcome> check_files(RunRecord& run, const Crew& crew, wire::Response& response);
+  bool has_lost_import(const RunRecord& run);
   /// Null unless this branch may make a run of the upload.
   Upload* renew(const Address& client, uint64_t id);
   std::optional<uint64_t> reserve(const Address& client, uint64_t withdrawn);
@@ -64,6 +76,7 @@ class Admission {
   Roster& roster_;
   Custodian& custodian_;
   std::map<uint64_t, Upload> uploads_;  ///< by run id
+  std::set<uint64_t> rolls_called_;     ///< the runs whose files are being checked
 };
 
 }  // namespace halo

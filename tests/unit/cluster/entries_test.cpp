@@ -286,7 +286,7 @@ class EntriesOfASubmission : public testing::Test {
         .submit(submission, [this](auto given) { answer = given; });
 
     const std::string_view file = imports ? import_file : model_file;
-    cluster.await([&] { return holders_of(file).size() == 2; });
+    cluster.await([&] { return holders_of(file).size() == (imports ? 3 : 2); });
     holders = holders_of(file);
     for (sim::Machine* holder : holders) holder->faults.disk_fails = is_entry;
     cluster.await([&] { return find_run(stored_record(cluster)) != nullptr; });

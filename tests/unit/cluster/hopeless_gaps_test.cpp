@@ -23,8 +23,7 @@ class HopelessGaps : public testing::Test {
     };
   }
 
-  /// Returns the run's id.
-  uint64_t finish_imported_run(uint64_t steps, const std::string& bins = "1") {
+  Submission imported_run(uint64_t steps, const std::string& bins = "1") {
     // The plug-in has other bytes than that of later runs, whose submission would otherwise supply it.
     Submission submission{gossips(steps), bytes_of("./gossips")};
     RunDefinition& definition = submission.definition;
@@ -38,8 +37,16 @@ class HopelessGaps : public testing::Test {
     submission.next_parcel = [parcel = pack(submission.model->world, reference.state())]() mutable {
       return std::exchange(parcel, {});
     };
-    const auto answer =
-        cluster.ask<RunStatus>([&](Client& client, auto done) { client.submit(submission, done); });
+    return submission;
+  }
+
+  Answer<RunStatus> submit(const Submission& submission) {
+    return cluster.ask<RunStatus>([&](Client& client, auto done) { client.submit(submission, done); });
+  }
+
+  /// Returns the run's id.
+  uint64_t finish_imported_run(uint64_t steps, const std::string& bins = "1") {
+    const Answer<RunStatus> answer = submit(imported_run(steps, bins));
     const Transcript& told = cluster.watch();
     cluster.expect_right_ending(told);
     return answer.value.run();
@@ -342,95 +349,141 @@ TEST_F(DrainAfterLostImport, WaitsAndSaysWhyIfTheDiskHangs) {
   EXPECT_THAT(answer.refusal->text, testing::HasSubstr("does not answer, and may hold"));
 }
 
-/// An imported run cannot begin anew. So any two machines of six must leave one of its states whole.
-class ImportOnSixMachines : public HopelessGaps, public testing::WithParamInterface<size_t> {
+/// An imported run cannot begin anew. So any two machines must leave one of its states whole.
+class ImportedRun : public HopelessGaps {
  protected:
-  static constexpr size_t machines = 6;
+  ImportedRun() { keep_every = 0; }
 
-  void SetUp() override {
-    keep_every = 0;
-    for (size_t node = nodes; node < machines; ++node) cluster.add_node();
-    cluster.world.run_for(30s);
-  }
-
-  void replace_disk(size_t node) {
-    cluster.machine(node).cut_power();
-    cluster.machine(node).drive().restore({});
-    cluster.machine(node).start();
-    cluster.world.run_for(2min);
-  }
-
-  /// The pairs of machines that hold both copies of some piece of each of these steps.
-  std::set<std::set<size_t>> fatal_pairs(const std::vector<uint64_t>& steps) {
-    std::map<std::string, std::set<size_t>> holders;
+  /// The machines that have each piece of each step.
+  std::map<uint64_t, std::map<std::string, std::set<size_t>>> holders() {
+    std::map<uint64_t, std::map<std::string, std::set<size_t>>> found;
     for (size_t node = 0; node < machines; ++node) {
       for (const Disk::Entry& file : cluster.machine(node).drive().list(std::string(vault_folder))) {
-        if (!is_blob(file.path)) holders[file.path].insert(node);
-      }
-    }
-    std::map<std::set<size_t>, std::set<uint64_t>> held;
-    for (const auto& [piece, pair] : holders) {
-      EXPECT_EQ(pair.size(), 2) << piece;
-      held[pair].insert(id_in_name(piece).value().step);
-    }
-    std::set<std::set<size_t>> fatal;
-    for (const auto& [pair, its_steps] : held) {
-      if (std::ranges::includes(its_steps, steps)) fatal.insert(pair);
-    }
-    return fatal;
-  }
-};
-
-TEST_P(ImportOnSixMachines, SharesNoPairWithTheFirstSave) {
-  finish_imported_run(10);
-  EXPECT_THAT(fatal_pairs({0, 10}), testing::IsEmpty());
-  replace_disk(GetParam());
-  EXPECT_THAT(fatal_pairs({0, 10}), testing::IsEmpty());
-}
-
-TEST_P(ImportOnSixMachines, ItsLastTwoSavesShareNoneAfterADiskIsReplaced) {
-  finish_imported_run(30);
-  replace_disk(GetParam());
-  EXPECT_THAT(fatal_pairs({20, 30}), testing::IsEmpty());
-}
-
-TEST_P(ImportOnSixMachines, NorDoesALaterSaveWhoseFallbackMayHaveToMakeWay) {
-  finish_imported_run(20);
-  EXPECT_THAT(fatal_pairs({0, 20}), testing::IsEmpty());
-  replace_disk(GetParam());
-  EXPECT_THAT(fatal_pairs({0, 20}), testing::IsEmpty());
-}
-
-INSTANTIATE_TEST_SUITE_P(EachDisk, ImportOnSixMachines, testing::Range<size_t>(0, 6));
-
-/// Two saves take all the pairs that there are.
-class ImportOnFourMachines : public HopelessGaps {
- protected:
-  void SetUp() override {
-    keep_every = 0;
-    run = finish_imported_run(20);
-  }
-
-  /// Whether any two machines leave some state of the run whole.
-  bool outlives_any_two() {
-    std::map<uint64_t, std::map<std::string, std::set<size_t>>> holders;
-    for (size_t node = 0; node < nodes; ++node) {
-      for (const Disk::Entry& file : cluster.machine(node).drive().list(std::string(vault_folder))) {
         const SaveId id = id_in_name(file.path).value();
-        if (id.run == run && !is_blob(file.path)) holders[id.step][file.path].insert(node);
+        if (id.run == run && !is_blob(file.path)) found[id.step][file.path].insert(node);
       }
     }
-    for (size_t one = 0; one < nodes; ++one) {
+    return found;
+  }
+
+  bool outlives_any_two() {
+    const auto states = holders();
+    for (size_t one = 0; one < machines; ++one) {
       for (size_t other = 0; other < one; ++other) {
         const auto is_lost = [&](const auto& piece) {
           return std::ranges::includes(std::set{one, other}, piece.second);
         };
         const auto has_gap = [&](const auto& state) { return std::ranges::any_of(state.second, is_lost); };
-        if (std::ranges::all_of(holders, has_gap)) return false;
+        if (std::ranges::all_of(states, has_gap)) return false;
       }
     }
     return true;
   }
+
+  size_t machines = nodes;
+  uint64_t run = 0;
+};
+
+TEST_F(ImportedRun, OutlivesTwoLossesAtTheMomentThatItIsAccepted) {
+  cluster.world.conditions().compute = {1s, 2s};
+  run = submit(imported_run(10)).value.run();
+  const std::set<size_t> first_holders = holders().at(0).begin()->second;
+  const std::array lost{*first_holders.begin(), *first_holders.rbegin()};
+  for (const size_t node : lost) {
+    cluster.machine(node).cut_power();
+    cluster.machine(node).drive().restore({});
+  }
+  for (const size_t node : lost) cluster.machine(node).start();
+  cluster.expect_right_ending(cluster.watch());
+}
+
+TEST_F(ImportedRun, IsRefusedIfOnlyTwoOfTheMachinesHaveRoomForIt) {
+  for (const size_t node : {2, 3})
+    cluster.machine(node).drive().capacity_bytes = VaultSettings().reserve_bytes;
+  const Answer<RunStatus> answer = submit(imported_run(10));
+  ASSERT_TRUE(answer.refusal);
+  EXPECT_THAT(answer.refusal->text, testing::HasSubstr("must be on 3 machines"));
+  EXPECT_THAT(cluster.status().runs(), testing::IsEmpty());
+}
+
+TEST_F(ImportedRun, BeginsOnTwoMachinesAndGetsItsThirdCopyWhenAnotherComes) {
+  const std::vector<sim::Machine*> away = cluster.followers();
+  for (sim::Machine* machine : {away[0], away[1]}) machine->cut_power();
+  cluster.world.run_for(1min);
+  run = finish_imported_run(10);
+  away[0]->start();
+  cluster.world.run_for(1min);
+  EXPECT_THAT(holders().at(0), testing::Each(testing::Pair(testing::_, testing::SizeIs(3))));
+}
+
+TEST_F(ImportedRun, GetsItsLostImportBackFromTheSameSubmission) {
+  cluster.world.conditions().compute = {1s, 2s};
+  const Submission submission = imported_run(10);
+  run = submit(submission).value.run();
+  lose([](const SaveId&, bool is_blob) { return !is_blob; });
+  cluster.world.run_for(2min);
+  EXPECT_THAT(cluster.status().runs(0).reason(), testing::HasSubstr("the same `halo submit`"));
+
+  Submission other_state = submission;
+  other_state.next_parcel = [] { return Bytes(); };
+  const Answer<RunStatus> refused = submit(other_state);
+  ASSERT_TRUE(refused.refusal);
+  EXPECT_THAT(refused.refusal->text, testing::HasSubstr("differs"));
+
+  EXPECT_EQ(submit(submission).value.run(), run);
+  EXPECT_TRUE(outlives_any_two());
+  cluster.expect_right_ending(cluster.watch());
+}
+
+TEST_F(ImportedRun, ItsLastCopiesAreRepairedWithoutPacing) {
+  cluster.options.vault.gentle_bytes_per_second = cluster.options.vault.bytes_per_second = 1;
+  cluster.options.vault.chunk_bytes = 4096;
+  cluster.options.vault.window_chunks = 2;
+  lose([](const SaveId&, bool) { return false; });  // so that the nodes have those settings
+  Submission submission = imported_run(1'000'000);
+  submission.definition.set_save_every(0);
+  run = submit(submission).value.run();
+  cluster.world.run_for(30s);
+  const auto pieces = holders().at(0);
+  for (const auto& [name, its_holders] : pieces) {
+    for (const size_t node : its_holders) {
+      if (node != *its_holders.begin()) cluster.machine(node).drive().remove(name);
+    }
+  }
+  const auto has_second_copies = [&] {
+    return std::ranges::all_of(holders().at(0), [](const auto& piece) { return piece.second.size() > 1; });
+  };
+  EXPECT_TRUE(cluster.world.run_until(has_second_copies, 2min));
+}
+
+class ImportOnSixMachines : public ImportedRun, public testing::WithParamInterface<size_t> {
+ protected:
+  void SetUp() override {
+    for (; machines < 6; ++machines) cluster.add_node();
+    cluster.world.run_for(30s);
+  }
+};
+
+TEST_P(ImportOnSixMachines, OutlivesAnyTwoBeforeAndAfterADiskIsReplaced) {
+  for (const uint64_t steps : {10, 20, 30}) {
+    run = finish_imported_run(steps);
+    const auto has_three_copies = testing::Each(testing::Pair(testing::_, testing::SizeIs(3)));
+    EXPECT_THAT(holders().at(0), has_three_copies);
+    cluster.machine(GetParam()).cut_power();
+    cluster.machine(GetParam()).drive().restore({});
+    cluster.machine(GetParam()).start();
+    cluster.world.run_for(2min);
+    EXPECT_THAT(holders().at(0), has_three_copies);
+    EXPECT_THAT(holders().at(steps), testing::Each(testing::Pair(testing::_, testing::SizeIs(2))));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(EachDisk, ImportOnSixMachines, testing::Range<size_t>(0, 6));
+
+/// Two saves take all the pairs that there are.
+class ImportOnFourMachines : public ImportedRun {
+ protected:
+  void SetUp() override { run = finish_imported_run(20); }
 
   void leave_room(uint64_t bytes) {
     for (size_t node = 0; node < nodes; ++node) {
@@ -446,8 +499,6 @@ class ImportOnFourMachines : public HopelessGaps {
     leave_room(1000);
     ASSERT_FALSE(is_on_a_disk(run, 10));
   }
-
-  uint64_t run = 0;
 };
 
 TEST_F(ImportOnFourMachines, OutlivesAnyTwoAfterEachHasBeenAwayAndLostItsDisk) {
@@ -480,11 +531,9 @@ TEST_F(ImportOnFourMachines, FullDisksAreNotAskedAgainAndAgainForACopyOfThePrevi
   EXPECT_THAT(log->last_formatted(), testing::Not(testing::Contains(testing::HasSubstr("cannot make all"))));
 }
 
-/// Expected to fail: see L20 in the README's known issues.
 TEST_F(ImportOnFourMachines, OutlivesAnyTwoWhileTheDisksAreFull) {
   have_previous_save_make_way();
-  if (!outlives_any_two()) GTEST_SKIP() << "L20: one pair holds part of the import and of the last save";
-  ADD_FAILURE() << "this part of L20 no longer shows: take the skip off";
+  EXPECT_TRUE(outlives_any_two());
 }
 
 }  // namespace

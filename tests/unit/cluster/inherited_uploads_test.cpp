@@ -101,7 +101,7 @@ TEST_F(InheritedUpload, TheBranchWhereItBeganDoesNotDeleteTheImportThatAnotherCo
   abandon_upload(first_branch, first_id);
   go_on_from(first_branch);
   cluster.world.run_for(2min);
-  EXPECT_EQ(copies_of_import(confirmed.value.run()), 2);
+  EXPECT_EQ(copies_of_import(confirmed.value.run()), 3);
 }
 
 TEST_F(InheritedUpload, ItsFilesAreDeletedIfItsClientNeverHandedItIn) {
@@ -121,7 +121,7 @@ TEST_F(InheritedUpload, ItsFilesStayIfTheFirstBranchMayHaveMadeARunOfIt) {
   ASSERT_FALSE(confirmed.refusal) << confirmed.refusal->text;
   EXPECT_NE(confirmed.value.run(), first_id);
   cluster.world.run_for(10min);
-  EXPECT_EQ(copies_of_import(first_id), 2);
+  EXPECT_EQ(copies_of_import(first_id), 3);
 }
 
 /// Its id is no longer an upload either.

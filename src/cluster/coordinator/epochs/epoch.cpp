@@ -65,7 +65,6 @@ Epoch::Epoch(const Services& services, const RunRecord& run, uint64_t number, La
       save_cost_(launch.capacities, membership_->copies(), membership_->is_on_one_machine()),
       schedule_(run.definition(), launch.opening.announced_step, FaultRate::of(run)),
       last_pieces_(std::move(launch.last_saved)),
-      imported_(std::move(launch.imported)),
       steering_(model_->domain, membership_, launch.capacities, run.definition(), launch.layout,
                 std::move(launch.speeds)),
       may_end_after_(launch.may_end_after),
@@ -338,7 +337,6 @@ void Epoch::plan_save(wire::Plan& plan, uint64_t step) {
   plan.add_captures(step);
   for (const uint32_t place : last_resorts_in(*holders_)) plan.add_last_resorts(place);
   wire::encode(pairs_in(last_pieces_, *holders_), *plan.mutable_used_pairs());
-  wire::encode(pairs_in(imported_, *holders_), *plan.mutable_import_pairs());
   plan.set_save_seconds(schedule_.begin(time_of_planned_step(), step, lead_.step_seconds()));
   const auto stays = [this](NodeIndex node) { return !steering_.leaving().contains(node); };
   plan.set_globals_node(*std::ranges::find_if(membership_->nodes(), stays));

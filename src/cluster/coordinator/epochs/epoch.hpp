@@ -145,7 +145,6 @@ class Epoch {
   SaveCost save_cost_;
   SaveSchedule schedule_;
   std::vector<Piece> last_pieces_;  ///< of the last save
-  std::vector<Piece> imported_;
   Steering steering_;
 
   std::optional<Feedback> feedback_;  ///< once the first state's global values are known

@@ -138,10 +138,7 @@ Source choose_source(Custodian& custodian, const RunRecord& run, const StoredSta
     if (can_be_had(manifest))
       source = {manifest.id.step, std::move(manifest), true, std::move(source.last_saved)};
   }
-  if (!files.imported) return source;
-  custodian.locate(*files.imported);
-  source.imported = files.imported->pieces;
-  if (source.manifest) return source;
+  if (!files.imported || source.manifest) return source;
   if (!can_be_had(*files.imported)) source.lack = awaiting_import;
   source.manifest = std::move(files.imported);
   return source;
@@ -172,7 +169,6 @@ Launch prepare_launch(const Model& model, const RunRecord& run, const Crew& crew
   launch.redundancy = crew.redundancy;
   launch.source = std::move(source.manifest);
   launch.last_saved = std::move(source.last_saved);
-  launch.imported = std::move(source.imported);
   std::vector<std::string> names;
   for (const Member* member : crew.nodes) {
     names.push_back(member->name());

@@ -11,7 +11,8 @@
 
 namespace halo {
 
-inline constexpr const char* awaiting_import = "waiting for the machines that hold the imported state";
+inline constexpr const char* awaiting_import =
+    "waiting for the machines that hold the imported state, or for the same `halo submit` to store it again";
 
 /// A state whose every piece is synced with the run's redundancy.
 struct StoredState {
@@ -46,8 +47,7 @@ struct Source {
   std::optional<Manifest> manifest;  ///< with holders; nothing if the model makes the state
   bool is_waypoint = false;
   std::vector<Piece> last_saved;  ///< of the newest save in the record that can be had
-  std::vector<Piece> imported;
-  std::string lack;  ///< why there is none at all, if that is so
+  std::string lack;               ///< why there is none at all, if that is so
 };
 
 /// `waypoint` is a state that is not in the record, or null. `is_usable` may refuse a state whose pieces all
@@ -82,7 +82,7 @@ struct Launch {
   std::set<std::string> draining;  ///< of its nodes
   bool send_plugin = false;
   std::optional<Manifest> source;
-  std::vector<Piece> last_saved, imported;  ///< see Source
+  std::vector<Piece> last_saved;  ///< see Source
   Ledger::Opening opening;
   uint64_t may_end_after = UINT64_MAX;  ///< the run has gone on from any ending up to this step
   std::optional<SingleSteps> single_steps;

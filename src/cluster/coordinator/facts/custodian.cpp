@@ -277,8 +277,8 @@ std::string Custodian::irreplaceable_loss(const RunRecord& run) {
     return "parts of the imported state and of the last saved step are on no machine that is here: that step "
            "is recomputed from the one before it, once no other run is active";
   }
-  return "part of the imported state is on no machine that is here, so nothing can be recomputed from it: if "
-         "the run has no saved step either, bring a machine back, or forget the run and submit it anew";
+  return "part of the imported state is on no machine that is here, so nothing can be recomputed from it: "
+         "bring a machine back, or give the same `halo submit` again, which stores it anew";
 }
 
 void Custodian::credit(Piece& piece, Duration ordered) {

@@ -36,12 +36,17 @@ bool Repairer::insist_on_blobs(const RunRecord& run) {
 }
 
 void Repairer::advance(Pace pace) {
+  using enum Shortfall::Urgency;
   const Duration now = services_.loop.now();
-  if (pace == Pace::paused) {
-    if (std::exchange(repair_, nullptr)) checked_version_ = 0;
-    return;
+  const bool is_paused = pace == Pace::paused;
+  if (repair_ && (is_paused ? urgency_ != last_irreplaceable_copy : is_overtaken())) {
+    repair_.reset();
+    checked_version_ = 0;
   }
-  if (registry_.idle() && std::exchange(lacks_room_, false)) drop_spare_saves();
+  if (std::exchange(was_paused_, is_paused) != is_paused) checked_version_ = 0;
+  const auto has_import = [](const RunRecord& run) { return !run.imported().empty(); };
+  if (is_paused && std::ranges::none_of(registry_.record().runs(), has_import)) return;
+  if (!is_paused && registry_.idle() && std::exchange(lacks_room_, false)) drop_spare_saves();
   if (repair_ && pace == Pace::hurried) repair_->hurry();
   const bool due = (urgent_ && failed_repairs_ == 0) || (now >= next_check_ && roster_.settled());
   if (repair_ || !due || !roster_.roll_answered()) return;
@@ -49,7 +54,7 @@ void Repairer::advance(Pace pace) {
   const uint64_t version = custodian_.version() + registry_.record().version() + now / room_period;
   const bool confirmed = std::exchange(confirming_, false);
   if (std::exchange(checked_version_, version) == version && !confirmed) return;
-  if (has_spares_to_settle(registry_.record(), custodian_)) {
+  if (!is_paused && has_spares_to_settle(registry_.record(), custodian_)) {
     checked_version_ = 0;
     if (registry_.idle()) {
       return registry_.change([&](Record& record) {
@@ -57,16 +62,29 @@ void Repairer::advance(Pace pace) {
       });
     }
   }
-  std::optional<Shortfall> shortfall = find_shortfall();
-  if (!shortfall) {
+  std::vector<Shortfall> shortfalls = find_shortfalls();
+  if (is_paused)
+    std::erase_if(shortfalls, [](const Shortfall& one) { return one.urgency != last_irreplaceable_copy; });
+  if (shortfalls.empty()) {
     failed_repairs_ = 0;
     next_check_ = now + check_period;
   } else if (confirmed) {
-    repair(std::move(*shortfall));
+    // After a failure another shortfall has its turn.
+    repair(std::move(shortfalls[failed_repairs_ % shortfalls.size()]));
   } else {
     confirming_ = true;
     roster_.call_roll();
   }
+}
+
+/// Whether some piece has come down to its last copy during a repair that is less urgent.
+bool Repairer::is_overtaken() {
+  const Duration now = services_.loop.now();
+  if (urgency_ <= Shortfall::Urgency::last_copy || failed_repairs_ != 0 || now < next_look_at_urgency_)
+    return false;
+  next_look_at_urgency_ = now + check_period;
+  const std::vector<Shortfall> shortfalls = find_shortfalls();
+  return !shortfalls.empty() && shortfalls.front().urgency <= Shortfall::Urgency::last_copy;
 }
 
 void Repairer::drop_spare_saves() {
@@ -105,13 +123,12 @@ bool Repairer::moves_previous_save_of(const Member& leaver) {
   });
 }
 
-/// A run that can begin anew has only the copies on leavers made again, and an imported one has all.
+/// Only the copies on leavers are made again.
 Repairer::Shortfall Repairer::shortfall_of_previous(const RunRecord& run) {
   Shortfall shortfall{.needed = {0}, .is_of_previous = true};
   const auto is_leaving = [](const auto& member) { return member.second.leaving; };
-  const bool is_imported = !run.imported().empty();
   if (run.previous_save().empty() || run.saves().empty() ||
-      (!is_imported && std::ranges::none_of(roster_.members(), is_leaving)))
+      std::ranges::none_of(roster_.members(), is_leaving))
     return shortfall;
   const CopyCount most = custodian_.room();
   shortfall.redundancy = redundancy_of(run.definition(), most.copies);
@@ -123,8 +140,7 @@ Repairer::Shortfall Repairer::shortfall_of_previous(const RunRecord& run) {
       return member.leaving && !tried_[member.enrolment].contains(Custodian::key_of(piece));
     };
     if (!custodian_.count(piece).meets(shortfall.redundancy) &&
-        ((is_imported && !custodian_.lacks_room_for_copy(piece, shortfall.redundancy)) ||
-         std::ranges::any_of(piece.holders, awaits_try)))
+        std::ranges::any_of(piece.holders, awaits_try))
       shortfall.pieces.push_back(piece);
   }
   if (shortfall.pieces.empty()) return shortfall;
@@ -133,15 +149,17 @@ Repairer::Shortfall Repairer::shortfall_of_previous(const RunRecord& run) {
   return shortfall;
 }
 
-/// The pieces of an import that lie on disks which take no entries, and the most such copies of one. Those
-/// count for nothing: the run may not begin on them, and would not come back with them.
+/// The files of an imported run that lie on disks which take no entries, and the most such copies of one.
+/// Those count for nothing: the run may not begin on them, and would not come back with them.
 std::pair<std::vector<Piece*>, unsigned> Repairer::without_entries(RunFiles& files) const {
   std::pair<std::vector<Piece*>, unsigned> found;
   if (!files.imported) return found;
-  for (Piece& piece : files.imported->pieces) {
+  std::vector<Piece*> submitted{&files.model};
+  for (Piece& piece : files.imported->pieces) submitted.push_back(&piece);
+  for (Piece* piece : submitted) {
     const auto copies = static_cast<unsigned>(std::ranges::count_if(
-        piece.holders, [&](const std::string& name) { return roster_.find(name)->entries.disk_fails(); }));
-    if (copies != 0) found.first.push_back(&piece);
+        piece->holders, [&](const std::string& name) { return roster_.find(name)->entries.disk_fails(); }));
+    if (copies != 0) found.first.push_back(piece);
     found.second = std::max(found.second, copies);
   }
   return found;
@@ -173,40 +191,53 @@ std::vector<Piece*> Repairer::in_one_rack(std::vector<Piece*> pieces, const RunF
   return pieces;
 }
 
-/// The pieces of an import whose two machines would take the last two saves with them, and so the run. They
-/// get a third copy, if that leaves room for saves.
-std::vector<Piece*> Repairer::on_fatal_pairs(RunFiles& files) {
-  if (!files.imported || files.saves.empty() || custodian_.room().machines < machines_for_other_pairs)
-    return {};
-  const auto machines_of = [this](const Piece& piece) {
-    std::set<std::string_view> machines;
-    for (const std::string& name : piece.holders) machines.insert(roster_.find(name)->status().machine());
-    return machines;
+/// Adds what the run's files lack. The model and the history are small, and the dearest to lose, so they go
+/// first and get one copy more.
+void Repairer::add_shortfalls(const RunRecord& run, RunFiles& files, std::vector<Shortfall>& shortfalls) {
+  using enum Shortfall::Urgency;
+  const CopyCount most = custodian_.room();
+  const Redundancy usual = redundancy_of(run.definition(), most.copies);
+  const uint32_t places = usual.share_machines ? most.copies : most.machines;
+  const auto add = [&](const std::vector<Piece*>& pieces, uint32_t needed, uint32_t wanted,
+                       Shortfall::Urgency urgency) {
+    Shortfall shortfall{.redundancy = {std::min(wanted, places), usual.share_machines},
+                        .needed = {std::min(needed, places), usual.share_machines},
+                        .urgency = urgency};
+    for (const Piece* piece : pieces) {
+      if (!piece->holders.empty() && !custodian_.count(*piece).meets(shortfall.redundancy))
+        shortfall.pieces.push_back(*piece);
+    }
+    if (shortfall.pieces.empty()) return;
+    if (files.previous && custodian_.locate(*files.previous)) shortfall.other_save = files.previous->pieces;
+    shortfalls.push_back(std::move(shortfall));
   };
-  const bool has_previous = files.previous && custodian_.locate(*files.previous);
-  std::vector<Piece*> pieces;
-  uint64_t bytes = 2 * files.saves.back().bytes();
-  for (Piece& piece : files.imported->pieces) {
-    const auto pair = machines_of(piece);
-    const auto is_on_pair = [&](const Piece& other) { return machines_of(other) == pair; };
-    if (pair.size() != 2 || std::ranges::none_of(files.saves.back().pieces, is_on_pair) ||
-        (has_previous && std::ranges::none_of(files.previous->pieces, is_on_pair)))
-      continue;
-    pieces.push_back(&piece);
-    bytes += piece.bytes;
+  const auto last_copies = [](std::vector<Piece*> pieces) {
+    std::erase_if(pieces, [](const Piece* piece) { return piece->holders.size() != 1; });
+    return pieces;
+  };
+  std::vector<Piece*> blobs{&files.model}, imported;
+  for (Piece& chapter : files.chapters) blobs.push_back(&chapter);
+  if (files.imported) {
+    for (Piece& piece : files.imported->pieces) imported.push_back(&piece);
   }
-  if (pieces.empty() || !custodian_.has_room_for(bytes, {})) return {};
-  return pieces;
+  const uint32_t copies = usual.copies, of_import = irreplaceable(usual, places).copies;
+  add(last_copies(imported), copies, copies, last_irreplaceable_copy);
+  add(last_copies(files.pieces()), copies, copies, last_copy);
+  add(blobs, copies, copies + 1, ordinary);
+  add(imported, of_import, of_import, ordinary);
+  add(files.pieces(), copies, copies, ordinary);
+  const auto [without_entry, uncounted] = without_entries(files);
+  add(without_entry, copies, copies + uncounted, ordinary);
+  for (Piece* blob : in_one_rack(blobs, files)) add({blob}, copies, blob->holders.size() + 1, ordinary);
+  add(in_one_rack(imported, files), copies, of_import + 1, can_wait);
+  add(in_one_rack(files.pieces(), files), copies, copies + 1, can_wait);
 }
 
-/// The model and the history are small, and the dearest to lose, so they go first and get one copy more.
-/// After a failure another shortfall has its turn. Pieces that have no sound copy go before all others.
-std::optional<Repairer::Shortfall> Repairer::find_shortfall() {
-  const CopyCount most = custodian_.room();
-  std::vector<Shortfall> shortfalls, can_wait;
-  Shortfall salvage{.is_salvage = true};
+/// The most urgent first.
+std::vector<Repairer::Shortfall> Repairer::find_shortfalls() {
+  std::vector<Shortfall> shortfalls;
+  Shortfall salvage{.urgency = Shortfall::Urgency::last_copy, .is_salvage = true};
   auto was_given = std::exchange(given_to_, {});
-  auto had_failed = std::exchange(failures_, {});
   const auto& runs = registry_.record().runs();
   for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
     RunFiles files = files_and_spares_of(*run, custodian_);
@@ -215,55 +246,24 @@ std::optional<Repairer::Shortfall> Repairer::find_shortfall() {
       if (std::vector<std::string> sources = custodian_.salvage_sources(*piece); !sources.empty())
         salvage.pieces.emplace_back(*piece).holders = std::move(sources);
     }
-    std::vector<Piece*> blobs{&files.model};
-    for (Piece& chapter : files.chapters) blobs.push_back(&chapter);
-    const std::vector<Piece*> exposed_blobs = in_one_rack(blobs, files),
-                              exposed = in_one_rack(files.pieces(), files);
-    unsigned most_holders = 2;
-    for (const Piece* blob : exposed_blobs)
-      most_holders = std::max<unsigned>(most_holders, blob->holders.size());
-    const std::vector<Piece*> fatal = on_fatal_pairs(files);
-    std::vector<Piece*> imported;
-    if (files.imported) {
-      for (Piece& piece : files.imported->pieces) imported.push_back(&piece);
-    }
-    for (const auto& [pieces, extra] :
-         {std::pair(blobs, 1u), std::pair(imported, 0u), std::pair(files.pieces(), 0u),
-          without_entries(files), std::pair(exposed_blobs, most_holders - 1), std::pair(exposed, 1u),
-          std::pair(fatal, 1u)}) {
-      Shortfall shortfall{{}, redundancy_of(run->definition(), most.copies)};
-      Redundancy& wanted = shortfall.redundancy;
-      const uint32_t places = wanted.share_machines ? most.copies : most.machines;
-      shortfall.needed = {std::min(wanted.copies, places), wanted.share_machines};
-      wanted.copies = std::min(wanted.copies + extra, places);
-      for (const Piece* piece : pieces) {
-        const CopyCount count = custodian_.count(*piece);
-        if (piece->holders.empty() || count.meets(wanted)) continue;
-        shortfall.pieces.push_back(*piece);
-        if (!count.meets(shortfall.needed)) failures_.insert(had_failed.extract(Custodian::key_of(*piece)));
-      }
-      if (shortfall.pieces.empty()) continue;
-      if (pieces == imported) {
-        if (!files.saves.empty()) shortfall.other_save = files.saves.back().pieces;
-      } else {
-        if (files.previous && custodian_.locate(*files.previous))
-          shortfall.other_save = files.previous->pieces;
-        if (files.imported) shortfall.imported = files.imported->pieces;
-      }
-      (extra != 0 && (pieces == exposed || pieces == fatal) ? can_wait : shortfalls)
-          .push_back(std::move(shortfall));
+    add_shortfalls(*run, files, shortfalls);
+  }
+  auto had_failed = std::exchange(failures_, {});
+  for (const Shortfall& shortfall : shortfalls) {
+    for (const Piece& piece : shortfall.pieces) {
+      if (!custodian_.count(piece).meets(shortfall.needed))
+        failures_.insert(had_failed.extract(Custodian::key_of(piece)));
     }
   }
-  if (!salvage.pieces.empty()) return salvage;
+  if (!salvage.pieces.empty()) return {std::move(salvage)};
   if (std::ranges::none_of(roster_.members(), [](const auto& member) { return member.second.leaving; }))
     tried_.clear();
   for (const RunRecord& run : runs) {
     if (Shortfall previous = shortfall_of_previous(run); !previous.pieces.empty())
       shortfalls.push_back(std::move(previous));
   }
-  std::ranges::move(can_wait, std::back_inserter(shortfalls));
-  if (shortfalls.empty()) return std::nullopt;
-  return std::move(shortfalls[failed_repairs_ % shortfalls.size()]);
+  std::ranges::stable_sort(shortfalls, {}, &Shortfall::urgency);
+  return shortfalls;
 }
 
 /// A node that was given one of the pieces, and no longer has it, may lose it again.
@@ -288,6 +288,8 @@ void Repairer::repair(Shortfall shortfall) {
     repair_.reset();
   };
   repairing_since_ = services_.loop.now();
+  next_look_at_urgency_ = repairing_since_ + check_period;
+  urgency_ = shortfall.urgency;
   if (shortfall.is_salvage) {
     services_.log("putting {} pieces together, of which every copy is damaged", shortfall.pieces.size());
     repair_ = services_.vault.salvage(shortfall.pieces, places, done);
@@ -295,11 +297,10 @@ void Repairer::repair(Shortfall shortfall) {
   }
   services_.log("copying {} pieces that have fewer than {} copies", shortfall.pieces.size(),
                 shortfall.redundancy.copies);
-  if (!shortfall.other_save.empty() || !shortfall.imported.empty()) {
+  if (!shortfall.other_save.empty())
     shortfall.redundancy.used_pairs = std::make_shared<HolderPairs>(pairs_in(shortfall.other_save, *places));
-    shortfall.redundancy.import_pairs = std::make_shared<HolderPairs>(pairs_in(shortfall.imported, *places));
-  }
   repair_ = services_.vault.repair(shortfall.pieces, places, shortfall.redundancy, done);
+  if (urgency_ <= Shortfall::Urgency::last_copy) repair_->hurry();
 }
 
 /// Credit for the old copies too would keep a lost one listed for as long as repairs from it kept failing.

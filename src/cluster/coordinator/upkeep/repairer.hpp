@@ -16,7 +16,8 @@ class Repairer {
   /// If not, they are copied without the usual delay.
   bool insist_on_blobs(const RunRecord& run);
 
-  /// Repairs wait while nodes are restoring, and are paced while they step.
+  /// Repairs wait while nodes are restoring, and are paced while they step. Those of last copies are never
+  /// paced, and that of an import's last copy does not wait.
   enum class Pace : uint8_t { paused, gentle, hurried };
   void advance(Pace pace);
 
@@ -31,20 +32,23 @@ class Repairer {
 
  private:
   struct Shortfall {
+    enum class Urgency : uint8_t { last_irreplaceable_copy, last_copy, ordinary, can_wait };
+
     std::vector<Piece> pieces;
     Redundancy redundancy;
     Redundancy needed{1};           ///< without the copies that are only good to have
     std::vector<Piece> other_save;  ///< the state to fall back on, whose pairs of holders are to be avoided
-    std::vector<Piece> imported;    ///< whose pairs are avoided next
-    bool is_salvage = false;        ///< the pieces' holders have only damaged copies
-    bool is_of_previous = false;    ///< the pieces are of the previous save
+    Urgency urgency = Urgency::ordinary;
+    bool is_salvage = false;      ///< the pieces' holders have only damaged copies
+    bool is_of_previous = false;  ///< the pieces are of the previous save
   };
 
   std::pair<std::vector<Piece*>, unsigned> without_entries(RunFiles& files) const;
   std::vector<Piece*> in_one_rack(std::vector<Piece*> pieces, const RunFiles& files) const;
-  std::vector<Piece*> on_fatal_pairs(RunFiles& files);
   Shortfall shortfall_of_previous(const RunRecord& run);
-  std::optional<Shortfall> find_shortfall();
+  void add_shortfalls(const RunRecord& run, RunFiles& files, std::vector<Shortfall>& shortfalls);
+  std::vector<Shortfall> find_shortfalls();
+  bool is_overtaken();
   void repair(Shortfall shortfall);
   HoldersPtr places_for(const std::vector<Piece>& pieces) const;
   void take(const Shortfall& shortfall, RepairResult result);
@@ -59,6 +63,7 @@ class Repairer {
   Duration next_check_{};
   bool confirming_ = false;
   bool urgent_ = false;
+  bool was_paused_ = false;
   size_t failed_repairs_ = 0;
   /// The nodes that repairs have given each piece, by Custodian::key_of, while the record lists it.
   std::map<std::string, std::set<std::string>> given_to_;
@@ -67,7 +72,8 @@ class Repairer {
   std::map<uint64_t, std::set<std::string>> tried_;
   bool lacks_room_ = false;
   Vault::JobPtr repair_;
-  Duration repairing_since_{};
+  Shortfall::Urgency urgency_{};  ///< of that repair
+  Duration repairing_since_{}, next_look_at_urgency_{};
 };
 
 }  // namespace halo
