@@ -18,7 +18,7 @@ and `on_fatal_pairs` gave a third copy to a piece whose pair also held the last 
 | Three copies as part of acceptance (chosen) | From the moment that `submit` succeeds | Half as many bytes again of the import, on the disks and from the client |
 | Refuse imports on fewer than three machines | Yes | Refuses what users rightly do: the loss of both of two machines takes everything anyway |
 
-The rule is one function, `irreplaceable`: three copies, or one on each machine if there are fewer. Admission and repair both ask it. A local run keeps two, since a third on the same disk
+The rule is one function, `irreplaceable`: three copies, or one on each machine if there are fewer. Admission, repair and drains all ask it. A local run keeps two, since a third on the same disk
 guards against nothing that the second does not. `on_fatal_pairs`, the import's pairs in every plan, and the repair of an imported run's save before the last are deleted.
 
 **Last copies first.** Shortfalls now have an urgency. A piece with one holder goes before all others, unpaced, and displaces a repair that is under way. Only an import's last copy is also
@@ -31,6 +31,6 @@ and its manifest replaces the old one if the digest and the number of agents agr
 **A fault of the first form.** The model of an imported run is admitted with three copies too, and they fell on the same three machines as the import's. If those disks took no entries, the run never began: it had
 been the model's "one copy more" that happened to reach a sound disk. `ItGoesOnThoughTheHoldersOfItsImportTakeNone` found it, and `without_entries` now covers the model.
 
-**What remains.** A drain ends when each piece has `--copies` copies elsewhere. The third is made in the same repair, but the drain does not wait for it if there is no room.
+**Drains** wait for the third copy too, and read it. At first they asked for two only; the test of a copy that rotted unseen then passed whatever the drain did, which showed the gap.
 
 **The tests.** `ImportedRun`, `ImportOnSixMachines` and `ImportOnFourMachines` in `hopeless_gaps_test.cpp`.

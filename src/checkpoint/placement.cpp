@@ -1,7 +1,6 @@
 #include "checkpoint/placement.hpp"
 
 #include <algorithm>
-#include <functional>
 #include <set>
 #include <string_view>
 #include <unordered_map>
@@ -87,22 +86,41 @@ std::vector<uint32_t> last_resorts_in(const Holders& holders) {
   return places;
 }
 
+CopyCount least_of(const CopyCount& one, const CopyCount& other) {
+  const bool other_is_worse = one.medium == Medium::disk || other.medium == Medium::memory;
+  return {std::min(one.copies, other.copies), std::min(one.machines, other.machines),
+          std::min(one.most_places, other.most_places), other_is_worse ? other.medium : one.medium};
+}
+
+void CopyCounter::add(std::string_view machine, Medium medium) {
+  ++copies_;
+  machines_.insert(machine);
+  if (medium != Medium::shared) unshared_machines_.insert(machine);
+  has_disk_ |= medium == Medium::disk;
+  has_shared_ |= medium == Medium::shared;
+}
+
+CopyCount CopyCounter::count() const {
+  const Medium without_disk = has_shared_ ? Medium::shared : Medium::memory;
+  return {copies_, static_cast<uint32_t>(machines_.size()),
+          static_cast<uint32_t>(unshared_machines_.size()) + (has_shared_ ? 1 : 0),
+          has_disk_ || copies_ == 0 ? Medium::disk : without_disk};
+}
+
 CopyCount count_copies(const std::vector<Piece>& pieces, const Holders& holders) {
-  std::unordered_map<std::string_view, std::string_view> machine_of;
+  std::unordered_map<std::string_view, const Holder*> staying;
   for (const Holder& holder : holders) {
-    if (!holder.leaving) machine_of.emplace(holder.name, holder.machine);
+    if (!holder.leaving) staying.emplace(holder.name, &holder);
   }
   CopyCount least{UINT32_MAX, UINT32_MAX};
   for (const Piece& piece : pieces) {
-    std::set<std::string_view> nodes, machines;
-    for (const std::string& name : piece.holders) {
-      if (const auto found = machine_of.find(name); found != machine_of.end()) {
-        nodes.insert(name);
-        machines.insert(found->second);
-      }
+    CopyCounter counter;
+    for (const std::string_view name :
+         std::set<std::string_view>(piece.holders.begin(), piece.holders.end())) {
+      if (const auto found = staying.find(name); found != staying.end())
+        counter.add(found->second->machine, found->second->medium);
     }
-    least.copies = std::min(least.copies, static_cast<uint32_t>(nodes.size()));
-    least.machines = std::min(least.machines, static_cast<uint32_t>(machines.size()));
+    least = least_of(least, counter.count());
   }
   return least;
 }
@@ -115,6 +133,13 @@ const Holder* place_copy(const Piece& piece, const Holders& holders, const Redun
     if (holder != nullptr && !holder->leaving) present.push_back(holder);
   }
 
+  // A copy in memory does not outlive a power cut, so it is made only where no other can be.
+  const auto is_in_memory = [](const Holder& holder) { return holder.medium == Medium::memory; };
+  const bool has_only_memory = std::ranges::all_of(holders, is_in_memory);
+  const auto is_last_resort = [&](const Holder* holder) {
+    return holder->last_resort || (is_in_memory(*holder) && !has_only_memory);
+  };
+
   // The best places, in the order of the list, going round from the piece's first holder.
   const size_t home = present.empty() ? 0 : present.front() - holders.data();
   Gain best = wanted.share_machines ? Gain::node : Gain::machine;
@@ -123,14 +148,14 @@ const Holder* place_copy(const Piece& piece, const Holders& holders, const Redun
     const Holder& holder = holders[(home + offset) % holders.size()];
     if (holder.leaving || holder.free_bytes < piece.bytes || has(refused, holder.name)) continue;
     // Another rack is not worth a last resort, but another machine is.
-    const Gain gain = std::min(gain_of(holder, present), holder.last_resort ? Gain::machine : Gain::rack);
+    const Gain gain =
+        std::min(gain_of(holder, present), is_last_resort(&holder) ? Gain::machine : Gain::rack);
     if (gain > best) places.clear();
     best = std::max(best, gain);
     if (gain == best) places.push_back(&holder);
   }
   if (places.empty()) return nullptr;
-  if (!std::ranges::all_of(places, &Holder::last_resort))
-    std::erase_if(places, std::mem_fn(&Holder::last_resort));
+  if (!std::ranges::all_of(places, is_last_resort)) std::erase_if(places, is_last_resort);
 
   // Neighbours in one rack or machine all find the same places first, so each starts one further on.
   size_t rank = 0;

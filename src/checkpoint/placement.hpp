@@ -4,10 +4,12 @@
 #include <cstdint>
 #include <limits>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "checkpoint/manifest.hpp"
+#include "platform/medium.hpp"
 #include "platform/network.hpp"
 
 namespace halo {
@@ -21,6 +23,7 @@ struct Holder {
   uint64_t free_bytes = std::numeric_limits<uint64_t>::max();
   bool leaving = false;      ///< is still read from, but gets no new copies and its own do not count
   bool last_resort = false;  ///< gets only the copies that no other node can take
+  Medium medium = Medium::disk;
 };
 
 /// The nodes that can be reached at present. Every node should get them in the same order.
@@ -58,11 +61,31 @@ Redundancy irreplaceable(Redundancy usual, uint32_t machines);
 struct CopyCount {
   uint32_t copies = 0;
   uint32_t machines = 0;
+  uint32_t most_places = UINT32_MAX;
+  /// The best that the worst piece is on: a disk is better than shared storage, and that than memory.
+  Medium medium = Medium::disk;
 
+  /// The machines that users are told of: all that keep their copies on shared storage count as one.
+  uint32_t places() const { return std::min(machines, most_places); }
   bool meets(const Redundancy& wanted) const {
     return (wanted.share_machines ? copies : machines) >= wanted.copies;
   }
 };
+CopyCount least_of(const CopyCount& one, const CopyCount& other);
+
+/// Counts the copies of one piece.
+class CopyCounter {
+ public:
+  /// `machine` must outlive the counter.
+  void add(std::string_view machine, Medium medium);
+  CopyCount count() const;
+
+ private:
+  uint32_t copies_ = 0;
+  std::set<std::string_view> machines_, unshared_machines_;
+  bool has_disk_ = false, has_shared_ = false;
+};
+
 CopyCount count_copies(const std::vector<Piece>& pieces, const Holders& holders);
 
 /// The best place for one more copy of `piece`, or null if none would add to its safety.

@@ -144,11 +144,14 @@ void Reporter::saved(const SavedStep& saved) {
   Json event = result_event("saved", saved.step(), saved.agents(), saved.digest());
   event["copies"] = saved.copies();
   event["machines"] = saved.machines();
+  event["storage"] = name_of(saved.storage());
+  event["durable"] = saved.storage() != STORAGE_MEMORY;
   event["ledger"] = ledger_of(saved);
   event["observables"] = observables_of(saved);
-  emit(event, fmt::format("Saved step {}: {} agents, digest {}, {} on {}.", saved.step(), saved.agents(),
-                          saved.digest(), counted(saved.copies(), "copy", "copies"),
-                          counted(saved.machines(), "machine", "machines")));
+  emit(event,
+       fmt::format("{} step {}: {} agents, digest {}, {}.",
+                   saved.storage() == STORAGE_MEMORY ? "Holding" : "Saved", saved.step(), saved.agents(),
+                   saved.digest(), copies_text(saved.copies(), saved.machines(), saved.storage())));
 }
 
 void Reporter::state(const SavedStep& state) {
@@ -188,6 +191,11 @@ void Reporter::stopped(const RunStatus& run) {
 
 void Reporter::ended(const RunStatus& run) {
   if (run.phase() == RUN_DONE) return done(run);
+  if (run.phase() == RUN_FAILED && run.storage() == STORAGE_MEMORY &&
+      run.reason().find("memory") != std::string::npos)
+    note(
+        "The nodes' data folders are in memory, so up to half of each node's memory limit goes to its "
+        "saves.");
   if (run.phase() == RUN_FAILED) throw std::runtime_error("the run has failed: " + run.reason());
   stopped(run);
   throw std::runtime_error("the run was stopped before its last step; `halo resume` goes on with it");
@@ -229,6 +237,20 @@ void Reporter::emit(const Json& event, const std::string& sentence) {
 void Reporter::count_result(const SavedStep& result) {
   last_result_seconds_ = seconds_since_start();
   for (const LedgerRow& row : result.ledger()) updates_seen_ += row.agents();
+}
+
+std::string name_of(Storage storage) {
+  if (storage == STORAGE_MEMORY) return "memory";
+  return storage == STORAGE_SHARED ? "shared" : "disk";
+}
+
+std::string copies_text(uint32_t copies, uint32_t machines, Storage storage) {
+  const std::string some = counted(copies, "copy", "copies"),
+                    hosts = counted(machines, "machine", "machines");
+  if (storage == STORAGE_MEMORY)
+    return fmt::format("{} in the memory of {}, which a power cut would lose", some, hosts);
+  if (storage == STORAGE_DISK) return fmt::format("{} on {}", some, hosts);
+  return some + (machines == 1 ? " on one shared file system" : " on a shared file system and in memory");
 }
 
 void print_warning(const std::string& text) {

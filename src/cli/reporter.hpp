@@ -73,4 +73,9 @@ void print_warning(const std::string& text);
 /// With the field names of the .proto file.
 std::string json_of(const google::protobuf::Message& message, bool indented = false);
 
+/// "disk", "memory" or "shared".
+std::string name_of(Storage storage);
+/// Such as "2 copies on 2 machines".
+std::string copies_text(uint32_t copies, uint32_t machines, Storage storage);
+
 }  // namespace halo::cli

@@ -181,6 +181,7 @@ RunStatus status_of(const RunRecord& run) {
     status.set_digest(run.last_saved().digest());
     status.set_copies(run.last_saved().copies());
     status.set_machines(run.last_saved().machines());
+    status.set_storage(run.last_saved().storage());
   }
   for (const std::string& save : run.saves()) status.add_kept_steps(Manifest::parse(view_of(save)).id.step);
   *status.mutable_figures() = figures_of(run.costs());

@@ -80,6 +80,7 @@ HolderList encode(const Holders& holders) {
     encoded.set_free_bytes(holder.free_bytes);
     encoded.set_leaving(holder.leaving);
     encoded.set_last_resort(holder.last_resort);
+    encoded.set_storage(static_cast<Storage>(holder.medium));
   }
   return list;
 }
@@ -89,7 +90,7 @@ HoldersPtr decode(const HolderList& list) {
   holders->reserve(list.size());
   for (const Holder& holder : list) {
     holders->push_back({holder.name(), holder.address(), holder.machine(), holder.rack(), holder.free_bytes(),
-                        holder.leaving(), holder.last_resort()});
+                        holder.leaving(), holder.last_resort(), static_cast<Medium>(holder.storage())});
   }
   return holders;
 }

@@ -81,6 +81,7 @@ class ReadOnlyDisk final : public Disk {
   void replace(const std::string&, Bytes, Done done) override { refuse(done); }
   void rename(const std::string&, const std::string&, Done done) override { refuse(done); }
   void remove(const std::string&, Done done) override { refuse(done); }
+  void copy_from_neighbour(const std::string&, size_t, Done done) override { refuse(done); }
   void list(const std::string&, std::function<void(std::error_code, std::vector<Entry>)> done) override {
     loop_.after({}, [done] { done({}, {}); });
   }

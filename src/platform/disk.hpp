@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/bytes.hpp"
+#include "platform/medium.hpp"
 
 namespace halo {
 
@@ -56,7 +57,12 @@ class Disk {
   /// error.
   virtual void remove(const std::string& path, Done done) = 0;
 
+  /// On shared storage: makes `path` a synced copy of the file that another node's folder has under that
+  /// name, passing over the first `skipped` such files. Fails if there is no other.
+  virtual void copy_from_neighbour(const std::string& path, size_t skipped, Done done) = 0;
+
   virtual uint64_t free_bytes() const = 0;
+  virtual Medium medium() const { return Medium::disk; }
 };
 
 }  // namespace halo

@@ -43,6 +43,7 @@ json describe(const RunStatus& run) {
           {"digest", run.digest()},
           {"copies", run.copies()},
           {"machines", run.machines()},
+          {"storage", Storage_Name(run.storage())},
           {"frames", frames_of(run)},
           {"step_ms", run.figures().step_ms_p50()},
           {"costs", describe(run.figures())}};

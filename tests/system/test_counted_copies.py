@@ -75,10 +75,10 @@ def test_a_disk_that_damages_every_copy_is_not_given_the_next(cluster):
         damage(file)
         with cluster.command("verify") as verify:
             verify.finish(code=None)
-        wait_until(lambda: len(sound_holders()) >= 2, "another copy")
+        wait_until(lambda: len(sound_holders()) >= 3, "another copy")
         if bad not in sound_holders():
             return
-    pytest.fail("two other disks have room, and the copy went to the bad one four times")
+    pytest.fail("another disk has room, and the copy went to the bad one four times")
 
 
 def test_a_run_that_is_resumed_on_fewer_nodes_reads_the_sound_copy_of_two(run_dir, tmp_path):
@@ -168,7 +168,7 @@ def state_after_restart(cluster, node):
 
 
 def test_a_drained_node_that_could_not_write_its_mark_stays_drained(cluster):
-    leaver, _ = copies(cluster)
+    leaver, *_ = copies(cluster)
     (leaver.data / "drained.replacing").mkdir()
     cluster.ask("drain", leaver.name)
     expect(state_after_restart(cluster, leaver) in LEAVING, "it is in service again")
@@ -176,7 +176,7 @@ def test_a_drained_node_that_could_not_write_its_mark_stays_drained(cluster):
 
 @pytest.mark.long
 def test_a_drain_that_left_no_mark_outlives_a_record_that_goes_back(cluster):
-    leaver, _ = copies(cluster)
+    leaver, *_ = copies(cluster)
     snapshots = copy_disks(cluster.nodes)
     (leaver.data / "drained.replacing").mkdir()
     cluster.ask("drain", leaver.name)
@@ -189,7 +189,7 @@ def test_a_drain_that_left_no_mark_outlives_a_record_that_goes_back(cluster):
 
 
 def test_a_drained_node_stays_drained_until_its_mark_is_removed(cluster):
-    leaver, _ = copies(cluster)
+    leaver, *_ = copies(cluster)
     cluster.ask("drain", leaver.name)
     assert state_after_restart(cluster, leaver) in LEAVING
     (leaver.data / "drained").unlink()

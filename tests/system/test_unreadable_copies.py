@@ -29,32 +29,33 @@ def sound_copies(cluster, content):
 
 
 def test_a_copy_that_may_not_be_read_is_made_again(cluster):
-    file, _ = copies(cluster).values()
+    file, _, _ = copies(cluster).values()
     content = file.read_bytes()
     file.chmod(0)
-    wait_until(lambda: len(sound_copies(cluster, content)) == 2, "another copy")
+    wait_until(lambda: len(sound_copies(cluster, content)) == 3, "another copy")
     cluster.ask("verify")
 
 
-def test_a_drain_leaves_two_sound_copies_although_one_rotted_while_its_node_was_down(cluster):
-    (leaver, _), (other, file) = copies(cluster).items()
+def test_a_drain_leaves_three_sound_copies_although_one_rotted_while_its_node_was_down(cluster):
+    (leaver, _), (other, file), _ = copies(cluster).items()
     content = file.read_bytes()
     other.kill()
-    wait_until(lambda: len(copies(cluster)) == 3, "a third copy")
+    wait_until(lambda: len(copies(cluster)) == 4, "a fourth copy")
     file.write_bytes(bytes([content[0] ^ 1]) + content[1:])
     other.start()
     wait_until(lambda: other.name in {node["name"] for node in cluster.status()["nodes"]}, "its return")
     cluster.ask("drain", leaver.name)
     leaver.kill()
     leaver.swap_disk()
-    assert len(sound_copies(cluster, content)) >= 2
+    assert len(sound_copies(cluster, content)) >= 3
 
 
 def test_a_node_is_not_drained_while_it_may_have_the_last_copy_of_an_import(cluster):
-    (leaver, last), (_, lost) = copies(cluster).items()
+    (leaver, last), *others = copies(cluster).items()
     content = last.read_bytes()
     last.chmod(0)
-    lost.unlink()
+    for _, lost in others:
+        lost.unlink()
     with cluster.command("verify") as verify:
         verify.finish(code=None)
     with cluster.command("drain", leaver.name) as drain:
@@ -64,17 +65,19 @@ def test_a_node_is_not_drained_while_it_may_have_the_last_copy_of_an_import(clus
         drain.finish()
     leaver.kill()
     leaver.swap_disk()
-    assert len(sound_copies(cluster, content)) >= 2
+    assert len(sound_copies(cluster, content)) >= 3
 
 
 def test_a_node_is_not_drained_while_it_cannot_list_the_folder_of_a_last_copy(cluster):
-    (leaver, last), (other, lost) = copies(cluster).items()
+    holders = copies(cluster)
+    (leaver, last), *others = holders.items()
     content = last.read_bytes()
-    for node in (leaver, other):
+    for node in holders:
         node.kill()
     last.parent.chmod(0)
-    lost.unlink()
-    for node in (leaver, other):
+    for _, lost in others:
+        lost.unlink()
+    for node in holders:
         node.start()
     wait_until(lambda: len(cluster.status()["nodes"]) == 4, "their return")
     with cluster.command("drain", leaver.name) as drain:
@@ -84,4 +87,4 @@ def test_a_node_is_not_drained_while_it_cannot_list_the_folder_of_a_last_copy(cl
         drain.finish()
     leaver.kill()
     leaver.swap_disk()
-    assert len(sound_copies(cluster, content)) >= 2
+    assert len(sound_copies(cluster, content)) >= 3

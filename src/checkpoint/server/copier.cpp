@@ -54,9 +54,12 @@ void Copier::start(Copying& copying, const std::string& name, const vault_wire::
   copying.fetch = std::make_unique<Fetch>(
       calls_,
       Fetch::Order{.pieces = {piece}, .holders = sources, .want = Fetch::Want::stored, .deliver = deliver},
-      [this, name, &copying](const Fetch::Result& result) {
+      [this, piece, &copying](const Fetch::Result& result) {
         if (result.failure.empty()) return copying.upload->finish();
-        end(name, reply_of(result.lost ? Reply::MISSING : Reply::REFUSED, result.failure));
+        if (!result.lost) return end(piece.name, reply_of(Reply::REFUSED, result.failure));
+        shelf_.copy_from_neighbour(piece, copying.lifetime.guard([this, piece, result](bool is_held) {
+          end(piece.name, is_held ? reply_of(Reply::DONE) : reply_of(Reply::MISSING, result.failure));
+        }));
       });
 }
 

@@ -4,13 +4,14 @@
 #include <map>
 
 #include "checkpoint/fetch.hpp"
+#include "checkpoint/server/shelf.hpp"
 #include "checkpoint/upload.hpp"
 
 namespace halo {
 
 class Copier {
  public:
-  explicit Copier(Calls& calls) : calls_(calls) {}
+  Copier(Calls& calls, Shelf& shelf) : calls_(calls), shelf_(shelf) {}
 
   /// Starts the copy unless it is under way, and answers when it ends or, before the asker tires, BUSY.
   void copy(const std::string& name, const vault_wire::Copy& order, Calls::Answer answer);
@@ -30,6 +31,7 @@ class Copier {
   void end(const std::string& name, const vault_wire::Reply& outcome);
 
   Calls& calls_;
+  Shelf& shelf_;
   std::map<std::string, Copying> copyings_;
   uint64_t asks_ = 0;
 };

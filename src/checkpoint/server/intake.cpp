@@ -127,7 +127,9 @@ Reply Intake::refuse(std::error_code error) {
   }
   refusal_ends_ = now + refusal_term_;
   if (error == std::errc::no_space_on_device || error.value() == EDQUOT) refusal_ = DiskRefusal::over_quota;
-  return refusal(error ? "cannot write to its disk: " + error.message() : "has no room on its disk");
+  if (error) return refusal("cannot write to its disk: " + error.message());
+  if (disk_.medium() != Medium::memory) return refusal("has no room on its disk");
+  return refusal("has no room on its disk, which is in memory and may take half of its --memory-limit");
 }
 
 DiskRefusal Intake::disk_refusal() const {

@@ -119,6 +119,20 @@ void Shelf::examine(const std::string& name, std::function<void(Reply::Status, c
              }));
 }
 
+void Shelf::copy_from_neighbour(const Piece& piece, std::function<void(bool)> done, size_t skipped) {
+  // A damaged copy of its own may still have parts that no other has.
+  if (disk_.medium() != Medium::shared || lengths_.contains(piece.name)) return done(false);
+  const auto judge = [=, this](Reply::Status status, const PieceIndex& index) {
+    if (status != Reply::DONE || index.seal() != piece.seal)
+      return remove({piece.name}, [=, this] { copy_from_neighbour(piece, done, skipped + 1); });
+    add(describe(piece.name, index));
+    done(true);
+  };
+  disk_.copy_from_neighbour(piece.name, skipped, from_disk([=, this](std::error_code error) {
+                              error ? done(false) : read_in_full(piece.name, piece.bytes, Pace::full, judge);
+                            }));
+}
+
 void Shelf::add(const Piece& piece) {
   files_.insert(piece.name);
   lengths_[piece.name] = piece.bytes;

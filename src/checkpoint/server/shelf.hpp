@@ -48,6 +48,9 @@ class Shelf {
   /// Reads the index of the file with this name, and all of it if it is held. The piece is given if the
   /// status is DONE.
   void examine(const std::string& name, std::function<void(vault_wire::Reply::Status, const Piece&)> done);
+  /// On shared storage, takes a sound copy of the piece from another node's folder, whether that node runs or
+  /// not. Tells whether the piece is then held.
+  void copy_from_neighbour(const Piece& piece, std::function<void(bool)> done, size_t skipped = 0);
   /// The piece has been synced under its name.
   void add(const Piece& piece);
   Piece describe(const std::string& name, const PieceIndex& index) const;

@@ -17,8 +17,8 @@ bool still_needed(const KeepOrder& order, const std::string& name) {
 }  // namespace
 
 VaultServer::VaultServer(Calls& calls, Disk& disk)
-    : copier_(calls),
-      shelf_(calls, disk),
+    : shelf_(calls, disk),
+      copier_(calls, shelf_),
       intake_(calls, disk, shelf_),
       scrubber_(calls, shelf_),
       holds_(calls.loop()) {

@@ -29,8 +29,8 @@ class VaultServer {
   void forget(const std::function<bool(uint64_t run)>& unwanted, std::function<void()> done);
 
  private:
-  Copier copier_;
   Shelf shelf_;
+  Copier copier_;
   Intake intake_;
   Scrubber scrubber_;
   HoldList holds_;

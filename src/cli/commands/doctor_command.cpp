@@ -1,17 +1,19 @@
 // halo doctor: whether this machine is fit to be a node, and can reach its cluster.
 #include <fmt/format.h>
-#include <linux/magic.h>
 #include <netdb.h>
 #include <sys/resource.h>
-#include <sys/vfs.h>
 #include <unistd.h>
+
+#include <random>
 
 #include "cli/commands/commands.hpp"
 #include "cli/connection.hpp"
+#include "cli/local/data_folder.hpp"
 #include "cli/local/folder_lock.hpp"
 #include "cli/local/machine.hpp"
 #include "keeper/real_etcd.hpp"
 #include "model/compile.hpp"
+#include "platform/real/file_systems.hpp"
 
 namespace halo::cli {
 namespace {
@@ -24,7 +26,7 @@ constexpr auto cluster_patience = std::chrono::seconds(10);
 constexpr timeval connect_patience{.tv_sec = 3};
 
 struct Options {
-  std::string cluster_file, data_folder;
+  std::string cluster_file, data_folder, name;
   Address address;
 };
 
@@ -108,14 +110,25 @@ double seconds_to_sync(const fs::path& folder) {
 Finding check_disk(fs::path folder) {
   while (!fs::exists(folder)) folder = folder.parent_path();
   const double sync_seconds = seconds_to_sync(folder);
-  const std::string facts =
+  std::string facts =
       fmt::format("{} has {} free, and a sync takes {:.1f} ms", folder.string(),
                   bytes_text(static_cast<double>(fs::space(folder).available)), 1e3 * sync_seconds);
-  struct statfs system {};
-  statfs(folder.c_str(), &system);
-  if (system.f_type == TMPFS_MAGIC) return {facts + "; it is in memory, so a restart empties it", true};
-  if (system.f_type == NFS_SUPER_MAGIC)
-    return {facts + "; it is on NFS, so all copies share one server", true};
+  const FileSystem system = file_system_of(folder);
+  if (system.medium == Medium::memory) {
+    return {fmt::format("{}; it is in memory ({}), so a power cut empties it, and saves take up to half of a "
+                        "node's memory",
+                        facts, system.name),
+            true};
+  }
+  try {
+    FileLock::take(folder / fmt::format(".halo-doctor-{}", std::random_device()()));
+  } catch (const NoLocks& error) {
+    throw BadInput(fmt::format("{} cannot be locked: {}", folder.string(), error.what()));
+  }
+  if (system.medium == Medium::shared)
+    facts += fmt::format(
+        "; it is shared ({}), so each node takes a folder in it, and all copies are in that one place",
+        system.name);
   if (sync_seconds > slow_sync_seconds) return {facts + "; that is slow for etcd", true};
   return {facts};
 }
@@ -151,6 +164,9 @@ int try_socket(const Address& address, int (*action)(int, const sockaddr*, sockl
 Finding check_own_ports(const ClusterFile& cluster, const Options& options) {
   if (FolderLock::is_held(options.data_folder)) return {"a node is running in " + options.data_folder};
   const Address own = options.address.empty() ? own_address(cluster) : options.address;
+  if (const fs::path folder = folder_of_node(options.data_folder, options.name.empty() ? own : options.name);
+      FolderLock::is_held(folder))
+    return {"a node is running in " + folder.string()};
   std::vector<Address> wanted = {own};
   for (const ClusterFile::Keeper& keeper : cluster.keepers) {
     for (const uint16_t port : {keeper.etcd.client, keeper.etcd.peer}) {
@@ -237,6 +253,7 @@ void add_doctor_command(CLI::App& app) {
   command.add_option("--data", options.data_folder, "Also check what a node with this folder needs")
       ->type_name("DIR");
   command.add_option("--address", options.address, "As for `halo node`")->type_name("HOST:PORT");
+  command.add_option("--name", options.name, "Likewise");
 }
 
 }  // namespace halo::cli

@@ -12,6 +12,7 @@
 #include "base/signal_stack.hpp"
 #include "base/utf8.hpp"
 #include "cli/commands/commands.hpp"
+#include "cli/local/data_folder.hpp"
 #include "cli/local/folder_lock.hpp"
 #include "cli/local/machine.hpp"
 #include "cli/local/private_files.hpp"
@@ -125,14 +126,25 @@ void require_utf8(const std::string& name, const char* option) {
   const std::string host = host_to_bind(options, address);
   const std::string port = address.substr(address.rfind(':'));
   create_only_private_files();
-  refuse_later_format(options.data_folder);
-  const FolderLock lock(options.data_folder);
+  // A local run has given each of its nodes a folder already.
+  const std::string folder =
+      options.ends_with_folder
+          ? options.data_folder
+          : folder_of_node(options.data_folder, options.node.name.empty() ? address : options.node.name)
+                .string();
+  refuse_later_format(folder);
+  const FolderLock lock(folder);
   for (const char* part : {"vault", "keeper", "entries"}) close_to_others(lock.pinned() / part);
   std::signal(SIGPIPE, SIG_IGN);
   migrate::migrate_data_folder_if_needed(lock.pinned());
 
   NodeOptions node_options = with_defaults(options.node);
-  RuleWatchdog watchdog(options.data_folder, node_options);
+  const RealDisk::Storage storage = divide_storage(lock.pinned(), node_options.memory_limit_bytes);
+  if (storage.medium == Medium::memory) {
+    spdlog::warn("{} is in memory, so a power cut empties it; beside its files this node has {}", folder,
+                 bytes_text(static_cast<double>(node_options.memory_limit_bytes)));
+  }
+  RuleWatchdog watchdog(folder, node_options);
   node_options.last_death = watchdog.last_death();
   node_options.folder = open_folder_files(lock.pinned(), node_options.incarnation);
   // A drained node that is wiped is about to be switched off, and must not be given copies again.
@@ -164,16 +176,15 @@ void require_utf8(const std::string& name, const char* option) {
                             .advertise = port == ":0" ? "" : address,
                             .encrypt_bulk = cluster.encrypt_bulk,
                             .bulk_threads = bulk_threads(options.node)});
-  RealDisk disk(loop, lock.pinned());
+  RealDisk disk(loop, lock.pinned(), storage);
   const std::unique_ptr<Keeper> keeper =
       options.solo ? make_solo_keeper(loop, disk)
-                   : make_cluster_keeper(
-                         loop, network, cluster,
-                         {options.data_folder, options.etcd, host, node_options.machine, lock.pinned()});
+                   : make_cluster_keeper(loop, network, cluster,
+                                         {folder, options.etcd, host, node_options.machine, lock.pinned()});
   Node node(loop, network, disk, *keeper, std::move(node_options));
   watchdog.start([&](const Death& death) { loop.post([&node, death] { node.note_crash(death); }); });
   const std::jthread lookout = leave_when_displaced(lock, watchdog, ends_with_folder);
-  spdlog::info("listening on {}, with data in {}", network.address(), options.data_folder);
+  spdlog::info("listening on {}, with data in {}", network.address(), folder);
 
   // A node must survive being killed at any moment, so it needs no other way to end.
   for (const int signal : {SIGINT, SIGTERM}) {
@@ -194,7 +205,9 @@ void add_node_command(CLI::App& app) {
       ->envname("HALO_CLUSTER")
       ->type_name("FILE")
       ->required();
-  command.add_option("--data", options.data_folder, "A folder on this machine's own disk")
+  command
+      .add_option("--data", options.data_folder,
+                  "A folder on this machine's disk, or one on a shared file system for all nodes")
       ->type_name("DIR")
       ->required();
   command

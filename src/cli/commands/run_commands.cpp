@@ -19,6 +19,7 @@
 #include "keeper/real_etcd.hpp"
 #include "model/description.hpp"
 #include "output/stamp.hpp"
+#include "platform/real/file_systems.hpp"
 
 namespace halo::cli {
 namespace {
@@ -38,7 +39,14 @@ class LocalRun {
         printed_(folder, with_earlier_lines),
         cluster_(folder, lock, resources, reporter_),
         connection_(cluster_.file(), {.patience = local_patience}, reporter_) {
-    reporter_.note("All nodes share this machine, so a saved step would not outlive the loss of its disk.");
+    if (const FileSystem system = file_system_of(folder.path()); system.medium == Medium::memory) {
+      reporter_.note(
+          fmt::format("{} is in memory ({}), so a power cut or a restart would lose this run, and its steps "
+                      "use the nodes' memory. To keep it, give a --dir on a disk, or use `halo archive`.",
+                      folder.path().string(), system.name));
+    } else if (system.medium == Medium::disk) {
+      reporter_.note("All nodes share this machine, so a saved step would not outlive the loss of its disk.");
+    }
     cluster_.supervise(connection_.loop());
     for (const int signal : {SIGINT, SIGTERM}) connection_.loop().on_signal(signal, [this] { interrupt(); });
   }

@@ -33,7 +33,7 @@ void print_run(const RunStatus& run) {
   if (!run.has_saved_step()) return fmt::print("  no step is saved yet\n");
   fmt::print("  last saved step {}: {} agents, digest {}\n", run.saved_step(), run.agents(), run.digest());
   fmt::print("  kept steps: {}\n", fmt::join(run.kept_steps(), ", "));
-  if (run.copies() != 0) fmt::print("  copies: {}, machines: {}\n", run.copies(), run.machines());
+  if (run.copies() != 0) fmt::print("  {}\n", copies_text(run.copies(), run.machines(), run.storage()));
 }
 
 void print_nodes(const ClusterStatus& cluster) {

@@ -31,7 +31,7 @@ void print(const Verdict& verdict, bool json) {
                                           {"digest", state->digest.hex()},
                                           {"intact", verdict.intact},
                                           {"copies", verdict.sound.copies},
-                                          {"machines", verdict.sound.machines},
+                                          {"machines", verdict.sound.places()},
                                           {"problems", verdict.problems}};
     fmt::print("{}\n", event.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
   } else if (verdict.intact) {

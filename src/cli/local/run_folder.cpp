@@ -180,6 +180,11 @@ bool RunFolder::holds_run(const fs::path& path) { return !path.empty() && is_the
 fs::path RunFolder::log_file(size_t node) const { return path_ / "logs" / fmt::format("node{}.log", node); }
 
 std::vector<fs::path> RunFolder::data_folders(size_t nodes) const {
+  if (nodes == 0 && !is_there(definition_file()) && own_files(aside).empty()) {
+    std::vector<fs::path> named = paths_in(path_ / "nodes");  // as in a cluster's --data on shared storage
+    std::erase_if(named, [](const fs::path& entry) { return !fs::is_directory(entry); });
+    return named;
+  }
   for (const fs::path& entry : paths_in(path_ / "nodes")) {
     const size_t index = number_at(entry.filename());
     if (entry == data_folder(index)) nodes = std::max(nodes, index + 1);

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <set>
@@ -41,12 +42,13 @@ class Streak {
     return true;
   }
 
-  /// On the disk's thread.
-  void write_to(const fs::path& path) {
+  /// On the disk's thread. Returns how many bytes.
+  uint64_t write_to(const fs::path& path) {
     const std::vector<std::shared_ptr<const Bytes>> parts = begin();
     std::vector<ByteView> views;
     for (const auto& part : parts) views.emplace_back(*part);
     write_at(path, end_ - bytes_, views);
+    return bytes_;
   }
 
   /// On the loop.
@@ -74,6 +76,9 @@ class Streak {
 struct RealDisk::State {
   RealLoop& loop;
   fs::path root;
+  const Storage storage;
+  /// With a capacity: what the counted files take. Writes add to it, and removals and listings measure it.
+  std::atomic<uint64_t> used_bytes{};
   /// Files with a failed write or sync. The kernel reports such a failure once, and then forgets it.
   std::set<std::string> spoilt{};
   /// Files written since their last sync. Only these have anything to lose in a sync that fails.
@@ -136,6 +141,24 @@ struct RealDisk::State {
     return first;
   }
 
+  void measure() {
+    std::vector<Entry> files;
+    for (const std::string& folder : storage.counted) collect(folder, files);
+    uint64_t bytes = 0;
+    for (const Entry& file : files) bytes += file.bytes;
+    used_bytes = bytes;
+  }
+
+  /// Throws if there is none.
+  fs::path find_at_neighbour(const std::string& path, size_t skipped) const {
+    std::error_code unknown;
+    for (const fs::path& folder : fs::directory_iterator(storage.neighbours, unknown)) {
+      const bool has_it = fs::is_regular_file(fs::symlink_status(folder / path, unknown));
+      if (has_it && !fs::equivalent(folder, root, unknown) && skipped-- == 0) return folder / path;
+    }
+    throw std::system_error(make_error_code(std::errc::no_such_file_or_directory));
+  }
+
   void spoil_on_failure(const std::string& path, const Loop::Task& operation) {
     const std::error_code error = error_of(operation);
     if (!error) return;
@@ -151,7 +174,8 @@ struct RealDisk::State {
   }
 };
 
-RealDisk::RealDisk(RealLoop& loop, const fs::path& folder) : state_(new State{loop, fs::absolute(folder)}) {
+RealDisk::RealDisk(RealLoop& loop, const fs::path& folder, Storage storage)
+    : state_(new State{loop, fs::absolute(folder), std::move(storage)}) {
   if (const std::error_code error = error_of([this] { make_folders(state_->root); })) {
     throw BadInput("cannot make the data folder " + folder.string() + ": " + error.message());
   }
@@ -169,7 +193,7 @@ void RealDisk::write(const std::string& path, uint64_t offset, std::shared_ptr<c
   state_->enqueue(
       [&disk = *state_, path, streak] {
         disk.unsynced.insert(path);
-        disk.spoil_on_failure(path, [&] { streak->write_to(disk.locate(path)); });
+        disk.spoil_on_failure(path, [&] { disk.used_bytes += streak->write_to(disk.locate(path)); });
       },
       [streak](std::error_code error) {
         for (const Done& waiting : streak->finish()) waiting(error);
@@ -224,6 +248,7 @@ void RealDisk::list(const std::string& folder,
   state_->run(
       [&disk = *state_, folder, entries] {
         const std::error_code error = disk.collect(folder, *entries);
+        disk.measure();
         std::ranges::sort(*entries, {}, &Entry::path);
         if (error) throw std::system_error(error);
       },
@@ -239,6 +264,21 @@ void RealDisk::remove(const std::string& path, Done done) {
         const auto is_gone = [&](const std::string& file) { return file == path || file.starts_with(below); };
         std::erase_if(disk.spoilt, is_gone);
         std::erase_if(disk.unsynced, is_gone);
+        disk.measure();
+      },
+      std::move(done));
+}
+
+void RealDisk::copy_from_neighbour(const std::string& path, size_t skipped, Done done) {
+  state_->run(
+      [&disk = *state_, path, skipped] {
+        const fs::path own = disk.locate(path), draft = fs::path(own).concat(draft_suffix);
+        const fs::path source = disk.find_at_neighbour(path, skipped);
+        fs::create_directories(own.parent_path());
+        fs::copy_file(source, draft, fs::copy_options::overwrite_existing);
+        sync_path(draft);
+        fs::rename(draft, own);
+        disk.sync_folders_above(path);
       },
       std::move(done));
 }
@@ -246,8 +286,12 @@ void RealDisk::remove(const std::string& path, Done done) {
 /// A full disk reports one byte, since the coordinator takes 0 for a disk that does not answer.
 uint64_t RealDisk::free_bytes() const {
   std::error_code error;
-  const fs::space_info space = fs::space(state_->root, error);
-  return error ? 0 : std::max<uint64_t>(space.available, 1);
+  uint64_t bytes = fs::space(state_->root, error).available;
+  if (const uint64_t capacity = state_->storage.capacity_bytes; capacity != 0)
+    bytes = std::min(bytes, capacity - std::min(capacity, state_->used_bytes.load()));
+  return error ? 0 : std::max<uint64_t>(bytes, 1);
 }
+
+Medium RealDisk::medium() const { return state_->storage.medium; }
 
 }  // namespace halo

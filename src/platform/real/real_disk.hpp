@@ -11,8 +11,18 @@ namespace halo {
 
 class RealDisk final : public Disk {
  public:
+  struct Storage {
+    Medium medium = Medium::disk;
+    /// If not empty, the folder that holds this node's folder and those of other nodes.
+    std::filesystem::path neighbours;
+    /// If not 0, `free_bytes` is at most what the files in the folders `counted` leave of this.
+    uint64_t capacity_bytes = 0;
+    std::vector<std::string> counted;
+  };
+
   /// Makes the folder if need be; throws BadInput if it cannot.
-  RealDisk(RealLoop& loop, const std::filesystem::path& folder);
+  RealDisk(RealLoop& loop, const std::filesystem::path& folder, Storage storage);
+  RealDisk(RealLoop& loop, const std::filesystem::path& folder) : RealDisk(loop, folder, {}) {}
   /// Waits for the operation in progress, and drops the rest and all callbacks.
   ~RealDisk() override;
 
@@ -27,7 +37,9 @@ class RealDisk final : public Disk {
   void list(const std::string& folder,
             std::function<void(std::error_code, std::vector<Entry>)> done) override;
   void remove(const std::string& path, Done done) override;
+  void copy_from_neighbour(const std::string& path, size_t skipped, Done done) override;
   uint64_t free_bytes() const override;
+  Medium medium() const override;
 
  private:
   struct State;

@@ -75,6 +75,11 @@ void SimDisk::remove(const std::string& path, Done done) {
 }
 
 /// Never 0, like a RealDisk that answers.
+/// Each simulated machine has a disk of its own.
+void SimDisk::copy_from_neighbour(const std::string& /*path*/, size_t /*skipped*/, Done done) {
+  enqueue(0, [done = std::move(done)] { done(make_error_code(std::errc::no_such_file_or_directory)); });
+}
+
 uint64_t SimDisk::free_bytes() const { return std::max<uint64_t>(drive_.free_bytes(), 1); }
 
 void SimDisk::enqueue(uint64_t bytes, Loop::Task task, double share) {

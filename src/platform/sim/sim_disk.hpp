@@ -27,6 +27,7 @@ class SimDisk final : public Disk {
   void list(const std::string& folder,
             std::function<void(std::error_code, std::vector<Entry>)> done) override;
   void remove(const std::string& path, Done done) override;
+  void copy_from_neighbour(const std::string& path, size_t skipped, Done done) override;
   uint64_t free_bytes() const override;
 
  private:

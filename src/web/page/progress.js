@@ -28,6 +28,12 @@ function phaseOf(run) {
   return run.phase.replace("RUN_", "").toLowerCase();
 }
 
+function copiesText({ copies, machines, storage }) {
+  if (storage === "STORAGE_SHARED") return `${copies} on shared storage`;
+  const where = storage === "STORAGE_MEMORY" ? "in the memory of" : "on";
+  return `${copies} ${where} ${machines} machine${machines === 1 ? "" : "s"}`;
+}
+
 function showFigures(run) {
   const phase = phaseOf(run);
   const pace = phase === "running" ? secondsPerStep(run) : 0;
@@ -41,7 +47,7 @@ function showFigures(run) {
     "time-left": pace > 0 && durationText(pace * (run.last_step - run.step)),
     "saved-step": saved && whole(run.saved_step),
     "agents": saved && whole(run.agents),
-    "copies": run.copies > 0 && `${run.copies} on ${run.machines} machine${run.machines === 1 ? "" : "s"}`,
+    "copies": run.copies > 0 && copiesText(run),
     "digest": run.digest,
   };
   for (const [id, text] of Object.entries(texts)) {

@@ -110,25 +110,18 @@ std::set<uint64_t> Custodian::runs_with_spare_saves(uint64_t except_run) {
 }
 
 CopyCount Custodian::count(const Piece& piece, bool with_draining) const {
-  CopyCount count;
-  std::set<std::string_view> machines;
+  CopyCounter counter;
   for (const std::string& name : piece.holders) {
     const Member& member = *roster_.find(name);
-    if (!member.counts(with_draining)) continue;
-    ++count.copies;
-    machines.insert(member.status().machine());
+    if (member.counts(with_draining)) counter.add(member.status().machine(), member.medium());
   }
-  count.machines = static_cast<uint32_t>(machines.size());
-  return count;
+  return counter.count();
 }
 
 CopyCount Custodian::count(const RunRecord& run) {
   RunFiles files = files_of(run);
   CopyCount least = count(files.model, /*with_draining=*/true);
-  for (const Piece* piece : files.pieces()) {
-    const CopyCount one = count(*piece, /*with_draining=*/true);
-    least = {std::min(least.copies, one.copies), std::min(least.machines, one.machines)};
-  }
+  for (const Piece* piece : files.pieces()) least = least_of(least, count(*piece, /*with_draining=*/true));
   return least;
 }
 
@@ -143,14 +136,20 @@ bool Custodian::may_have(const Member& member, const Piece& piece) {
          cannot_read(member, piece);
 }
 
+Redundancy Custodian::needed_for(const Piece& piece, const RunRecord& run, const CopyCount& room) {
+  const Redundancy usual = redundancy_of(run.definition(), room.copies);
+  const bool is_imported = !is_blob(piece.name) && id_in_name(piece.name).value_or(SaveId{}).epoch == 0;
+  return is_imported ? irreplaceable(usual, room.machines) : usual;
+}
+
 bool Custodian::can_spare(const std::string& node) {
-  const uint32_t nodes = room().copies;
+  const CopyCount most = room();
   const Member& member = *roster_.find(node);
   for (const RunRecord& run : registry_.record().runs()) {
     RunFiles files = files_and_spares_of(run, *this);
     for (const Piece* piece : files.pieces()) {
       if (piece->holders.empty() && !hides_its_copies(member) && salvage_sources(*piece).empty()) continue;
-      const bool enough = count(*piece).meets(redundancy_of(run.definition(), nodes));
+      const bool enough = count(*piece).meets(needed_for(*piece, run, most));
       if (!enough && may_have(member, *piece)) return false;
     }
   }
@@ -177,15 +176,19 @@ std::vector<std::string> Custodian::salvage_sources(const Piece& piece) const {
   for (const auto& [name, member] : roster_.members()) {
     if (cannot_read(member, piece)) sources.push_back(name);
   }
-  if (sources.size() < 2) sources.clear();
-  return sources;
+  if (sources.size() >= 2) return sources;
+  // When that node fails to give the piece, the new holder looks in the folders of nodes that have gone.
+  for (const auto& [name, member] : roster_.members()) {
+    if (member.medium() == Medium::shared) return {name};
+  }
+  return {};
 }
 
 void Custodian::note_failed_salvage(const Piece& piece) {
   unsalvageable_until_[key_of(piece)] = services_.loop.now() + pause_after_failed_salvage;
 }
 
-/// The nodes of one machine may share a disk.
+/// The nodes of one machine may share a disk, and those on shared storage all report the same room.
 bool Custodian::has_room_for(uint64_t bytes, const Redundancy& redundancy,
                              std::span<const Piece> just_written) {
   std::map<std::string, uint64_t> unreported;
@@ -198,12 +201,19 @@ bool Custodian::has_room_for(uint64_t bytes, const Redundancy& redundancy,
     }
   }
   std::map<std::string_view, uint64_t> machines;
+  uint64_t shared_bytes = 0, shared_unreported = 0;
   for (const auto& [name, member] : roster_.members()) {
-    uint64_t& free_bytes = machines[member.status().machine()];
+    if (member.leaving) continue;
     const uint64_t reported = member.latest.disk_over_quota() ? 0 : member.status().free_disk_bytes();
-    if (!member.leaving) free_bytes = std::max(free_bytes, reported - std::min(reported, unreported[name]));
+    if (member.medium() == Medium::shared) {
+      shared_bytes = std::max(shared_bytes, reported);
+      shared_unreported += unreported[name];
+    } else {
+      uint64_t& free_bytes = machines[member.status().machine()];
+      free_bytes = std::max(free_bytes, reported - std::min(reported, unreported[name]));
+    }
   }
-  uint64_t room = 0;
+  uint64_t room = shared_bytes - std::min(shared_bytes, shared_unreported + VaultSettings().reserve_bytes);
   for (const auto& [machine, free_bytes] : machines) {
     const uint64_t usable = free_bytes - std::min(free_bytes, VaultSettings().reserve_bytes);
     room += redundancy.share_machines ? usable : std::min(usable, bytes);

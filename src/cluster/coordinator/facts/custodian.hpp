@@ -33,6 +33,8 @@ class Custodian {
   CopyCount count(const Piece& piece, bool with_draining = false) const;
   /// The most copies that a piece could have.
   CopyCount room() const;
+  /// What a piece of the run must have, given that `room`.
+  static Redundancy needed_for(const Piece& piece, const RunRecord& run, const CopyCount& room);
   /// Whether the member has a copy of the located piece, readable or not, or cannot tell.
   static bool may_have(const Member& member, const Piece& piece);
   /// Whether every piece that the node may have has enough copies elsewhere, by the inventories. A piece that
@@ -43,6 +45,7 @@ class Custodian {
   std::string unreadable_last_copy(const Member& member);
 
   /// If the located piece has no holder, the members whose damaged copies may together give a sound one.
+  /// Failing that, one on shared storage, where the folder of a node that has gone may have the piece.
   std::vector<std::string> salvage_sources(const Piece& piece) const;
   /// The piece then has no such sources for a while.
   void note_failed_salvage(const Piece& piece);

@@ -47,14 +47,17 @@ Announcer::Announcer(const Services& services, Custodian& custodian, const Recor
                      bool is_last, HoldersPtr holders, Redundancy redundancy, std::function<void()> changed)
     : state_(std::move(state)) {
   // A state with nothing in it has no pieces, and is as safe as the record.
-  const CopyCount of_nothing{redundancy.copies, redundancy.share_machines ? 1 : redundancy.copies};
+  CopyCount of_nothing{redundancy.copies, redundancy.share_machines ? 1 : redundancy.copies};
+  of_nothing.medium = custodian.room().medium;
+  if (of_nothing.medium == Medium::shared) of_nothing.most_places = 1;
   const CopyCount copies = state_.manifest.pieces.empty() ? of_nothing : state_.copies;
   SavedStep& saved = *announcement_.mutable_saved() = std::move(state_.pages.told);
   saved.set_step(step());
   saved.set_agents(state_.agents);
   saved.set_digest(state_.manifest.digest.hex());
   saved.set_copies(copies.copies);
-  saved.set_machines(copies.machines);
+  saved.set_machines(copies.places());
+  saved.set_storage(static_cast<Storage>(copies.medium));
 
   const RunRecord& run = *find_run(record);
   move_off_leavers(services, custodian, run, redundancy, changed);
@@ -85,8 +88,6 @@ void Announcer::move_off_leavers(const Services& services, Custodian& custodian,
   const RunFiles files = custodian.files_of(run);
   if (!files.saves.empty())
     redundancy.used_pairs = std::make_shared<HolderPairs>(pairs_in(files.saves.back().pieces, *holders));
-  if (files.imported)
-    redundancy.import_pairs = std::make_shared<HolderPairs>(pairs_in(files.imported->pieces, *holders));
   const auto moved = [this, &custodian, changed = std::move(changed),
                       ordered = services.loop.now()](RepairResult result) {
     custodian.credit(result.pieces, ordered);

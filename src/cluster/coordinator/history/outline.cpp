@@ -18,11 +18,12 @@ void write_outline(History::Chapter& chapter, uint64_t step,
     const SavedStep& saved = entry.saved();
     const uint64_t interval = saved.step() - std::exchange(step, saved.step());
     if (!passage || passage->interval() != interval || passage->copies() != saved.copies() ||
-        passage->machines() != saved.machines()) {
+        passage->machines() != saved.machines() || passage->storage() != saved.storage()) {
       passage = chapter.add_outline();
       passage->set_interval(interval);
       passage->set_copies(saved.copies());
       passage->set_machines(saved.machines());
+      passage->set_storage(saved.storage());
     }
     passage->set_saves(passage->saves() + 1);
   }
@@ -37,6 +38,7 @@ Announcements read_outline(const History::Chapter& chapter, uint64_t step) {
       saved.set_step(step += passage.interval());
       saved.set_copies(passage.copies());
       saved.set_machines(passage.machines());
+      saved.set_storage(passage.storage());
     }
   }
   return content;

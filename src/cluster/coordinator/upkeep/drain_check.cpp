@@ -43,7 +43,7 @@ bool DrainCheck::passed(const Member& member) {
 }
 
 std::vector<Piece> DrainCheck::unproven(const Leaver& leaver) {
-  const uint32_t nodes = custodian_.room().copies;
+  const CopyCount room = custodian_.room();
   std::vector<Piece> pieces;
   for (const RunRecord& run : registry_.record().runs()) {
     RunFiles files = files_and_spares_of(run, custodian_);
@@ -54,7 +54,7 @@ std::vector<Piece> DrainCheck::unproven(const Leaver& leaver) {
       const auto has_read = [&](const std::string& holder) { return known->second.contains(holder); };
       Piece proven;
       std::ranges::copy_if(piece->holders, std::back_inserter(proven.holders), has_read);
-      if (custodian_.count(proven).meets(redundancy_of(run.definition(), nodes))) continue;
+      if (custodian_.count(proven).meets(Custodian::needed_for(*piece, run, room))) continue;
       std::erase_if(piece->holders, [&](const std::string& holder) {
         return has_read(holder) || roster_.find(holder)->leaving;
       });

@@ -266,10 +266,11 @@ std::vector<Repairer::Shortfall> Repairer::find_shortfalls() {
   return shortfalls;
 }
 
-/// A node that was given one of the pieces, and no longer has it, may lose it again.
-HoldersPtr Repairer::places_for(const std::vector<Piece>& pieces) const {
+/// A node that was given one of the pieces, and no longer has it, may lose it again. Only a node on
+/// shared storage can salvage from the folders there.
+HoldersPtr Repairer::places_for(const Shortfall& shortfall) const {
   std::set<std::string> losers;
-  for (const Piece& piece : pieces) {
+  for (const Piece& piece : shortfall.pieces) {
     const auto given = given_to_.find(Custodian::key_of(piece));
     if (given == given_to_.end()) continue;
     for (const std::string& name : given->second) {
@@ -277,12 +278,15 @@ HoldersPtr Repairer::places_for(const std::vector<Piece>& pieces) const {
     }
   }
   auto places = std::make_shared<Holders>(*custodian_.holders());
-  for (Holder& place : *places) place.last_resort |= losers.contains(place.name);
+  const bool needs_shared =
+      shortfall.is_salvage && std::ranges::count(*places, Medium::shared, &Holder::medium) != 0;
+  for (Holder& place : *places)
+    place.last_resort |= losers.contains(place.name) || (needs_shared && place.medium != Medium::shared);
   return places;
 }
 
 void Repairer::repair(Shortfall shortfall) {
-  const HoldersPtr places = places_for(shortfall.pieces);
+  const HoldersPtr places = places_for(shortfall);
   const auto done = [this, shortfall](RepairResult result) {
     take(shortfall, std::move(result));
     repair_.reset();
@@ -291,7 +295,7 @@ void Repairer::repair(Shortfall shortfall) {
   next_look_at_urgency_ = repairing_since_ + check_period;
   urgency_ = shortfall.urgency;
   if (shortfall.is_salvage) {
-    services_.log("putting {} pieces together, of which every copy is damaged", shortfall.pieces.size());
+    services_.log("salvaging {} pieces, of which no node has a sound copy", shortfall.pieces.size());
     repair_ = services_.vault.salvage(shortfall.pieces, places, done);
     return;
   }

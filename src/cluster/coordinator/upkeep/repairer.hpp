@@ -50,7 +50,7 @@ class Repairer {
   std::vector<Shortfall> find_shortfalls();
   bool is_overtaken();
   void repair(Shortfall shortfall);
-  HoldersPtr places_for(const std::vector<Piece>& pieces) const;
+  HoldersPtr places_for(const Shortfall& shortfall) const;
   void take(const Shortfall& shortfall, RepairResult result);
   void drop_spare_saves();
 

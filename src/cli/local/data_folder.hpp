@@ -1,0 +1,20 @@
+// What a node makes of its --data, by the storage that it is on: journal/shared-storage.md.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+
+#include "platform/real/real_disk.hpp"
+
+namespace halo::cli {
+
+/// `data` itself, except on shared storage, where all nodes may be given the same: there it is
+/// `data`/nodes/`name`. A folder that already has a node's files is always that node's.
+std::filesystem::path folder_of_node(const std::filesystem::path& data, std::string name);
+
+/// How a node whose limit is `memory_limit_bytes` uses the storage of `folder`. If that is memory, the part
+/// of the limit that goes to the node's files is taken off it.
+RealDisk::Storage divide_storage(const std::filesystem::path& folder, uint64_t& memory_limit_bytes);
+
+}  // namespace halo::cli
