@@ -143,6 +143,15 @@ def test_a_run_must_be_named_although_the_later_of_two_repeated_ones_is_forgotte
         assert "which run is meant" in client.finish(code=2).errors
 
 
+def test_an_earlier_run_does_not_pass_for_the_latest_once_that_is_forgotten(cluster):
+    runs = [finish(cluster, *small(seed).arguments()) for seed in (1, 2, 3)]
+    cluster.ask("forget", "--run", runs[2][0])
+    with cluster.command("watch") as client:
+        assert f"give --run {runs[1][0]} or --run {runs[0][0]}." in client.finish(code=2).errors
+    cluster.ask("forget", "--run", runs[1][0])
+    assert cluster.ask("watch", "--json").done["digest"] == runs[0][1]
+
+
 def test_going_on_from_the_cluster_can_be_repeated_after_another_command_was(cluster):
     finish(cluster, *small(1).arguments())
     further = ["submit", "--from", cluster.file, "--steps", 10**9, "--json"]
