@@ -235,7 +235,7 @@ std::optional<Response::Outcome> Admission::replace_import(const RunRecord& run,
   const auto replace = [&](Record& record) {
     std::ranges::find(*record.mutable_runs(), offered.id(), &RunRecord::id)->set_imported(offered.imported());
   };
-  if (registry_.grow(replace, {}, 0)) return Response::NOT_YET;
+  if (registry_.grow(replace)) return Response::NOT_YET;
   return say(response, Response::REFUSED,
              "the cluster's record has no room for the import: forget other runs");
 }
