@@ -9,6 +9,8 @@
 
 #include <algorithm>
 #include <atomic>
+#include <bit>
+#include <cerrno>
 #include <condition_variable>
 #include <cstdlib>
 #include <cstring>
@@ -93,6 +95,19 @@ void* allocate_or_null(size_t bytes) noexcept {
 
 void* allocate_array(size_t count, size_t each) noexcept {
   return __builtin_mul_overflow(count, each, &each) ? nullptr : allocate_or_null(each);
+}
+
+void* aligned_or_null(size_t alignment, size_t bytes) noexcept {
+  try {
+    return std::has_single_bit(alignment) ? allocate_aligned(bytes, std::align_val_t{alignment}) : nullptr;
+  } catch (const std::bad_alloc&) {
+    return nullptr;
+  }
+}
+
+int store_aligned(void** block, size_t alignment, size_t bytes) noexcept {
+  *block = aligned_or_null(alignment, bytes);
+  return *block != nullptr ? 0 : ENOMEM;
 }
 
 void release(void* block) noexcept { operator delete(block); }
@@ -188,6 +203,10 @@ const void* ModelMemory::replacement_for(std::string_view symbol) {
       {"_ZdaPv", address(release)},  // operator delete[], which a preloaded allocator may define
       {"_ZdaPvm", address(release)},
       {"malloc", address(allocate_or_null)},
+      {"_ZnwmRKSt9nothrow_t", address(allocate_or_null)},
+      {"_ZnamRKSt9nothrow_t", address(allocate_or_null)},
+      {"aligned_alloc", address(aligned_or_null)},
+      {"posix_memalign", address(store_aligned)},
       {"calloc", address(allocate_array)},
       {"realloc", address(resize)},
       {"reallocarray", address(resize_array)},

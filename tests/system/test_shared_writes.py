@@ -20,6 +20,7 @@ MISTAKES = {
     "member's heap": "self->value = ++*owned;",
     "large heap": "self->value = ++large.get()[2'000'000];",
     "malloc": "self->value = ++raw[1];",
+    "aligned_alloc": "self->value = ++aligned[1];",
     "undone at once": "volatile int& scratch = counter; scratch = 1; scratch = 0;",
 }
 ELSEWHERE = {
@@ -49,6 +50,7 @@ def mistaken(tmp_path_factory):
             std::shared_ptr<int> owned = std::make_shared<int>();
             std::unique_ptr<int[]> large{new int[3'000'000]};
             int* raw = static_cast<int*>(std::realloc(std::malloc(4), 64));
+            int* aligned = static_cast<int*>(std::aligned_alloc(256, 256));
             halo::PairSum sum;
             void parameters(halo::Parameters& list) { list.add("mistake", mistake, {-1, 99}, ""); }""",
         setup=f"""letters.append(99, 'a');

@@ -195,7 +195,11 @@ def test_a_model_builds_against_the_installed_package_after_it_has_moved(tmp_pat
 
     cmake("--install", BUILD, "--prefix", "installed")
     prefix = (tmp_path / "installed").rename(tmp_path / "moved")
-    source = write_model(tmp_path, "self->value = halo::sin(self->value) * self.uniform() + 0.1;")
+    rule = """volatile double partly_set[4];
+        partly_set[self.pick(4)] = 1;
+        if (partly_set[0] + partly_set[1] + partly_set[2] + partly_set[3] != 1) throw "a local was not zeroed";
+        self->value = halo::sin(self->value) * self.uniform() + 0.1;"""
+    source = write_model(tmp_path, rule)
     (tmp_path / "CMakeLists.txt").write_text(
         "cmake_minimum_required(VERSION 3.25)\nproject(dots CXX)\nfind_package(halo 0.1 REQUIRED)\n"
         "halo_add_model(dots dots.cpp ${PROJECT_BINARY_DIR})\n"
