@@ -33,7 +33,8 @@ A slowdown was expected, and none could be seen. Three alternating runs each, on
 | `clustering`, `diffusion=15000` (3 sub-steps), 2 nodes of 2 threads, 500 steps | 18.2, 14.7, 16.5 | 16.7, 15.9, 16.0 |
 | The oxygen ball (over 200 sub-steps), 50 steps | 1.69, 1.47, 2.08 | 1.57, 1.68, 2.07 |
 
-It was not measured on a cluster, where such a grid now makes a node's blocks wait for each other in every step.
+It was not measured on a cluster, where such a grid now makes a node's blocks wait for each other in every step. Four tests of the stepper showed that: the grid of `tests/models/medley.cpp`
+had two sub-steps, and its blocks no longer ran ahead. It now diffuses half as fast, and the old value is a case of its own. If such grids matter on clusters, blocks could instead send their deposits in a frame of their own.
 
 `halo verify --sample` needs a wider margin for these grids: an agent's sight and the spread of its deposit now add up.
 

@@ -197,7 +197,7 @@ def test_a_model_builds_against_the_installed_package_after_it_has_moved(tmp_pat
     prefix = (tmp_path / "installed").rename(tmp_path / "moved")
     rule = """volatile double partly_set[4];
         partly_set[self.pick(4)] = 1;
-        if (partly_set[0] + partly_set[1] + partly_set[2] + partly_set[3] != 1) throw "a local was not zeroed";
+        if (partly_set[0] + partly_set[1] + partly_set[2] + partly_set[3] != 1) throw "not zeroed";
         self->value = halo::sin(self->value) * self.uniform() + 0.1;"""
     source = write_model(tmp_path, rule)
     (tmp_path / "CMakeLists.txt").write_text(
