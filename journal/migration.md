@@ -39,7 +39,8 @@ So a node converts only its record, and stops the active run. A client describes
 
 The record has only the stem of the file's name. A user's edited copy of `epidemic.cpp` is `epidemic` too, and going on with the shipped one would be a wrong answer with no sign. In 1c83617 and ae355da `halo compile`
 left debugging sections, which the shipped plug-ins lack, but so does a user's CMake build, and in 02fc94b an unedited copy gave the shipped plug-in's length and symbols exactly. The builds are reproducible, though: `cortex.so` of 1c83617, built
-in another folder on another day, had the same SHA-256. So a table of 24 hashes decides, and any other plug-in must be named.
+in another folder on another day, had the same SHA-256. So a table of 24 decides, and any other plug-in must be named. It first held SHA-256s of the files, which would have missed
+every user of a tarball or a wheel: the packager edits a plug-in's symbol versions and paths. It now holds the linker's build ids, which outlive that.
 
 ## Ids
 
@@ -51,3 +52,14 @@ one with twins is not. A run whose stored first state has only plain numbers kee
 
 The described blob goes beside the old one, then each record file is replaced, then `model.so` and `run.json`, then the stamp. `run.json` is not given the salt: it and the records cannot change in one step, and a
 folder that was killed between the two would have seemed to hold two runs. `test_migrate.py` kills the command at each rename, and fails each sync, and requires the same files in the end as with no fault.
+
+## What it costs
+
+One run each, on a busy machine, with the files in the page cache.
+
+| | `verify` by ae355da | `verify`, not migrated | `migrate` | `verify`, migrated |
+| --- | --- | --- | --- | --- |
+| `pond`, two nodes, some hundred agents | | 0.045 s | 0.077 s | 0.042 s |
+| `spheres`, 6.75 million agents | 1.38 s | 1.38 s | 1.38 s | 1.56 s |
+
+The migration's time is that of reading the last step once, for its digest. Reading in memory leaves that check out, and so costs nothing that can be measured. Only an unsalted import has all its ids read each time, until it is migrated.

@@ -1,12 +1,12 @@
 #include "migrate/released_plugin.hpp"
 
 #include <dlfcn.h>
+#include <elfutils/libdwelf.h>
 #include <fmt/format.h>
 
 #include "agents/float_mode.hpp"
 #include "agents/model_life.hpp"
 #include "base/error.hpp"
-#include "checkpoint/manifest.hpp"
 #include "migrate/released_abi.hpp"
 #include "model/library.hpp"
 #include "model/parameters.hpp"
@@ -17,35 +17,47 @@ namespace {
 using released::Abi11;
 using released::Abi4;
 
-/// The start of the SHA-256 of each, as Debian 12's g++ builds it for x86-64 in any folder.
+/// The linker's hash of each, as Debian 12's g++ builds it for x86-64 in any folder. Packaging keeps it.
 constexpr std::pair<std::string_view, std::string_view> shipped_plugins[] = {
     // 02fc94b
-    {"4553476def969faaadfe5543", "clustering"},
-    {"abb93dc79f55971525450f97", "cortex"},
-    {"ee4e404a76dc90c5f4c7b742", "epidemic"},
-    {"282d56d47a2e227db94a5fda", "jumpers"},
-    {"26f0425384fc7777307ab57d", "spheres"},
-    {"73bc32e62bcdd0768a7c66fd", "tumour"},
+    {"7ac0fba4bd358085e5131af0d7a49609b8057998", "clustering"},
+    {"c68148586dc0b64dc674142e6648c4b20151e425", "cortex"},
+    {"b3eaf75892123209ccfb07d722f3f95328a6018c", "epidemic"},
+    {"73f3a8c232f284d2125c1a85eaae95904d6141aa", "jumpers"},
+    {"796451a35e81e4176986c75427e13ebfbbd7dc44", "spheres"},
+    {"cdc55846d671af01a099ec95bcc6c27617238eed", "tumour"},
     // 1c83617
-    {"b1b124adf18e207479892a04", "clustering"},
-    {"16dc806ab9d922ce0bf86501", "cortex"},
-    {"02fb0bee358ae7fb22c786c2", "epidemic"},
-    {"eb4746abd38950b03cf72775", "jumpers"},
-    {"fa287e9159321a801d5ff6a5", "monolayer"},
-    {"a10b2e4bafda7e4d98326ac0", "network"},
-    {"322a3646a52bf1e6f2cdf836", "spheres"},
-    {"3dcb1c5330f10e5827ba9c2d", "spheroid"},
-    {"fa2591e352866ab7e6e0a168", "tumour"},
+    {"c69fbd63b8b9e6371158a690e2ea2ea1cbcae959", "clustering"},
+    {"40649a43492133f77eb4201890dde03feb220f38", "cortex"},
+    {"ed001fd2d2dee53239c9e83bee643c6c72029c32", "epidemic"},
+    {"0e995837999f40914fb986c99cdd75383ed3deb8", "jumpers"},
+    {"1b05d9a104d626c539885a83529622653d5eeb75", "monolayer"},
+    {"7aa31e91ee8e86e7817b9727134f2e737dae57a9", "network"},
+    {"5bb565f3da2c1c29e3255b2e97c5c22e6ee7b19c", "spheres"},
+    {"9799a8d388429e4c577dc2e0a1c42e64d051aa65", "spheroid"},
+    {"d8afa45c955a05947eebca53673aaf3e6e1c721d", "tumour"},
     // ae355da
-    {"82d5c8e3f1fda3d0907f54ed", "clustering"},
-    {"95360274483f63dd6d258806", "cortex"},
-    {"df4054c8000e7b224d9cfc3c", "epidemic"},
-    {"4ad049fe3040874906db02ec", "jumpers"},
-    {"79b21e5a53368781be757c8b", "monolayer"},
-    {"22d535235023af7606a9e884", "network"},
-    {"3c4b3d5aa551629096deaf6a", "spheres"},
-    {"b3826999f5674d2c92576693", "spheroid"},
-    {"ab57d145e2f8c88602c5dffc", "tumour"}};
+    {"1ba6541d1402d389bdf2888a7490c4c3194a87ae", "clustering"},
+    {"9e955cba28e538b17775a430311f936a75c5ae66", "cortex"},
+    {"914d8beba72c6c5c103061d23abbdddde0ab29ad", "epidemic"},
+    {"59267341eac5a0a4f92f92b0a9a0b7d2772774fa", "jumpers"},
+    {"ae7b8280718aac885c0b36bbf2c09ca8e7a1379b", "monolayer"},
+    {"6df22de071672674fb8b3e6a9180c401343c3a94", "network"},
+    {"4a2829c5c6cc19712e1b23ed47ba39cae6e602c6", "spheres"},
+    {"cccd4e3f3566692353f92bcbeb7011315fd1baaf", "spheroid"},
+    {"fea2f9d9e3a5799a85c3fbb72fd32835d65931c8", "tumour"}};
+
+/// In hexadecimal. Empty if there is none.
+std::string build_id_of(ByteView plugin) {
+  elf_version(EV_CURRENT);
+  Bytes image(plugin);
+  const std::unique_ptr<Elf, decltype(&elf_end)> elf(
+      elf_memory(reinterpret_cast<char*>(image.data()), image.size()), elf_end);
+  const void* id = nullptr;
+  const ssize_t length = elf ? dwelf_elf_gnu_build_id(elf.get(), &id) : 0;
+  if (length <= 0) return "";
+  return fmt::format("{:02x}", fmt::join(std::span(static_cast<const uint8_t*>(id), length), ""));
+}
 
 void write(const released::Vector& vector, stored::Vector& out) {
   out.set_x(vector[0]);
@@ -223,9 +235,9 @@ ReleasedSchema read_released_schema(ByteView plugin, const Settings& settings) {
 }
 
 std::string shipped_name_of(ByteView plugin) {
-  const std::string hash = sha256_hex(plugin);
-  for (const auto& [start, name] : shipped_plugins) {
-    if (hash.starts_with(start)) return std::string(name);
+  const std::string id = build_id_of(plugin);
+  for (const auto& [known, name] : shipped_plugins) {
+    if (id == known) return std::string(name);
   }
   return "";
 }

@@ -21,7 +21,7 @@ struct ReleasedSchema {
 /// Throws BadInput if the plug-in cannot be loaded here, is of no release, or refuses the settings.
 ReleasedSchema read_released_schema(ByteView plugin, const Settings& settings);
 
-/// The name of the shipped model that a release has built to these very bytes, or nothing. A model's name
+/// The name of the shipped model of which this is a release's build, or nothing. A model's name
 /// alone does not tell, since users edit copies of the shipped ones.
 std::string shipped_name_of(ByteView plugin);
 

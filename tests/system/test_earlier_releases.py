@@ -94,6 +94,7 @@ def test_a_shipped_model_is_built_again_and_goes_on(stored):
     assert branch.done["digest"] == stored.expected[name]["further"]
 
 
+@pytest.mark.sample
 def test_a_run_that_was_killed_goes_on_in_its_folder(stored):
     assert resume(stored, "runs/killed").done["digest"] == stored.expected["runs/killed"]["further"]
 
@@ -210,6 +211,17 @@ def test_a_run_that_its_nodes_never_accepted_starts(stored):
     shutil.rmtree(stored / "runs/cortex/nodes")
     resumed = halo("resume", stored / "runs/cortex", "--threads=1", "--json")
     assert resumed.done["digest"] == stored.held("runs/cortex")[100]
+
+
+def test_a_shipped_model_is_known_by_its_build_and_not_by_its_name_or_its_bytes(stored):
+    """The packager edits a plug-in, and users name their own models after shipped ones."""
+    for name in ("cortex", "pond"):
+        shutil.rmtree(stored / "runs" / name / "nodes")
+    subprocess.run(["objcopy", "--strip-all", stored / "runs/cortex/model.so"], check=True)
+    halo("resume", stored / "runs/cortex", "--steps=1", "--threads=1")
+    definition = stored / "runs/pond/run.json"
+    definition.write_text(definition.read_text().replace('"pond"', '"epidemic"'))
+    assert "give --model" in halo("resume", stored / "runs/pond", code=2).errors
 
 
 def test_a_new_run_may_overwrite_an_old_one(stored):

@@ -122,6 +122,7 @@ def test_one_that_cannot_be_migrated_does_not_hold_up_the_others(stored):
     assert not (stored / "absent").exists()
 
 
+@pytest.mark.sample
 def test_a_lost_last_step_does_not_shut_in_an_earlier_one(stored):
     for piece in stored.folder.glob("runs/pond/nodes/*/vault/*/60-*.piece"):
         piece.unlink()
