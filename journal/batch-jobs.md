@@ -77,3 +77,7 @@ Archives of release 0.1 have neither. For the first state the job follows the ch
 ## Cost
 
 About 1,800 lines of C++ for 310 of bash. A job that finds its run done now starts no node.
+A whole job on three nodes of one busy machine, once each: 2,000 agents took 2.5 s against the script's 3.5, and 2 million (a 477 MB archive) 6.9 s against 7.1.
+
+Ten jobs in a row on two to four machines, with nodes killed at random, and each ended by SIGKILL, SIGTERM or SIGUSR1, gave the reference's digest at the last step and at all 20 kept ones.
+No job that got a signal it could catch lost an announced step.

@@ -276,6 +276,13 @@ def test_a_job_whose_scratch_is_in_memory_saves_in_its_own_folder(queue):
     assert not list(queue.results.glob("job-*/halo-*"))
 
 
+def test_a_job_whose_machines_have_only_shared_storage(queue, odd_disk):
+    saved = queue.run(SHORT, "--json", **odd_disk("lustre", "flock")).events("saved")
+    assert [(event["storage"], event["durable"]) for event in saved] == [("shared", True)]
+    assert queue.held_by("latest") == result_of(SHORT)
+    assert not list(queue.scratch.iterdir())
+
+
 def test_an_interface_gives_the_nodes_their_addresses(queue):
     """No name of a machine can be looked up here."""
     queue.add_tool("scontrol", "printf '%s\\n' one two")

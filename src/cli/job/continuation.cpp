@@ -193,6 +193,7 @@ Submission prepare_job(const ScenarioOptions& asked, const std::optional<fs::pat
   ScenarioOptions rest;
   rest.from = *latest;
   rest.stored_model = true;
+  rest.past_treatments = true;  // This is no branch, even if the model is built again.
   if (!comparison.has_own_model()) rest.model.model = asked.model.model;
   rest.steps = asked.steps;
   rest.save_every = asked.save_every;
