@@ -99,7 +99,6 @@ def test_a_job_sees_an_edited_header_that_passes_for_the_systems(queue, way):
         "wrapper": {"HALO_CXX": "wrapper"},
     }.get(way, {"CPLUS_INCLUDE_PATH": str(library)})
     source = write_model(queue.folder, head="#include <speed.hpp>", rule="self.move_by(self.jitter(speed));")
-    queue.set_machines(1)
     queue.run(Scenario(source, 10), **env)
     edited.write_text("constexpr double speed = 0.25;\n")
     assert "another model" in queue.run(Scenario(source, 20), code=2, **env).errors
