@@ -4,7 +4,9 @@
 #include <gtest/gtest.h>
 
 #include "base/scratch_folder.hpp"
+#include "model/description.hpp"
 #include "model/files.hpp"
+#include "model/schema.hpp"
 #include "output/archive.hpp"
 #include "output/import/import.hpp"
 #include "reference/reference.hpp"
@@ -18,7 +20,11 @@ inline SavedRun archived(const std::filesystem::path& folder, const medley::Case
                          const ParcelView& state, size_t slabs = 5, const RunDefinition& definition = {}) {
   const ModelPtr model = one.load();
   ArchiveWriter writer(folder, 1);
-  RunFiles files{.model = writer.add_blob(read_file(HALO_BUILD_DIR "/lib/halo/test_models/medley.so"))};
+  stored::Description description;
+  *description.mutable_release() = this_release();
+  *description.mutable_schema() = schema_of(*model);
+  const Bytes plugin = read_file(HALO_BUILD_DIR "/lib/halo/test_models/medley.so");
+  RunFiles files{.model = writer.add_blob(with_description(plugin, description))};
   size_t slab = 0;
   files.saves.push_back(writer.add_state(model->world, one.steps, [&] {
     Bytes parcel;
