@@ -37,3 +37,10 @@ The other open case, a run whose entry and saved steps are all on absent nodes t
 Both are one limit. What could be mended was the guess afterwards: once the sides have met, no command is given the wrong run.
 
 **Tests.** `TwoSides.AlsoIfOneDiskOfThatSideWasNearlyFull` was expected to fail, and passes. `TwoSides.ASideThatCanWriteNothingRefusesToMakeARunTheLatest`, and `LatestRuns` and the last `RecordMerge` tests in `record_merge_test.cpp`.
+
+## `--from` had no way to name a run
+
+The refusal said "give --run", but `submit`, `run`, `check` and `reference` have no such option for `--from CLUSTER_FILE`. So after `forget` of the latest run nobody could go on from another, short of resuming or
+archiving it. The same gap broke [the storing of a lost import](copies-of-imports.md): the same `submit --from CLUSTER_FILE` now read the damaged run itself, which had become the latest, and failed with "no sound copy".
+`--from-run N` ends both, and the warning of a lost import gives the words to add. The other option was for `submit` to notice the loss and open the origin by itself. That needs the command to be prepared twice, since only
+then is it known to be a repeat, and does nothing for the first case.

@@ -45,8 +45,8 @@ std::vector<uint64_t> latest_runs(const Record& record) {
 std::string ask_which_run(std::span<const uint64_t> candidates) {
   const auto named = candidates.last(std::min(candidates.size(), most_named_runs));
   return fmt::format(
-      "nothing tells which run is meant by the latest: give --run {}{}. That lasts until a run is next "
-      "submitted or resumed",
+      "nothing tells which run is meant by the latest: give --run {}{}. Beside --from, the option is "
+      "--from-run. That lasts until a run is next submitted or resumed",
       fmt::join(named.rbegin(), named.rend(), " or --run "),
       named.size() < candidates.size() ? ", or another that `halo status` lists" : "");
 }

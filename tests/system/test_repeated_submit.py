@@ -152,6 +152,38 @@ def test_an_earlier_run_does_not_pass_for_the_latest_once_that_is_forgotten(clus
     assert cluster.ask("watch", "--json").done["digest"] == runs[0][1]
 
 
+def test_the_run_to_go_on_from_can_be_named_where_the_latest_is_in_doubt(cluster):
+    runs = [finish(cluster, *small(seed).arguments())[0] for seed in (1, 2, 3)]
+    cluster.ask("forget", "--run", runs[2])
+    further = ["--from", cluster.file, "--steps", 8]
+    assert "--from-run" in refusal(cluster, *further)
+    made = {seed: finish(cluster, *further, "--from-run", runs[seed - 1]) for seed in (2, 1)}
+    for seed, (_, digest) in made.items():
+        assert digest == reference(small(seed, 8)).done["digest"]
+    assert finish(cluster, *further, "--from-run", runs[1]) == made[2]
+    assert f"no run {runs[2]}" in refusal(cluster, *further, "--from-run", runs[2])
+
+
+def test_an_import_that_came_from_the_clusters_latest_run_is_stored_anew_as_status_says(cluster):
+    finish(cluster, *small(1).arguments())
+    further = ["--from", cluster.file, "--steps", 8]
+    made = finish(cluster, *further)
+    for node in cluster.nodes:
+        node.kill()
+    for node in cluster.nodes:
+        for piece in node.data.glob(f"vault/{made[0]:016x}/*.piece"):
+            piece.unlink()
+        node.start()
+
+    def warning():
+        return cluster.status()["runs"][-1]["warning"]
+
+    wait_until(lambda: "if you add" in warning(), "the advice")
+    assert finish(cluster, *further, *warning().split("if you add")[1].split()) == made
+    cluster.ask("resume", "--watch")
+    cluster.verify("--run", made[0], "--step", 8)
+
+
 def test_going_on_from_the_cluster_can_be_repeated_after_another_command_was(cluster):
     finish(cluster, *small(1).arguments())
     further = ["submit", "--from", cluster.file, "--steps", 10**9, "--json"]

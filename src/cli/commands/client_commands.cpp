@@ -30,9 +30,11 @@ bool are_files_of_one_cluster(const std::string& one, const std::string& other) 
          read_cluster_file(one).identity == read_cluster_file(other).identity;
 }
 
-/// Empty for the cluster that is given the run, by whichever file it is named.
+/// The same for the cluster that is given the run, by whichever file it is named.
 std::string place_of_origin(const ScenarioOptions& scenario) {
-  return scenario.from_own_cluster ? "" : std::filesystem::weakly_canonical(scenario.from).string();
+  const std::string place =
+      scenario.from_own_cluster ? "" : std::filesystem::weakly_canonical(scenario.from).string();
+  return scenario.from_run == 0 ? place : fmt::format("{}{}{}", place, '\0', scenario.from_run);
 }
 
 /// Of all that the command gives, and nothing that it takes from the run that --from names.

@@ -18,8 +18,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::shared_ptr<SavedRun> open(const fs::path& path) {
-  return OpenedRun({.place = {.cluster = path}}).saved();
+std::shared_ptr<SavedRun> open(const fs::path& path, uint64_t run = 0) {
+  return OpenedRun({.place = {.cluster = path}, .run = run}).saved();
 }
 
 /// Empty for the model's own first state.
@@ -83,7 +83,7 @@ class Comparison {
         archive_(open(latest)),
         description_(description_of_run(archive_->stored_model())),
         origin_(origin_of(archive_->definition(), latest.parent_path())),
-        parent_(asked.from.empty() || !is_there(asked.from) ? nullptr : open(asked.from)) {}
+        parent_(asked.from.empty() || !is_there(asked.from) ? nullptr : open(asked.from, asked.from_run)) {}
 
   const JobOrigin& origin() const { return origin_; }
   /// False if the archive is of another release, and lacks the sources of its model.
@@ -181,7 +181,7 @@ Submission prepare_job(const ScenarioOptions& asked, const std::optional<fs::pat
     Submission submission = asked.prepare(reporter);
     JobOrigin& origin = *submission.definition.mutable_job_origin() = origin_of_import(submission.definition);
     origin.set_path(first_state_in(asked).string());
-    if (!asked.from.empty()) add_what_is_inherited(open(asked.from)->definition(), origin);
+    if (!asked.from.empty()) add_what_is_inherited(open(asked.from, asked.from_run)->definition(), origin);
     submission.origin = 0;  // a run of another cluster
     return submission;
   }

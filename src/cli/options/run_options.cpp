@@ -170,6 +170,10 @@ void ScenarioOptions::add_to(CLI::App& command) {
                 "With --from: branch even if the only treatments that differ are over by then")
       ->needs("--from")
       ->group(start);
+  add_number(command, "--from-run", from_run, "Which of a cluster's runs --from means (default: the latest)",
+             1)
+      ->needs("--from")
+      ->group(start);
   add_number(command, "--from-step", from_step, "Which step that is (default: the last saved; 0 for a file)",
              0, most_steps)
       ->group(start);
@@ -178,8 +182,8 @@ void ScenarioOptions::add_to(CLI::App& command) {
 Submission ScenarioOptions::prepare(Reporter& reporter, Purpose purpose) const {
   std::optional<OpenedRun> opened;
   if (!from.empty())
-    opened.emplace(
-        SourceOptions{.place = {from, from_via, from_timeout_s}, .despite_doubt = from_own_cluster});
+    opened.emplace(SourceOptions{
+        .place = {from, from_via, from_timeout_s}, .run = from_run, .despite_doubt = from_own_cluster});
   const std::shared_ptr<SavedRun> origin = opened ? opened->saved() : nullptr;
   if (!origin && model.model.empty()) throw BadInput("name a model, or a saved step with --from");
   if (!origin && !seed) throw BadInput("--seed is required");
@@ -187,7 +191,7 @@ Submission ScenarioOptions::prepare(Reporter& reporter, Purpose purpose) const {
 
   const std::optional<BuiltModel> built = build_model(*this, origin.get(), reporter);
   Submission submission = with_model(*this, origin.get(), built, purpose, reporter);
-  if (opened && opened->on_cluster()) submission.origin = origin->record().id();
+  if (opened && opened->on_cluster() && from_run == 0) submission.origin = origin->record().id();
   RunDefinition& definition = submission.definition;
   definition.set_seed(seed ? *seed : origin->definition().seed());
   definition.set_steps(steps);

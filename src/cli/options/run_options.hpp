@@ -18,6 +18,7 @@ struct ScenarioOptions {
   std::optional<uint64_t> save_every;
   std::string import_path;  ///< a file with the first state
   std::string from;         ///< or a run whose saved step is that
+  uint64_t from_run = 0;    ///< of a cluster's runs; 0 for the latest
   std::optional<uint64_t> from_step;
   bool as_is = false;            ///< `import_path` need not be one whole export
   bool stored_model = false;     ///< that run's own model is meant, even if its source has been edited

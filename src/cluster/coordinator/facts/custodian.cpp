@@ -287,8 +287,13 @@ std::string Custodian::irreplaceable_loss(const RunRecord& run) {
     return "parts of the imported state and of the last saved step are on no machine that is here: that step "
            "is recomputed from the one before it, once no other run is active";
   }
-  return "part of the imported state is on no machine that is here, so nothing can be recomputed from it: "
-         "bring a machine back, or give the same `halo submit` again, which stores it anew";
+  const std::string advice =
+      "part of the imported state is on no machine that is here, so nothing can be recomputed from it: "
+      "bring a machine back, or give the same `halo submit` again, which stores it anew";
+  // The run began from this cluster's latest, which is no longer its origin.
+  if (run.origin() == 0 || find_run(registry_.record(), run.origin()) == nullptr) return advice;
+  return fmt::format("{} if you add --from-run {} --from-step {}", advice, run.origin(),
+                     run.definition().first_step());
 }
 
 void Custodian::credit(Piece& piece, Duration ordered) {
