@@ -142,6 +142,38 @@ def test_an_import_whose_copies_were_lost_in_a_power_cut_is_stored_again_in_full
     assert digest == reference(Scenario(HUGE.model, 3, HUGE.settings)).done["digest"]
 
 
+def test_an_import_has_three_copies_and_the_same_command_stores_it_again(make_cluster, tmp_path):
+    origin = Scenario("spheres", 1, "side=12")
+    run(origin, tmp_path / "origin")
+    cluster = make_cluster(3)
+    start(cluster.nodes)
+    words = [
+        "submit",
+        "--from",
+        tmp_path / "origin",
+        "--steps",
+        ENDLESS,
+        "--save-every=0",
+        "--nodes=3",
+        "--json",
+    ]
+    (accepted,) = cluster.ask(*words).events("submitted")
+    assert all(node.pieces(1) for node in cluster.nodes)
+
+    cluster.cut_all_power()
+    for node in cluster.nodes:
+        for file in node.pieces():
+            file.unlink()
+    start(cluster.nodes)
+    cluster.waits_because("the same `halo submit`")
+    assert cluster.ask(*words).events("submitted")[0]["run"] == accepted["run"]
+    assert all(node.pieces(1) for node in cluster.nodes)
+    cluster.watch().wait_for("progress")
+    (stopped,) = cluster.ask("stop", "--json").events("stopped")
+    assert stopped["digest"] == reference(Scenario("spheres", stopped["step"], "side=12")).done["digest"]
+    cluster.verify()
+
+
 def test_an_interrupted_import_is_deleted(make_cluster):
     cluster = with_a_finished_run(make_cluster(3))
     with begin_import(cluster, ["submit", "--from", cluster.file, "--steps", 2]):

@@ -108,12 +108,13 @@ constexpr std::array kinds = {
 }  // namespace
 
 FileSystem file_system_of(const fs::path& path) {
-  fs::path nearest = fs::absolute(path.empty() ? "." : path);
-  struct statfs system {};
-  while (statfs(nearest.c_str(), &system) != 0 && nearest.has_relative_path())
-    nearest = nearest.parent_path();
   std::error_code unknown;
-  const Mount mount = mount_of(fs::canonical(nearest, unknown));
+  fs::path nearest = fs::absolute(path.empty() ? "." : path);
+  while (!fs::exists(nearest, unknown) && nearest.has_relative_path()) nearest = nearest.parent_path();
+  if (const fs::path plain = fs::canonical(nearest, unknown); !unknown) nearest = plain;
+  struct statfs system {};
+  statfs(nearest.c_str(), &system);
+  const Mount mount = mount_of(nearest);
   const auto magic = static_cast<uint32_t>(system.f_type);
   const auto* kind = std::ranges::find_if(
       kinds, [&](const Kind& known) { return known.magic != 0 && known.magic == magic; });
