@@ -31,7 +31,17 @@ Nothing is deleted in another node's folder, for the same reason: nobody can kno
 Where some machines have a disk, copies prefer those, and the step is durable.
 
 **The limit is split in half** between the process and its files. Giving the files whatever the process does not use at the moment would waste less, but the state grows, and after a loss each survivor takes on more: by then the files have the memory,
-and cannot give it back without losing a save. Half fits: the state may take two thirds of the process's part, and a node holds two copies' worth of two saves of about half the state each. Beyond its half the folder acts as a full disk, for which all the rules exist.
+and cannot give it back without losing a save. Beyond its half the folder acts as a full disk, for which all the rules exist.
+
+The guess was that half fits whatever the process's half can step, with saves of about half the state. That is wrong for `spheres`, which hardly compresses. On three nodes of 900 MiB:
+
+| Agents | Before | Now |
+| --- | --- | --- |
+| 4,394,000 | A node took 2,707 MiB | Fails at once, and says what it needs. The peak is 280 MiB |
+| 1,024,000 | Not measured | The state fits and one save does, at 305 MiB of files. The run then waits for room, and says why |
+| 549,250 | Not measured | Done. The peak is 408 MiB, of which 297 are files |
+
+So the split is safe and wastes about half of the limit there. A split by the size of the first save would do better, and `halo plan` does not know of any.
 
 A first form subtracted the vault's reserve of 128 MiB from that half, which leaves a node of 250 MiB no room at all, as in `halo run --nodes 32` on a laptop. Now at least half of the files' share is for pieces.
 

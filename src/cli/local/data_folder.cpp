@@ -35,7 +35,7 @@ RealDisk::Storage divide_storage(const fs::path& folder, uint64_t& memory_limit_
     const fs::path above = fs::canonical(folder).parent_path();
     if (above.filename() == folder_of_nodes) storage.neighbours = above;
   } else if (storage.medium == Medium::memory) {
-    // A node holds two copies' worth of two saves, which come to about as much as its process.
+    // A node holds two copies' worth of two saves, which come to at least as much as its process.
     uint64_t share = memory_limit_bytes / 2;
     if (const uint64_t size = fs::space(folder).capacity; size != 0) share = std::min(share, size);
     memory_limit_bytes -= share;
