@@ -63,6 +63,8 @@ The run with the table drained its coordinator three times, and each successor w
 - **Old connections.** With no copy on the draining node, a save needed a returned machine at once, and the first call on a connection to that machine's earlier life failed it. The draining node
   had been hiding this as a fallback. Nodes now close their bulk connection to a newcomer.
 - **G1 had a second half.** Once the drained witnesses ran etcd, `status` still hung: a node that the keepers had released never counts as holding an entry. A node that is given a seat now takes its release back.
+- **And a third.** If `recover` left one witness, any drained node that was still running made `status` and `export` wait for a second entry: it was a second machine, so the last survivor's exception did not
+  apply, but its entry did not count. Three overlapping drains on five machines and one loss showed it. Both rules now leave released nodes out (`DrainedSurvivors.DoNotKeepTheOneThatStaysFromAnswering`).
 - **A restarted draining node** was expected to get its region back. It does so only if the run cannot step without it. Taking it back whenever the others are uncomfortably full was not built:
   the launcher and the balancer measure memory differently, so the node could join and leave for ever.
 - The releases' list has only hashes of an id and a name, from which no id can be had offline. They become rows as they are, and a node is looked up by that hash too.

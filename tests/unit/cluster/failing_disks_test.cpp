@@ -267,12 +267,14 @@ TEST_P(DrainWithoutMark, GivesNoSeatWhileARecordThatHasGoneBackIsNotRepaired) {
 
 INSTANTIATE_TEST_SUITE_P(OfEachNode, DrainWithoutMark, testing::Range<size_t>(0, 4));
 
-TEST(DrainedSurvivors, RecoverTheClusterUntilOtherMachinesComeAndTakeTheirSeats) {
-  SmallCluster cluster{5, {}, SmallCluster::Keepers::agreed};
+/// Of five machines with a finished run, only 1 and 2 are left. The first `drained` of those had been
+/// drained.
+void recover_on_two_machines(SmallCluster& cluster, size_t drained) {
   cluster.expect_right_ending(cluster.run_until_saved(gossips(10), 10));
   std::vector<Address> survivors, gone;
   for (const size_t node : {1, 2}) {
     survivors.push_back(cluster.machine(node).address());
+    if (node > drained) continue;
     const auto request = [&](Client& client, auto done) { client.drain(survivors.back(), done); };
     ASSERT_FALSE(cluster.ask<ClusterStatus>(request).refusal);
   }
@@ -286,6 +288,21 @@ TEST(DrainedSurvivors, RecoverTheClusterUntilOtherMachinesComeAndTakeTheirSeats)
                              [&](const std::string& obstacle) { works = obstacle.empty(); });
   ASSERT_TRUE(cluster.world.run_until([&] { return works; }, 3min));
   terminal.machine().crash();
+}
+
+TEST(DrainedSurvivors, DoNotKeepTheOneThatStaysFromAnswering) {
+  SmallCluster cluster{5, {}, SmallCluster::Keepers::agreed};
+  ASSERT_NO_FATAL_FAILURE(recover_on_two_machines(cluster, 1));
+  cluster.world.run_for(1min);
+  const ClusterStatus status = cluster.status();
+  EXPECT_EQ(status.nodes_size(), 2);
+  ASSERT_EQ(status.runs_size(), 1);
+  EXPECT_EQ(status.runs(0).saved_step(), 10);
+}
+
+TEST(DrainedSurvivors, RecoverTheClusterUntilOtherMachinesComeAndTakeTheirSeats) {
+  SmallCluster cluster{5, {}, SmallCluster::Keepers::agreed};
+  ASSERT_NO_FATAL_FAILURE(recover_on_two_machines(cluster, 2));
   const auto drained = [&] {
     const ClusterStatus status = cluster.status();
     return std::ranges::count(status.nodes(), NodeStatus::DRAINED, &NodeStatus::state);

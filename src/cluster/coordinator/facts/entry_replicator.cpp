@@ -182,13 +182,16 @@ bool EntryReplicator::awaits_holders(const Target& target) const {
   });
 }
 
-/// Whether all witnesses are on one machine, as when an operator has declared all others gone.
+/// Whether all witnesses are on one machine, as when an operator has declared all others gone. A released
+/// node is no second machine, since its entries do not count.
 bool EntryReplicator::is_one_machine() const {
   std::set<std::string_view> machines;
   for (const Address& witness : services_.known.witnesses) {
     if (roster_.at(witness) == nullptr) return false;
   }
-  for (const auto& [name, member] : roster_.members()) machines.insert(member.status().machine());
+  for (const auto& [name, member] : roster_.members()) {
+    if (!member.latest.released()) machines.insert(member.status().machine());
+  }
   return !services_.known.witnesses.empty() && machines.size() == 1 && roster_.settled();
 }
 
