@@ -74,6 +74,27 @@ Archives of release 0.1 have neither. For the first state the job follows the ch
 - One real job's nodes never answered, while the program was being linked anew under it. Its logs were lost, and it did not recur with a program that stayed put. That job still ended with code 0, "out of time";
   a job whose run was never submitted now fails.
 
+## What a second reader found
+
+The five original cases held with a real Slurm, as did a suspension of 45 s, Ctrl-C, SIGHUP and SIGKILL under mpirun, and a shared scratch folder that filled and was emptied.
+A kill, and an I/O error, at each of the first 20 renames, links and removals of a job lost no announced archive, and the next job gave the reference's digest.
+The faults were all in what users do to the folder and to their files while jobs run:
+
+| Seen | Root | Now |
+| --- | --- | --- |
+| `cp -r step-100 step-100-before-the-drug` was deleted by the next job | The copy had the file `periodic` too | The mark names its archive |
+| With `halo.lock` removed on GPFS, a job of seed 1 moved the `latest` of a job of seed 2, which had ended with code 0 | The lock was taken once, and never looked at again | Each change of the folder checks it. The job that has lost it archives in its own folder |
+| `--steps 70` alone, as the manual advises, silently dropped `--keep-every 10` | Only what decides the bits came from the archive | What decides the kept steps does too |
+| A requeued job was refused once its `--from` had gone on, or its source or `--config` was edited | A requeue repeats the words, but the files have changed | The job's folder notes its run, and a requeued job that finds that run compares nothing |
+| The last archive failed for good if `step-N-job` was taken as well | Under mpirun all jobs have one name | A number is added |
+
+For the requeue, comparing `--from` by its name again, as release 0.1 did, would also serve jobs that were queued in advance. But a user who has taken the parent further and submits the command again
+may mean the new state, and would get the old branch with code 0. Only of a requeue is the meaning certain.
+
+A job that has lost its lock could just fail. That would leave its steps on scratch disks for the sake of one removed file.
+
+**Left as it is.** A folder with room for one archive but not two gets the periodic one, and the result then stays with the nodes. Deleting the periodic archive to make room would leave a moment with none.
+
 ## Cost
 
 About 1,800 lines of C++ for 310 of bash. A job that finds its run done now starts no node.

@@ -59,7 +59,7 @@ class Queue:
 
     def start(self, scenario, *options, **env):
         words = (JOB, self.results, *(scenario.arguments() if scenario else ()), *options)
-        return self.process("bash", *words, SLURM_JOB_ID=str(next(self._ids)), **env)
+        return self.process("bash", *words, **{"SLURM_JOB_ID": str(next(self._ids))} | env)
 
     def run(self, scenario, *options, code=0, **env):
         with self.start(scenario, *options, **env) as job:

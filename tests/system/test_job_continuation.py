@@ -53,6 +53,30 @@ def test_another_run_does_not_go_on_from_the_latest_of_the_first(queue):
     assert queue.held_by("latest") == result_of(LONGER)
 
 
+def test_a_job_that_names_only_its_steps_keeps_what_the_last_one_kept(queue):
+    queue.run(SHORT, "--keep=13", "--keep-every=8", "--save-every=5")
+    saved = queue.run(None, "--steps=20", "--json").events("saved")
+    assert [event["step"] for event in saved if event["step"] > 10] == [13, 15, 16, 20]
+    queue.run(dataclasses.replace(SHORT, steps=25))
+    assert queue.archives() == sorted(f"step-{step}" for step in (8, 10, 13, 16, 20, 25))
+
+
+def test_a_requeued_job_goes_on_with_its_own_run_whatever_has_become_of_its_files(queue):
+    origin, config = queue.folder / "origin", queue.folder / "settings.toml"
+    halo("run", *SHORT.arguments(), "--threads=1", "--dir", origin)
+    config.write_text("jump = 5\n")
+    words, again = ("--from=origin", "--config", config), {"SLURM_JOB_ID": "1", "SLURM_RESTART_COUNT": "2"}
+    queue.run(None, *words, "--steps=12")
+    halo("resume", origin, "--steps=11", "--threads=1")
+    config.write_text("jump = 4\n")
+    queue.run(None, *words, "--steps=20", **again)
+    assert queue.held_by("latest") == result_of(LONGER)
+
+    (queue.results / "latest").unlink()
+    queue.run(dataclasses.replace(SHORT, seed=2))
+    assert "another seed" in queue.run(None, *words, "--steps=20", code=2, **again).errors
+
+
 def test_a_job_whose_config_file_has_changed_does_not_go_on_from_the_latest_of_the_first(queue):
     config, first = queue.folder / "settings.toml", Scenario("jumpers", 10, "side=12")
     config.write_text("jump = 5\n")

@@ -29,6 +29,15 @@ def test_another_run_that_ends_at_the_same_step_keeps_its_own_result(queue):
     assert queue.held_by("step-10") == result_of(SHORT)
 
 
+def test_an_archive_gets_a_name_though_that_of_its_job_is_taken_too(queue):
+    """Jobs under mpirun all have one name, once their logs are deleted."""
+    for name in ("step-10", "step-10-job-1-0"):
+        (queue.results / name / "vault").mkdir(parents=True)
+    queue.run(SHORT, "--archive-patience=1")
+    assert len(queue.archives()) == 3
+    assert queue.held_by("latest") == result_of(SHORT)
+
+
 def test_a_job_that_saves_nothing_new_changes_nothing(queue):
     queue.run(SHORT)
     queue.run(dataclasses.replace(SHORT, steps=20), "--memory-limit=1KiB", code=1)
@@ -83,6 +92,19 @@ def test_a_job_that_is_killed_leaves_a_periodic_archive_and_few_others(queue):
     assert {"step-3", f"step-{reached}", f"step-{whole.steps}"} <= set(queue.archives())
     assert not [name for name in queue.archives() if 3 < int(name[5:]) < reached]
     assert not list(queue.results.glob("*/periodic")), "each holds the observables of its job"
+
+
+def test_a_users_copy_of_a_periodic_archive_is_not_deleted(queue):
+    with queue.start(ENDLESS, "--save-every=20", "--archive-every=1000", "--json") as job:
+        first = wait_until(queue.latest, "an archive")
+        shutil.copytree(queue.results / first, queue.results / (copy := f"{first}-before-the-drug"))
+        step, digest = queue.held_by(copy)
+        wait_until(lambda: last_announced(job) > step, "a further save")
+        job.popen.send_signal(signal.SIGUSR1)
+        job.finish()
+    queue.run(dataclasses.replace(SHORT, steps=queue.held_by("latest")[0]))
+    assert queue.archives() == sorted([copy, queue.latest()])
+    assert queue.held_by(copy) == (step, digest)
 
 
 def test_the_first_save_is_archived_with_no_option(queue):
@@ -165,6 +187,25 @@ def test_a_folder_has_one_job_at_a_time_and_is_free_once_that_is_killed(queue):
     queue.run(other, HALO_PORT="7500")
     assert queue.archives() == ["step-10"]
     assert queue.held_by("latest") == result_of(other)
+
+
+def test_a_job_whose_lock_is_removed_leaves_the_folder_to_the_next_and_loses_nothing(queue, odd_disk):
+    """As by `rm RESULTS/*`, which a user gives to start anew. On GPFS nothing else keeps another host out."""
+    other, gpfs = dataclasses.replace(SHORT, seed=2), odd_disk("gpfs")
+    held = gpfs | {"LD_PRELOAD": f"{gpfs['LD_PRELOAD']} {queue.env['LD_PRELOAD']}"}
+    (queue.held / "step-30").touch()
+    with queue.start(ENDLESS, "--save-every=0", "--keep=30", **held) as job:
+        wait_until((queue.held / "waiting").exists, "an archive to begin")
+        (queue.results / "halo.lock").unlink()
+        queue.run(other, HALO_PORT="7500", **gpfs)
+        (queue.held / "step-30").unlink()
+        wait_until(lambda: job.popen.poll() is not None or queue.latest() != "step-10", "the first job")
+        assert queue.held_by("latest") == result_of(other)
+        assert "lost its hold" in job.finish(1).errors
+    assert queue.archives() == ["step-10"]
+    (own,) = queue.results.glob("job-1-0/run-*")
+    assert queue.held_by(own / "step-30") == result_of(dataclasses.replace(SHORT, steps=30))
+    assert queue.held_by(own / "latest")[0] >= 30
 
 
 def test_a_latest_that_leads_nowhere_is_not_taken_for_a_first_start(queue):

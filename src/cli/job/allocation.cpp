@@ -40,6 +40,10 @@ std::optional<Duration> duration_of(const std::string& text) {
   return part(1) * 24h + part(2) * 1h + part(3) * 1min + part(4) * 1s;
 }
 
+int restarts() { return std::stoi(variable("SLURM_RESTART_COUNT").value_or("0")); }
+
+std::string name_of_start(const std::string& job, int start) { return fmt::format("job-{}-{}", job, start); }
+
 }  // namespace
 
 std::optional<std::string> variable(const char* name) {
@@ -72,8 +76,14 @@ Allocation::Allocation(std::vector<std::string> hosts) : machines_(std::move(hos
 }
 
 std::string Allocation::name() const {
-  if (slurm_job_.empty()) return "job";
-  return fmt::format("job-{}-{}", slurm_job_, variable("SLURM_RESTART_COUNT").value_or("0"));
+  return slurm_job_.empty() ? "job" : name_of_start(slurm_job_, restarts());
+}
+
+std::vector<std::string> Allocation::earlier_names() const {
+  std::vector<std::string> names;
+  for (int start = 0; !slurm_job_.empty() && start < restarts(); ++start)
+    names.push_back(name_of_start(slurm_job_, start));
+  return names;
 }
 
 void Allocation::write_hosts(const std::filesystem::path& folder) const {

@@ -27,6 +27,8 @@ class Allocation {
   const std::vector<std::string>& machines() const { return machines_; }
   /// "job-ID-RESTARTS" under Slurm, and otherwise "job".
   std::string name() const;
+  /// What that was before each time that Slurm requeued the job.
+  std::vector<std::string> earlier_names() const;
 
   /// Lists the machines in a job's folder, for the next two.
   void write_hosts(const std::filesystem::path& folder) const;

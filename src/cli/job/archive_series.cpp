@@ -16,8 +16,6 @@ namespace fs = std::filesystem;
 constexpr std::string_view step_prefix = "step-";
 constexpr const char* latest_name = "latest";
 constexpr const char* periodic_mark = "periodic";
-constexpr std::string_view periodic_text =
-    "A later archive of the same job replaces this one, unless this file is removed.\n";
 
 std::optional<uint64_t> step_in_name(const fs::path& archive) {
   const std::string name = archive.filename();
@@ -31,6 +29,19 @@ std::optional<uint64_t> step_in_name(const fs::path& archive) {
 std::optional<uint64_t> step_of_latest(const fs::path& folder) {
   std::error_code no_link;
   return step_in_name(fs::read_symlink(folder / latest_name, no_link));
+}
+
+bool is_taken(const fs::path& name) { return fs::exists(fs::symlink_status(name)); }
+
+/// It names its archive, so it says nothing of a copy that a user has made, or of one that was renamed.
+std::string periodic_text(const fs::path& archive) {
+  return fmt::format("A later archive of the same job replaces {}, unless this file is removed.\n",
+                     archive.filename().string());
+}
+
+bool is_periodic(const fs::path& archive) {
+  const std::optional<Bytes> mark = read_if_there(archive / periodic_mark);
+  return mark && text_of(*mark) == periodic_text(archive);
 }
 
 /// A kill leaves the whole archive or nothing of it under its name.
@@ -57,17 +68,30 @@ std::optional<fs::path> latest_archive_in(const fs::path& folder) {
 
 void settle_periodic_archives(const fs::path& folder, const fs::path& drafts) {
   const std::optional<fs::path> latest = latest_archive_in(folder);
-  const auto is_periodic = [](const fs::path& archive) { return fs::exists(archive / periodic_mark); };
   const uint64_t latest_step = latest ? step_in_name(*latest).value_or(0) : 0;
   for (const fs::path& archive : paths_in(folder)) {
     const std::optional<uint64_t> step = step_in_name(archive);
-    if (!step || fs::is_symlink(archive) || !is_periodic(archive)) continue;
+    if (!step || !fs::is_directory(fs::symlink_status(archive)) || !is_periodic(archive)) continue;
     *step < latest_step ? delete_archive(archive, drafts) : keep_for_good(archive);
   }
 }
 
-ArchiveSeries::ArchiveSeries(fs::path folder, fs::path drafts, std::string job, std::optional<uint64_t> start)
-    : folder_(std::move(folder)), drafts_(std::move(drafts)), job_(std::move(job)), latest_(start) {}
+fs::path unused_name(const fs::path& wanted) {
+  fs::path path = wanted;
+  for (int number = 2; is_taken(path); ++number) path = fmt::format("{}.{}", wanted.string(), number);
+  return path;
+}
+
+ArchiveSeries::ArchiveSeries(Place place, std::optional<uint64_t> start)
+    : folder_(std::move(place.folder)),
+      drafts_(std::move(place.drafts)),
+      job_(std::move(place.job)),
+      owner_(place.owner),
+      latest_(start) {}
+
+void ArchiveSeries::require_ownership() const {
+  if (owner_ != nullptr) owner_->expect_in_place();
+}
 
 void ArchiveSeries::expect(const std::vector<uint64_t>& kept_steps) {
   const std::scoped_lock lock(mutex_);
@@ -103,9 +127,10 @@ std::optional<fs::path> ArchiveSeries::add(uint64_t step, const std::function<vo
   fs::path archive = folder_ / name;
   try {
     write(draft);
-    if (!is_kept) replace_file(draft / periodic_mark, view_of(periodic_text));
+    if (is_taken(archive)) archive = unused_name(archive += "-" + job_);
+    if (!is_kept) replace_file(draft / periodic_mark, view_of(periodic_text(archive)));
+    require_ownership();
     make_folders(folder_);
-    if (fs::exists(fs::symlink_status(archive))) archive += "-" + job_;
     fs::rename(draft, archive);
   } catch (const std::exception&) {
     std::error_code ignored;
@@ -126,6 +151,7 @@ void ArchiveSeries::advance() {
   const auto beyond = gap == kept_.end() ? archives_.end() : archives_.upper_bound(*gap);
   if (beyond == archives_.begin() || std::prev(beyond)->first <= latest_) return;
   const auto& [step, archive] = *std::prev(beyond);
+  require_ownership();
   sync_path(folder_);
   if (step >= step_of_latest(folder_)) {
     const fs::path link = drafts_ / latest_name;
@@ -153,7 +179,8 @@ void ArchiveSeries::delete_superseded() {
   }
   for (const uint64_t step : superseded) {
     const fs::path archive = archives_.extract(step).mapped();
-    if (fs::exists(archive / periodic_mark)) delete_archive(archive, drafts_);
+    require_ownership();
+    if (is_periodic(archive)) delete_archive(archive, drafts_);
   }
 }
 

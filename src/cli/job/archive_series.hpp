@@ -15,6 +15,8 @@
 #include <set>
 #include <vector>
 
+#include "cli/local/folder_lock.hpp"
+
 namespace halo::cli {
 
 /// Nothing if the folder has no `latest`. Throws BadInput if that is no link, or leads nowhere.
@@ -23,12 +25,21 @@ std::optional<std::filesystem::path> latest_archive_in(const std::filesystem::pa
 /// Tidies up after a job that was killed: its superseded archives go, and the others stay for good.
 void settle_periodic_archives(const std::filesystem::path& folder, const std::filesystem::path& drafts);
 
+/// `wanted`, with a number after it if that is taken.
+std::filesystem::path unused_name(const std::filesystem::path& wanted);
+
 class ArchiveSeries {
  public:
-  /// `drafts` is a folder of its own on the same file system. `job` goes into a name that is otherwise taken.
+  struct Place {
+    std::filesystem::path folder;
+    std::filesystem::path drafts;  ///< a folder of its own on the same file system
+    std::string job;               ///< goes into a name that is otherwise taken
+    /// Of a folder that other jobs may take. Once the lock is lost, whatever would change the folder throws.
+    const FolderLock* owner = nullptr;
+  };
+
   /// `start` is the step of the folder's `latest`, if the run goes on from there.
-  ArchiveSeries(std::filesystem::path folder, std::filesystem::path drafts, std::string job,
-                std::optional<uint64_t> start);
+  ArchiveSeries(Place place, std::optional<uint64_t> start);
 
   /// Must be told of every kept step before a later step is added.
   void expect(const std::vector<uint64_t>& kept_steps);
@@ -50,9 +61,11 @@ class ArchiveSeries {
  private:
   bool lacks_unlocked(uint64_t step) const;
   void delete_superseded();
+  void require_ownership() const;
 
   const std::filesystem::path folder_, drafts_;
   const std::string job_;
+  const FolderLock* const owner_;
   mutable std::mutex mutex_;
   std::optional<uint64_t> latest_;
   std::map<uint64_t, std::filesystem::path> archives_;  ///< those that this job has made

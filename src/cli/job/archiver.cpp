@@ -171,13 +171,17 @@ void Archiver::archive(uint64_t run, ArchiveSeries& series, std::optional<uint64
 
 ArchiveSeries& Archiver::series_of(const RunStatus& run) {
   const std::string name = fmt::format("run-{}", run.run());
-  const bool is_own = run.definition().has_job_origin();
+  const bool is_own =
+      run.definition().has_job_origin() && plan_.owner != nullptr && !plan_.owner->is_displaced();
+  const ArchiveSeries::Place place{.folder = is_own ? plan_.results : plan_.job.path / name,
+                                   .drafts = plan_.job.drafts() / (is_own ? "own" : name),
+                                   .job = plan_.job.path.filename(),
+                                   .owner = is_own ? plan_.owner : nullptr};
   const std::scoped_lock lock(mutex_);
-  const auto [place, is_new] = series_.try_emplace(run.run(), is_own ? plan_.results : plan_.job.path / name,
-                                                   plan_.job.drafts() / name, plan_.job.path.filename(),
-                                                   is_own ? plan_.start : std::nullopt);
-  place->second.expect(kept_steps_of(run));
-  return place->second;
+  ArchiveSeries& series =
+      series_.try_emplace(place.folder, place, is_own ? plan_.start : std::nullopt).first->second;
+  series.expect(kept_steps_of(run));
+  return series;
 }
 
 void Archiver::tell_failure(const std::string& text) {

@@ -28,8 +28,9 @@ class Archiver {
   struct Plan {
     JobFolder job;
     std::vector<Address> nodes;
-    /// For the job's own run. Those that clients submit go to run-N in the job's folder.
+    /// For the job's own run, while `owner` holds it. Any other run goes to run-N in the job's folder.
     std::filesystem::path results;
+    const FolderLock* owner;        ///< null for a job with no run of its own
     std::optional<uint64_t> start;  ///< as in ArchiveSeries
     ArchiveTimes times;
   };
@@ -59,7 +60,7 @@ class Archiver {
   bool has_answered_ = false;  ///< only the thread uses this
 
   mutable std::mutex mutex_;
-  std::map<uint64_t, ArchiveSeries> series_;  ///< by run
+  std::map<std::filesystem::path, ArchiveSeries> series_;  ///< by folder
   std::map<uint64_t, Clock::time_point> next_periodic_;
   std::optional<Clock::time_point> hurry_from_, failing_since_;
   Clock::time_point last_success_ = Clock::now();

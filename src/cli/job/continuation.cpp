@@ -8,6 +8,7 @@
 #include "base/presence.hpp"
 #include "cli/opened_run.hpp"
 #include "cli/stored_model.hpp"
+#include "cluster/client/model_replacer.hpp"
 #include "model/description.hpp"
 #include "model/rebuild.hpp"
 #include "model/sources.hpp"
@@ -74,6 +75,17 @@ stored::Source sources_listed_in(const fs::path& folder) {
   return source;
 }
 
+/// A job that names neither a model nor --from leaves to the archive all that it does not give.
+bool leaves_the_rest(const ScenarioOptions& asked) { return asked.model.model.empty() && asked.from.empty(); }
+
+/// Those of the engine's options that decide what is kept, and whether the run can go on.
+void inherit_options(const RunDefinition& earlier, RunDefinition& run) {
+  if (!run.has_save_every() && earlier.has_save_every()) run.set_save_every(earlier.save_every());
+  if (run.keep_steps().empty()) *run.mutable_keep_steps() = earlier.keep_steps();
+  if (run.keep_every() == 0) run.set_keep_every(earlier.keep_every());
+  if (run.rule_timeout_seconds() == 0) run.set_rule_timeout_seconds(earlier.rule_timeout_seconds());
+}
+
 class Comparison {
  public:
   Comparison(const ScenarioOptions& asked, const fs::path& latest, Reporter& reporter)
@@ -112,13 +124,12 @@ class Comparison {
       refuse("another seed", fmt::format("its seed is {}", seed));
   }
 
-  /// A parameter that is left out is the model's default, or what --from gave the first job. But a job that
-  /// names neither a model nor --from leaves all that to the archive.
+  /// A parameter that is left out is the model's default, or what --from gave the first job.
   void require_same_settings() const {
     const Settings held = settings_of(archive_->definition());
     Settings wanted = asked_.model.settings();
     const auto& inherited = parent_ ? parent_->definition().settings() : origin_.settings();
-    if (asked_.model.model.empty() && asked_.from.empty()) wanted.insert(held.begin(), held.end());
+    if (leaves_the_rest(asked_)) wanted.insert(held.begin(), held.end());
     wanted.insert(inherited.begin(), inherited.end());
     std::vector<std::string> differences;
     for (const auto& [key, value] : held) {
@@ -173,33 +184,52 @@ class Comparison {
   const std::shared_ptr<SavedRun> parent_;  ///< the run that --from names, while it is there
 };
 
-}  // namespace
+Submission begin_run(const ScenarioOptions& asked, Reporter& reporter) {
+  Submission submission = asked.prepare(reporter);
+  JobOrigin& origin = *submission.definition.mutable_job_origin() = origin_of_import(submission.definition);
+  origin.set_path(first_state_in(asked).string());
+  if (!asked.from.empty()) add_what_is_inherited(open(asked.from, asked.from_run)->definition(), origin);
+  submission.origin = 0;  // a run of another cluster
+  return submission;
+}
 
-Submission prepare_job(const ScenarioOptions& asked, const std::optional<fs::path>& latest,
-                       Reporter& reporter) {
-  if (!latest) {
-    Submission submission = asked.prepare(reporter);
-    JobOrigin& origin = *submission.definition.mutable_job_origin() = origin_of_import(submission.definition);
-    origin.set_path(first_state_in(asked).string());
-    if (!asked.from.empty()) add_what_is_inherited(open(asked.from, asked.from_run)->definition(), origin);
-    submission.origin = 0;  // a run of another cluster
-    return submission;
-  }
-  const Comparison comparison(asked, *latest, reporter);
+/// What `named` names must be so of the archive. The rest is from `asked`.
+Submission continue_run(const ScenarioOptions& asked, const ScenarioOptions& named, const fs::path& latest,
+                        Reporter& reporter) {
+  const Comparison comparison(named, latest, reporter);
   comparison.require_same_model();
   comparison.require_same_seed();
   comparison.require_same_settings();
 
   ScenarioOptions rest;
-  rest.from = *latest;
+  rest.from = latest;
   rest.stored_model = true;
   rest.past_treatments = true;  // This is no branch, even if the model is built again.
-  if (!comparison.has_own_model()) rest.model.model = asked.model.model;
+  if (!comparison.has_own_model()) rest.model.model = named.model.model;
   rest.steps = asked.steps;
   rest.save_every = asked.save_every;
   Submission submission = rest.prepare(reporter);
   comparison.require_same_first_state(submission.model);
   *submission.definition.mutable_job_origin() = comparison.origin();
+  return submission;
+}
+
+}  // namespace
+
+std::string identity_of(const RunDefinition& run) {
+  return fmt::format("model {}, seed {}, parameters {}, first state '{}' at step {}\n", run.model_hash(),
+                     run.seed(), settings_of(run), run.job_origin().hash(), run.job_origin().step());
+}
+
+Submission prepare_job(const ScenarioOptions& asked, const EngineOptions& engine,
+                       const std::optional<fs::path>& latest, const std::set<std::string>& own_runs,
+                       Reporter& reporter) {
+  const RunDefinition earlier = latest ? open(*latest)->definition() : RunDefinition();
+  const ScenarioOptions named = own_runs.contains(identity_of(earlier)) ? ScenarioOptions() : asked;
+  Submission submission = latest ? continue_run(asked, named, *latest, reporter) : begin_run(asked, reporter);
+  engine.write_to(submission.definition);
+  if (leaves_the_rest(asked)) inherit_options(earlier, submission.definition);
+  note_model(submission.plugin, submission.definition);
   return submission;
 }
 

@@ -3,14 +3,22 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 
 #include "cli/options/run_options.hpp"
 
 namespace halo::cli {
 
+/// The same for all jobs that go on with one run, and for no other run.
+std::string identity_of(const RunDefinition& run);
+
 /// With a `latest` archive, the run goes on from there with the archive's own model, seed and parameters.
 /// Throws BadInput if `asked` names others, or another first state. Only what archives store decides that.
-Submission prepare_job(const ScenarioOptions& asked, const std::optional<std::filesystem::path>& latest,
-                       Reporter& reporter);
+///
+/// `own_runs` are the identities that this same job had before it was requeued. It goes on with such a run
+/// whatever has since become of the files that it names.
+Submission prepare_job(const ScenarioOptions& asked, const EngineOptions& engine,
+                       const std::optional<std::filesystem::path>& latest,
+                       const std::set<std::string>& own_runs, Reporter& reporter);
 
 }  // namespace halo::cli

@@ -60,11 +60,12 @@ void wait_for_other_job(const fs::path& results, const Options& options, Reporte
   }
 }
 
-/// The caller has the lock of `results`, so all earlier jobs have ended.
+/// The caller has the lock of `results`. A job that has lost it may still be writing its last archives.
 void tidy_up_after_earlier_jobs(const fs::path& results, Reporter& reporter) {
   for (const fs::path& path : paths_in(results)) {
     const JobFolder job{path};
     if (!path.filename().string().starts_with("job") || !fs::exists(job.cluster_file())) continue;
+    if (FolderLock::is_held(path)) continue;
     fs::remove_all(job.drafts());
     if (fs::exists(job.rescue_note()))
       reporter.note(
@@ -72,23 +73,25 @@ void tidy_up_after_earlier_jobs(const fs::path& results, Reporter& reporter) {
   }
 }
 
-JobFolder new_job_folder(const fs::path& results, const Allocation& allocation) {
-  fs::path path = results / allocation.name();
-  for (int number = 2; is_there(path); ++number)
-    path = results / fmt::format("{}.{}", allocation.name(), number);
-  return {path};
+std::set<std::string> runs_before_requeues(const fs::path& results, const Allocation& allocation) {
+  std::set<std::string> runs;
+  for (const std::string& name : allocation.earlier_names()) {
+    if (const auto note = read_if_there(JobFolder{results / name}.run_note())) runs.emplace(text_of(*note));
+  }
+  return runs;
 }
 
 /// A cluster and its archiver, from the start of the nodes to the last archive.
 class Job {
  public:
   Job(const Options& options, Allocation& allocation, const JobFolder& folder, const fs::path& results,
-      std::optional<uint64_t> start, Reporter& reporter)
+      const FolderLock* owner, std::optional<uint64_t> start, Reporter& reporter)
       : allocation_(allocation),
+        owner_(owner),
         reporter_(reporter),
         place_{.cluster = folder.cluster_file(), .timeout_s = options.timeout_s},
         cluster_(folder, allocation, options.machines),
-        archiver_({folder, cluster_.addresses(), results, start, options.times}) {}
+        archiver_({folder, cluster_.addresses(), results, owner, start, options.times}) {}
 
   /// Nothing that the nodes hold is of any worth until this has returned. It may throw Cut.
   RunStatus submit(Submission submission) {
@@ -96,6 +99,7 @@ class Job {
     submission.definition.set_share_machines(cluster_.addresses().size() == 1);
     for (int attempt = 1;; ++attempt) {
       try {
+        replace_file(cluster_.folder().run_note(), view_of(identity_of(submission.definition)));
         Connection connection(place_, reporter_);
         keep_checking(connection.loop(), [this] { check(); });
         return connection.ask<RunStatus>([&](Client& client, auto done) { client.submit(submission, done); });
@@ -165,10 +169,12 @@ class Job {
     if (interruption() != Interruption::none) throw Cut(interruption());
     if (allocation_.is_time_to_end(archiver_.longest_archive())) throw Cut(Interruption::time_is_up);
     cluster_.require_nodes();
+    if (owner_ != nullptr) owner_->expect_in_place();
     if (archiver_.is_hopeless()) throw std::runtime_error("the job ends, since it cannot write any archive");
   }
 
   Allocation& allocation_;
+  const FolderLock* const owner_;
   Reporter& reporter_;
   const ClusterOptions place_;
   JobCluster cluster_;
@@ -191,7 +197,7 @@ void keep_cluster_up(const Options& options, Allocation& allocation, Reporter& r
   if (!paths_in(folder.path).empty())
     throw BadInput(fmt::format("{} is not empty: name a new folder", folder.path.string()));
   catch_interruptions();
-  Job job(options, allocation, folder, folder.path, std::nullopt, reporter);
+  Job job(options, allocation, folder, folder.path, nullptr, std::nullopt, reporter);
   fmt::print("Give clients --cluster {}\n", folder.cluster_file().string());
   std::fflush(stdout);
   const Interruption cut = job.follow(std::nullopt);
@@ -211,20 +217,20 @@ void run_job(const Options& options) {
   const FolderLock owner(results);
   const std::optional<fs::path> latest = latest_archive_in(results);
   catch_interruptions();
-  Submission submission = prepare_job(options.scenario, latest, reporter);
+  Submission submission = prepare_job(options.scenario, options.engine, latest,
+                                      runs_before_requeues(results, allocation), reporter);
   RunDefinition& definition = submission.definition;
-  options.engine.write_to(definition);
   definition.set_name(options.name);
   definition.set_wait_for_nodes(options.wait_for_nodes);
   tidy_up_after_earlier_jobs(results, reporter);
-  const JobFolder folder = new_job_folder(results, allocation);
+  const JobFolder folder{unused_name(results / allocation.name())};
   settle_periodic_archives(results, folder.drafts());
 
   const std::optional<uint64_t> start = latest ? std::optional(definition.first_step()) : std::nullopt;
   if (start == definition.steps())
     return reporter.done(status_of(OpenedRun({.place = {.cluster = *latest}}).saved()->record()));
 
-  Job job(options, allocation, folder, results, start, reporter);
+  Job job(options, allocation, folder, results, &owner, start, reporter);
   create_only_private_files();
   RunStatus run;
   try {
@@ -236,6 +242,10 @@ void run_job(const Options& options) {
   reporter.expect(run.definition());
   const Interruption cut = job.follow(run.run());
   const ClusterStatus ended = job.finish();
+  if (owner.is_displaced()) {
+    throw std::runtime_error(fmt::format("the job has lost its hold on {}, so its last archives are in {}",
+                                         results.string(), folder.path.string()));
+  }
   for (const RunStatus& one : ended.runs()) {
     if (one.run() == run.run()) run = one;
   }

@@ -2,6 +2,7 @@
 //
 //   cluster.toml, keys/   for clients and nodes
 //   hosts, addresses      the machines; and those that have a node, each with its address
+//   run                   which run the job began or went on with
 //   RESCUE.txt            is there for as long as the nodes may hold a step that has no archive
 //   *.log                 of each node, and of the launcher
 //   drafts/               archives that are being written or deleted
@@ -23,6 +24,7 @@ struct JobFolder {
 
   std::filesystem::path cluster_file() const { return path / "cluster.toml"; }
   std::filesystem::path rescue_note() const { return path / "RESCUE.txt"; }
+  std::filesystem::path run_note() const { return path / "run"; }
   std::filesystem::path drafts() const { return path / "drafts"; }
   std::filesystem::path log_of(const std::string& name) const { return path / (name + ".log"); }
 
