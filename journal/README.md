@@ -21,6 +21,11 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [feedback.md](feedback.md) | Reading earlier observables, doses and endings, with no barrier |
 | [model-plugins.md](model-plugins.md) | Compiling a user's model, and refusing one that is impure |
 | [silent-mistakes.md](silent-mistakes.md) | Errors and warnings for what gave a wrong answer with exit code 0 |
+| [shared-writes.md](shared-writes.md) | What rules share is read-only after `setup`, and locals start as zero |
+| [deposits-in-sub-steps.md](deposits-in-sub-steps.md) | Each sub-step of a grid takes its share of secretion and uptake |
+| [holds.md](holds.md) | Fixed voxels that change in time, and doses that would vanish |
+| [past-treatments.md](past-treatments.md) | A branch that would be its own control is refused |
+| [neurite-paths.md](neurite-paths.md) | A neurite's path is measured, not counted |
 
 ## One node's step
 
@@ -91,6 +96,17 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [witnesses-and-machines.md](witnesses-and-machines.md) | Keeping the record on two machines when nodes share one |
 | [draining.md](draining.md) | Releasing witnesses and etcd's members, and finding a cluster whose first machines are gone |
 | [etcd-old-disks.md](etcd-old-disks.md) | What etcd does with an old disk, and the witnesses that make up for it |
+| [self-describing-runs.md](self-describing-runs.md) | Where a run keeps its schema and sources, and how another release goes on |
+| [migration.md](migration.md) | Frozen readers for old plug-ins; reading converts in memory; a new salt in place of a warning |
+| [record-schema.md](record-schema.md) | The record's schema, its one conversion, and how manifests will leave it |
+| [room-in-the-record.md](room-in-the-record.md) | How many kept steps a run is admitted with |
+| [latest-run.md](latest-run.md) | Which run a command means if it names none |
+| [proof-of-office.md](proof-of-office.md) | A coordinator proves its office by the register |
+| [node-table.md](node-table.md) | One table of the nodes' states, in place of eight places that knew of a drain |
+| [copies-of-imports.md](copies-of-imports.md) | Three copies of an import from the start |
+| [holding-still.md](holding-still.md) | A run that held still for good, to see whether its model kills nodes |
+| [locks.md](locks.md) | `fcntl` locks for folders and outputs, and the mounts on which none holds |
+| [shared-storage.md](shared-storage.md) | Nodes on a shared file system, or in memory |
 
 ## Using it
 
@@ -107,6 +123,13 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [cell-library.md](cell-library.md) | Nested structs, and libraries of cells and neurites as plain model code |
 | [spheroid.md](spheroid.md) | Where `spheroid` and PhysiCell differ, and timing them on a busy machine |
 | [clustering.md](clustering.md) | Whether the published figures of `clustering` make clusters |
+| [batch-jobs.md](batch-jobs.md) | `halo job`: who may delete the nodes' data, periodic archives, and what makes a run the same |
+| [ids-as-text.md](ids-as-text.md) | `id_` before an id; which links are checked; names that are no formulas |
+| [exports-as-one-whole.md](exports-as-one-whole.md) | A column names the export, whose provenance lists its files |
+| [one-importer.md](one-importer.md) | Python's frames follow the importer's rules |
+| [whole-trees.md](whole-trees.md) | SWC's radii, and `--box` by roots |
+| [failed-runs-in-a-sweep.md](failed-runs-in-a-sweep.md) | NaN, a warning and the reason |
+| [always-a-token.md](always-a-token.md) | `halo serve` on a shared machine |
 
 ## Checking it
 

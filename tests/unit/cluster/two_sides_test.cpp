@@ -282,7 +282,7 @@ TEST_P(TwoSides, ARunWhoseStepsHaveReturnedIsNotDeniedWhileOnlyANewcomerHasItsEn
   expect_to_hear_of(run, stranger, all);
 }
 
-/// Expected to fail: see L4 in the README's known issues.
+/// Expected to fail: see L4 in the README's known limits.
 TEST_P(TwoSides, NorOneOfWhichOnlyTheUploadHasReturned) {
   sim::Machine& newcomer = add_node_to_the_few();
   const uint64_t run = finish_a_run(traveller, few);
