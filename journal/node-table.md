@@ -54,7 +54,6 @@ The run with the table drained its coordinator three times, and each successor w
 - One more commit for each drain. A row takes about 17 bytes in the compressed record, and 16 in the anchor. The table keeps 4,096: under 80 kB (`NodeTable.KeepsOnlyItsLatestRowsUnderLongChurn`).
 - A draining node sends both copies of its pieces over the network.
 - A copy of a drained folder is drained on any machine. It is the same, byte for byte, as a disk that has gone back and been renamed, so one of the two had to give; this way nothing is lost.
-- A folder that never took a single write is empty, and so is new once its disk works, like a wiped one. The list by names had kept it drained.
 
 ## What went wrong on the way
 
@@ -68,3 +67,12 @@ The run with the table drained its coordinator three times, and each successor w
 - **A restarted draining node** was expected to get its region back. It does so only if the run cannot step without it. Taking it back whenever the others are uncomfortably full was not built:
   the launcher and the balancer measure memory differently, so the node could join and leave for ever.
 - The releases' list has only hashes of an id and a name, from which no id can be had offline. They become rows as they are, and a node is looked up by that hash too.
+
+## A folder that never took its id
+
+The first table gave this case up, and eased its test. [A review](fault-test-review.md#a-review-of-the-changes-after-ae355da) put it back: a node that starts on a full disk is drained, the disk is
+cleared, and at its next start the folder draws an id and gets copies, although the operator was told that it may be wiped.
+
+The disk cannot remember the drain, so the table must. Such a node says that its folder is *blank*, and its drain adds a row for the name. That row holds for any folder under the name, until a later row has the name.
+The first folder there that has an id gets one, so the name is free again and no state has to fall. The cost is that a new disk under that name begins drained, once, as in ae355da.
+A row by name for *every* drain would be simpler, but then no drained machine could be wiped and used again.

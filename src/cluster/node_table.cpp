@@ -38,6 +38,18 @@ NodeTable::State state_of(const NodeTable& table, uint64_t key) {
   return state;
 }
 
+NodeTable::State state_left_by_blank_folder(const NodeTable& table, std::string_view name) {
+  const auto& rows = table.rows();
+  const uint64_t key = folder_key_under(0, name);
+  const auto blank = std::ranges::lower_bound(rows, key, {}, &Row::folder);
+  if (blank == rows.end() || blank->folder() != key) return NodeTable::ACTIVE;
+  const auto is_later = [&](const Row& row) {
+    return row.name() == blank->name() && row.serial() > blank->serial();
+  };
+  return blank->name() != key_of_name(name) || std::ranges::any_of(rows, is_later) ? NodeTable::ACTIVE
+                                                                                   : blank->state();
+}
+
 std::vector<uint64_t> leaving_keys(const NodeTable& table) {
   std::vector<uint64_t> keys;
   for (const Row& row : table.rows()) keys.insert(keys.end(), {row.folder(), row.name()});

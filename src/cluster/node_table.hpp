@@ -18,10 +18,14 @@ inline constexpr int most_node_rows = 4096;
 constexpr uint64_t new_folder_id(uint64_t random_bits) { return random_bits | uint64_t{1} << 63; }
 /// By which the table knows a folder: its id, or a hash of its node's name if the id is 0.
 uint64_t folder_key(uint64_t folder_id, std::string_view name);
-/// A row with this key holds only under that name. Such rows come from `halo migrate`.
+/// A row with this key holds only under that name. Such rows come from `halo migrate`, and from blank
+/// folders.
 uint64_t folder_key_under(uint64_t folder_id, std::string_view name);
 
 NodeTable::State state_of(const NodeTable& table, uint64_t key);
+/// A blank folder (node/folder_id.hpp) draws an id once its disk works. So its row, whose key is
+/// folder_key_under(0, name), holds for any folder under that name until a later row has the name.
+NodeTable::State state_left_by_blank_folder(const NodeTable& table, std::string_view name);
 /// Every key whose state is not ACTIVE.
 std::vector<uint64_t> leaving_keys(const NodeTable& table);
 

@@ -37,8 +37,8 @@ void Drains::advance() {
     const NodeTable& table = registry_.record().nodes();
     if (table.rows().empty()) break;
     const NodeTable::State state =
-        std::max(state_of(table, member.folder_key()),
-                 state_of(table, folder_key_under(member.latest.folder_id(), name)));
+        std::max({state_of(table, member.folder_key()), state_left_by_blank_folder(table, name),
+                  state_of(table, folder_key_under(member.latest.folder_id(), name))});
     if (state != NodeTable::ACTIVE) roster_.ask_to_leave(name, state);
   }
   issue_folder_ids();
@@ -174,9 +174,12 @@ bool Drains::is_spare(const Member& member) {
 }
 
 /// A folder that has the file `drained` and no row gets one, unless that would found the cluster, or take
-/// the place of a later row.
+/// the place of a later row. So does one that is no longer blank, which frees its name.
 bool Drains::awaits_retirement(const Member& member) const {
   const Record& record = registry_.record();
+  if (!member.latest.folder_is_blank() &&
+      state_left_by_blank_folder(record.nodes(), member.name()) != NodeTable::ACTIVE)
+    return true;
   const NodeTable::State state = state_of(record.nodes(), member.folder_key());
   if (state != NodeTable::ACTIVE) return state == NodeTable::DRAINING;
   return (record.version() != 0 && record.nodes().rows_size() < most_node_rows) ||

@@ -30,13 +30,14 @@ FolderFiles FolderFiles::open(const Read& read, const Write& write, bool has_ent
   const std::optional<Bytes> mark = read(std::string(drain_mark_path));
   if (id_in(mark) != 0) return {true, id_in(mark)};
   const std::optional<Bytes> file = read(std::string(folder_id_path));
-  const bool is_new =
-      !file && !has_entries && write(std::string(folder_id_path), new_folder_id_file(random_bits));
-  return {mark.has_value(), is_new ? new_folder_id(random_bits) : id_in(file)};
+  if (file || has_entries) return {mark.has_value(), id_in(file)};
+  if (write(std::string(folder_id_path), new_folder_id_file(random_bits)))
+    return {mark.has_value(), new_folder_id(random_bits)};
+  return {.is_drained = mark.has_value(), .is_blank = !mark};
 }
 
 FolderId::FolderId(const Services& services, Disk& disk, const FolderFiles& found, uint64_t random_bits)
-    : services_(services), disk_(disk), id_(found.id), spare_bits_(~random_bits) {}
+    : services_(services), disk_(disk), id_(found.id), spare_bits_(~random_bits), is_blank_(found.is_blank) {}
 
 void FolderId::replace(uint64_t id) {
   if (!is_drained_ && std::exchange(id_, id) != id) write();
@@ -52,6 +53,7 @@ void FolderId::write() {
   const std::function<void(std::error_code)> done =
       lifetime_.guard([this, wanted = std::pair(id_, is_drained_)](std::error_code error) {
         is_writing_ = false;
+        if (!error) is_blank_ = false;
         if (wanted != std::pair(id_, is_drained_)) return write();
         is_marked_ = is_drained_ && !error;
         if (!error) return;

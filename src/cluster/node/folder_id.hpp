@@ -30,6 +30,7 @@ struct FolderFiles {
 
   bool is_drained = false;
   uint64_t id = 0;  ///< 0 if it is missing or damaged
+  bool is_blank = false;
 };
 
 class FolderId {
@@ -38,6 +39,8 @@ class FolderId {
   FolderId(const Services& services, Disk& disk, const FolderFiles& found, uint64_t random_bits);
 
   uint64_t id() const { return id_; }
+  /// Whether the disk has never taken an id, so that the folder will pass for a new one at the next start.
+  bool is_blank() const { return is_blank_; }
   /// These two take effect at once, and try to write the files until they succeed.
   void replace(uint64_t id);
   void mark_drained();
@@ -54,6 +57,7 @@ class FolderId {
   Disk& disk_;
   uint64_t id_;
   const uint64_t spare_bits_;
+  bool is_blank_;
   bool is_drained_ = false, is_writing_ = false, is_marked_ = false, is_refused_ = false;
   Lifetime lifetime_;
 };

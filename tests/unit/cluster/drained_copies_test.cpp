@@ -136,6 +136,16 @@ class UnmarkedDrain : public DrainedCopies {
     ASSERT_FALSE(machine.drive().find(std::string(drain_mark_path)));
   }
 
+  sim::Machine& add_node_that_cannot_write_its_id() {
+    sim::Machine& machine = cluster.add_node();
+    machine.cut_power();
+    machine.drive().restore({});
+    machine.faults.disk_fails = [](const std::string&) { return true; };
+    machine.start();
+    cluster.world.run_for(10s);
+    return machine;
+  }
+
   NodeStatus::State state_after_restart() {
     leaver->restart();
     cluster.world.run_for(30s);
@@ -186,16 +196,26 @@ TEST_F(UnmarkedDrain, ADiskThatNeverTookAWriteIsNotTakenForWiped) {
 }
 
 TEST_F(UnmarkedDrain, NorIsOneThatCouldNotEvenWriteItsId) {
-  sim::Machine& machine = cluster.add_node();
-  machine.cut_power();
-  machine.drive().restore({});
-  machine.faults.disk_fails = [](const std::string&) { return true; };
-  machine.start();
-  cluster.world.run_for(10s);
+  sim::Machine& machine = add_node_that_cannot_write_its_id();
   drain_and_switch_off(machine);
   ASSERT_TRUE(machine.drive().durable().empty());
-  machine.faults.disk_fails = [](const std::string&) { return true; };  // or it would be any empty folder
   EXPECT_EQ(state_after_restart(), NodeStatus::DRAINED);
+  machine.drive().remove(std::string(drain_mark_path));
+  EXPECT_EQ(state_after_restart(), NodeStatus::IDLE);
+}
+
+TEST_F(UnmarkedDrain, OfSuchADiskOutlivesRestartsWhileItFailsAndEndsWhenTheMarkIsRemoved) {
+  for (const bool restarts : {false, true}) {
+    leaver = &add_node_that_cannot_write_its_id();
+    ASSERT_FALSE(drain(*leaver).refusal);
+    if (restarts) {
+      EXPECT_EQ(state_after_restart(), NodeStatus::DRAINED);
+    }
+    leaver->faults = {};
+    cluster.world.run_for(30s);
+    leaver->drive().remove(std::string(drain_mark_path));
+    EXPECT_EQ(state_after_restart(), NodeStatus::IDLE);
+  }
 }
 
 /// What ends a drain, and what does not, when disks and names change. The parameter is whether the disk takes

@@ -51,8 +51,12 @@ void list_members(Record& record, const Enrolments& nodes) {
 
 void set_states(Registry& registry, const std::vector<const Member*>& members, NodeTable::State state) {
   registry.change([&](Record& record) {
-    for (const Member* member : members)
-      raise_state(*record.mutable_nodes(), record.branch(), member->folder_key(), member->name(), state);
+    for (const Member* member : members) {
+      const std::string& name = member->name();
+      raise_state(*record.mutable_nodes(), record.branch(), member->folder_key(), name, state);
+      if (member->latest.folder_is_blank())
+        raise_state(*record.mutable_nodes(), record.branch(), folder_key_under(0, name), name, state);
+    }
   });
 }
 
