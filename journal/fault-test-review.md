@@ -371,3 +371,47 @@ Testers who had not written the changes read each one.
 | Three tests of links expect the other files beside the link's target | As strict |
 | The Slurm test that loses half its machines no longer signals their ids later | Only its cleaning up has changed |
 | `OverheardCallsKeepOutNeitherClientsNorPeers` asks for service before the flood times out | Stricter: it had passed without the fix. The author of the merge read this one |
+
+## A review of the changes after ae355da
+
+The reviewer had written none of them, and read every changed or removed test beside its successor.
+
+### Milder, and put back
+
+| Change | Verdict | What was done |
+| --- | --- | --- |
+| `UnmarkedDrain.NorIsOneThatCouldNotEvenWriteItsId`: the disk still fails at the restart | **Milder, and it hid a regression.** ae355da's manual promised this case, and it is real: `halo node` starts on a full disk with no id. Drained, and restarted with room, it got copies again | The test has its old form, and [the table is mended](node-table.md#a-folder-that-never-took-its-id) |
+| A job's archive fails until two attempts are seen, in place of for 5 s | Milder: a job that gave up after three quick attempts would pass | Both are required. It passes |
+| A kept step's archive hangs in a run with `--save-every=0`, in place of 20 | Milder: no periodic archive competes with the hung one | `test_nor_do_they_if_the_run_saves_meanwhile` has the old workload. It passes |
+| Old data folders lose their record after `halo migrate`, in place of after a node's first start | Milder: nothing showed that a node has written its entries before it listens | Both ways, for three releases. They pass |
+| An upgraded cluster's `verify` and history were checked for steps only, and its rollbacks not at all | Milder | The digests, and no rollback, are required again |
+| `ForgottenBeforeAnUpgrade.AFormerWitnessCastsNoDoubtOnTheLatestRun` went with its suite | The property still applies, and had no successor | `ReleasedRecord.OfAFormerWitnessCastsNoDoubt…` |
+| The fixture `dish` gives its last voxel a value of its own, so that a file without that row is refused | The old test was wrong: those files held the exact state. But nothing was left to check what they give | A new test cuts the file at every row, and wants the run's digest or a refusal |
+| The `clang` stage was dropped | Milder. Code that sanitized builds leave out (the model's heap, freezing its memory, the threads' stacks) is run only as g++ compiles it | It must come back |
+
+### Less than before, and accepted
+
+| Change | Why |
+| --- | --- |
+| `KeepsNoMachineFromTheSameImageFromASeat` is reversed | Its disk is, byte for byte, that of L3's expected failure, which demanded the opposite. No program passes both. The one that now holds loses nothing, and an image that is known to be shared is still tested |
+| A former witness that still has the files of a long-forgotten run brings it back | The old rule could not tell that from a run that `recover` had lost, and hid both. The run returns stopped, and casts doubt on the latest run, so nothing is lost and no command guesses. Undone upgrades and unreleased commits went with their code |
+| `test_other_releases.py` | It went with its code. `recover --gone` now takes the operator's word about a machine that runs another release, as about one that is cut off |
+| An imported run's last two saves may share a pair of machines | The import has three copies in its place, which the six disks' test demands of the same three runs. Two losses can now cost more steps, but not the run |
+| A job no longer kills and repeats a hung archive | The last step's archive must now be made *while* the other hangs. But a hang that never ends leaves `latest` at the step before it |
+| `medley`'s default diffusion is halved, and blocks' grids have one sub-step | Blocks no longer take sub-steps. The old value is the case `two_sub_steps`, and the solver's random worlds have 2 to 6. ae355da gives the new pinned digest with the new value. What is really gone is the running ahead of such models |
+| Tests of old solvers, old plug-ins and the warning of uptake | They went with their code |
+
+### As strict, or stricter
+
+| Change | Verdict |
+| --- | --- |
+| `ARunThatIsBeingHandedOnWaitsForALostMachine` cuts the leaver's power too | Its old input is `OrGoesOnWithItsDrainingNode`, which demands the right ending without the lost machine. The old demand to wait was H34 |
+| N5's expected failure tries four more sizes | The first is still 5,000, the limit is still one rollback, and each must end rightly. N5 is open |
+| Three copies of an import in place of two, in `test_unreadable_copies.py` and others | Each fault now strikes all the other holders |
+| `RECORD_HEAD` in `test_damaging_coordinator.py` has the new format's byte | The same bytes and letters are damaged. The tests had failed, since they demand that the damage struck |
+| `--as-is`, `id_`, `HALO_CXX`, the token, and other words of messages | The same assertions |
+| The simulation is split into tests of ten seeds | Both lists were expanded: the same 1,449 combinations of seed, flags and paths that must be reached |
+| `scripts/ci` | The limits of 1,800 s and 900 s, the fuzzers' time and seed, and warnings as errors are the same. Any job's failure fails the script |
+| `tsan` at -O3 | We suspected it: clang 14 checks no access of a loop that it has vectorised for AVX-512 (0 checks in a small example). But the engine is built without the vectoriser. If that changes, this build must keep `-fno-vectorize` |
+
+The reviewer's own changes have had no reviewer.

@@ -76,6 +76,11 @@ and **none was tried on real processes.** With no patch, the tests that caught t
 The 100 schedules for bug 3 were ended unfinished after 400 s. Bug 5 fails `AwkwardStates` only after other tests have run in the same process, so under `ctest` it is the simulation that must catch it.
 `plant.py` gives each program 1,200 s. The tests of `cluster_test` took about 1,750 s in all on a busy machine, where the build with no patch would therefore fail.
 
+## At 29530025
+
+All 19 apply, compile and are caught: a and 5 by the simulation (4 of 4 schedules, and 8 of 16), and the others by the unit tests nearest to them. With no patch those tests and schedules pass.
+**None was tried on real processes.** Patch 1 has a new line of context, and patch a calls `read_revision`, which has replaced `check_generation` and syncs nothing either.
+
 ## Fixes taken out again
 
 Some unit tests of [S2](s2-floods.md#tickets), [H2](h2-lasting-troubles.md) and [L18](l18-damaged-record-at-the-witnesses.md) came with their fixes, and had never run without them. At 3edceea we took out one part at a time.

@@ -227,6 +227,16 @@ def test_grids_that_were_cut_short_are_refused(dish, imported, tmp_path):
     assert "cut short" in imported(file, code=2).errors
 
 
+def test_grids_that_end_at_any_row_give_the_runs_state_or_are_refused(dish, imported, tmp_path):
+    """A voxel that is missing may have had the model's own first value."""
+    file, grids = export(dish, tmp_path / "a.csv"), tmp_path / "a.grids.csv"
+    right, lines = imported(file, step=STEP).done["digest"], grids.read_text().splitlines(keepends=True)
+    for lost in range(len(lines)):
+        grids.write_text("".join(lines[:lost]))
+        outcome = imported(file, step=STEP, code=None)
+        assert outcome.code == 2 or outcome.done["digest"] == right
+
+
 def test_edited_agents_go_with_no_export_that_is_in_doubt(dish, imported, tmp_path):
     parts = [pd.read_csv(export(dish, tmp_path / f"{part}.csv", f"--part={part}/2")) for part in (1, 2)]
     pd.concat(parts).to_csv(tmp_path / "both.csv")

@@ -7,6 +7,7 @@ import re
 import shlex
 import shutil
 import signal
+import time
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -172,6 +173,7 @@ def test_an_archive_that_fails_for_some_seconds_is_tried_again(queue):
     (queue.held / "quota").touch()
     with queue.start(SHORT) as job:
         wait_until(lambda: "While the job tries" in job.errors, "the last archive to fail")
+        time.sleep(5)
         (queue.held / "refused").unlink()
         wait_until((queue.held / "refused").exists, "another attempt")
         (queue.held / "quota").unlink()
@@ -253,6 +255,21 @@ def test_kept_steps_are_archived_while_the_run_goes_on_and_do_not_hold_up_its_st
     step, _ = queue.held_by("latest")
     assert step >= 20
     assert queue.archives() == sorted(["step-3", "step-5", f"step-{step}"])
+
+
+def test_nor_do_they_if_the_run_saves_meanwhile(queue):
+    (queue.held / "step-5").touch()
+    with queue.start(ENDLESS, "--save-every=20", "--keep=3,5", "--json") as job:
+        wait_until((queue.held / "waiting").exists, "the archive of step 5")
+        wait_until(lambda: last_announced(job) >= 40, "two further saves")
+        announced = last_announced(job)
+        job.popen.send_signal(signal.SIGUSR1)
+        wait_until(lambda: any(int(name[5:]) >= announced for name in queue.archives()), "the last archive")
+        assert queue.latest() in (None, "step-3")
+        (queue.held / "step-5").unlink()
+        job.finish()
+    assert queue.require_right_latest(SHORT) >= announced
+    assert queue.archives() == sorted(["step-3", "step-5", queue.latest()])
 
 
 @pytest.mark.parametrize("keep", ["--keep=3,500", "--keep-every=500"])

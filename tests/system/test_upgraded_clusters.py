@@ -37,6 +37,10 @@ def runs(cluster):
     return {int(run["run"]): run for run in json.loads(cluster.ask("status", "--json").output)["runs"]}
 
 
+def cortex_digest(step):
+    return reference(Scenario("cortex", step, "scale=0.002")).done["digest"]
+
+
 def check_pond(stored, cluster):
     run = ["--run", stored.expected["cluster"]["pond"]]
     stored.check_reading("cluster/pond", lambda *words: cluster.ask(*words, *run))
@@ -51,10 +55,12 @@ def test_its_runs_are_read_and_go_on_and_then_outlive_its_record(stored, cluster
 
     last = int(runs(cluster)[ids["cortex"]]["saved_step"]) + 10
     resumed = cluster.ask("resume", "--steps", last, "--watch", "--json")
-    assert resumed.done["digest"] == reference(Scenario("cortex", last, "scale=0.002")).done["digest"]
+    assert resumed.done["digest"] == cortex_digest(last)
+    assert resumed.events("recovery") == []
     if stored.release == "ae355da":  # before which a drain ended with the node's process
         assert cluster.nodes[-1].pieces(last) == [], "the drained node is given no copy"
     history = cluster.ask("watch", "--json").events("saved")
+    assert {event["step"]: event["digest"] for event in history}[20] == cortex_digest(20)
 
     assert "has been migrated" in cluster.ask("migrate").output
     assert "has been migrated" not in cluster.ask("migrate").output
@@ -69,15 +75,23 @@ def test_its_runs_are_read_and_go_on_and_then_outlive_its_record(stored, cluster
     cluster.ask("cluster", "recover")
     assert sorted(runs(cluster)) == sorted([ids["pond"], ids["cortex"]])
     assert cluster.ask("watch", "--run", ids["cortex"], "--json").events("saved") == history
-    assert sorted(verified(cluster.ask("verify", "--run", ids["cortex"], "--json"))) == [20, last]
+    assert verified(cluster.ask("verify", "--run", ids["cortex"], "--json")) == {
+        step: cortex_digest(step) for step in (20, last)
+    }
     resumed = cluster.ask("resume", "--run", ids["pond"], "--steps=1510", "--watch", "--json")
     assert resumed.done["digest"] == stored.expected["runs/long"]["further"]
 
 
-def test_its_runs_outlive_a_record_that_is_replaced_before_any_commit(stored, cluster):
+@pytest.mark.parametrize("converter", ["migrate", "node"])
+def test_its_runs_outlive_a_record_that_is_replaced_before_any_commit(stored, cluster, converter):
     """As when `recover` has been given to other machines, whose record then overwrites that of these."""
     for node in cluster.nodes:
-        halo("migrate", node.data)
+        if converter == "migrate":
+            halo("migrate", node.data)
+        else:
+            node.start()
+            wait_until(lambda log=node.log: "listening on" in log.read_text(), "the node to start")
+            node.kill()
         shutil.rmtree(node.data / "keeper", ignore_errors=True)
     start(cluster.nodes)
     cluster.ask("cluster", "recover")

@@ -157,6 +157,15 @@ TEST(ReleasedRecord, OfAFormerWitnessBringsBackNoRunWhoseFilesItHasDeleted) {
   EXPECT_THAT(runs_in(repaired(repaired({}, former), present)), ElementsAre(first));
 }
 
+TEST(ReleasedRecord, OfAFormerWitnessCastsNoDoubtOnTheLatestRun) {
+  Record stale = unbranched(7, 2), newer = unbranched(200, 40, {39'000'000});
+  for (Record* record : {&stale, &newer}) add_run(*record, first);
+  add_run(stale, second, RUN_ACTIVE);
+  add_run(newer, third);
+  const Record present = record_in(converted(witness_with(newer, {first, third})));
+  EXPECT_THAT(latest_runs(repaired(present, converted(witness_with(stale, {first})))), ElementsAre(third));
+}
+
 /// It may have been forgotten while that node was off, or lost by `halo cluster recover`.
 TEST(ReleasedRecord, ARunThatReturnsWithItsFilesIsKeptButNeitherStepsNorPassesForTheLatest) {
   for (const uint64_t version : {7, 300}) {
