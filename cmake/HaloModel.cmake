@@ -16,7 +16,8 @@ macro(halo_set_model_flags)
   set(HALO_GCC_FLAGS -fno-tree-loop-vectorize)
   # An uninitialised local would hold what the agent before it left there. clang++ 14 takes this only so.
   list(APPEND HALO_CLANG_FLAGS -Xclang -ftrivial-auto-var-init=zero)
-  list(APPEND HALO_GCC_FLAGS -ftrivial-auto-var-init=zero)
+  # g++ would drop the zeros before a constructor, and give none to a variable that a function returns.
+  list(APPEND HALO_GCC_FLAGS -ftrivial-auto-var-init=zero -flifetime-dse=1 -fno-elide-constructors)
 endmacro()
 
 # Builds a model's plug-in as <folder>/<name>.so, with its plain build inside. Its target is model_<name>.

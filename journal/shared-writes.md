@@ -51,6 +51,17 @@ symbol of its own, and not `halo_outside_calls_change_no_result`: a model that w
 
 Both builds get `-ftrivial-auto-var-init=zero`. clang++ 14 wants a second flag with it, which clang 18 has removed, so it goes through `-Xclang`. The bound allocators give zeros too.
 
+**That flag is not enough for g++ 12.** Of nine ordinary ways to leave a local partly set, four still gave other bits on each layout; with clang++ none did.
+
+| The local | Why it kept old bytes | Flag |
+| --- | --- | --- |
+| Has a constructor | A constructor begins by declaring the object undefined, so the zeros are dead stores | `-flifetime-dse=1` |
+| Is what its function returns | It becomes the caller's result slot, which is no variable | `-fno-elide-constructors` |
+
+Neither compiler zeroes a temporary, and g++ does not zero a variable that a function's result initialises. That matters only if a hand-written constructor leaves a member unset. No flag mends it, and docs/semantics.md lists it.
+
+The two flags add 0.1% to the instructions of `cortex` (3,583 million against 3,578, in a run of 600 steps at scale 0.01, without SIMD).
+
 The machine was too busy for times: single runs differed by -10% to +29%. So instructions were counted, with the fast build run by the reference, for the whole process:
 
 | Model | Without, millions | With | |

@@ -139,6 +139,34 @@ def test_tables_may_be_built_lazily_and_locals_start_as_zero(compiler, run_dir, 
         assert set(event["observables"]["wrong"]) == {0}
 
 
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_locals_with_a_constructor_and_returned_ones_start_as_zero(compiler, tmp_path):
+    source = write_model(
+        tmp_path,
+        head="""struct Plain { uint64_t at[16]; };
+            struct Constructed { Constructed() : count(0) {} uint64_t count, at[16]; };
+            [[gnu::noinline]] void fill(uint64_t* at, uint64_t count) { std::fill_n(at, count, 7); }
+            [[gnu::noinline]] Plain returned(uint64_t count) {
+              Plain local;
+              fill(local.at, count);
+              return local;
+            }
+            [[gnu::noinline]] uint64_t constructed(uint64_t count, uint64_t read) {
+              Constructed local;
+              fill(local.at, count);
+              return local.at[read];
+            }""",
+        members="halo::Observable in_returned, in_constructed;",
+        setup='in_returned = world.count("returned"); in_constructed = world.count("constructed");',
+        populate=scattered(500),
+        rule="""const uint64_t count = self.pick(16), read = self.pick(16), right = read < count ? 7 : 0;
+            if (returned(count).at[read] != right) self.observe(in_returned);
+            if (constructed(count, read) != right) self.observe(in_constructed);""",
+    )
+    ran = halo("reference", *Scenario(source, 1).arguments(), "--json", env={"HALO_CXX": compiler})
+    assert ran.events("state")[-1]["observables"] == {"returned": [0], "constructed": [0]}
+
+
 def test_a_model_may_declare_that_its_shared_writes_change_no_result(tmp_path):
     rule = "thread_local std::vector<int> scratch; scratch.assign(9, 0); static int calls; ++calls;"
     halo("reference", *Scenario(write_model(tmp_path, head=MAY_WRITE, rule=rule), 2).arguments())
