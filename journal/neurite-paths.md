@@ -23,4 +23,17 @@ A first segment is longer by its cell's radius. To refuse that too would have re
 
 **A wrong guess.** We expected a synapse's paths to stay within a segment's length of its segments'. They drift by up to 3.2. A synapse keeps those of the step in which it was made, and the test now compares them there.
 
+**Giving growth back made trees explode.** `forking` is a chance in a step, and only the reach had limited the steps. A cone at a wall now had steps without end, and each fork
+made the crowd that held the others back. One that met the wall head on never stopped. So the chances are now in proportion to the reach that the last step used, and at most 15/16 of a step is given back.
+The expected number of forks is then that of a free cone.
+
+| One axon, `forking` 0.01, a reach of 202, a wall after 50 | Segments | Cones |
+| --- | ---: | ---: |
+| No wall, or nothing given back | 915 | 0 |
+| All given back, at step 400 | 3,752 | 152 |
+| **Chances in proportion**, at step 800 | 782 | 0 |
+
+To give nothing back would also have ended it, but then `reach` is not what an axon reaches. A count of the cone's steps needs a new field, which stored runs do not have.
+The price: an axon that slides along a wall reaches 184 of its 202, and not 190.
+
 `visit_children` after `move` failed with "a link has broken", since a daughter that `move` had just made is in no state yet. Ids of children follow from the parent's, so `has_just_made` needs no field.

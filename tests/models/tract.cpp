@@ -1,4 +1,4 @@
-// One axon without branches, which observes how long it says that it is, and how long it is.
+// One axon, which observes how long it says that it is, and how long it is.
 #include <halo/neurite.hpp>
 
 namespace neurite = halo::neurite;
@@ -23,6 +23,8 @@ struct Tract {
 
   void parameters(halo::Parameters& parameters) {
     parameters.add("segment_length", axon.segment_length, {1, 100}, "");
+    parameters.add("forking", axon.forking, {0, 1}, "");
+    parameters.add("waver", axon.waver, {0, 1}, "");
     parameters.add("length", length, {60, 1000}, "of the world, which ends at a closed wall");
   }
 

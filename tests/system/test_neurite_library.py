@@ -48,6 +48,15 @@ def test_a_path_is_as_long_as_its_links_and_reaches_as_far_as_asked(settings):
     assert series["path"][-1] == pytest.approx(free["path"][-1], rel=0.1)  # a wall squeezes links
 
 
+def test_a_cone_that_a_wall_holds_back_forks_no_more_than_a_free_one_and_stops():
+    def observed(steps, settings):
+        return joined(reference(Scenario(TRACT, steps, settings)).events("state"), "observables")
+
+    free, held = (observed(400, f"forking=0.01 length={length}")["children"][-1] for length in (400, 100))
+    assert held < 1.5 * free
+    assert observed(4200, "waver=0 length=60")["cones"][-1] == 0
+
+
 def test_a_segment_length_that_no_link_can_have_fails_by_name():
     failed = halo("reference", *Scenario(TRACT, 50, "segment_length=20").arguments(), code=1)
     assert "segment_length is 20" in failed.errors and "longer than 7.5" in failed.errors

@@ -45,15 +45,13 @@ struct Growth {
   /// Returns how far it moves by growing, for Mechanics::move.
   template <class Kind>
   Vec3 grow(Agent<Kind>& self, Vec3 guidance = {}) const {
-    // Growth that a wall, a neighbour or the link has prevented is still to come.
-    const float grown = length(self->segment.shaft);
-    self->cone.reach += std::exchange(self->segment.length, grown) - grown;
+    const double progress = give_back_lost_growth(*self);
     self->cone.heading = narrow(unit(widen(self->cone.heading) + guidance + self.jitter(waver)));
     if (self->cone.reach <= 0) {
       self->segment.is_cone = false;
-    } else if (self.chance(forking)) {
+    } else if (self.chance(progress * forking)) {
       fork(self, 0.5F);
-    } else if (self->segment.order == 0 && self.chance(branching)) {
+    } else if (self->segment.order == 0 && self.chance(progress * branching)) {
       const Vec3f turn = 2 * sideways(self);
       sprout(self, {}, 0, self->cone.reach);
       sprout(self, turn, 1, drawn(self, branch_reach));
@@ -76,6 +74,17 @@ struct Growth {
  private:
   static float drawn(Random& random, double mean) {
     return static_cast<float>(mean * random.uniform(0.7, 1.3));
+  }
+
+  /// Growth that a wall, a neighbour or the link has prevented is still to come. Returns the share of the
+  /// last step's that counts. Branches come in proportion, or a cone that is held back would fork without
+  /// end.
+  double give_back_lost_growth(auto& agent) const {
+    constexpr float most_lost = 15.0F / 16;  // so that a cone that is stuck stops at last
+    const float grown = length(agent.segment.shaft);
+    const float lost = std::min(std::exchange(agent.segment.length, grown) - grown, most_lost * speed);
+    agent.cone.reach += lost;
+    return lost > 0 ? 1 - lost / speed : 1;
   }
 
   /// A random direction at right angles to the cone's heading.
