@@ -11,11 +11,16 @@
 | Load the origin's plug-in | Naming a model is how a user avoids running a stranger's code |
 | **Compare schedules with the stored schema, and effects with the branch's own code under the origin's parameters** | Chosen |
 
-A branch is refused if some treatment that is over is new or changed, and none that is still to come is. An effect is what the function gives at up to 2^18 voxels, plots or agents. It is computed only if parameters differ and a treatment is over.
+A branch is refused if some treatment that is over is new, changed or switched off by a parameter, and none that is still to come is. An effect is what the function gives at up to 2^18 voxels, plots or agents. It is computed only if parameters differ and a treatment is over.
 
 A parameter may act both in a past treatment and in the rules. halo cannot see that, so `--past-treatments` says it.
 
-**A wrong guess.** A hold that is still in force first counted as to come. An infusion that was moved into the past then passed, since its end, a hold at 0, had moved too. Such a hold is now new only by its level.
+**A wrong guess.** A hold that is still in force first counted as to come. An infusion that was moved into the past then passed, since its end, a hold at 0, had moved too. Such a hold was then made new only by its level.
+
+That was not enough. If the origin had no holds at all, the hold at 0 was new, and the arm was again its control. So was one with a curve that had run out. A hold in force is now judged by the
+values that the run would give 16 fixed voxels, at the advances before the branch and at those from there to its last step, with `fixed` where no hold is in force.
+
+A control that was branched from a treated run, with `if (treated) world.change_grid(...)`, was the treated arm, since only the branch's own treatments were looked at. An edited source may still drop one: a second phase need not repeat the first.
 
 **What it misses.** A treatment in a rule. An arm that misses its first dose and gets later ones, which cannot be told from a change of dose. An edited function with an unchanged schedule,
 unless it acted in the step just before the branch. A start from `--import`.

@@ -4,7 +4,7 @@
 struct Cell {};
 
 struct Dosed {
-  enum Route : uint8_t { hold, curve, pulse, into_vessel, everywhere, cells };
+  enum Route : uint8_t { hold, curve, pulse, into_vessel, everywhere, cells, none, ramp };
   Route route = hold;
   double dose = 10, vessel_width = 10, wander = 0;
   int at = 5, again = 0, every = 1;
@@ -13,7 +13,8 @@ struct Dosed {
   halo::Observable in_vessel, outside, alive;
 
   void parameters(halo::Parameters& parameters) {
-    parameters.add("route", route, {"hold", "curve", "pulse", "into_vessel", "everywhere", "cells"}, "");
+    parameters.add("route", route,
+                   {"hold", "curve", "pulse", "into_vessel", "everywhere", "cells", "none", "ramp"}, "");
     parameters.add("dose", dose, {0, 100}, "");
     parameters.add("vessel_width", vessel_width, {0, 100}, "");
     parameters.add("wander", wander, {0, 1}, "has nothing to do with the treatment");
@@ -50,6 +51,9 @@ struct Dosed {
     if (route == curve)
       world.hold(trigger, drug,
                  [this](uint64_t steps, halo::Vec3) { return dose / (1 + static_cast<double>(steps)); });
+    if (route == ramp)
+      world.hold(trigger, drug,
+                 [this](uint64_t steps, halo::Vec3) { return steps < 3 ? dose * double(steps) : 0; });
     if (route == into_vessel || route == everywhere) {
       world.change_grid(trigger, drug, all, [this](double value, halo::Vec3 place) {
         return route == everywhere || place.x < vessel_width ? value + dose : value;

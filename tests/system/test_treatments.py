@@ -81,6 +81,23 @@ def test_a_hold_that_is_still_in_force_is_given_to_a_branch(run_dir):
     assert joined(branch(run_dir, "dose=10").events("state"), "observables")["in_vessel"][-1] == 10
 
 
+@pytest.mark.parametrize("route", ["pulse", "ramp", "everywhere"])
+def test_a_branch_cannot_switch_a_past_treatment_on_or_off(route, tmp_path):
+    """The last hold of a pulse, and a ramp's only one, are still in force, at the level of no treatment."""
+    for base, other in (("none", route), (route, "none")):
+        run(Scenario(DOSED, 6, f"route={base} at=2"), tmp_path / base, "--keep", 2)
+        assert "would not get its treatment" in branch(tmp_path / base, f"route={other}", code=2).errors
+        in_time = branch(tmp_path / base, f"route={other}", more=["--from-step", 2])
+        assert in_time.done["digest"] == reference(Scenario(DOSED, 12, f"route={other} at=2")).done["digest"]
+
+
+@pytest.mark.parametrize("base", ["route=hold", "route=everywhere again=4"])
+def test_a_branch_may_stop_a_treatment_that_has_begun(base, run_dir):
+    run(Scenario(DOSED, 6, base), run_dir)
+    stopped = {branch(run_dir, setting).done["digest"] for setting in ("dose=0", "route=none")}
+    assert len(stopped) == 1 and branch(run_dir).done["digest"] not in stopped
+
+
 def test_an_edited_source_whose_treatment_is_just_over_is_refused(run_dir, tmp_path):
     def model(dose, trigger="halo::at_step(5)"):
         change = f"{{{{}}, world.size}}, [](double value, halo::Vec3) {{ return value + {dose}; }}"

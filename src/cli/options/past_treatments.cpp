@@ -7,6 +7,7 @@
 #include "agents/feedback.hpp"
 #include "agents/model_call.hpp"
 #include "agents/substance_rule.hpp"
+#include "base/bytes.hpp"
 #include "base/checksum.hpp"
 
 namespace halo::cli {
@@ -22,6 +23,7 @@ struct Treatment {
   std::string name;
   Trigger trigger;
   Box box;
+  std::string substance;  ///< of a hold
 };
 
 std::vector<Treatment> treatments_of(const World& world) {
@@ -34,8 +36,12 @@ std::vector<Treatment> treatments_of(const World& world) {
                    change.box});
   }
   for (uint32_t index = 0; const detail::Hold& hold : world.holds) {
-    all.push_back({Treatment::Type::hold, index++,
-                   fmt::format("world.hold of '{}'", world.grids[hold.grid].name), hold.trigger});
+    all.push_back({Treatment::Type::hold,
+                   index++,
+                   fmt::format("world.hold of '{}'", world.grids[hold.grid].name),
+                   hold.trigger,
+                   {},
+                   world.grids[hold.grid].name});
   }
   return all;
 }
@@ -52,6 +58,15 @@ void for_each_sample(const VoxelRange& range, const std::function<void(Voxel)>& 
       rest /= length;
     }
     visit(voxel);
+  }
+}
+
+/// A trial is not what the run would ask, so it may fail where the run would not.
+void attempt(std::vector<double>& results, const std::function<void()>& trial) {
+  try {
+    trial();
+  } catch (const std::exception&) {
+    results.push_back(-1);
   }
 }
 
@@ -72,19 +87,10 @@ class Effect final : detail::Nursery {
     results_.insert(results_.end(), {1.0 * kind, position.x, position.y, position.z, double(fields >> 11)});
   }
 
-  /// A trial is not what the run would ask, so it may fail where the run would not.
-  void attempt(const std::function<void()>& trial) {
-    try {
-      trial();
-    } catch (const std::exception&) {
-      results_.push_back(-1);
-    }
-  }
-
   void try_addition(uint32_t index) {
     const uint64_t plots = detail::Plots{world_.additions[index].box, world_.plot_side}.count();
     for (uint64_t plot = 0; plot < plots && results_.size() < most_samples; plot += stride_for(plots)) {
-      attempt([&] {
+      attempt(results_, [&] {
         const ModelCall call(model_, 1, plot);
         model_.rules->add_agents(world_, index, 0, 0, plot, *this);
       });
@@ -95,7 +101,8 @@ class Effect final : detail::Nursery {
     const GridRule rule = grid_rule(world_, change.grid);
     for_each_sample(voxels_changed(world_, change), [&](Voxel voxel) {
       for (const double value : {0.0, 1.0, 1e9})
-        attempt([&] { results_.push_back(changed_value(world_, change, 0, value, rule.centre(voxel))); });
+        attempt(results_,
+                [&] { results_.push_back(changed_value(world_, change, 0, value, rule.centre(voxel))); });
     });
   }
 
@@ -103,7 +110,7 @@ class Effect final : detail::Nursery {
     const std::vector<SubstanceRule> rules = substance_rules(world_);
     const SubstanceRule& rule = *substance_of(rules, hold.grid);
     for_each_sample({{}, rule.grid.voxels}, [&](Voxel voxel) {
-      attempt([&] {
+      attempt(results_, [&] {
         if (!rule.fixed(voxel)) return;
         for (const uint64_t steps : {0, 1, 30}) results_.push_back(rule.held(voxel, {&hold, 0, steps}));
       });
@@ -115,14 +122,61 @@ class Effect final : detail::Nursery {
   std::vector<double> results_;
 };
 
+/// The values that a run gives some fixed voxels of a substance, in some advances from `moment` until `end`.
+std::vector<double> levels_of(const World& world, const std::string& substance, Moment moment, uint64_t end,
+                              bool has_holds = true) {
+  constexpr uint64_t most_voxels = 16;
+  std::vector<double> levels;
+  moment.met_in.resize(world.conditions.size(), Trigger::never);
+  for (const SubstanceRule& rule : substance_rules(world)) {
+    if (rule.settings->name != substance) continue;
+    std::vector<Voxel> fixed;
+    for_each_sample({{}, rule.grid.voxels}, [&](Voxel voxel) {
+      if (rule.fixed(voxel)) fixed.push_back(voxel);
+    });
+    const uint64_t every = rule.handle.every, stride = stride_for((end - moment.step) / every * most_voxels);
+    for (moment.step = round_up(moment.step, every); moment.step < end; moment.step += stride * every) {
+      attempt(levels, [&] {
+        const Holding holding = has_holds ? rule.holding(world, moment) : Holding{};
+        for (size_t i = 0; i < fixed.size(); i += fixed.size() / most_voxels | 1)
+          levels.push_back(holding.hold ? rule.held(fixed[i], holding) : rule.fixed(fixed[i]).value_or(0));
+      });
+    }
+  }
+  return levels;
+}
+
 class Comparison {
  public:
   explicit Comparison(const BranchPoint& branch)
       : branch_(branch),
         own_(treatments_of(branch.model.world)),
-        met_in_(Feedback(branch.model.world, branch.step, branch.globals).next_moment().met_in) {}
+        origins_(treatments_of(branch.origin)),
+        met_in_(Feedback(branch.model.world, branch.step, branch.globals).next_moment().met_in) {
+    met_in_.resize(std::max(met_in_.size(), branch.origin.conditions.size()), Trigger::never);
+  }
 
-  const std::vector<Treatment>& own() const { return own_; }
+  /// One in which the branch's past would have differed from the origin's, or null.
+  const Treatment* missed() {
+    for (const Treatment& ours : own_) {
+      if (!fires_no_more(ours)) continue;
+      if (is_over(ours) ? is_new(ours) : levels_differ(ours, 0, branch_.step)) return &ours;
+    }
+    for (const Treatment& theirs : origins_) {
+      if (fires_no_more(theirs) && is_dropped(theirs)) return &theirs;
+    }
+    return nullptr;
+  }
+
+  bool differs_from_now_on() {
+    const auto differs = [&](const Treatment& treatment, bool is_ours) {
+      if (!fires_no_more(treatment)) return is_ours ? is_new(treatment) : is_dropped(treatment);
+      return treatment.type == Treatment::Type::hold &&
+             levels_differ(treatment, branch_.step, std::max(branch_.step, branch_.last_step));
+    };
+    return std::ranges::any_of(own_, [&](const Treatment& ours) { return differs(ours, true); }) ||
+           std::ranges::any_of(origins_, [&](const Treatment& theirs) { return differs(theirs, false); });
+  }
 
   /// The last step so far in which the trigger fired.
   std::optional<uint64_t> last_firing(const Trigger& trigger, uint64_t before) const {
@@ -130,6 +184,7 @@ class Comparison {
     return since ? std::optional(before - 1 - *since) : std::nullopt;
   }
 
+ private:
   bool fires_no_more(const Treatment& treatment) const {
     return last_firing(treatment.trigger, Trigger::never).value_or(Trigger::never) < branch_.step;
   }
@@ -145,39 +200,55 @@ class Comparison {
   }
 
   bool is_new(const Treatment& treatment) {
-    // A hold that has begun is new only by its level. Otherwise the end of a past infusion would count.
-    const bool has_begun = fires_no_more(treatment) && !is_over(treatment);
-    const auto matches = [&](const Treatment& other) {
-      return other.name == treatment.name && (has_begun || is_scheduled_alike(treatment, other));
-    };
-    if (!has_begun && std::ranges::none_of(treatments_of(branch_.origin), matches)) return true;
+    const auto matches = [&](const Treatment& other) { return is_scheduled_alike(treatment, other); };
+    if (std::ranges::none_of(origins_, matches)) return true;
     // What an edited function gave is not known. To branch one step too late is the likely mistake.
     if (branch_.is_source_edited && is_over(treatment) &&
         last_firing(treatment.trigger, branch_.step) == branch_.step - 1)
       return true;
     if (!branch_.load_control) return false;
-    if (!control_) control_ = branch_.load_control();
     const Effect effect(branch_.model, treatment);
-    return std::ranges::none_of(treatments_of(control_->world), [&](const Treatment& other) {
-      return matches(other) && Effect(*control_, other) == effect;
+    return std::ranges::none_of(treatments_of(control().world), [&](const Treatment& other) {
+      return matches(other) && Effect(control(), other) == effect;
     });
   }
 
- private:
-  /// If ours is over, only the past counts: a branch may cut a course of doses short.
+  /// Only by a parameter. Another source need not repeat what led to its first state.
+  bool is_dropped(const Treatment& theirs) const {
+    return !branch_.is_source_edited && std::ranges::none_of(own_, [&](const Treatment& ours) {
+      return is_scheduled_alike(ours, theirs);
+    });
+  }
+
+  /// Those of the hold's substance, in the steps from `first` until `end`. False if the origin's are unknown.
+  bool levels_differ(const Treatment& hold, uint64_t first, uint64_t end) {
+    const bool had_holds = std::ranges::count(origins_, hold.name, &Treatment::name) != 0;
+    if (had_holds && !branch_.load_control) return false;
+    const Moment moment{.step = first, .met_in = met_in_};
+    const World& world = branch_.model.world;
+    return levels_of(world, hold.substance, moment, end) !=
+           levels_of(branch_.load_control ? control().world : world, hold.substance, moment, end, had_holds);
+  }
+
+  /// If ours fires no more, only the past counts: a branch may cut a course of doses short.
   bool is_scheduled_alike(const Treatment& ours, const Treatment& other) const {
     const Trigger &a = ours.trigger, &b = other.trigger;
-    if (ours.box != other.box || a.delay != b.delay || a.period != b.period ||
+    if (ours.name != other.name || ours.box != other.box || a.delay != b.delay || a.period != b.period ||
         (a.condition == detail::unlisted) != (b.condition == detail::unlisted))
       return false;
     Trigger theirs = a;  // another source may number its conditions differently
     theirs.times = b.times;
-    const uint64_t before = is_over(ours) ? branch_.step : Trigger::never;
+    const uint64_t before = fires_no_more(ours) ? branch_.step : Trigger::never;
     return last_firing(a, before) == last_firing(theirs, before);
   }
 
+  const Model& control() {
+    if (!control_) control_ = branch_.load_control();
+    return *control_;
+  }
+
   const BranchPoint& branch_;
-  std::vector<Treatment> own_;
+  std::vector<Treatment> own_, origins_;
   std::vector<uint64_t> met_in_;
   ModelPtr control_;
 };
@@ -187,21 +258,13 @@ class Comparison {
 void refuse_past_treatment(const BranchPoint& branch) {
   if (branch.step == 0) return;
   Comparison comparison(branch);
-  const auto find_new = [&](bool is_over) {
-    return std::ranges::find_if(comparison.own(), [&](const Treatment& treatment) {
-      return comparison.is_over(treatment) == is_over && comparison.is_new(treatment);
-    });
-  };
-  const auto past = find_new(true);
-  if (past == comparison.own().end() || find_new(false) != comparison.own().end()) return;
-  const uint64_t step = comparison.last_firing(past->trigger, branch.step).value_or(0);
-  throw BadInput(
-      fmt::format("this branch would not get its treatment: {} acts when self.step() is {}, and the branch "
-                  "starts at step "
-                  "{}. Branch from step {} or earlier with --from-step, or give the treatment later. If the "
-                  "branch is meant "
-                  "to differ only in other ways, give --past-treatments",
-                  past->name, step, branch.step, step));
+  const Treatment* const missed = comparison.missed();
+  if (missed == nullptr || comparison.differs_from_now_on()) return;
+  throw BadInput(fmt::format(
+      "this branch would not get its treatment: {0} acts when self.step() is {1}, and the branch starts at "
+      "step {2}. Branch from step {1} or earlier with --from-step, or give the treatment later. If the "
+      "branch is meant to differ only in other ways, give --past-treatments",
+      missed->name, comparison.last_firing(missed->trigger, branch.step).value_or(0), branch.step));
 }
 
 }  // namespace halo::cli

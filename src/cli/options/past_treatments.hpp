@@ -17,11 +17,11 @@ struct BranchPoint {
   /// Loads the branch's code with the origin's parameters. Empty if those are the branch's own.
   std::function<ModelPtr()> load_control;
   bool is_source_edited = false;
-  uint64_t step = 0;
-  std::span<const GlobalValue> globals;  ///< of that state
+  uint64_t step = 0, last_step = 0;
+  std::span<const GlobalValue> globals;  ///< of its first state
 };
 
-/// Throws BadInput if the branch has a new or changed treatment that is over, and none that is still to come.
+/// Throws BadInput if the branch's treatments differ from the origin's before its first step, and not after.
 void refuse_past_treatment(const BranchPoint& branch);
 
 }  // namespace halo::cli

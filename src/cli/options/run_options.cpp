@@ -122,6 +122,7 @@ void check_treatments(const Submission& branch, SavedRun& origin, const std::opt
                     .origin = origin.model()->world,
                     .is_source_edited = built && !differences_in_model(origin, *built).empty(),
                     .step = step,
+                    .last_step = branch.definition.steps(),
                     .globals = import.globals};
   if (settings != settings_of(branch.definition))
     point.load_control = [&] { return load_model(branch.plugin, settings); };
