@@ -53,6 +53,20 @@ one with twins is not. A run whose stored first state has only plain numbers kee
 The described blob goes beside the old one, then each record file is replaced, then `model.so` and `run.json`, then the stamp. `run.json` is not given the salt: it and the records cannot change in one step, and a
 folder that was killed between the two would have seemed to hold two runs. `test_migrate.py` kills the command at each rename, and fails each sync, and requires the same files in the end as with no fault.
 
+## What new data showed
+
+Every shipped model was run anew with each release, on three nodes, and then lost a node's folder. All exports agreed, and all went on to their release's digest, except `network`. Three faults came of that and of users' own models.
+
+| Seen | Cause | Now |
+| --- | --- | --- |
+| No old run with neurites could go on: "their agents differ in the fields of 'Neurite'" | `Segment::path` had been made visible. That moves no byte, but visible fields are listed first, and the lists were compared in order. No frozen run used a library's structs | The order does not count, for `diff` too. Archives of the three models that use the libraries are frozen |
+| A node's folder that was away during the migration made the run unreadable, even to `halo migrate` | Only the run's own stamp was looked at | Each node's stamp is |
+| A run that clang++ had built went on with g++'s order of draws. An archive took a source with another default | Nothing recorded either, it seemed. But the plug-in's `.comment` names clang, and the schema has each parameter's value | Both are used |
+
+A `-D` that is left out cannot be seen in an old plug-in. Recomputing a window of the last step would show it, but that may take as long as the run did, and a fix of halo gives the same sign. So it is left to `verify --sample`, and the warning names the options.
+
+Replacing a cluster's model held in six trials, two for each release: five nodes, one of them off since before the upgrade, four power cuts of the coordinator or another node during `resume`, a killed client, and then the loss of the record and of one disk.
+
 ## What it costs
 
 One run each, on a busy machine, with the files in the page cache.

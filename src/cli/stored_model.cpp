@@ -45,6 +45,17 @@ std::string misfit(const stored::Schema& then, const stored::Schema& now) {
   return "";
 }
 
+/// For two schemas with the same settings. This tells another model even where no source can be compared.
+std::vector<std::string> changed_defaults(const stored::Schema& then, const stored::Schema& now) {
+  std::vector<std::string> changes;
+  for (const stored::Parameter& was : then.parameters()) {
+    const auto is = std::ranges::find(now.parameters(), was.name(), &stored::Parameter::name);
+    if (is != now.parameters().end() && is->value() != was.value())
+      changes.push_back(fmt::format("its {} is {}, and was {}", was.name(), is->value(), was.value()));
+  }
+  return changes;
+}
+
 }  // namespace
 
 Bytes model_to_store(ByteView plugin, const stored::Source& source, const Model& model) {
@@ -82,6 +93,8 @@ void tell_if_results_may_differ(const stored::Description& description, const Bu
   } else if (!differences_between(then, now).empty()) {
     reasons.emplace_back("the model's sources have changed");
   }
+  if (then.shipped().empty() && then.units().empty())
+    reasons.emplace_back("its options were not recorded: HALO_CXX must have any -D that it was built with");
   // g++ begins the line with the name by which it was called.
   const auto version_in = [](const std::string& line) { return line.substr(line.find(' ') + 1); };
   if (!then.compiler().empty() && version_in(then.compiler()) != version_in(now.compiler()))
@@ -121,23 +134,28 @@ std::optional<Bytes> renewed_model(ByteView model, const RunDefinition& run, con
   refuse_if_defective(description);
   const std::string branch =
       "`halo run MODEL --from` this run starts a new one with it, at the last saved step";
+  const auto refuse_any = [&](const std::vector<std::string>& differences) {
+    if (differences.empty()) return;
+    throw BadInput(fmt::format("{} is not the run's model: {}. A run keeps its model, but {}",
+                               named.empty() ? "the model as it is built now" : named,
+                               fmt::join(differences, ", "), branch));
+  };
   std::optional<BuiltModel> built;
   if (!named.empty()) {
-    built = ModelOptions{named}.build(reporter);
-    if (const auto differences = compare(description, model, *built); differences && !differences->empty()) {
-      throw BadInput(fmt::format("{} is not the run's model: {}. A run keeps its model, but {}", named,
-                                 fmt::join(*differences, ", "), branch));
-    }
+    built = ModelOptions{named}.build(reporter, compiler_for(description.source()));
+    if (const auto differences = compare(description, model, *built)) refuse_any(*differences);
   }
   if (is_for_this_release(description)) return std::nullopt;
   if (!built) built = rebuild(description, "give --model FILE", reporter);
   const Bytes plugin = read_file(built->plugin);
   const ModelPtr loaded = load_model(plugin, settings_of(run));
-  if (const std::string why = misfit(description.schema(), schema_of(*loaded)); !why.empty()) {
+  const stored::Schema schema = schema_of(*loaded);
+  if (const std::string why = misfit(description.schema(), schema); !why.empty()) {
     throw BadInput(fmt::format(
         "the model, as it is built now, does not fit the saved one: {}. Export the run, and --import that",
         why));
   }
+  refuse_any(changed_defaults(description.schema(), schema));
   tell_if_results_may_differ(description, *built, reporter);
   return model_to_store(plugin, built->source, *loaded);
 }

@@ -4,12 +4,14 @@
 #include <fmt/ranges.h>
 
 #include <nlohmann/json.hpp>
+#include <sstream>
 
 #include "agents/moves.hpp"
 #include "base/checksum.hpp"
 #include "base/presence.hpp"
 #include "migrate/released_plugin.hpp"
 #include "model/description.hpp"
+#include "model/plain_build.hpp"
 #include "output/import/duplicate_finder.hpp"
 #include "output/import/import.hpp"
 
@@ -31,6 +33,16 @@ void add_checksums_of_sources(const std::filesystem::path& folder, ByteView plug
     file.set_path(item.key());
     file.set_checksum(item.value());
   }
+}
+
+/// No release recorded its compiler, but clang++ leaves its version in the plug-in. So does g++, even in
+/// those that clang++ has built, through the C library's objects.
+std::string clang_version_in(ByteView plugin) {
+  std::istringstream comments(string_of(section_in(plugin, ".comment").value_or(Bytes())));
+  for (std::string comment; std::getline(comments, comment, '\0');) {
+    if (comment.find("clang version") != std::string::npos) return comment;
+  }
+  return "";
 }
 
 ReleasedSchema schema_of_plugin(ByteView plugin, const Settings& settings, const Clues& clues) {
@@ -108,6 +120,7 @@ Bytes described(ByteView model, const RunDefinition& definition, const Clues& cl
   description.mutable_release()->set_version(std::string(released_version));
   description.mutable_release()->set_abi(read.abi_stamp);
   description.mutable_source()->set_shipped(shipped_name_of(model));
+  description.mutable_source()->set_compiler(clang_version_in(model));
   add_checksums_of_sources(clues.folder, model, *description.mutable_source());
   if (!read.bit_fields.empty()) {
     description.set_is_defective(true);

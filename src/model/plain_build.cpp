@@ -28,7 +28,7 @@ constexpr const char* source_suffix = ".source";
 
 }  // namespace
 
-std::optional<Bytes> plain_build_in(ByteView plugin) {
+std::optional<Bytes> section_in(ByteView plugin, std::string_view wanted) {
   elf_version(EV_CURRENT);
   Bytes image(plugin);
   const std::unique_ptr<Elf, int (*)(Elf*)> elf(
@@ -39,13 +39,15 @@ std::optional<Bytes> plain_build_in(ByteView plugin) {
     GElf_Shdr header;
     if (gelf_getshdr(section, &header) == nullptr) continue;
     const char* name = elf_strptr(elf.get(), names, header.sh_name);
-    if (name == nullptr || name != section_name) continue;
+    if (name == nullptr || name != wanted) continue;
     const Elf_Data* data = elf_rawdata(section, nullptr);
     if (data == nullptr || data->d_buf == nullptr) break;
     return Bytes(ByteView(static_cast<const std::byte*>(data->d_buf), data->d_size));
   }
   return std::nullopt;
 }
+
+std::optional<Bytes> plain_build_in(ByteView plugin) { return section_in(plugin, section_name); }
 
 std::string assembly_that_embeds(const std::filesystem::path& plain_build) {
   std::ostringstream source;

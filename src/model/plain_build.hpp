@@ -14,6 +14,8 @@
 
 namespace halo {
 
+std::optional<Bytes> section_in(ByteView plugin, std::string_view wanted);
+
 /// The plain build in `plugin`, to be given to load_model. A plug-in that was built by hand has none.
 std::optional<Bytes> plain_build_in(ByteView plugin);
 

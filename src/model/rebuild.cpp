@@ -79,14 +79,6 @@ bool is_safe(const std::string& flag) {
   return flag.size() < 100 && std::regex_match(flag, meaning);
 }
 
-/// The usual compiler, unless only the other is of the family that built the model: they order the arguments
-/// of a call differently.
-std::string compiler_for(const stored::Source& source) {
-  const std::string usual = usual_compiler();
-  const bool was_clang = source.compiler().find("clang") != std::string::npos;
-  return is_compiler_chosen() || was_clang == is_clang(usual) ? usual : other_compiler().value_or(usual);
-}
-
 std::string command_for(const stored::Source& source, const stored::Unit& unit, const fs::path& root) {
   static const std::regex macro_start("-[DU][A-Za-z_]");
   std::vector<std::string> words{compiler_for(source)};
@@ -130,6 +122,12 @@ BuiltModel build_in(const fs::path& root, const stored::Source& source, const Sc
 }
 
 }  // namespace
+
+std::string compiler_for(const stored::Source& source) {
+  const std::string usual = usual_compiler();
+  const bool was_clang = source.compiler().find("clang") != std::string::npos;
+  return is_compiler_chosen() || was_clang == is_clang(usual) ? usual : other_compiler().value_or(usual);
+}
 
 bool can_rebuild(const stored::Source& source) {
   const auto is_c = [](const stored::Unit& unit) { return unit.path().ends_with(".c"); };

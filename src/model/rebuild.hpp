@@ -5,6 +5,10 @@
 
 namespace halo {
 
+/// The usual compiler, unless only the other is of the family that built the model: they order the arguments
+/// of a call differently.
+std::string compiler_for(const stored::Source& source);
+
 /// Whether rebuild_model has what it needs.
 bool can_rebuild(const stored::Source& source);
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <cmath>
 
 #include "agents/moves.hpp"
@@ -44,10 +45,18 @@ uint64_t hash_of(const Table& table, const std::byte* row, Bytes& scratch) {
   return checksum(scratch);
 }
 
+/// Two models may list the same fields in different orders.
+std::vector<Table> tables_by_offset(const World& world) {
+  std::vector<Table> tables = chosen_tables(world, {});
+  for (Table& table : tables)
+    std::ranges::sort(std::span(table.fields).subspan(table.head_fields), {}, &Field::offset);
+  return tables;
+}
+
 struct Side {
   SavedRun& run;
   const Manifest& state;
-  std::vector<Table> tables = chosen_tables(run.model()->world, {});
+  std::vector<Table> tables = tables_by_offset(run.model()->world);
 
   /// Gives `take`, on this thread, whatever `look(table, row, found)` adds to `found` on any.
   template <class Found>

@@ -10,6 +10,8 @@ A committed bundle is never made again. To add that of a new release, on x86-64 
     cluster/        cluster.toml, and the data folders of four nodes that were killed during a run
     exports/        for each of those, the release's own exports of its last step and of its observables
     expected.json   for each, the digests that it holds, and one that the release reaches by going on
+
+releases/RELEASE-archives.tar.xz has more archives, in the same form.
 """
 
 import json
@@ -30,6 +32,11 @@ FURTHER_STEPS = 10
 POND = ["sources/pond.cpp", "--seed=3", "--set=cells=30", "--set=appetite=0.2"]
 CORTEX = ["cortex", "--seed=1", "--set=scale=0.002"]
 DIVIDING = ["sources/dividing.cpp", "--seed=1"]
+LIBRARY_MODELS = {
+    "network": "--set=neurons=20",
+    "monolayer": "--set=side=200 --set=cycle=10",
+    "spheroid": "--set=side=100 --set=first_radius=30 --set=immune_cells=5",
+}
 LEFT_OUT = shutil.ignore_patterns("keys", "logs", "etcd*")
 
 
@@ -120,6 +127,20 @@ class Bundle:
                 bundle.add(path, arcname=path.name, filter=without_owner)
 
 
+def write_archives(release):
+    """Of the shipped models that use the libraries' structs, and of a model that clang++ has built."""
+    with tempfile.TemporaryDirectory() as folder:
+        bundle = Bundle(Path(folder))
+        for name, words in LIBRARY_MODELS.items():
+            bundle.halo("run", name, *words.split(), "--seed=1", "--steps=30", f"--dir=runs/{name}")
+        words = ["sources/two_draws.cpp", "--seed=1", "--steps=3", "--dir=runs/two_draws"]
+        bundle.halo("run", *words, env={"HALO_CXX": "clang++"})
+        for name in [*LIBRARY_MODELS, "two_draws"]:
+            bundle.archive(name)
+        shutil.rmtree(bundle.folder / "runs")
+        bundle.write(BUNDLES / f"{release}-archives.tar.xz")
+
+
 def main(release):
     with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryDirectory() as scratch:
         bundle = Bundle(Path(folder))
@@ -137,6 +158,7 @@ def main(release):
             bundle.halo("run", "sources/bit_fields.cpp", "--seed=1", "--steps=3", "--dir=runs/bit_fields")
         bundle.cluster(Path(scratch))
         bundle.write(BUNDLES / f"{release}.tar.xz")
+    write_archives(release)
 
 
 if __name__ == "__main__":

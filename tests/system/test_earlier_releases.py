@@ -10,7 +10,7 @@ import subprocess
 import pytest
 
 from harness import BOUND_BY_MODES, halo
-from release_bundles import FURTHER_STEPS, RELEASES
+from release_bundles import FURTHER_STEPS, LIBRARY_MODELS, RELEASES
 from release_data import Stored, files_in, needs_x86, table, verified
 
 pytestmark = needs_x86
@@ -94,9 +94,47 @@ def test_a_shipped_model_is_built_again_and_goes_on(stored):
     assert branch.done["digest"] == stored.expected[name]["further"]
 
 
+@only("ae355da-archives")
+@pytest.mark.parametrize("model", LIBRARY_MODELS)
+def test_the_structs_of_the_libraries_still_fit(stored, model):
+    name = f"archives/{model}"
+    stored.check_reading(name)
+    branch = halo("reference", "--from", stored / name, *further(stored, name))
+    if model != "network":  # whose paths ae355da measured wrongly
+        assert branch.done["digest"] == stored.expected[name]["further"]
+
+
+@only("ae355da-archives")
+def test_a_model_that_clang_has_built_keeps_the_order_of_its_draws(stored):
+    name, source = "archives/two_draws", stored / "sources/two_draws.cpp"
+    words = ["--from", stored / name, *further(stored, name)]
+    assert halo("reference", source, *words).done["digest"] == stored.expected[name]["further"]
+    halo("migrate", stored / name, source)
+    assert halo("reference", *words).done["digest"] == stored.expected[name]["further"]
+
+
+@only("ae355da-archives")
+def test_a_source_with_another_default_is_refused_though_the_run_has_no_checksums(stored):
+    source = stored / "sources/two_draws.cpp"
+    source.write_text(source.read_text().replace("pace = 0.1", "pace = 0.2"))
+    assert "pace is 0.2, and was 0.1" in halo("migrate", stored / "archives/two_draws", source, code=2).errors
+
+
 @pytest.mark.sample
 def test_a_run_that_was_killed_goes_on_in_its_folder(stored):
     assert resume(stored, "runs/killed").done["digest"] == stored.expected["runs/killed"]["further"]
+
+
+@pytest.mark.parametrize("node", ["0", "1"])
+@only("02fc94b", "ae355da")
+def test_a_node_folder_that_was_away_may_return_after_the_migration(stored, node):
+    run = stored / "runs/cortex"
+    (run / "nodes" / node).rename(stored / "away")
+    halo("migrate", run)
+    (stored / "away").rename(run / "nodes" / node)
+    stored.check_reading("runs/cortex", lambda command, *words: halo(command, run, *words, code=None))
+    assert resume(stored, "runs/cortex").done["digest"] == stored.expected["runs/cortex"]["further"]
+    assert "up to date" in halo("migrate", run).output
 
 
 def test_a_users_model_goes_on_once_its_source_is_named(stored):

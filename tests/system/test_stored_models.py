@@ -210,6 +210,17 @@ def test_a_model_of_several_files_that_cmake_has_built_is_built_again(earlier, t
     assert "has been built again" in resumed.errors + resumed.output
 
 
+def test_a_field_may_be_made_visible(tmp_path, run_dir):
+    """That changes the order in which the fields are listed, and no byte of a saved step."""
+    for gain, fields in {1: "HALO_PRIVATE(value, age)", 2: "HALO_VISIBLE(age) HALO_PRIVATE(value)"}.items():
+        text = MODEL % ("", "", f"self->value += {gain};")
+        write(tmp_path / f"{gain}.cpp", text.replace("HALO_PRIVATE(value)", f"int age = 7; {fields}"))
+    run(Scenario(tmp_path / "1.cpp", 2), run_dir / "1", "--keep=1")
+    words = ["--from", run_dir / "1", "--from-step=1", "--steps=2", "--threads=1", "--dir", run_dir / "2"]
+    halo("run", tmp_path / "2.cpp", *words)
+    assert "value is 2 in the first and 3" in halo("diff", run_dir / "1", run_dir / "2", code=1).output
+
+
 def test_the_run_of_another_release_is_not_reused(earlier, run_dir):
     scenario = Scenario("spheres", 1, "side=12")
     run(scenario, run_dir, program=earlier)

@@ -82,6 +82,36 @@ def test_its_runs_are_read_and_go_on_and_then_outlive_its_record(stored, cluster
     assert resumed.done["digest"] == stored.expected["runs/long"]["further"]
 
 
+@pytest.mark.parametrize("stored", ["1c83617"], indirect=True)
+def test_a_model_is_replaced_though_machines_fail_and_one_returns_with_the_old_record(stored, cluster):
+    run = stored.expected["cluster"]["pond"]
+    resume = ["resume", "--run", run, "--watch", "--json"]
+    absent, present = cluster.nodes[-1], cluster.nodes[:-1]
+
+    def blobs():
+        return {file.name for node in present for file in node.data.glob(f"vault/{run:016x}/0-0-*.blob")}
+
+    start(cluster.nodes)
+    wait_until(lambda: len(cluster.status()["nodes"]) == NODES, "the nodes")
+    check_pond(stored, cluster)
+    absent.kill()
+    coordinator, before = cluster.role("coordinator"), blobs()
+    with cluster.command(*resume, "--steps=1505", "--model", stored / "sources/pond.cpp") as client:
+        wait_until(lambda: blobs() - before, "a copy of the new model")
+        coordinator.cut_power()
+        coordinator.start()
+        client.finish(code=None)
+    cluster.ask(*resume, "--steps=1506", "--model", stored / "sources/pond.cpp")
+
+    shutil.rmtree(stored / "sources")
+    cluster.cut_all_power()
+    for node in present:
+        shutil.rmtree(node.data / "keeper", ignore_errors=True)
+    start(cluster.nodes)
+    cluster.ask("cluster", "recover", "--gone", *(node.address for node in present))
+    assert cluster.ask(*resume, "--steps=1510").done["digest"] == stored.expected["runs/long"]["further"]
+
+
 @pytest.mark.parametrize("converter", ["migrate", "node"])
 def test_its_runs_outlive_a_record_that_is_replaced_before_any_commit(stored, cluster, converter):
     """As when `recover` has been given to other machines, whose record then overwrites that of these."""

@@ -30,7 +30,7 @@ Holding holding_of(const fs::path& folder) {
 }
 
 void migrate_folder(const fs::path& folder, Holding holding, const std::string& model, Reporter& reporter) {
-  const bool was_stamped = has_present_stamp(folder);
+  bool was_stamped = has_present_stamp(folder);
   if (holding == Holding::node && !model.empty()) {
     throw BadInput(
         "a node's folder takes no MODEL: once the cluster runs, use `halo migrate CLUSTER_FILE MODEL --run "
@@ -45,6 +45,7 @@ void migrate_folder(const fs::path& folder, Holding holding, const std::string& 
       if (FolderLock::is_held(node))
         throw BadInput(fmt::format("{} is in use; stop its node", node.string()));
     }
+    was_stamped = !run.needs_migration();
     migrate_run_folder(lock, run, model, reporter);
   }
   fmt::print("{} {}\n", folder.string(),

@@ -18,7 +18,6 @@
 #include "cluster/model_cache.hpp"
 #include "keeper/real_etcd.hpp"
 #include "model/description.hpp"
-#include "output/stamp.hpp"
 #include "platform/real/file_systems.hpp"
 
 namespace halo::cli {
@@ -220,7 +219,7 @@ void resume_here(const ResumeOptions& options) {
   };
   // Only once the model is settled: until then the run's own release can still go on with it.
   const auto migrate_if_needed = [&] {
-    if (!has_present_stamp(folder.path())) migrate_run_folder(lock, folder, "", reporter);
+    if (folder.needs_migration()) migrate_run_folder(lock, folder, "", reporter);
   };
   if (const std::optional<RunRecord> record = folder.record()) {
     const std::optional<Bytes> renewed =

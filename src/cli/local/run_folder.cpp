@@ -196,9 +196,16 @@ std::vector<fs::path> RunFolder::data_folders(size_t nodes) const {
 
 bool RunFolder::in_use() const { return FolderLock::is_held(path_); }
 
+bool RunFolder::needs_migration() const {
+  const auto is_old = [](const fs::path& node) {
+    return migrate::is_data_folder(node) && !has_present_stamp(node);
+  };
+  return !has_present_stamp(path_) || std::ranges::any_of(data_folders(), is_old);
+}
+
 std::optional<RunRecord> RunFolder::record() const {
   std::optional<migrate::ConvertedRecords> converted;
-  if (!has_present_stamp(path_)) converted.emplace(data_folders());
+  if (needs_migration()) converted.emplace(data_folders());
   const std::vector<fs::path> folders = converted ? converted->folders() : data_folders();
   const std::vector<Entry> entries = entries_in(folders);
   const std::optional<Anchor> anchor = newest_anchor(folders, !entries.empty());

@@ -40,6 +40,8 @@ class RunFolder {
 
   /// Whether `halo run` or `halo resume` is at work here.
   bool in_use() const;
+  /// Also if only a node's folder does, as one that was away when the others were migrated.
+  bool needs_migration() const;
 
   /// What the nodes' disks say was agreed, also while they run. Nothing if the run was never submitted.
   /// Throws BadInput if any of them cannot be read, or if they are not all of the run in run.json.

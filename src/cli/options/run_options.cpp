@@ -14,6 +14,7 @@
 #include "model/description.hpp"
 #include "model/files.hpp"
 #include "model/load.hpp"
+#include "model/rebuild.hpp"
 #include "output/import/import.hpp"
 
 namespace halo::cli {
@@ -38,7 +39,7 @@ std::optional<BuiltModel> build_model(const ScenarioOptions& options, SavedRun* 
   }
   if (is_for_this_release(description))
     return is_named ? std::optional(options.model.build(reporter)) : std::nullopt;
-  BuiltModel built = is_named ? options.model.build(reporter)
+  BuiltModel built = is_named ? options.model.build(reporter, compiler_for(description.source()))
                               : rebuild(description, "`halo run MODEL --from ...`", reporter);
   tell_if_results_may_differ(description, built, reporter);
   return built;

@@ -47,11 +47,12 @@ void for_each_voxel_row(const GridPart& part, const std::function<void(const std
   });
 }
 
+/// Their order does not count: it changes when a field is made visible, which moves no byte of a record.
 bool same_fields(const Table& a, const Table& b) {
   const auto shape = [](const Field& field) {
     return std::tie(field.name, field.scalar, field.offset, field.count);
   };
-  return a.row_bytes == b.row_bytes && std::ranges::equal(a.fields, b.fields, {}, shape, shape);
+  return a.row_bytes == b.row_bytes && std::ranges::is_permutation(a.fields, b.fields, {}, shape, shape);
 }
 
 }  // namespace

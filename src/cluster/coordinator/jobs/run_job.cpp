@@ -219,7 +219,8 @@ void RunJob::replace_save(const StoredState& state) {
   if (old->digest != state.manifest.digest) {
     return finish(RUN_FAILED,
                   fmt::format("step {} was saved with digest {}, but recomputing it gave {}: the model "
-                              "depends on something other than its state and its random numbers",
+                              "depends on something other than its state and its random numbers, or another "
+                              "version of halo saved that step",
                               step, old->digest.hex(), state.manifest.digest.hex()));
   }
   *old = state.manifest;
