@@ -152,6 +152,50 @@ first try. So did the reader of pieces with [the format](../docs/checkpoint-form
   45 ms before. Unmounting is now tried for 5 s. Someone else confirmed that no check, limit or seed changed.
 - Two planted bugs got past the first kinds of fault: see [planted-bugs.md](planted-bugs.md).
 
+## The check of 0.2.0
+
+Saves, drains and the record had changed, so someone who wrote none of that checked P1 to P7, P10 to P42, P49 and P50 again, and five new things:
+
+| Promise | How it is judged | The check can fail |
+| --- | --- | --- |
+| An import has three copies from `submit` on (P13) | The disks are read as the command returns. Two holders of one piece are destroyed 0 to 8 s apart, and the run must end. Or every piece is deleted, and the same `submit` must store it anew | On ae355da |
+| No copy counts on a draining node (P80) | With two or three drains under way, all nodes are frozen: the last announced step must be whole on two machines that stay. Then a machine is lost | Not shown: ae355da passed both of its readings |
+| A drained disk stays drained, and a clone serves (P80) | The disk returns as it was before its drain, under any name, also in a power cut. One of two or three clones is drained | On ae355da |
+| No guess at the latest run (P81) | Each `latest_runs`, and each `verify` without `--run`, is held against the confirmed submissions and resumes | On a falsified record |
+| A run that stands still says why (P81) | No 45 s of statuses with one step, and no reason or warning | On a falsified record |
+
+The first row below is `campaign.py`. The others are [the larger check](../docs/promises.md#the-independent-check), with five new kinds of episode from the third row on. The load was 45 to 215 on 32 cores.
+
+| Commit | Seed | Clusters | Faults | Requests | Digests compared | Reported as broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6bca0449 | 7101, 7102 | 2 | 61 | 2,174 | 8,331 | |
+| 6bca0449 | 7201 | 8 | 233 | 9,860 | 30,604 | |
+| 6bca0449 | 7301 | 4 | 136 | 5,598 | 14,434 | P20 once, P80 twice |
+| f9cf5f03 | 7202 | 8 | 257 | 11,672 | 32,991 | P20 once, P39 twice |
+| 4d9861db | 7203 | 8 | 178 | 10,510 | 39,564 | |
+| 4d9861db | 7204 | 3 | 73 | 4,832 | 9,152 | |
+
+No answer was wrong, and nothing that had been confirmed was lost. The reports:
+
+- **P20.** The model of a submission that was never confirmed stayed on a disk, after a power cut or a storm of faults, and the log named it. That is X15.
+- **P80.** A drained node shows as `DRAINING` again while an epoch begins, and the check read it at one instant. One also wrote the model to its disk: its old disk came back in a power cut, and it coordinated
+  for 3 s before it learnt of its drain. It got no piece and no seat. *The check was changed:* the state must be one of the two, and `DRAINED` within 30 s, and the model does not count.
+- **P39.** `recover` asked for a machine that an earlier episode had destroyed without a drain, as faults.md says, and the harness did not name it. *The harness was changed* to name those, and no drained one. Seed 7204 plays that order.
+
+Nobody but their author has read these two changes.
+
+**Found by hand,** both mended: [`--from` could not name a run](latest-run.md#--from-had-no-way-to-name-a-run), and [a drained node kept the last machine from answering](node-table.md#what-went-wrong-on-the-way).
+
+**Held by hand.** Two million agents were imported on three, four and five machines, once with a machine killed during the upload. Two holders were destroyed as `submit` returned, and each run ended with the digest of a calm one.
+The kills of [holding-still](holding-still.md) ended with the run done, twice, but the run was over before the last kill. Thirteen drains in 51 s each took under 9 s, with no rollback.
+Commands without `--run` meant the resumed run after every record was lost, and waited when only an older entry was left.
+1,300 new simulated schedules passed at 6bca0449: the seeds 71,001 to 71,040 and 71,101 to 71,160 of ten families, and 300 with bounded saves.
+
+**Seen, and left.** The parts of those imports had one piece each, and a part begins four machines after the one before. So on four machines three hold all of it, and on any multiple of four a quarter get nothing.
+
+**Not covered.** Real machines, more than nine nodes, shared storage, drains that wait for memory, upgraded clusters, both sides of a split taking runs, and a model that kills its nodes.
+Nor any commit after 4d9861db.
+
 ## What it does not show
 
 - The seed decides the faults, not the scheduling, so a campaign does not replay. The simulation does.
