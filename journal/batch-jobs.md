@@ -78,7 +78,18 @@ Archives of release 0.1 have neither. For the first state the job follows the ch
 
 The five original cases held with a real Slurm, as did a suspension of 45 s, Ctrl-C, SIGHUP and SIGKILL under mpirun, and a shared scratch folder that filled and was emptied.
 A kill, and an I/O error, at each of the first 20 renames, links and removals of a job lost no announced archive, and the next job gave the reference's digest.
-The faults were all in what users do to the folder and to their files while jobs run:
+
+**A lost first machine was not requeued.** That had been assumed, and tried only with `scontrol requeue`. With the machine's daemons and processes killed and the node set down, Slurm 22.05 took it out of the job, as `--no-kill` asks,
+and left the job RUNNING. The other nodes stepped on, from step 2,000 to 56,000 in the 40 s that were watched, with nothing to archive them before the time limit.
+
+| Option | Verdict |
+| --- | --- |
+| Leave out `--no-kill` | Slurm would requeue, but for the loss of any machine |
+| A surviving task becomes the job's process | Loses nothing, but needs an election, and cannot end the job as its script does |
+| Tasks end when the lock is free | Slurm keeps the job, and so holds up the next |
+| **Tasks take turns to look at the lock, one every 3 s. If it is free, and Slurm's batch host is no longer among the job's machines, that task requeues the job** | Chosen. The lock spares Slurm's controller. It is no proof alone: a job that fails frees it too, just before it signals its tasks |
+
+The other faults were in what users do to the folder and to their files while jobs run:
 
 | Seen | Root | Now |
 | --- | --- | --- |

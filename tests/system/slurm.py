@@ -3,9 +3,11 @@
 import contextlib
 import getpass
 import os
+import signal
 import socket
 import subprocess
 import tempfile
+from pathlib import Path
 
 from harness import HALO, UNPACKED, free_port, wait_until
 
@@ -60,8 +62,9 @@ class Slurm(contextlib.ExitStack):
         step_daemon = folder / "slurmstepd"
         step_daemon.write_text(f'#!/bin/sh\nLD_LIBRARY_PATH={PLUGINS} exec {PROGRAMS}/slurmstepd-wlm "$@"\n')
         step_daemon.chmod(0o755)
-        for host in self.hosts:
-            self._daemon("slurmd-wlm", "-D", "-N", host, "-d", step_daemon)
+        self._nodes = {
+            host: self._daemon("slurmd-wlm", "-D", "-N", host, "-d", step_daemon) for host in self.hosts
+        }
         self.callback(self._end_jobs)
         wait_until(
             lambda: self.command("sinfo", "-h", "-o%T %D") == f"idle {len(self.hosts)}", "Slurm's nodes"
@@ -72,6 +75,23 @@ class Slurm(contextlib.ExitStack):
             daemon = subprocess.Popen([PROGRAMS / name, *arguments], env=self.env, stdout=log, stderr=log)
         self.callback(daemon.wait)
         self.callback(daemon.terminate)
+        return daemon
+
+    def destroy(self, host):
+        """As at a power cut: none of that machine's processes is left to tell of it."""
+        marks = {f"SLURMD_NODENAME={host}".encode(), f"SLURM_CONF={self.env['SLURM_CONF']}".encode()}
+        victims = {self._nodes[host].pid}
+        for process in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                if marks <= set((process / "environ").read_bytes().split(b"\0")):
+                    parent = (process / "stat").read_text().rpartition(")")[2].split()[1]
+                    is_step_daemon = Path("/proc", parent, "comm").read_text().startswith("slurmstepd")
+                    victims |= {int(process.name), *([int(parent)] if is_step_daemon else [])}
+        for number in (signal.SIGSTOP, signal.SIGKILL):
+            for pid in victims:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, number)
+        self.command("scontrol", "update", f"NodeName={host}", "State=DOWN", "Reason=destroyed")
 
     def _end_jobs(self):
         self.command("scancel", "--partition=all")

@@ -75,6 +75,22 @@ def test_a_requeued_slurm_job_archives_what_it_has_announced(run_dir, scratch, s
 
 
 @pytest.mark.long
+@pytest.mark.parametrize(("option", "state"), [("--requeue", "PENDING"), ("--no-requeue", "")])
+def test_a_slurm_job_does_not_step_on_unarchived_without_its_first_machine(
+    run_dir, scratch, slurm, option, state
+):
+    results = run_dir / "results"
+    words = (EXAMPLES / "job.sbatch", results, *ENDLESS.arguments(), "--save-every=100", "--threads=1")
+    slurm.command("sbatch", "--nodes=3", option, *words)
+    wait_until((results / "latest").exists, "the first archive")
+    slurm.destroy(slurm.command("squeue", "-h", "-o%B"))
+    wait_until(lambda: slurm.command("squeue", "-h", "-o%T") == state, "the job to give up its machines")
+    wait_until(lambda: not processes_using(scratch), "the nodes to end")
+    assert step_of_right_archive(results / "latest") >= 100
+    assert len(list(scratch.iterdir())) == 3
+
+
+@pytest.mark.long
 def test_a_slurm_job_with_a_short_time_limit_steps_and_archives(run_dir, slurm):
     words = (EXAMPLES / "job.sbatch", run_dir / "results", *ENDLESS.arguments(), "--threads=1")
     job = slurm.command("sbatch", "--parsable", "--nodes=3", "--time=2", *words)

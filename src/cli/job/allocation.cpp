@@ -40,6 +40,15 @@ std::optional<Duration> duration_of(const std::string& text) {
   return part(1) * 24h + part(2) * 1h + part(3) * 1min + part(4) * 1s;
 }
 
+/// What squeue tells of the job in that format. Empty if it does not answer.
+std::istringstream fields_of(const std::string& job, const std::string& format) {
+  // The id of one job of an array also stands for the whole array.
+  for (const std::string& line : lines_from({"squeue", "--noheader", "--jobs", job, "-o", "%A " + format})) {
+    if (line.starts_with(job + " ")) return std::istringstream(line.substr(job.size()));
+  }
+  return {};
+}
+
 int restarts() { return std::stoi(variable("SLURM_RESTART_COUNT").value_or("0")); }
 
 std::string name_of_start(const std::string& job, int start) { return fmt::format("job-{}-{}", job, start); }
@@ -120,18 +129,26 @@ std::string Allocation::own_machine(const std::filesystem::path& folder) {
   return variable("SLURMD_NODENAME").value_or(machine_name());
 }
 
+void Allocation::requeue_if_first_machine_is_lost(const std::filesystem::path& folder) {
+  // A task that was started again, to fetch data, is in another job or in none.
+  const std::string job = variable("SLURM_JOB_ID").value_or("");
+  if (!folder.filename().string().starts_with(name_of_start(job, restarts()))) return;
+  std::string name, state, first, list;
+  if (!(fields_of(job, "%i %T %B %N") >> name >> state >> first >> list) || state != "RUNNING") return;
+  const std::vector<std::string> at_first = lines_in(std::ifstream(folder / hosts_file));
+  const std::vector<std::string> left = lines_from({"scontrol", "show", "hostnames", list});
+  if (std::ranges::count(at_first, first) == 0 || left.empty() || std::ranges::count(left, first) != 0)
+    return;
+  lines_from({"sh", "-c", R"(scontrol requeue "$0" || scancel "$0")", name});
+}
+
 void Allocation::ask_for_time_limit() {
   asked_at_ = Clock::now();
-  // The id of one job of an array also stands for the whole array.
-  for (const std::string& line :
-       lines_from({"squeue", "--noheader", "--jobs", slurm_job_, "-o", "%A %L %l"})) {
-    std::string job, left, limit;
-    std::istringstream(line) >> job >> left >> limit;
-    if (job != slurm_job_) continue;
-    time_limit_ = duration_of(limit).value_or(Duration{});
-    ends_at_.reset();
-    if (const auto time = duration_of(left)) ends_at_ = *asked_at_ + *time;
-  }
+  std::string left, limit;
+  if (!(fields_of(slurm_job_, "%L %l") >> left >> limit)) return;
+  time_limit_ = duration_of(limit).value_or(Duration{});
+  ends_at_.reset();
+  if (const auto time = duration_of(left)) ends_at_ = *asked_at_ + *time;
 }
 
 bool Allocation::is_time_to_end(Duration longest_archive) {

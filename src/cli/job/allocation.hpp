@@ -38,6 +38,9 @@ class Allocation {
                                            const std::vector<std::string>& task, bool is_brief) const;
   /// For such a task: the name that its launcher has for this machine, or else the host's own.
   static std::string own_machine(const std::filesystem::path& folder);
+  /// For such a task. Slurm may take a job's lost first machine out of it, and leave the rest running with no
+  /// process to archive them. If it has, this has it requeue the job, or else cancel it.
+  static void requeue_if_first_machine_is_lost(const std::filesystem::path& folder);
 
   /// Whether the time limit leaves only what the last save and its archive need, given the longest that an
   /// archive has taken. Slurm is asked now and then, since a limit can be changed.

@@ -31,6 +31,8 @@ constexpr timespec check_interval{.tv_nsec = 100'000'000};
 constexpr Duration restart_delay = 1s;
 /// All machines ask one file server, and only once the end is near.
 constexpr Duration lock_check_interval = 500ms;
+/// Until then they take turns, and one of them asks in each such time.
+constexpr Duration turn = 3s;
 constexpr int exit_bad_input = 2;
 
 struct Options {
@@ -82,10 +84,16 @@ sigset_t block_signals() {
   return signals;
 }
 
+/// When a task looks whether the job's process is still there.
+struct Rota {
+  Clock::time_point next;
+  Duration period;
+};
+
 /// Returns once the job has no more need of the node. A node that dies is started again here, since mpirun
 /// would end the whole job for it.
 void keep_node_running(const JobFolder& folder, const std::vector<std::string>& command, const fs::path& data,
-                       const fs::path& log) {
+                       const fs::path& log, Rota rota) {
   const sigset_t signals = block_signals();
   prctl(PR_SET_PDEATHSIG, SIGTERM);
   std::optional<ChildProcess> node;
@@ -107,6 +115,10 @@ void keep_node_running(const JobFolder& folder, const std::vector<std::string>& 
       }
     }
     if (sigtimedwait(&signals, nullptr, &check_interval) > 0) check_lock_at = Clock::now();
+    if (!check_lock_at && Clock::now() >= rota.next) {
+      if (!FolderLock::is_held(folder.path)) Allocation::requeue_if_first_machine_is_lost(folder.path);
+      rota.next = Clock::now() + rota.period;
+    }
     if (!check_lock_at || Clock::now() < *check_lock_at) continue;
     if (!FolderLock::is_held(folder.path)) return;
     check_lock_at = Clock::now() + lock_check_interval;
@@ -133,7 +145,9 @@ void be_task(const Options& options) {
   std::ranges::copy(options.resources.as_options(), std::back_inserter(command));
 
   prctl(PR_SET_CHILD_SUBREAPER, 1);  // etcd dies with its node, and this process can then wait for it
-  keep_node_running(folder, command, data, folder.log_of(addresses.at(machine)));
+  const Rota rota{.next = Clock::now() + std::distance(addresses.begin(), addresses.find(machine)) * turn,
+                  .period = std::ssize(addresses) * turn};
+  keep_node_running(folder, command, data, folder.log_of(addresses.at(machine)), rota);
   while (wait(nullptr) > 0) continue;
   const bool is_archived = is_there(folder.cluster_file()) && !is_there(folder.rescue_note());
   if (is_archived && !is_shared(options.scratch)) fs::remove_all(data);
