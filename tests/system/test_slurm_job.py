@@ -14,7 +14,7 @@ from types import SimpleNamespace
 import pytest
 
 from batch_queue import ENDLESS, JOB, SHORT, SRUN, last_announced, result_of
-from harness import HALO, Process, Scenario, halo, wait_until
+from harness import HALO, Process, Scenario, free_port, halo, processes_using, wait_until
 from networks import Bridge, needs_root
 from small_model import write_model
 
@@ -368,11 +368,16 @@ def test_a_job_makes_its_own_cluster(queue, words):
 @pytest.mark.parametrize("code", [1, 2], ids=["after_a_crash", "within_the_process"])
 def test_a_node_that_has_run_keeps_its_data_if_a_later_start_is_refused(tmp_path, code):
     """As when the shared disk with the cluster's file fails for a moment."""
-    halo("cluster", "init", "127.0.0.2", "--out", tmp_path / "cluster.toml")
-    (tmp_path / "addresses").write_text("one 127.0.0.2:7400\n")
+    address = f"127.0.0.2:{free_port()}"
+    no_fixed_ports = ("--etcd-client-port=0", "--etcd-peer-port=0")
+    halo("cluster", "init", address, *no_fixed_ports, "--out", tmp_path / "cluster.toml")
+    (tmp_path / "addresses").write_text(f"one {address}\n")
     (tmp_path / "RESCUE.txt").touch()
     (tmp_path / "bin").mkdir()
     program = Path(shutil.copy(HALO, tmp_path / "bin"))
+    (tmp_path / "bin" / "etcd").symlink_to(
+        HALO.with_name("etcd")
+    )  # so the first node runs until it is killed
     (tool := tmp_path / "tool").write_text(
         f"#!/bin/bash\necho >>{tmp_path}/starts\ncase $(wc -l <{tmp_path}/starts) in\n"
         f'1) mkdir -p "$5/vault"; touch "$5/vault/piece"; exit {code} ;;\n'
@@ -382,10 +387,12 @@ def test_a_node_that_has_run_keeps_its_data_if_a_later_start_is_refused(tmp_path
     (tmp_path / "lib").symlink_to(HALO.parents[1] / "lib")
     words = ("job-node", tmp_path, "--scratch", tmp_path, "--machine=one")
     with Process(*words, program=program) as task:
-        wait_until(lambda: list(tmp_path.glob("*.log")), "the first start")
+        (node,) = wait_until(
+            lambda: [pid for pid, command in processes_using(tmp_path).items() if " node " in command],
+            "the first start",
+        )
         tool.rename(program)
-        (node,) = Path(f"/proc/{task.popen.pid}/task/{task.popen.pid}/children").read_text().split()
-        os.kill(int(node), signal.SIGKILL)
+        os.kill(node, signal.SIGKILL)
         wait_until(lambda: task.popen.poll() is not None or (tmp_path / "third").exists(), "a third start")
         task.popen.terminate()
         task.finish()
