@@ -387,7 +387,7 @@ The reviewer had written none of them, and read every changed or removed test be
 | An upgraded cluster's `verify` and history were checked for steps only, and its rollbacks not at all | Milder | The digests, and no rollback, are required again |
 | `ForgottenBeforeAnUpgrade.AFormerWitnessCastsNoDoubtOnTheLatestRun` went with its suite | The property still applies, and had no successor | `ReleasedRecord.OfAFormerWitnessCastsNoDoubt…` |
 | The fixture `dish` gives its last voxel a value of its own, so that a file without that row is refused | The old test was wrong: those files held the exact state. But nothing was left to check what they give | A new test cuts the file at every row, and wants the run's digest or a refusal |
-| The `clang` stage was dropped | Milder. Code that sanitized builds leave out (the model's heap, freezing its memory, the threads' stacks) is run only as g++ compiles it | It must come back |
+| The `clang` stage was dropped | Milder. Code that sanitized builds leave out (the model's heap, freezing its memory, the threads' stacks) is run only as g++ compiles it | It is back |
 
 ### Less than before, and accepted
 
@@ -400,11 +400,20 @@ The reviewer had written none of them, and read every changed or removed test be
 | A job no longer kills and repeats a hung archive | The last step's archive must now be made *while* the other hangs. But a hang that never ends leaves `latest` at the step before it |
 | `medley`'s default diffusion is halved, and blocks' grids have one sub-step | Blocks no longer take sub-steps. The old value is the case `two_sub_steps`, and the solver's random worlds have 2 to 6. ae355da gives the new pinned digest with the new value. What is really gone is the running ahead of such models |
 | Tests of old solvers, old plug-ins and the warning of uptake | They went with their code |
+| `Load.PluginsOfEarlierSavesStillFit` pins a new stamp, as `TheAbiChangesOnlyOnPurpose` | The ABI was changed on purpose. What the old stamp guarded, that saves still open, is now tested with each release's own files |
+
+### Milder, and open
+
+[The check of 0.2.0](independent-check.md#the-check-of-020) changed `drained_disk_returns` after it had reported P80. A drained node may now show as `DRAINING` for 30 s, and may write the model to its disk.
+The first form was right by docs/faults.md, where a drained node "gets nothing", so these are two small faults of the system and not of the check. Neither loses data: the first errs towards keeping a disk, and
+pieces and seats are still judged. The model is excused in every case, though it was seen only after a power cut.
 
 ### As strict, or stricter
 
 | Change | Verdict |
 | --- | --- |
+| The check's `recover` also names machines that earlier episodes destroyed without a drain | The old harness was wrong by docs/faults.md. It still names no drained machine and no living one |
+| `test_a_node_that_has_run_keeps_its_data…` gives its first node an etcd, and waits for that process | The old one raced. The exit codes that follow and the assertion are the same |
 | `ARunThatIsBeingHandedOnWaitsForALostMachine` cuts the leaver's power too | Its old input is `OrGoesOnWithItsDrainingNode`, which demands the right ending without the lost machine. The old demand to wait was H34 |
 | N5's expected failure tries four more sizes | The first is still 5,000, the limit is still one rollback, and each must end rightly. N5 is open |
 | Three copies of an import in place of two, in `test_unreadable_copies.py` and others | Each fault now strikes all the other holders |

@@ -182,7 +182,7 @@ No answer was wrong, and nothing that had been confirmed was lost. The reports:
   for 3 s before it learnt of its drain. It got no piece and no seat. *The check was changed:* the state must be one of the two, and `DRAINED` within 30 s, and the model does not count.
 - **P39.** `recover` asked for a machine that an earlier episode had destroyed without a drain, as faults.md says, and the harness did not name it. *The harness was changed* to name those, and no drained one. Seed 7204 plays that order.
 
-Nobody but their author has read these two changes.
+[A review](fault-test-review.md#milder-and-open) found the second change sound, and the first milder.
 
 **Found by hand,** both mended: [`--from` could not name a run](latest-run.md#--from-had-no-way-to-name-a-run), and [a drained node kept the last machine from answering](node-table.md#what-went-wrong-on-the-way).
 
