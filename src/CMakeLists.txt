@@ -46,6 +46,7 @@ halo_embed_folder(halo_web web/page)
 # The commands. They are never hot, and CLI11 is slow to optimise.
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS cli/*.cpp)
 add_executable(halo ${sources})
+halo_unite_folders(halo ${sources})
 target_compile_definitions(halo PRIVATE HALO_VERSION="${PROJECT_VERSION}")
 target_compile_options(halo PRIVATE -Og)
 target_link_libraries(halo PRIVATE halo_web halo_migrate halo_reference CLI11::CLI11 tomlplusplus::tomlplusplus)

@@ -10,7 +10,7 @@ from pathlib import Path
 from scheduler import CORES, Job
 
 TOOLS = "build/venv/bin"
-ALL = ("format", "unit", "system", "tidy", "asan", "fuzz", "tsan")
+ALL = ("format", "unit", "system", "clang", "tidy", "asan", "fuzz", "tsan")
 QUICK = ("format", "unit", "sample")
 TYPED = ("python/halosim", "scripts/ci")
 LONGEST_TEST_S = 1800
@@ -49,10 +49,11 @@ class Stages:
         self, preset: str, targets: Sequence[str], seconds: float, then: Callable[[], Iterable[Job]]
     ) -> Job:
         stage = "build" if preset == "release" else preset
-        command = [*GIVING_WAY, "scripts/ci/build-preset", preset, CORES, *targets]
-        # The release build is alone, and what follows it is urgent. The others share the cores with tests.
+        # The longest tests wait for these two. The others keep only about half of their compilers busy.
         is_first = preset in ("release", "asan")
-        cores = max(1, self._cores // 2) if is_first else max(1, self._cores // 4)
+        cores = max(1, self._cores // (2 if is_first else 8))
+        compilers = CORES if is_first else str(2 * cores)
+        command = [*GIVING_WAY, "scripts/ci/build-preset", preset, compilers, *targets]
         return Job(stage, f"the {preset} build", command, seconds, cores, is_first, then=then)
 
     def _ctest(self, stage: str, preset: str, leave_out: str = "^$") -> Iterable[Job]:
@@ -115,12 +116,16 @@ class Stages:
     def _tidy(self) -> Iterable[Job]:
         def check_each() -> Iterable[Job]:
             for path in files("*.cpp", "models", "src"):
-                yield Job("tidy", path, [*GIVING_WAY, "clang-tidy", "--quiet", "-p", "build-clang", path], 5)
+                yield Job("tidy", path, [*GIVING_WAY, "clang-tidy", "--quiet", "-p", "build-tidy", path], 5)
 
         # It needs the compiler's commands and the generated headers, but nothing compiled.
-        protoc = ["protoc", "-Isrc", "--cpp_out=build-clang/src", *files("*.proto", "src")]
+        protoc = ["protoc", "-Isrc", "--cpp_out=build-tidy/src", *files("*.proto", "src")]
         headers = Job("tidy", "the generated headers", protoc, 3000, then=check_each)
-        return [Job("tidy", "the commands", ["cmake", "--preset", "clang"], 3000, then=lambda: [headers])]
+        configure = ["cmake", "--preset", "clang", "-B", "build-tidy", "-DHALO_UNITY=OFF"]
+        return [Job("tidy", "the commands", configure, 3000, then=lambda: [headers])]
+
+    def _clang(self) -> Iterable[Job]:
+        return [self._build("clang", ["halo", "test_models"], 450, lambda: [self._smoke("clang")])]
 
     def _asan(self) -> Iterable[Job]:
         # These repeat other schedules with bounded saves, which simulation.streamed_saves has too.

@@ -15,7 +15,7 @@
 namespace halo {
 namespace {
 
-constexpr int most_sub_steps = 10000;
+constexpr int most_substance_sub_steps = 10000;
 constexpr double largest_value = 1e100;  // the solver sums products of two
 constexpr double tightest_tolerance = 1e-9, loosest_tolerance = 0.1;
 
@@ -35,8 +35,8 @@ void check_settings(const World& world, const SubstanceSettings& settings) {
   require(usable(settings.time_step) && usable(1 / settings.time_step), settings,
           "time_step must be from 1e-100 to 1e100");
   require(settings.every >= 1, settings, "every must be at least 1");
-  require(settings.sub_steps >= 0 && settings.sub_steps <= most_sub_steps, settings,
-          fmt::format("sub_steps must be from 1 to {}, or 0 to have them chosen", most_sub_steps));
+  require(settings.sub_steps >= 0 && settings.sub_steps <= most_substance_sub_steps, settings,
+          fmt::format("sub_steps must be from 1 to {}, or 0 to have them chosen", most_substance_sub_steps));
   require(settings.tolerance >= tightest_tolerance && settings.tolerance <= loosest_tolerance, settings,
           fmt::format("tolerance must be from {} to {}", tightest_tolerance, loosest_tolerance));
   require(usable(settings.wall_value), settings, "wall_value must be from 0 to 1e100");
@@ -132,7 +132,7 @@ int choose_sub_steps(const World& world, const SubstanceRule& rule) {
     const Reaction& reaction = world.reactions[yield.reaction];
     if (yield.units < 0 && reaction.reactants.size() == 1) taken += reaction.rate * rule.handle.advance_time;
   }
-  require(2 * taken <= most_sub_steps, settings,
+  require(2 * taken <= most_substance_sub_steps, settings,
           fmt::format("its reactions are unstable unless a step has more than {} sub-steps; lower their "
                       "rates, or time_step",
                       std::floor(taken)));

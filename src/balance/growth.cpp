@@ -15,7 +15,7 @@ constexpr double most_growth = 1.4;
 /// Of what regions gain. If others lose more, the agents are only moving.
 constexpr double most_loss = 0.25;
 /// Of the rate where agents are added, over the whole population's. Growth that is everywhere leads nowhere.
-constexpr double least_contrast = 2;
+constexpr double least_growth_contrast = 2;
 
 /// The share that is added in so many steps.
 double more(double rate, double steps) {
@@ -52,7 +52,7 @@ double Growth::foreseeable_steps() const {
   }
   if (gained == 0 || lost > most_loss * gained) return 0;
   const double rate = rates / gained;
-  return rate >= least_contrast * gained / agents ? most_growth / rate : 0;
+  return rate >= least_growth_contrast * gained / agents ? most_growth / rate : 0;
 }
 
 Loads Growth::forecast(double work_steps, double byte_steps) const {

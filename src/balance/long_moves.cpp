@@ -20,7 +20,7 @@ constexpr double tolerance = 0.15;
 /// Of what the planned layout loses now.
 constexpr double share_to_beat = 0.7;
 /// Of its share, for a node that is about to be relocated.
-constexpr double sliver = 1e-3;
+constexpr double sliver_share = 1e-3;
 
 /// Gives each branch as many nodes as its load calls for, so that few cuts need to shift.
 class Apportioner {
@@ -68,7 +68,8 @@ Layout making_way(const Layout& planned, Claims claims, const Claims& relocated,
   for (size_t index = 0; index < claims.size(); ++index) {
     if (claims[index].empty()) continue;
     Claim& claim = claims[index][0];
-    if (relocated[index].empty()) claim = {claim.node, sliver * claim.weight, sliver * claim.most_bytes};
+    if (relocated[index].empty())
+      claim = {claim.node, sliver_share * claim.weight, sliver_share * claim.most_bytes};
     for (size_t guest = 1; guest < relocated[index].size(); ++guest) {
       claim.weight += relocated[index][guest].weight;
       claim.most_bytes += relocated[index][guest].most_bytes;

@@ -9,7 +9,7 @@ namespace halo {
 namespace {
 
 /// Frames come and go in each step, so their pages are not returned each time.
-constexpr size_t most_idle_bytes = size_t{16} << 20;
+constexpr size_t most_idle_arena_bytes = size_t{16} << 20;
 
 }  // namespace
 
@@ -21,7 +21,7 @@ auto Arenas::Arena::with_heap(const auto& change) {
 }
 
 void Arenas::Arena::return_idle_pages() {
-  if (most_taken - heap.taken_bytes() <= std::max(most_idle_bytes, most_taken / 16)) return;
+  if (most_taken - heap.taken_bytes() <= std::max(most_idle_arena_bytes, most_taken / 16)) return;
   most_taken = 0;
   for (const auto& [start, bytes] : heap.holes()) {
     const size_t skipped = -reinterpret_cast<uintptr_t>(start) % page_bytes;

@@ -16,7 +16,7 @@ namespace {
 constexpr size_t most_lines = 4;
 
 /// The lines found so far, innermost first. Recursion adds each only once.
-class Lines {
+class LineList {
  public:
   void add(const char* file, uint64_t number) {
     if (file == nullptr || number == 0 || !is_users(file)) return;
@@ -46,7 +46,7 @@ uint64_t number_in(Dwarf_Die& entry, unsigned name) {
 }
 
 /// Adds the places from which the code at `address` was inlined into `scope`.
-void add_inlined_calls(Dwarf_Die& scope, Dwarf_Addr address, Dwarf_Files* files, Lines& lines) {
+void add_inlined_calls(Dwarf_Die& scope, Dwarf_Addr address, Dwarf_Files* files, LineList& lines) {
   Dwarf_Die inner;
   for (int end = dwarf_child(&scope, &inner); end == 0; end = dwarf_siblingof(&inner, &inner)) {
     const bool has_code =
@@ -59,7 +59,7 @@ void add_inlined_calls(Dwarf_Die& scope, Dwarf_Addr address, Dwarf_Files* files,
   }
 }
 
-void add_lines_at(Dwarf* plugin, Dwarf_Addr address, Lines& lines) {
+void add_lines_at(Dwarf* plugin, Dwarf_Addr address, LineList& lines) {
   Dwarf_Die unit;
   for (Dwarf_CU* at = nullptr; dwarf_get_units(plugin, at, &at, nullptr, nullptr, &unit, nullptr) == 0;) {
     Dwarf_Files* files = nullptr;
@@ -80,7 +80,7 @@ bool is_plugin(const char* name) {
 }  // namespace
 
 std::string source_lines_of(const CallStack& stack) {
-  Lines lines;
+  LineList lines;
   for (const uintptr_t address : stack.addresses()) {
     Dl_info object;
     // NOLINTNEXTLINE(performance-no-int-to-ptr): it is only looked up

@@ -49,7 +49,7 @@ std::optional<Marker> marker_in(std::string_view line) {
                 .enters = line.substr(close + 1).starts_with(" 1")};
 }
 
-std::vector<std::string> lines_of(std::string_view text) {
+std::vector<std::string> text_lines(std::string_view text) {
   std::vector<std::string> lines;
   std::istringstream stream{std::string(text)};
   for (std::string line; std::getline(stream, line);) lines.push_back(std::move(line));
@@ -68,7 +68,7 @@ std::string probe(const std::string& command, const std::string& options) {
 std::vector<fs::path> search_folders(const std::string& command) {
   std::vector<fs::path> folders;
   bool in_list = false;
-  for (const std::string& line : lines_of(probe(command, "-v -o /dev/null"))) {
+  for (const std::string& line : text_lines(probe(command, "-v -o /dev/null"))) {
     in_list = line.ends_with("search starts here:") || (in_list && line.starts_with(" "));
     if (in_list && line.starts_with(" ")) folders.emplace_back(line.substr(1));
   }
@@ -109,7 +109,7 @@ void add_command_line(const std::string& command, const std::set<fs::path>& file
   static const std::regex directive(R"(#(define|undef) (\w+)(\([^)]*\))? ?)");
   std::map<std::string, std::string> macros;
   std::string file;
-  for (const std::string& line : lines_of(probe(command, "-dD"))) {
+  for (const std::string& line : text_lines(probe(command, "-dD"))) {
     std::smatch parts;
     if (const std::optional<Marker> marker = marker_in(line)) {
       const fs::path path = absolute_without_dots(marker->file);
@@ -175,7 +175,7 @@ stored::Source read_source(const std::string& command, const fs::path& file, Byt
   std::set<fs::path> own{unit.path()};
   add_file(unit.path(), unit.path(), source);
   std::map<fs::path, bool> is_system_folder;
-  for (const std::string& line : lines_of(text_of(text))) {
+  for (const std::string& line : text_lines(text_of(text))) {
     const std::optional<Marker> marker = marker_in(line);
     if (!marker || !marker->enters || marker->file.starts_with('<')) continue;
     const fs::path path = absolute_without_dots(marker->file);

@@ -8,7 +8,7 @@
 namespace halo {
 namespace {
 
-constexpr int32_t cells_per_plane = 6144, fewest_rows = 24;
+constexpr int32_t cells_per_plane = 6144, fewest_rows_to_smooth = 24;
 
 /// Some planes of a strip, with a ghost cell on each side. A plane takes the place of the one `depth` before.
 /// In each row, the cell at low[0] starts a cache line.
@@ -200,7 +200,7 @@ Voxel cuts_for(const VoxelRange& range, size_t most_threads) {
   const auto length = [&](size_t axis) { return range.high[axis] - range.low[axis]; };
   const auto threads =
       static_cast<int32_t>(std::clamp<size_t>(range.count() / Processors::least_task_cells, 1, most_threads));
-  const int32_t rows = std::max(fewest_rows, cells_per_plane / length(0));
+  const int32_t rows = std::max(fewest_rows_to_smooth, cells_per_plane / length(0));
   const int32_t fewest = (length(1) + rows - 1) / rows;
   Voxel best{};
   double least_cells = INFINITY;

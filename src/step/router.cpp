@@ -6,7 +6,7 @@ namespace halo {
 namespace {
 
 /// Of room in each table of rows that are held back.
-constexpr size_t most_kept_bytes = size_t{64} << 10;
+constexpr size_t most_kept_route_bytes = size_t{64} << 10;
 
 }  // namespace
 
@@ -44,7 +44,7 @@ void Router::flush() {
   const auto move = [](Bytes& rows, Bytes& to) {
     to.append(rows);
     rows.clear();
-    if (rows.capacity() > most_kept_bytes) rows = {};
+    if (rows.capacity() > most_kept_route_bytes) rows = {};
   };
   for (size_t place = 0; place < held_blocks_.size(); ++place) {
     Arrivals& held = held_[place];

@@ -97,7 +97,7 @@ void submit(const SubmitOptions& given) {
   if (options.watch) connection.follow({.run = run.run()}, &run.definition());
 }
 
-struct RunOptions {
+struct ChosenRunOptions {
   ClusterOptions cluster;
   uint64_t run = 0;
   uint64_t from_step = 0;
@@ -121,7 +121,8 @@ struct Told {
   }
 };
 
-void watch_at_rest(const RunOptions& options, Told told, const RunDefinition* asked, Reporter& reporter) {
+void watch_at_rest(const ChosenRunOptions& options, Told told, const RunDefinition* asked,
+                   Reporter& reporter) {
   const std::shared_ptr<SavedRun> run = OpenedRun({.place = options.cluster, .run = options.run}).saved();
   reporter.expect(run->definition());
   run->for_each_announcement([&](const Announcement& news) {
@@ -134,7 +135,7 @@ void watch_at_rest(const RunOptions& options, Told told, const RunDefinition* as
   reporter.ended(status);
 }
 
-void watch_until(RunOptions options, const RunDefinition* asked) {
+void watch_until(ChosenRunOptions options, const RunDefinition* asked) {
   Reporter reporter(options.json, /*timed=*/false);
   Told told;
   try {
@@ -153,9 +154,9 @@ void watch_until(RunOptions options, const RunDefinition* asked) {
   }
 }
 
-void watch(const RunOptions& options) { watch_until(options, nullptr); }
+void watch(const ChosenRunOptions& options) { watch_until(options, nullptr); }
 
-void stop(const RunOptions& options) {
+void stop(const ChosenRunOptions& options) {
   Reporter reporter(options.json);
   try {
     Connection connection(options.cluster, reporter);
@@ -169,7 +170,7 @@ void stop(const RunOptions& options) {
   }
 }
 
-void forget(const RunOptions& options) {
+void forget(const ChosenRunOptions& options) {
   Reporter reporter(false);
   Connection(options.cluster, reporter).ask<ClusterStatus>([&](Client& client, auto done) {
     client.forget(options.run, done);
@@ -212,7 +213,7 @@ void add_submit(CLI::App& app) {
   add_json_flag(command, options.json);
 }
 
-void add_run_choice(CLI::App& command, RunOptions& options) {
+void add_run_choice(CLI::App& command, ChosenRunOptions& options) {
   options.cluster.add_to(command, /*positional=*/true);
   add_number(command, "--run", options.run, "Which run (default: the latest)", 1);
   add_json_flag(command, options.json);

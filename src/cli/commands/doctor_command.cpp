@@ -25,7 +25,7 @@ constexpr double slow_sync_seconds = 0.25;
 constexpr auto cluster_patience = std::chrono::seconds(10);
 constexpr timeval connect_patience{.tv_sec = 3};
 
-struct Options {
+struct DoctorOptions {
   std::string cluster_file, data_folder, name;
   Address address;
 };
@@ -161,7 +161,7 @@ int try_socket(const Address& address, int (*action)(int, const sockaddr*, sockl
   return error == EINPROGRESS ? ETIMEDOUT : error;
 }
 
-Finding check_own_ports(const ClusterFile& cluster, const Options& options) {
+Finding check_own_ports(const ClusterFile& cluster, const DoctorOptions& options) {
   if (FolderLock::is_held(options.data_folder)) return {"a node is running in " + options.data_folder};
   const Address own = options.address.empty() ? own_address(cluster) : options.address;
   if (const fs::path folder = folder_of_node(options.data_folder, options.name.empty() ? own : options.name);
@@ -203,7 +203,7 @@ Finding check_cluster(const ClusterFile& file) {
   return {facts};
 }
 
-void examine_cluster(const Options& options, Examination& examination) {
+void examine_cluster(const DoctorOptions& options, Examination& examination) {
   ClusterFile cluster;
   const auto read = [&] {
     cluster = read_cluster_file(options.cluster_file);
@@ -228,7 +228,7 @@ void examine_cluster(const Options& options, Examination& examination) {
   if (has_keys && is_up) examination.check("cluster", [&] { return check_cluster(cluster); });
 }
 
-void examine(const Options& options) {
+void examine(const DoctorOptions& options) {
   Examination examination;
   examination.check("machine", check_machine);
   examination.check("files", check_open_files);

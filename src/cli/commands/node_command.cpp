@@ -33,7 +33,7 @@ namespace {
 /// Of a node that ends because its folder has gone. halo-node.service does not start it again.
 constexpr int exit_without_folder = 3;
 
-struct Options {
+struct NodeCommandOptions {
   std::string cluster_file, data_folder;
   Address address;
   std::vector<Address> via;
@@ -59,7 +59,7 @@ NodeOptions with_defaults(NodeOptions options) {
 }
 
 /// A machine often knows its own name as a loopback address, so a name is not bound as it resolves.
-std::string host_to_bind(const Options& options, const Address& address) {
+std::string host_to_bind(const NodeCommandOptions& options, const Address& address) {
   if (!options.listen_host.empty()) return options.listen_host;
   const std::string host = host_of(address);
   if (host == "localhost") return "127.0.0.1";
@@ -114,7 +114,7 @@ void require_utf8(const std::string& name, const char* option) {
     throw BadInput(fmt::format("'{}' is not UTF-8: give another {}", to_utf8(name), option));
 }
 
-[[noreturn]] void run_node(const Options& options) {
+[[noreturn]] void run_node(const NodeCommandOptions& options) {
   require_utf8(options.node.name, "--name");
   require_utf8(options.node.machine, "--machine");
   require_utf8(options.node.rack, "--rack");

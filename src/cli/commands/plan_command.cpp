@@ -28,7 +28,7 @@ constexpr double fullest_region = 1.2;
 /// The last saved step stays until the next is whole.
 constexpr double saves_in_passing = 2;
 
-struct Options {
+struct PlanOptions {
   ModelOptions model;
   uint64_t seed = 1, agents = 0, memory_limit_bytes = 0, machines = 0, copies = 2, kept = 0;
   bool json = false;
@@ -96,7 +96,7 @@ struct Plan {
   double fewest_machines = 0, machines = 0, disk_bytes_per_machine = 0;
 };
 
-Plan make_plan(const Model& model, const Options& options, uint64_t node_memory_bytes) {
+Plan make_plan(const Model& model, const PlanOptions& options, uint64_t node_memory_bytes) {
   const State first = first_state(model, options.seed);
   Plan plan{first.agents, grown_to(first, static_cast<double>(options.agents), model.world)};
   const auto copies = static_cast<double>(options.copies);
@@ -123,7 +123,7 @@ void print_json(const Plan& plan) {
   fmt::print("{}\n", figures.dump());
 }
 
-void print_sentences(const Plan& plan, const Options& options, uint64_t node_memory_bytes) {
+void print_sentences(const Plan& plan, const PlanOptions& options, uint64_t node_memory_bytes) {
   fmt::print("Agents at the start   {:.0f}\n", plan.first_agents);
   fmt::print("Agents planned for    {:.0f}{}\n", plan.state.agents,
              options.agents == 0 ? "; if the model grows, give its peak with --agents" : "");
@@ -136,7 +136,7 @@ void print_sentences(const Plan& plan, const Options& options, uint64_t node_mem
   fmt::print("Disk on each          {} at most\n", bytes_text(plan.disk_bytes_per_machine));
 }
 
-void plan(const Options& options) {
+void plan(const PlanOptions& options) {
   Reporter reporter(false);
   const ModelPtr model = load_model(options.model.build(reporter).plugin, options.model.settings());
   const uint64_t node_memory_bytes =

@@ -18,7 +18,7 @@ namespace {
 
 constexpr size_t shortest_token = 16;
 
-struct Options {
+struct ServeOptions {
   ClusterOptions source{.timeout_s = 10};
   std::string host = "127.0.0.1";
   uint16_t port = 7480;
@@ -36,7 +36,7 @@ void check_source(const std::filesystem::path& path) {
   }
 }
 
-std::string choose_token(const Options& options) {
+std::string choose_token(const ServeOptions& options) {
   if (options.token_file.empty()) return web::random_token();
   std::string token;
   std::ifstream(options.token_file) >> token;
@@ -55,7 +55,7 @@ std::string page_address(std::string host, int port, const std::string& token) {
   return fmt::format("http://{}:{}/#token={}", host, port, token);
 }
 
-void serve(const Options& options) {
+void serve(const ServeOptions& options) {
   check_source(options.source.cluster);
   const std::string token = choose_token(options);
   std::signal(SIGPIPE, SIG_IGN);

@@ -27,7 +27,7 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
-constexpr timespec check_interval{.tv_nsec = 100'000'000};
+constexpr timespec signal_wait{.tv_nsec = 100'000'000};
 constexpr Duration restart_delay = 1s;
 /// All machines ask one file server, and only once the end is near.
 constexpr Duration lock_check_interval = 500ms;
@@ -35,7 +35,7 @@ constexpr Duration lock_check_interval = 500ms;
 constexpr Duration turn = 3s;
 constexpr int exit_bad_input = 2;
 
-struct Options {
+struct JobNodeOptions {
   std::string folder, scratch, machine, interface;
   NodeResources resources;
 };
@@ -114,7 +114,7 @@ void keep_node_running(const JobFolder& folder, const std::vector<std::string>& 
         node.emplace(command, "/dev/null", ChildProcess::Environment::inherited);
       }
     }
-    if (sigtimedwait(&signals, nullptr, &check_interval) > 0) check_lock_at = Clock::now();
+    if (sigtimedwait(&signals, nullptr, &signal_wait) > 0) check_lock_at = Clock::now();
     if (!check_lock_at && Clock::now() >= rota.next) {
       if (!FolderLock::is_held(folder.path)) Allocation::requeue_if_first_machine_is_lost(folder.path);
       rota.next = Clock::now() + rota.period;
@@ -125,7 +125,7 @@ void keep_node_running(const JobFolder& folder, const std::vector<std::string>& 
   }
 }
 
-void be_task(const Options& options) {
+void be_task(const JobNodeOptions& options) {
   const JobFolder folder{fs::absolute(options.folder)};
   const std::string machine =
       options.machine.empty() ? Allocation::own_machine(folder.path) : options.machine;

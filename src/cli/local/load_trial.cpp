@@ -26,8 +26,8 @@ constexpr Duration look_period = std::chrono::milliseconds(2);
 [[noreturn]] void end_survivably(int = 0) { _exit(survivable); }
 
 /// As on a node, only `exit` on the loading thread is noticed.
-struct ExitTrap {
-  ~ExitTrap() { end_survivably(); }
+struct TrialExitTrap {
+  ~TrialExitTrap() { end_survivably(); }
 };
 
 }  // namespace
@@ -50,7 +50,7 @@ void try_load_apart(ByteView plugin, const Settings& settings, Duration time, ui
 
 void be_load_trial(std::span<char*> arguments) {
   if (arguments.size() % 2 != 1) throw BadInput(fmt::format("{} is for halo's own use", trial_option));
-  [[maybe_unused]] thread_local const ExitTrap trap;
+  [[maybe_unused]] thread_local const TrialExitTrap trap;
   ensure_signal_stack();
   struct sigaction action {};
   action.sa_handler = end_survivably;

@@ -8,7 +8,7 @@
 namespace halo {
 namespace {
 
-constexpr Duration scan_period = 20s;
+constexpr Duration entry_scan_period = 20s;
 constexpr Duration pause_after_failure = 500ms;
 
 std::optional<Entry> decode_file(const std::string& path, const Bytes& bytes) {
@@ -133,7 +133,7 @@ void EntryStore::scan() {
     const auto checked = [this, error, left = std::make_shared<size_t>(paths.size() + 1)] {
       if (--*left != 0) return;
       if (!error && !std::exchange(listed_, true) && loaded_) ++version_;
-      loop_.after(listed_ ? scan_period : pause_after_failure, lifetime_.guard([this] { scan(); }));
+      loop_.after(listed_ ? entry_scan_period : pause_after_failure, lifetime_.guard([this] { scan(); }));
       write_next();
       if (!std::exchange(loaded_, true)) changed_();
     };

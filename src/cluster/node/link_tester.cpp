@@ -3,7 +3,7 @@
 namespace halo {
 namespace {
 
-constexpr Duration probe_period = 2s;
+constexpr Duration test_probe_period = 2s;
 constexpr Duration time_to_answer = 4s;
 /// A probe may need a new connection, whose handshake takes the loop's time.
 constexpr size_t most_probes_in_a_tick = 32;
@@ -41,7 +41,7 @@ void LinkTester::tick() {
     if (!peer.first_probed) peer.first_probed = now;
     if (now - *peer.first_probed >= time_to_answer) peer.unreached = true;
     if (now < peer.next_probe) continue;
-    peer.next_probe = now + probe_period;
+    peer.next_probe = now + test_probe_period;
     wire::Probe probe;
     wire::pad(probe);
     wire::send(services_.network, address, std::move(probe));

@@ -14,7 +14,7 @@
 namespace halo {
 namespace {
 
-constexpr uint64_t batch_bytes = uint64_t{4} << 20;
+constexpr uint64_t row_batch_bytes = uint64_t{4} << 20;
 constexpr size_t most_text_bytes = 256;
 constexpr uint64_t most_provenance_bytes = uint64_t{256} << 20;
 
@@ -259,7 +259,7 @@ class Hdf5Reader {
 
   void read_rows(Input& input, const Take& take) {
     const Table& table = *input.table;
-    const uint64_t count = std::min(input.rows - input.next, batch_bytes / table.row_bytes + 1);
+    const uint64_t count = std::min(input.rows - input.next, row_batch_bytes / table.row_bytes + 1);
     const Spelling spelling{.has_numbered_id = input.numbered,
                             .has_row_number = input.numbered && input.has_index};
     Batch batch{table, input.next, {}, std::vector(count, spelling)};

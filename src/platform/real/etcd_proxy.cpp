@@ -20,7 +20,7 @@ using Clock = std::chrono::steady_clock;
 using Local = asio::local::stream_protocol;
 
 constexpr Duration client_timeout = 30s;
-constexpr Duration wait_after_error = 100ms;
+constexpr Duration proxy_wait_after_error = 100ms;
 
 /// Sockets are named through descriptors, since their own paths may be too long, or may go.
 Descriptor pin(const std::filesystem::path& path) {
@@ -140,7 +140,7 @@ class Exit {
   void accept() {
     acceptor_.async_accept(lifetime_.guard([this](SocketError error, Local::socket member) {
       if (!error) call(std::move(member));
-      pause_.expires_after(error ? wait_after_error : Duration{});
+      pause_.expires_after(error ? proxy_wait_after_error : Duration{});
       pause_.async_wait(lifetime_.guard([this](SocketError) { accept(); }));
     }));
   }

@@ -70,7 +70,7 @@ const char* beegfs_locks(const Mount& /*mount*/) {
   return "";
 }
 
-struct Kind {
+struct FileSystemKind {
   const char* name;
   uint32_t magic;         ///< as statfs gives it; 0 for one that only `type` tells from others
   std::string_view type;  ///< as the list of mounts gives it
@@ -79,30 +79,30 @@ struct Kind {
 };
 
 constexpr std::array kinds = {
-    Kind{"tmpfs", TMPFS_MAGIC, "tmpfs", Medium::memory},
-    Kind{"ramfs", RAMFS_MAGIC, "ramfs", Medium::memory},
-    Kind{"NFS", NFS_SUPER_MAGIC, "nfs", Medium::shared, nfs_locks},
-    Kind{"SMB", CIFS_SUPER_MAGIC, "cifs", Medium::shared, smb_locks},
-    Kind{"SMB", SMB2_SUPER_MAGIC, "smb3", Medium::shared, smb_locks},
-    Kind{"Lustre", 0x0BD00BD0, "lustre", Medium::shared, lustre_locks},
-    Kind{"GPFS", 0x47504653, "gpfs"},
-    Kind{"BeeGFS", 0x19830326, "beegfs", Medium::shared, beegfs_locks},
-    Kind{"CephFS", CEPH_SUPER_MAGIC, "ceph"},
-    Kind{"CephFS", 0, "fuse.ceph-fuse"},
-    Kind{"GlusterFS", 0, "fuse.glusterfs"},
-    Kind{"JuiceFS", 0, "fuse.juicefs"},
-    Kind{"PanFS", 0xAAD7AAEA, "panfs"},
-    Kind{"WekaFS", 0, "wekafs"},
-    Kind{"DVS", 0, "dvs"},
-    Kind{"AFS", AFS_SUPER_MAGIC, "afs"},
-    Kind{"OCFS2", OCFS2_SUPER_MAGIC, "ocfs2"},
-    Kind{"GFS2", 0x01161970, "gfs2", Medium::shared, gfs2_locks},
-    Kind{"OrangeFS", 0, "pvfs2", Medium::shared, never_locks},
-    Kind{"DAOS", 0, "fuse.daos", Medium::shared, never_locks},
-    Kind{"SSHFS", 0, "fuse.sshfs", Medium::shared, never_locks},
-    Kind{"s3fs", 0, "fuse.s3fs", Medium::shared, never_locks},
-    Kind{"rclone", 0, "fuse.rclone", Medium::shared, never_locks},
-    Kind{"gcsfuse", 0, "fuse.gcsfuse", Medium::shared, never_locks},
+    FileSystemKind{"tmpfs", TMPFS_MAGIC, "tmpfs", Medium::memory},
+    FileSystemKind{"ramfs", RAMFS_MAGIC, "ramfs", Medium::memory},
+    FileSystemKind{"NFS", NFS_SUPER_MAGIC, "nfs", Medium::shared, nfs_locks},
+    FileSystemKind{"SMB", CIFS_SUPER_MAGIC, "cifs", Medium::shared, smb_locks},
+    FileSystemKind{"SMB", SMB2_SUPER_MAGIC, "smb3", Medium::shared, smb_locks},
+    FileSystemKind{"Lustre", 0x0BD00BD0, "lustre", Medium::shared, lustre_locks},
+    FileSystemKind{"GPFS", 0x47504653, "gpfs"},
+    FileSystemKind{"BeeGFS", 0x19830326, "beegfs", Medium::shared, beegfs_locks},
+    FileSystemKind{"CephFS", CEPH_SUPER_MAGIC, "ceph"},
+    FileSystemKind{"CephFS", 0, "fuse.ceph-fuse"},
+    FileSystemKind{"GlusterFS", 0, "fuse.glusterfs"},
+    FileSystemKind{"JuiceFS", 0, "fuse.juicefs"},
+    FileSystemKind{"PanFS", 0xAAD7AAEA, "panfs"},
+    FileSystemKind{"WekaFS", 0, "wekafs"},
+    FileSystemKind{"DVS", 0, "dvs"},
+    FileSystemKind{"AFS", AFS_SUPER_MAGIC, "afs"},
+    FileSystemKind{"OCFS2", OCFS2_SUPER_MAGIC, "ocfs2"},
+    FileSystemKind{"GFS2", 0x01161970, "gfs2", Medium::shared, gfs2_locks},
+    FileSystemKind{"OrangeFS", 0, "pvfs2", Medium::shared, never_locks},
+    FileSystemKind{"DAOS", 0, "fuse.daos", Medium::shared, never_locks},
+    FileSystemKind{"SSHFS", 0, "fuse.sshfs", Medium::shared, never_locks},
+    FileSystemKind{"s3fs", 0, "fuse.s3fs", Medium::shared, never_locks},
+    FileSystemKind{"rclone", 0, "fuse.rclone", Medium::shared, never_locks},
+    FileSystemKind{"gcsfuse", 0, "fuse.gcsfuse", Medium::shared, never_locks},
 };
 
 }  // namespace
@@ -117,8 +117,8 @@ FileSystem file_system_of(const fs::path& path) {
   const Mount mount = mount_of(nearest);
   const auto magic = static_cast<uint32_t>(system.f_type);
   const auto* kind = std::ranges::find_if(
-      kinds, [&](const Kind& known) { return known.magic != 0 && known.magic == magic; });
-  if (kind == kinds.end()) kind = std::ranges::find(kinds, mount.type, &Kind::type);
+      kinds, [&](const FileSystemKind& known) { return known.magic != 0 && known.magic == magic; });
+  if (kind == kinds.end()) kind = std::ranges::find(kinds, mount.type, &FileSystemKind::type);
   if (kind == kinds.end()) return {};
   return {kind->medium, kind->name, kind->locks(mount)};
 }

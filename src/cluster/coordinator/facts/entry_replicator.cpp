@@ -10,7 +10,7 @@ namespace {
 constexpr Duration patience = 5s;
 constexpr Duration resend_period = 2s;
 /// A node that restarts again and again keeps the roster from settling.
-constexpr Duration longest_gathering = 10s;
+constexpr Duration longest_wait_for_entries = 10s;
 
 const wire::EntryList::Item* item_of(const Member& member, uint64_t run) {
   const auto& items = member.entries.items();
@@ -97,7 +97,7 @@ void EntryReplicator::advance() {
   if (clock_.now() >= chase_at_) chase_laggards();
   if (!awaited_.empty()) return;
   // The coordinator before this one may have died between a commit and the wait for the members.
-  if (has_waited_ || roster_.settled() || clock_.now() > longest_gathering) {
+  if (has_waited_ || roster_.settled() || clock_.now() > longest_wait_for_entries) {
     for (auto& [run, target] : targets_) {
       const uint64_t progress = target.entry.head().progress();
       if (run != forgotten_list && target.durable_progress != progress && has_enough_copies(target, true) &&
