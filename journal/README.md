@@ -262,6 +262,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [f1-late-followers.md](f1-late-followers.md) | A new coordinator began without nodes that still trusted the old one |
 | [f2-false-advice.md](f2-false-advice.md) | Clients advised `recover` for sound machines |
 | [f3-padding.md](f3-padding.md) | Padding from a rule's stack |
+| [padding-alone.md](padding-alone.md) | Zeroing only the padding, at offsets that the compiler finds |
 | [f4-stolen-ports.md](f4-stolen-ports.md) | Local runs took each other's ports |
 | [f5-two-unsteady-tests.md](f5-two-unsteady-tests.md) | Two more tests that failed now and then |
 | [f6-a-schedule-over-its-processor-time.md](f6-a-schedule-over-its-processor-time.md) | A schedule passes its processor time under the sanitizers |

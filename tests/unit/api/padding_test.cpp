@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "halo/detail/padding.hpp"
 #include "model/load.hpp"
 #include "reference/reference.hpp"
 
@@ -35,6 +36,52 @@ TEST(Padding, IsZeroInFoundersChildrenAssignedAgentsAndLetters) {
     EXPECT_EQ(in_letters, 0) << "in state " << step;
     EXPECT_EQ(state.kinds[0].records[4], std::byte{0x41}) << "a field must be kept";
   }
+}
+
+struct Blank {
+  HALO_PRIVATE()
+};
+
+struct Ragged {
+  double wide = 0;
+  uint8_t narrow = 0;
+  HALO_PRIVATE(narrow, wide)
+};
+
+struct Nested {
+  bool first = false;
+  std::array<std::array<Ragged, 3>, 500> many{};
+  Blank blank;
+  std::array<Blank, 2> blanks;
+  alignas(8) uint16_t aligned = 0;
+  std::array<float, 100'000> plain{};
+  Ragged last;
+  HALO_PRIVATE(last, plain, first, blanks, many, aligned, blank)
+};
+
+/// `tucked` lies in the padding of `part`.
+struct Overlapping {
+  [[no_unique_address]] Blank blank;
+  [[no_unique_address]] Ragged part;
+  uint16_t tucked = 0;
+  HALO_PRIVATE(tucked, part, blank)
+};
+static_assert(sizeof(Overlapping) == sizeof(Ragged));
+
+template <class Record>
+void expect_zeros_in_the_padding_alone() {
+  std::vector<std::byte> record(sizeof(Record), std::byte{255}), expected(sizeof(Record));
+  for (const detail::Field& field : detail::schema_of<Record>("").fields)
+    std::fill_n(&expected[field.offset], field.bytes, std::byte{255});
+  detail::zero_padding<Record>(record.data());
+  EXPECT_EQ(record, expected);
+}
+
+TEST(Padding, IsZeroedAndNoFieldIsWhateverTheLayout) {
+  expect_zeros_in_the_padding_alone<Blank>();
+  expect_zeros_in_the_padding_alone<Ragged>();
+  expect_zeros_in_the_padding_alone<Nested>();
+  expect_zeros_in_the_padding_alone<Overlapping>();
 }
 
 }  // namespace

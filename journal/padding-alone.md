@@ -1,0 +1,26 @@
+# Zeroing only the padding
+
+## The problem
+
+[The first cure for dirty padding](f3-padding.md) copied a record's fields into zeroed bytes after each rule, and copied those back. A segment of `cortex`
+has 6 bytes of padding in 208. Counting instructions showed 108 for that, of about 560 for the whole rule.
+
+## The options
+
+| | Stores for a segment | A large array of padded parts | |
+| --- | --- | --- | --- |
+| Copy the record out and back | All of it, three times | The same | What there was |
+| A table of the padding's bytes, made when the plug-in loads | 6, each after a load | A load and a store for each byte, and a table of 4 bytes for each | 1.12, 1.13 and 1.13 times as fast in a trial on `cortex`. It can lose to the copies where a record is mostly padding |
+| `__builtin_clear_padding` | | | clang++ 14 lacks it |
+| Each part zeroes its own gaps | 2 | A loop | **Wrong:** with `[[no_unique_address]]` the next field may lie in the padding at a part's end |
+| **Gaps found by the compiler, with parts flattened, and a loop for each array of parts** | 2, at constant offsets | A store or two for each gap | Chosen |
+
+A constant expression may not subtract the addresses of a field and its record. It may compare an address with those of a byte array in the same union, which
+both compilers accept. The walk goes from field to field, so an array of a million floats costs no more to compile than one float.
+
+We first meant to collect the fields' addresses. A bit-field arrives as a temporary, whose address would dangle, and the message that refuses bit-fields would
+have given way to a compiler's error. So addresses are compared where they are visited.
+
+Founders, children and letters are now copied whole and then zeroed in the same way, so there is one mechanism.
+
+**Test.** `Padding.IsZeroedAndNoFieldIsWhateverTheLayout` compares the zeroed bytes with the schema's, for nested arrays, empty parts, `alignas` and a field in a part's padding.
