@@ -85,8 +85,6 @@ TEST(Load, NamesTheKeyOfABadSetting) {
   refuses({{"precision", "half"}}, "one of compact, double");
 }
 
-/// A save holds its plug-in. With another stamp, no earlier save or archive could be resumed, verified or
-/// exported.
 /// A change strands every plug-in that users have built, so it needs a line in the changelog.
 TEST(Load, TheAbiChangesOnlyOnPurpose) { EXPECT_EQ(detail::abi_stamp, 0x10b1d8c4U); }
 
