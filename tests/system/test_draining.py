@@ -3,6 +3,8 @@
 import contextlib
 import json
 
+import pytest
+
 from cluster import JUMPERS, PORT
 from harness import halo, wait_until
 
@@ -31,6 +33,7 @@ def witnesses(cluster):
     return [node for node in cluster.nodes if f"{node.host}:{PORT}" in latest]
 
 
+@pytest.mark.sample
 def test_two_of_four_are_drained_and_shut_down_with_no_rollback(make_cluster):
     cluster = make_cluster(4).begin()
     leavers = [cluster.role("coordinator"), cluster.role("keeper")]

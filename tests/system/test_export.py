@@ -54,6 +54,7 @@ def by_id(ids, values):
     }
 
 
+@pytest.mark.sample
 def test_vtk_reads_agents_lines_and_grids_at_each_step(tissue, tmp_path):
     export(tissue, tmp_path / "t.vtkhdf", "vtkhdf", "--all-steps")
     for index, step in enumerate([400, 500]):

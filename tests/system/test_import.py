@@ -15,6 +15,7 @@ def reference_with(file, scenario=SPHERES, code=0):
     return halo("reference", *scenario.arguments(), "--import", file, "--json", code=code)
 
 
+@pytest.mark.sample
 def test_csv_and_hdf5_give_the_run_and_the_reference_the_same_state(tmp_path, run_dir):
     positions = np.random.default_rng(1).uniform(0, 12, (9000, 3))
     with open(tmp_path / "cells.csv", "w", encoding="utf-8-sig", newline="") as file:

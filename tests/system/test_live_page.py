@@ -35,6 +35,7 @@ def finished(tmp_path_factory):
     return folder, run(SPHERES, folder, "--nodes=2", "--block-agents=200").done
 
 
+@pytest.mark.sample
 def test_the_page_follows_a_run_through_a_failure_to_its_end(run_dir, browser):
     with start_run(GROWING, run_dir, "--nodes=3", "--save-every=50") as job:
         job.wait_for("saved")

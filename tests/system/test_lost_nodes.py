@@ -20,6 +20,7 @@ ROLES = ["coordinator", *long("keeper", "worker")]
 
 
 @pytest.mark.parametrize("role", ROLES)
+@pytest.mark.sample
 def test_crashed_node_is_dropped_and_rejoins(make_cluster, role):
     cluster = make_cluster(5).begin(CORTEX)
     node = cluster.role(role)

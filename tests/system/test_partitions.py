@@ -26,6 +26,7 @@ def test_node_that_is_cut_off_is_dropped_and_rejoins(make_cluster, role, way):
 
 
 @pytest.mark.parametrize("role", ["coordinator", *long("keeper")])
+@pytest.mark.sample
 def test_broken_link_between_two_nodes_that_both_reach_etcd(make_cluster, role):
     cluster = make_cluster(5).begin(CORTEX)
     one, other = cluster.role(role), cluster.role("worker")

@@ -72,6 +72,7 @@ def rows(agents, chosen):
     return {name: values[chosen] for name, values in agents.items()}
 
 
+@pytest.mark.sample
 def test_saved_steps_are_the_references(cortex):
     expected = expected_steps(CORTEX, 40)
     assert list(cortex.saved_steps()) == expected

@@ -2,6 +2,8 @@
 
 import shutil
 
+import pytest
+
 from harness import Scenario, halo, plugin_for_tests, reference, run, start_run
 
 MEDLEY = Scenario(plugin_for_tests("medley"), steps=30)
@@ -14,6 +16,7 @@ def flip_a_bit(path):
     path.write_bytes(content)
 
 
+@pytest.mark.sample
 def test_verify_reads_every_copy_and_export_reads_around_damage(run_dir, tmp_path):
     done = run(SPHERES, run_dir, "--nodes", 3).done
     (event,) = halo("verify", run_dir, "--json").events("verified")

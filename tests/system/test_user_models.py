@@ -36,6 +36,7 @@ def digest_of(model, **options):
     return halo("reference", model, "--seed", 1, "--steps", 3, "--json", **options).done["digest"]
 
 
+@pytest.mark.sample
 def test_the_starter_runs_on_four_nodes(tmp_path, run_dir):
     halo("new", "my colony's", cwd=tmp_path)
     scenario = Scenario(tmp_path / "my colony's.cpp", 150)
