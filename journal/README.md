@@ -146,6 +146,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [calm-under-slow-nodes.md](calm-under-slow-nodes.md) | The balancer among slow nodes, and its strict tests |
 | [planted-bugs.md](planted-bugs.md) | Which check catches which bug, and which got away at first |
 | [bugs.md](bugs.md) | Every bug that a fault test or a simulation found: symptom, cause and fix |
+| [quick-ci.md](quick-ci.md) | All the tests in twenty minutes |
 
 ## One file for each bug
 

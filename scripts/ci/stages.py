@@ -14,6 +14,8 @@ ALL = ("format", "unit", "system", "clang", "tidy", "asan", "fuzz", "tsan")
 QUICK = ("format", "unit", "sample")
 TYPED = ("python/halosim", "scripts/ci")
 LONGEST_TEST_S = 1800
+# The unit tests that would end last if they began with the others, and their seconds in a release build.
+SLOW_SUITES = {"keeper.Schedules": 120, "solver.Solver/RandomWorlds": 15}
 # Tests of real processes keep to real time, so all other work gives way to them.
 GIVING_WAY = ("nice", "-n", "10")
 
@@ -75,7 +77,7 @@ class Stages:
                 stage,
                 test["name"],
                 [*GIVING_WAY, "timeout", "--foreground", str(LONGEST_TEST_S), *test["command"]],
-                slowness * properties.get("COST", 1),
+                slowness * properties.get("COST", SLOW_SUITES.get(test["name"].rpartition(".")[0], 1)),
                 properties.get("PROCESSORS", 1),
                 folder=properties["WORKING_DIRECTORY"],
             )
