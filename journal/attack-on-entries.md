@@ -134,7 +134,7 @@ While the last step's entry is on one disk, `halo status` shows a stopped run as
 
 ### What held
 
-| Attack, in `test_holder_attacks.py` and `test_storage_attacks.py` | |
+| Attack, in `test_lost_holders.py` and `test_replaced_saves.py` | |
 | --- | --- |
 | Three holders of a whole copy take 9 s for each entry. Just after a step is shown, the other two disks and all records are lost. Also with a new coordinator | Every step that was shown returned, with no recomputing. With `awaits_holders` switched off, both cases lose steps |
 | Eight coordinators in turn lose their power, record and entries, and leave their connections open | `status` never went back |
@@ -215,7 +215,7 @@ Seeds 51 to 54 passed, each run once. They had 61 submissions, 26 uses of `recov
 Of the kept steps 217 were verified, and watchers saw 20,439 steps. Four cases of `EntriesOfASubmission` pass, and each fails with the mend undone.
 
 *A stale side deletes at once.* At first the attacks let the sides meet within a second of the abandoning, and two of the three losses passed, since no order to delete had been obeyed yet.
-They now wait for 10 s. The attacks in `test_holder_attacks.py` have no such wait.
+They now wait for 10 s. The attacks in `test_lost_holders.py` have no such wait.
 
 68da980 changed when an import of several parts is struck, and is sound. The first form waited for a piece that its victim never got. In both cases of the new form the victim held
 the first part when it lost its disk, the second was under way, and nothing was confirmed. No check or limit changed. The test does not itself assert that the victim holds a piece.

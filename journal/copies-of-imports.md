@@ -36,4 +36,4 @@ been the model's "one copy more" that happened to reach a sound disk. `ItGoesOnT
 **What it costs.** `submit --from` on three nodes of one heavily loaded machine, old and new in turn, so only a large change would show. With 2,000 agents: 0.73, 1.07 and 1.40 s before; 0.64, 0.82 and 0.85 s now.
 With 840,000: 2.35, 3.28 and 3.77 s before; 2.89, 2.94 and 4.03 s now. Where the client's link is the limit, expect half as long again.
 
-**The tests.** `test_irreplaceable.py`; `ImportedRun`, `ImportOnSixMachines` and `ImportOnFourMachines` in `hopeless_gaps_test.cpp`.
+**The tests.** `test_copies_of_inputs.py`; `ImportedRun`, `ImportOnSixMachines` and `ImportOnFourMachines` in `unrecomputable_saves_test.cpp`.

@@ -84,7 +84,7 @@ No entry can then reach two machines, and the last survivor's runs could never b
 
 ## Wrong guesses
 
-The first version passed 1,000 schedules that lose the record. Then came an attack on real processes by someone who had not written it (`test_record_attacks.py`),
+The first version passed 1,000 schedules that lose the record. Then came an attack on real processes by someone who had not written it (`test_entries_under_faults.py`),
 and schedules that split the cluster and have both sides go on (seeds from 850,000,000).
 
 - *A stale side and the true one will meet.* They did, but only because every steward writes to the cluster file's keepers. With those replaced, two old disks

@@ -155,7 +155,7 @@ Planted bugs were switched on one at a time.
 
 ### The order in which gaps are retried
 
-25ad047 is right. `hopeless_gaps_test.cpp` puts 1 to 20 hopeless gaps before a sound one, lets four runs take turns, and drains a node meanwhile.
+25ad047 is right. `unrecomputable_saves_test.cpp` puts 1 to 20 hopeless gaps before a sound one, lets four runs take turns, and drains a node meanwhile.
 The first two tests fail without that commit. (The second had a deadline that was miscounted at first: a run with two hopeless gaps keeps taking its turn.)
 A sound gap still waits about 10 s for each hopeless one before it in its run, and a new coordinator begins again with the first.
 
@@ -193,7 +193,7 @@ Checked by someone who wrote neither. Their first forms were not committed, so o
 | --- | --- |
 | The two charges of the simulator | Above. Both make some simulated work quicker |
 | The old `RunsTakeTurns` is `ThoseWithoutAnImportTakeNoTurn` | The same runs and losses. All sound gaps must be recomputed in 60 s, where three of four had 312 s. Gaps with no import now take no turns, so the order is tested with a model that cannot be loaded, by a new `RunsTakeTurns` and by `EachIsTriedBeforeAnyIsTriedAgain`. Each catches one of the two bugs above |
-| The old run in `hopeless_gaps_test.cpp` has a plug-in with other bytes | In the first form of `GapsOfAbsentFiles`, submitting the active run supplied the model that was meant to be away. No check changed |
+| The old run in `unrecomputable_saves_test.cpp` has a plug-in with other bytes | In the first form of `GapsOfAbsentFiles`, submitting the active run supplied the model that was meant to be away. No check changed |
 
 ## A sixth review: the simulator's charges, bounded saves, and the tests of gaps
 

@@ -6,6 +6,6 @@
 
 **The fix.** It is made anew from the entries. If there are none it stays an error, as does a file that cannot be read.
 
-**The test.** The two tests of damaged records in `test_same_past.py`.
+**The test.** The two tests of damaged records in `test_consistent_answers.py`.
 
 **What it cost.** Nothing.

@@ -6,7 +6,7 @@
 
 **The fix.** The command copies such files before it starts the nodes, as it moves those of nodes that are left out.
 
-**The test.** `test_a_run_that_is_resumed_on_more_nodes_has_all_its_copies` in `test_same_past.py`.
+**The test.** `test_a_run_that_is_resumed_on_more_nodes_has_all_its_copies` in `test_consistent_answers.py`.
 
 **What it cost.** Such a resume begins later, by the time to copy the kept steps, which was not measured.
 

@@ -6,6 +6,6 @@
 
 **The fix.** An extension is checked in the same way.
 
-**The test.** `test_a_resume_is_refused_if_...` in `test_local_mishaps.py`.
+**The test.** `test_a_resume_is_refused_if_...` in `test_local_errors.py`.
 
 **What it cost.** Such a resume is refused, even if the model would have ended the run in time.

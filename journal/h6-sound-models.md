@@ -10,7 +10,7 @@ The review of 1c83617 found the first cases.
 | A branch with meters and a shorter `longest_move`, on several nodes | Its first step reads meters where agents were before a move of the old length, which was beyond the nodes' margins | The run's definition has `meter_reach`, from the saved run or an export's provenance, and margins are as wide |
 | `cortex` with a `first_layer` above 90 | The populated box became two plots high, and each placed agents at heights of the other | Plots span the box's height |
 
-**Tests.** `tests/system/test_sound_models.py`, `tests/unit/api/geometry_test.cpp`, and `Tolerance.AnAnswerIsFoundForATinyDoseAsForALargeOne`.
+**Tests.** `tests/system/test_extreme_models.py`, `tests/unit/api/geometry_test.cpp`, and `Tolerance.AnAnswerIsFoundForATinyDoseAsForALargeOne`.
 
 **Imports.** One with no provenance, or whose agents had been moved by an edit, still failed where a node lacked a meter's voxel. An import now measures how far each agent is from
 its meters, which takes one more reading of the file if a substance is metered. A meter outside the world, on which only the nodes failed, is refused.

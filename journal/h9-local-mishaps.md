@@ -10,7 +10,7 @@ The review of 1c83617 found the first cases.
 | `halo serve FOLDER` exited if the run had not begun | It took that for a wrong path | It says so, and waits |
 | `halo run --dir-in` could not be repeated if it had died while making its folder | Its first files were taken for a user's | Mended with L8 |
 
-**Tests.** `tests/system/test_local_mishaps.py`.
+**Tests.** `tests/system/test_local_errors.py`.
 
 **Cost.** `halo serve` with a mistyped folder prints a line and waits, where it exited. A cached plug-in is read once more.
 

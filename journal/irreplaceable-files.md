@@ -1,7 +1,7 @@
 # The files that cannot be recomputed
 
 **The problem.** A run's model and its imported first state are the only files that the cluster cannot make again. An
-independent test lost both, after they had been confirmed. `tests/system/test_irreplaceable.py` has the cases; each of its tests
+independent test lost both, after they had been confirmed. `tests/system/test_copies_of_inputs.py` has the cases; each of its tests
 fails on 02fc94b.
 
 ## An import that two clients wrote

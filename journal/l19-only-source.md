@@ -7,6 +7,6 @@ Meanwhile halo deleted it for room, let a drain wipe it, or left it on one disk.
 
 **The fix.** While neither a run's last save nor its import is whole, the save before the last is among its files: it is repaired, a drain waits for it, and it does not make way. `halo status` no longer advises to forget such a run.
 
-**The test.** `OnlySource` in `hopeless_gaps_test.cpp`. On real processes, the case with full disks now ends with the export. The other two no longer find a piece with one copy to strike.
+**The test.** `OnlySource` in `unrecomputable_saves_test.cpp`. On real processes, the case with full disks now ends with the export. The other two no longer find a piece with one copy to strike.
 
 **What it cost.** Such a save keeps its room until the last one is recomputed, or the run is forgotten.

@@ -6,7 +6,7 @@
 
 **The fix.** Each save avoids the pairs of the save before, and then those of the import if that leaves a place. Repairs keep them apart too. An imported run's save before the last gets its lost copies back.
 
-**The test.** `ImportOnSixMachines` in `hopeless_gaps_test.cpp`.
+**The test.** `ImportOnSixMachines` in `unrecomputable_saves_test.cpp`.
 
 **What it cost.** After the loss of a disk, up to twice the bytes of an imported run are copied. A plan for a save names the import's pairs.
 

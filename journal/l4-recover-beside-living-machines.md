@@ -13,7 +13,7 @@ harmless to confirmed runs, and the command already waited until a loss could ha
 | A second cluster was made by nodes that could reach the first | The search for a newer record never asked the named nodes | It asks them, without waiting for them, and does not go on while one follows a steward |
 
 Three smaller things went with the first. A client is no longer told that files "are deleted" which stay. The log's advice to `halo forget` says what that can cost.
-And two attacks in `test_holder_attacks.py` returned early, and so passed, whenever nothing was confirmed. They now demand that the client waits, and go on with the attack.
+And two attacks in `test_lost_holders.py` returned early, and so passed, whenever nothing was confirmed. They now demand that the client waits, and go on with the attack.
 
 **What cannot be had.** Behind a partition that nothing crosses, the named machines see a minority fall silent, which they must survive unattended. The others see just what they would see
 if those machines had burnt, which is what the command is for. So both sides work until they meet. The simulation plays that from seed 850,000,000, and lets named machines return from 800,000,000.

@@ -22,4 +22,4 @@ Each such thread costs 128 KiB of addresses. Builds with sanitizers, which repla
 **The attack** found that a model's `exit(0)` ended a command with 0 and no word. That is now an error. `_exit` cannot be noticed, so a plug-in that uses it is refused unless it declares
 its outside calls, and an earlier run of such a plug-in goes on only by `--from`. On nodes, a rule's `exit` and a late crash of a detached thread failed the run, as they should.
 
-**A closed pipe** killed a command with SIGPIPE, as an independent tester of the clients found. It is now an error, with exit code 1. `test_local_mishaps.py` shows it.
+**A closed pipe** killed a command with SIGPIPE, as an independent tester of the clients found. It is now an error, with exit code 1. `test_local_errors.py` shows it.

@@ -14,7 +14,7 @@ The review of 1c83617 found the first cases.
 
 A sum that is observed every *n* steps is 0 in between. That is no bug: [semantics](../docs/semantics.md#observables) defines the sum of nothing, and readings depend on it.
 
-**Tests.** `tests/system/test_honest_checks.py`.
+**Tests.** `tests/system/test_diff_verify_and_check.py`.
 
 **Cost.** `diff` reads every copy of both states, also if they are the same. Readers of events may meet text among an observable's numbers.
 

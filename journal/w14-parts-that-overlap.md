@@ -6,6 +6,6 @@
 
 **The fix.** A part is a slab of space, which depends on the world and the command alone. To choose by id would be more even, but every part would read the whole save.
 
-**The test.** `test_parts_add_up_...` in `test_same_past.py`.
+**The test.** `test_parts_add_up_...` in `test_consistent_answers.py`.
 
 **What it cost.** Parts are uneven if the agents are. A piece that crosses a slab's face is read by both parts. Neither was timed.

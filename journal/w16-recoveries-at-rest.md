@@ -6,6 +6,6 @@
 
 **The fix.** All announcements are read. A watch that began with the nodes and ends with the folder leaves out those that it has told.
 
-**The test.** `test_a_run_at_rest_tells_its_recoveries` in `test_same_past.py`.
+**The test.** `test_a_run_at_rest_tells_its_recoveries` in `test_consistent_answers.py`.
 
 **What it cost.** Nothing.

@@ -6,7 +6,7 @@
 
 **The fix.** Both use `require_asked_end`, also when the end is read from the folder. A run at rest is compared again once the folder is locked.
 
-**The test.** `test_reusing_a_run_that_is_given_another_end_meanwhile_fails` in `test_same_past.py`.
+**The test.** `test_reusing_a_run_that_is_given_another_end_meanwhile_fails` in `test_consistent_answers.py`.
 
 **What it cost.** Nothing.
 

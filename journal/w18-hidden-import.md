@@ -6,6 +6,6 @@
 
 **The fix.** `verify` reads the import too, and reports it if something is wrong.
 
-**The test.** `test_an_import_is_verified_although_a_save_has_its_step` in `test_same_past.py`.
+**The test.** `test_an_import_is_verified_although_a_save_has_its_step` in `test_consistent_answers.py`.
 
 **What it cost.** Such a step is read twice.

@@ -6,7 +6,7 @@
 
 **The fix.** All are synced first. Then the earlier file of agents is removed, the others are renamed, and the new file of agents comes last.
 
-**The test.** `test_an_export_that_is_killed_among_its_files_leaves_no_mixture` in `test_honest_checks.py`.
+**The test.** `test_an_export_that_is_killed_among_its_files_leaves_no_mixture` in `test_diff_verify_and_check.py`.
 
 **What it cost.** For a moment there is no file of agents.
 

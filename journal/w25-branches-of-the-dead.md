@@ -7,6 +7,6 @@
 **The fix.** If the export has every agent, one whose parent is not among them is a root too. It keeps its type, since a severed neurite is no soma. An agent that is its own parent counts as having none.
 With a box or a choice of kinds, a dead parent cannot be told from one that was not chosen without reading the whole state, so its branch is left out, as the documents say.
 
-**The test.** `test_swc_has_the_branches_...` in `test_awkward_exports.py`.
+**The test.** `test_swc_has_the_branches_...` in `test_exports_of_any_model.py`.
 
 **What it cost.** One more sort of the agents.

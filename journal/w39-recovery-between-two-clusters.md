@@ -6,6 +6,6 @@
 
 **The fix.** It goes on from that step, and leaves out what it has told, by the rule that a watch of a folder at rest already had.
 
-**The test.** `test_a_watcher_that_outlives_the_runs_process_...` in `test_same_past.py`.
+**The test.** `test_a_watcher_that_outlives_the_runs_process_...` in `test_consistent_answers.py`.
 
 **What it cost.** Nothing.

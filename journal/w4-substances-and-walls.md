@@ -76,6 +76,6 @@ ordinary walls on large grids. Twice the precision would only move the limit.
 
 **A second attack** held: 390 random dishes of up to 160 voxels on real nodes, against an elimination with 400 digits.
 
-**Still open.** Equations that need elimination fail on a grid of over about 50³ voxels, with the reason, though they have an answer. That includes a few for which the second solver's answer happened to be right. `test_sound_models.py` has a test that is expected to fail.
+**Still open.** Equations that need elimination fail on a grid of over about 50³ voxels, with the reason, though they have an answer. That includes a few for which the second solver's answer happened to be right. `test_extreme_models.py` has a test that is expected to fail.
 
 **Not changed.** A plain grid takes secretion once a step, as it does uptake. That is its definition, which semantics.md gives, and what substances are for.

@@ -8,14 +8,14 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-import test_record_attacks
+import test_entries_under_faults
 from harness import wait_until
 from networks import needs_root
-from test_holder_attacks import TIME_FOR_DELETIONS_S, pause_client_after_upload, refuse_entries, take_entries
-from test_record_attacks import finish_a_run, grow, reach
+from test_entries_under_faults import finish_a_run, grow, reach
+from test_lost_holders import TIME_FOR_DELETIONS_S, pause_client_after_upload, refuse_entries, take_entries
 
 pytestmark = [needs_root, pytest.mark.long]
-begin = test_record_attacks.begin
+begin = test_entries_under_faults.begin
 
 TIME_FOR_COPIES_S = 20
 

@@ -8,18 +8,18 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-import test_record_attacks
+import test_entries_under_faults
 from confirmed_data import eventually
 from harness import processes_using, wait_until
 from known_bugs import expect, known_bug
 from networks import needs_root
 from record_attack import RecordAttack
 from test_abandoned_uploads import TIME_FOR_COPIES_S, copies_on, entries_on
-from test_holder_attacks import TIME_FOR_DELETIONS_S, pause_client_after_upload, refuse_entries, take_entries
-from test_record_attacks import finish_a_run, grow, reach
+from test_entries_under_faults import finish_a_run, grow, reach
+from test_lost_holders import TIME_FOR_DELETIONS_S, pause_client_after_upload, refuse_entries, take_entries
 
 pytestmark = [needs_root, pytest.mark.long]
-begin = test_record_attacks.begin
+begin = test_entries_under_faults.begin
 
 TIME_TO_PROMOTE_LEARNERS_S = 5
 TIME_TO_NAME_AN_UPLOAD_S = 420  # five minutes for the client, one for the next report, and one to spare

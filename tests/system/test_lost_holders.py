@@ -9,15 +9,15 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-import test_record_attacks
+import test_entries_under_faults
 from confirmed_data import eventually
 from harness import Process, processes_using, wait_until
 from networks import needs_root
 from recorded_clients import FAR
-from test_record_attacks import finish_a_run, grow, reach
+from test_entries_under_faults import finish_a_run, grow, reach
 
 pytestmark = [needs_root, pytest.mark.long]
-begin = test_record_attacks.begin
+begin = test_entries_under_faults.begin
 
 TIME_TO_CONFIRM_S = 20
 TIME_FOR_DELETIONS_S = 10
