@@ -24,3 +24,13 @@ have given way to a compiler's error. So addresses are compared where they are v
 Founders, children and letters are now copied whole and then zeroed in the same way, so there is one mechanism.
 
 **Test.** `Padding.IsZeroedAndNoFieldIsWhateverTheLayout` compares the zeroed bytes with the schema's, for nested arrays, empty parts, `alignas` and a field in a part's padding.
+
+## What it gains
+
+Processor seconds of `cortex` at scale 0.2 for 1,000 steps, on one thread of a busy machine. Both plug-ins ran under one engine, on one core at the same time, and gave one digest.
+
+| | Four trials |
+| --- | --- |
+| The record copied out and back | 14.33, 13.54, 14.45, 13.33 |
+| The gaps alone | 12.32, 10.74, 11.95, 10.89 |
+| Times as fast | 1.16, 1.26, 1.21, 1.22 |
