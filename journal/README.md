@@ -264,6 +264,8 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [f2-false-advice.md](f2-false-advice.md) | Clients advised `recover` for sound machines |
 | [f3-padding.md](f3-padding.md) | Padding from a rule's stack |
 | [padding-alone.md](padding-alone.md) | Zeroing only the padding, at offsets that the compiler finds |
+| [terms-on-lanes.md](terms-on-lanes.md) | Generic pair terms, and a term's reach: built, and held back for wrong answers |
+| [subpopulations.md](subpopulations.md) | An index for the few agents that rules search for: built, and held back with those |
 | [f4-stolen-ports.md](f4-stolen-ports.md) | Local runs took each other's ports |
 | [f5-two-unsteady-tests.md](f5-two-unsteady-tests.md) | Two more tests that failed now and then |
 | [f6-a-schedule-over-its-processor-time.md](f6-a-schedule-over-its-processor-time.md) | A schedule passes its processor time under the sanitizers |

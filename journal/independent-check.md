@@ -174,6 +174,7 @@ The first row below is `campaign.py`. The others are [the larger check](../docs/
 | f9cf5f03 | 7202 | 8 | 257 | 11,672 | 32,991 | P20 once, P39 twice |
 | 4d9861db | 7203 | 8 | 178 | 10,510 | 39,564 | |
 | 4d9861db | 7204 | 3 | 73 | 4,832 | 9,152 | |
+| d6b9251b, with [terms on lanes](terms-on-lanes.md) | 7205 | 8 | 208 | 12,451 | 34,633 | |
 
 No answer was wrong, and nothing that had been confirmed was lost. The reports:
 
@@ -194,7 +195,6 @@ Commands without `--run` meant the resumed run after every record was lost, and 
 **Seen, and left.** The parts of those imports had one piece each, and a part begins four machines after the one before. So on four machines three hold all of it, and on any multiple of four a quarter get nothing.
 
 **Not covered.** Real machines, more than nine nodes, shared storage, drains that wait for memory, upgraded clusters, both sides of a split taking runs, and a model that kills its nodes.
-Nor any commit after 4d9861db.
 
 ## What it does not show
 

@@ -34,3 +34,13 @@ Processor seconds of `cortex` at scale 0.2 for 1,000 steps, on one thread of a b
 | The record copied out and back | 14.33, 13.54, 14.45, 13.33 |
 | The gaps alone | 12.32, 10.74, 11.95, 10.89 |
 | Times as fast | 1.16, 1.26, 1.21, 1.22 |
+
+**On a quiet machine of 32 cores the main job did not gain.** `cortex` at scale 19.2, seed 77, 1,000 steps on 32 nodes, in turn with ae355da, all with the digest `36628340`.
+The build that was timed has all of 0.2.0's fixes too, so this is not the padding alone.
+
+| | Seconds | Million saved updates a second | Processor seconds |
+| --- | --- | --- | --- |
+| ae355da | 130.2, 138.5, 132.1 | 76.8, 72.2, 75.7 | 3,346, 3,485, 3,323 |
+| With the padding mended | 133.5, 134.6, 126.0 | 74.9, 74.3, 79.3 | 3,376, 3,007, 3,065 |
+
+The processor time fell by 8% in the median, and the wall time not at all. We have not traced where the rest went. In the first run of the second row the virtual cores waited 62 s for their host, against 2 to 5 in the others.

@@ -43,3 +43,12 @@ needs several minutes under asan.
 Ninja 1.11 has no job server. `scripts/ci/scheduler.py` is a hundred lines, and CTest still lists the tests.
 
 No job passes a longer one that waits for cores. Otherwise 4,000 small tests would starve the builds.
+
+## What it took
+
+From a fresh clone with an empty compiler cache and the Debian packages installed, d6b9251b passed in 1,236 s and 31,600 core-seconds, while three cores did other work.
+An earlier tree of jobs ran beside a load of 60 to 230 in 2,468 s, and no test failed for that load.
+
+**A mistake of ours.** `scripts/test` began the first build in the background, installed the tools, and then waited for `$!`. A process substitution in between had replaced that, so it waited for nothing,
+and two builds ran in one folder. That passed twice, and then `objcopy` met a file that the other linker was writing. The first sign had come much earlier: the scheduler met a child that it had not started,
+and we took that for a harmless leftover. So the 1,236 s include much of the release build twice.
