@@ -12,3 +12,4 @@ Four patches were written for them, and apply to no commit that is. They can sti
 | `rim_pages.patch` | ee4f8ea | Rims in pages of 2 KiB ([lean-step.md](../lean-step.md)) |
 | `swept_pairs.patch` | ee4f8ea | Pairs that are summed just ahead of their rules ([in-place.md](../in-place.md)) |
 | `in_place/headers.patch` | ee4f8ea | The headers for the prototype in `in_place/`, which therefore no longer builds |
+| `terms_on_lanes_and_subpopulations.patch` | 97542c6e | Generic pair terms and their reach ([terms-on-lanes.md](../terms-on-lanes.md)), and [subpopulations](../subpopulations.md) |
