@@ -113,3 +113,8 @@ A whole job on three nodes of one busy machine, once each: 2,000 agents took 2.5
 
 Ten jobs in a row on two to four machines, with nodes killed at random, and each ended by SIGKILL, SIGTERM or SIGUSR1, gave the reference's digest at the last step and at all 20 kept ones.
 No job that got a signal it could catch lost an announced step.
+
+## A draft that was deleted while it was written
+
+A job that had lost its lock wrote its last archives, and then deleted its drafts while its other thread was still writing one for the folder that it had lost. The deletion failed, and the job
+said that steps had no archive, although all had. `test_a_job_whose_lock_is_removed...` showed it in 5 of 28 runs. `Archiver::finish` now waits for that thread.

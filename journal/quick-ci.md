@@ -52,3 +52,5 @@ An earlier tree of jobs ran beside a load of 60 to 230 in 2,468 s, and no test f
 **A mistake of ours.** `scripts/test` began the first build in the background, installed the tools, and then waited for `$!`. A process substitution in between had replaced that, so it waited for nothing,
 and two builds ran in one folder. That passed twice, and then `objcopy` met a file that the other linker was writing. The first sign had come much earlier: the scheduler met a child that it had not started,
 and we took that for a harmless leftover. So the 1,236 s include much of the release build twice.
+
+With that mended, 3fb65be2 took 1,182 s on idle cores, and failed two tests: [a race in `halo job`](batch-jobs.md#a-draft-that-was-deleted-while-it-was-written), and a test that listed a folder while a node deleted it.

@@ -84,3 +84,6 @@ We had claimed that a generic term means the same on lanes, or does not compile.
 
 The reach and subpopulations held, on 1 to 3 nodes with both compilers, and so did six models of ae355da. The reach gives `cortex` nearly all of the gain, and needs no lanes.
 So it can go in by itself, and lanes only with the second computation.
+
+**On a quiet machine,** the patch with the padding against ae355da, in turn, with equal digests: one core at scale 0.25 took 13.0, 13.6 and 12.9 s against 17.7, 17.3 and 17.4 (1.34 times as fast, with one save against two).
+The main job on 32 nodes took 146, 141 and 143 s against 149, 148 and 153, which is only 1.04 times.

@@ -2,7 +2,9 @@
 
 import contextlib
 import hashlib
+import os
 import signal
+from pathlib import Path
 
 import pytest
 
@@ -21,7 +23,9 @@ def start(nodes):
 def stored_files(cluster):
     """All that the nodes have of runs, whether whole or still arriving."""
     folders = [node.data / name for node in cluster.nodes for name in ("vault", "incoming")]
-    return {file for folder in folders for file in folder.rglob("*.*")}
+    # Unlike rglob, os.walk passes over a folder that a node deletes meanwhile.
+    found = (entry for folder in folders for entry in os.walk(folder))
+    return {Path(place, name) for place, inner, files in found for name in inner + files if "." in name}
 
 
 def submitted_files(cluster, run_number):

@@ -235,6 +235,10 @@ ClusterStatus Archiver::finish(const std::function<void()>& after_failure) {
       for (auto run = status.runs().rbegin(); run != status.runs().rend(); ++run) {
         while (!conclude(*run)) std::this_thread::sleep_for(check_interval);
       }
+      // The caller deletes the drafts, and the other thread may still be writing one that is no longer
+      // needed.
+      thread_.request_stop();
+      thread_.join();
       return status;
     } catch (const std::exception& error) {
       if (!deadline) deadline = Clock::now() + patience;
